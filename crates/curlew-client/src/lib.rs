@@ -1,0 +1,1 @@
+//! The gRPC API and the client library that signs, submits, reads and verifies.

@@ -1,0 +1,1 @@
+//! The edge relay: a verified replica that serves reads and feeds the data plane.

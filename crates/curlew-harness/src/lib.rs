@@ -1,0 +1,1 @@
+//! Test tools: workload replay, history checker, simulator, model check and Byzantine nodes.

@@ -1,0 +1,1 @@
+//! Byzantine lattice agreement as synchronous state machines.

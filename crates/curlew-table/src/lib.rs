@@ -1,0 +1,1 @@
+//! The routing-table lattice: prefixes, routes, Merkle trie, join, diff and proofs.

@@ -1,0 +1,1 @@
+//! Local cluster launcher and wide-area proxy.

@@ -1,0 +1,1 @@
+//! Cluster file, keys, requests, certificates and receipts: encoding and verification.

@@ -1,0 +1,3 @@
+//! Byzantine-fault-tolerant routing-state service.
+
+fn main() {}

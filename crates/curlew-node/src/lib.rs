@@ -1,1 +1,7 @@
 //! The voting node: drives the protocol with QUIC, disk and timers, and serves the API.
+
+mod config;
+mod error;
+
+pub use config::NodeConfig;
+pub use error::Error;

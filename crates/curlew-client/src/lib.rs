@@ -1,1 +1,4 @@
-//! The gRPC API and the client library that signs, submits, reads and verifies.
+//! The gRPC API and the client library that signs, submits, fails over, reads and verifies.
+
+pub mod files;
+pub mod proto;

@@ -1,0 +1,10 @@
+//! Code generated from `proto/curlew/v1`. Curlew objects travel as their canonical bytes.
+
+tonic::include_proto!("curlew.v1");
+
+/// Encoded `FileDescriptorSet` of the whole API, for gRPC reflection.
+pub const FILE_DESCRIPTOR_SET: &[u8] = tonic::include_file_descriptor_set!("descriptors");
+
+/// Largest response that a client decodes. It fits the receipt of a maximal request whose
+/// prefixes each lie in a different leaf.
+pub const MAX_RESPONSE_BYTES: usize = 64 << 20;

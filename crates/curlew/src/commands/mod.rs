@@ -1,0 +1,21 @@
+//! One module per subcommand.
+
+use clap::Subcommand;
+
+use crate::GlobalOptions;
+
+#[derive(Subcommand)]
+pub enum Command {}
+
+/// Runs `command`. No async runtime exists yet: a command that needs one calls [`block_on`].
+pub fn run_command(command: Command, options: &GlobalOptions) -> anyhow::Result<()> {
+    match command {}
+}
+
+/// Runs `future` on a new runtime, and abandons the tasks that it leaves behind.
+pub fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(future);
+    runtime.shutdown_background();
+    result
+}

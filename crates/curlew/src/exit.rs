@@ -1,0 +1,103 @@
+//! Maps errors to exit codes.
+
+use std::fmt::{self, Display};
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use serde_json::json;
+
+use crate::output;
+
+pub const EXIT_CODE_HELP: &str = "\
+Exit codes:
+  0  success
+  1  other error
+  2  invalid usage or input
+  3  not found
+  4  unavailable
+  5  overloaded
+  6  unauthorized
+  7  verification failed
+  8  superseded
+  9  every reachable node is behind this client's last read";
+
+/// The kind of an error. The discriminant is the exit code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Failure {
+    Other = 1,
+    InvalidInput = 2,
+    NotFound = 3,
+    Unavailable = 4,
+    Overloaded = 5,
+    Unauthorized = 6,
+    VerificationFailed = 7,
+    Superseded = 8,
+    Behind = 9,
+}
+
+impl Failure {
+    /// Returns an error that ends the process with this exit code, whatever context is added to it.
+    pub fn with_message(self, message: impl Display) -> anyhow::Error {
+        ClassifiedError {
+            failure: self,
+            message: format!("{message:#}"),
+        }
+        .into()
+    }
+
+    /// The value of `error` in JSON output.
+    fn get_name(self) -> &'static str {
+        match self {
+            Self::Other => "other",
+            Self::InvalidInput => "invalid_input",
+            Self::NotFound => "not_found",
+            Self::Unavailable => "unavailable",
+            Self::Overloaded => "overloaded",
+            Self::Unauthorized => "unauthorized",
+            Self::VerificationFailed => "verification_failed",
+            Self::Superseded => "superseded",
+            Self::Behind => "behind",
+        }
+    }
+}
+
+#[derive(Debug)]
+struct ClassifiedError {
+    failure: Failure,
+    message: String,
+}
+
+impl Display for ClassifiedError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.message)
+    }
+}
+
+impl std::error::Error for ClassifiedError {}
+
+fn classify_cause(cause: &(dyn std::error::Error + 'static)) -> Option<Failure> {
+    cause
+        .downcast_ref::<ClassifiedError>()
+        .map(|error| error.failure)
+}
+
+/// Prints `error` to standard error, with `json` also to standard output, and returns its exit code.
+pub fn report_error(error: &anyhow::Error, json: bool) -> ExitCode {
+    let failure = error
+        .chain()
+        .find_map(classify_cause)
+        .unwrap_or(Failure::Other);
+    let message = format!("{error:#}");
+    // The reader of a pipe, such as `head`, has all that it needs.
+    let is_broken_pipe = error
+        .downcast_ref::<io::Error>()
+        .is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe);
+    if !is_broken_pipe {
+        // A failure to print cannot be reported anywhere, and the exit code still is.
+        let _ = writeln!(io::stderr(), "error: {message}");
+        if json && !output::has_printed_json() {
+            let _ = output::print_json(&json!({ "error": failure.get_name(), "message": message }));
+        }
+    }
+    ExitCode::from(failure as u8)
+}

@@ -1,1 +1,3 @@
 //! Cluster file, keys, requests, certificates and receipts: encoding and verification.
+
+pub mod frame;

@@ -2,6 +2,7 @@
 
 mod commands;
 mod exit;
+mod import;
 mod output;
 
 use std::path::{Path, PathBuf};

@@ -1,0 +1,219 @@
+//! Readers of route files: MRT, `bgpdump -m` output, CSV and JSON, each optionally compressed.
+
+mod bgp;
+mod bgpdump;
+mod collector;
+mod csv;
+mod json;
+mod mrt;
+#[cfg(test)]
+mod tests;
+
+use std::fmt;
+use std::fs::File;
+use std::io::{self, BufReader, Read};
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, anyhow, bail};
+use curlew_table::{Prefix, Route};
+
+use self::collector::RouteCollector;
+
+/// Leading bytes that select the format and hold the CSV header.
+const HEAD_BYTES: usize = 64 << 10;
+/// The longest line of a text format. A `bgpdump -m` line holds a whole BGP message as text.
+const MAX_LINE_BYTES: u64 = 1 << 20;
+/// Characters of an invalid value that an error message repeats.
+const MAX_QUOTED_CHARACTERS: usize = 80;
+
+#[derive(Clone, Debug, Default)]
+pub struct ImportOptions {
+    /// The BGP peer whose routes are read. Required if the file has several.
+    pub peer: Option<IpAddr>,
+    /// Next hops and metric for CSV rows that have no next hop.
+    pub default_route: Option<Route>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FileFormat {
+    Mrt,
+    Bgpdump,
+    Csv,
+    Json,
+}
+
+impl fmt::Display for FileFormat {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Mrt => "mrt",
+            Self::Bgpdump => "bgpdump",
+            Self::Csv => "csv",
+            Self::Json => "json",
+        })
+    }
+}
+
+#[derive(Debug)]
+pub struct RouteFile {
+    /// The final state of each prefix, sorted. `None` is a withdrawal.
+    pub routes: Vec<(Prefix, Option<Route>)>,
+    pub format: FileFormat,
+    /// Announcements and withdrawals read, of the selected peer only.
+    pub row_count: u64,
+    /// Records that hold no unicast route, and table entries without a next hop.
+    pub skipped_count: u64,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {cause:#}", path.display())]
+pub struct ImportError {
+    path: PathBuf,
+    cause: anyhow::Error,
+}
+
+/// Reads and checks the whole file at `path`, whose contents select the format.
+/// `progress` receives the number of bytes read and the file size.
+pub fn read_route_file(
+    path: &Path,
+    options: &ImportOptions,
+    progress: &dyn Fn(u64, u64),
+) -> Result<RouteFile, ImportError> {
+    let read_file = || {
+        let file = File::open(path)?;
+        let file_size = file.metadata()?.len();
+        read_routes(
+            ProgressReader {
+                file,
+                offset: 0,
+                file_size,
+                progress,
+            },
+            options,
+        )
+    };
+    read_file().map_err(|cause| ImportError {
+        path: path.to_owned(),
+        cause,
+    })
+}
+
+fn read_routes(mut input: impl Read, options: &ImportOptions) -> Result<RouteFile> {
+    let raw_head = read_head(&mut input)?;
+    let input = raw_head.as_slice().chain(input);
+    let mut input: Box<dyn Read> = match raw_head[..] {
+        [0x1f, 0x8b, ..] => Box::new(Decompressor(
+            "gzip",
+            flate2::read::MultiGzDecoder::new(input),
+        )),
+        // An MRT timestamp of April 2005 also starts with "BZh", but is followed by a zero byte.
+        [b'B', b'Z', b'h', _, 1..=255, ..] => Box::new(Decompressor(
+            "bzip2",
+            bzip2::read::MultiBzDecoder::new(input),
+        )),
+        _ => Box::new(input),
+    };
+    let head = read_head(&mut input)?;
+    let head = head.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&head);
+    let format = detect_format(head)?;
+    if let (Some(peer), FileFormat::Csv | FileFormat::Json) = (options.peer, format) {
+        bail!("--peer is {peer}, but a {format} file has no BGP peers");
+    }
+    if options.default_route.is_some() && format != FileFormat::Csv {
+        bail!("--next-hop applies to CSV files and prefix lists, but the format is {format}");
+    }
+    let input = BufReader::with_capacity(HEAD_BYTES, head.chain(input));
+    let mut collector = RouteCollector::new(options.peer);
+    match format {
+        FileFormat::Mrt => mrt::read_records(input, &mut collector),
+        FileFormat::Bgpdump => bgpdump::read_lines(input, &mut collector),
+        FileFormat::Csv => {
+            csv::read_rows(head, input, options.default_route.as_ref(), &mut collector)
+        }
+        FileFormat::Json => json::read_document(head, input, &mut collector),
+    }?;
+    collector.into_route_file(format)
+}
+
+fn read_head(input: impl Read) -> io::Result<Vec<u8>> {
+    let mut head = Vec::new();
+    input.take(HEAD_BYTES as u64).read_to_end(&mut head)?;
+    Ok(head)
+}
+
+fn detect_format(head: &[u8]) -> Result<FileFormat> {
+    match head {
+        [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => {
+            bail!("the encoding is UTF-16 or UTF-32, expected UTF-8")
+        }
+        [b'P', b'K', 3, 4, 1..=255, ..] => {
+            bail!("the file is a ZIP archive or a spreadsheet: extract it or save it as CSV")
+        }
+        [0xfd, b'7', b'z', b'X', ..] | [0x28, 0xb5, 0x2f, 0xfd, ..] => {
+            bail!("the compression is xz or zstd, expected gzip, bzip2 or none")
+        }
+        // The high byte of every MRT type is zero.
+        [_, _, _, _, 0, ..] => return Ok(FileFormat::Mrt),
+        _ => {}
+    }
+    Ok(match head.trim_ascii_start() {
+        [] => bail!("the file is empty"),
+        [b'{' | b'[', ..] => FileFormat::Json,
+        text if bgpdump::has_record_type(text) => FileFormat::Bgpdump,
+        _ => FileFormat::Csv,
+    })
+}
+
+/// Quotes a bounded part of `text` for an error message, with control characters escaped.
+fn quote_value(text: &str) -> String {
+    match text.char_indices().nth(MAX_QUOTED_CHARACTERS) {
+        Some((end, _)) => format!("{:?}...", &text[..end]),
+        None => format!("{text:?}"),
+    }
+}
+
+/// Parses the field `name`. The error states its value and what was `expected`.
+fn parse_field<T: std::str::FromStr>(name: &str, text: &str, expected: &str) -> Result<T> {
+    text.parse()
+        .map_err(|_| anyhow!("{name} is {}, expected {expected}", quote_value(text)))
+}
+
+fn parse_address(name: &str, text: &str) -> Result<IpAddr> {
+    parse_field(name, text, "an IPv4 or IPv6 address")
+}
+
+fn parse_integer(name: &str, text: &str) -> Result<u32> {
+    parse_field(name, text, "an integer from 0 to 4294967295")
+}
+
+/// Names the compression format in a decoder's errors.
+struct Decompressor<R>(&'static str, R);
+
+impl<R: Read> Read for Decompressor<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let Self(name, decoder) = self;
+        decoder.read(buffer).map_err(|error| {
+            io::Error::new(
+                error.kind(),
+                format!("the {name} data is truncated or corrupt: {error}"),
+            )
+        })
+    }
+}
+
+struct ProgressReader<'a> {
+    file: File,
+    offset: u64,
+    file_size: u64,
+    progress: &'a dyn Fn(u64, u64),
+}
+
+impl Read for ProgressReader<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = self.file.read(buffer)?;
+        self.offset += length as u64;
+        // The size of a pipe is 0.
+        (self.progress)(self.offset, self.file_size.max(self.offset));
+        Ok(length)
+    }
+}

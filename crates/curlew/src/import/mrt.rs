@@ -1,0 +1,307 @@
+//! MRT records (RFC 6396, and RFC 8050 for ADD-PATH).
+
+use std::io::{BufRead, Read};
+use std::net::IpAddr;
+
+use anyhow::{Context, Result, bail, ensure};
+
+use super::bgp::{Attributes, Decoder, Family, UpdateMessage, build_masked_prefix};
+use super::collector::{Nlri, RouteCollector};
+
+const HEADER_BYTES: u32 = 12;
+/// The largest record body. A table record holds the attributes of every peer.
+const MAX_RECORD_BYTES: u32 = 16 << 20;
+
+const TABLE_DUMP: u16 = 12;
+const TABLE_DUMP_V2: u16 = 13;
+const BGP4MP: u16 = 16;
+const BGP4MP_ET: u16 = 17;
+/// OSPFv2, ISIS, ISIS_ET, OSPFv3 and OSPFv3_ET.
+const LINK_STATE_TYPES: [u16; 5] = [11, 32, 33, 48, 49];
+
+// Subtypes of TABLE_DUMP_V2. Those of ADD-PATH are the RIB subtypes plus `RIB_ADD_PATH_OFFSET`.
+const PEER_INDEX_TABLE: u16 = 1;
+const RIB_IPV4_UNICAST: u16 = 2;
+const RIB_IPV4_MULTICAST: u16 = 3;
+const RIB_IPV6_UNICAST: u16 = 4;
+const RIB_IPV6_MULTICAST: u16 = 5;
+const RIB_GENERIC: u16 = 6;
+const GEO_PEER_TABLE: u16 = 7;
+const RIB_ADD_PATH_OFFSET: u16 = 6;
+
+// Subtypes of BGP4MP, by property.
+const STATE_CHANGE_SUBTYPES: [u16; 2] = [0, 5];
+const ENTRY_SUBTYPE: u16 = 2;
+const SNAPSHOT_SUBTYPE: u16 = 3;
+const AS4_MESSAGE_SUBTYPES: [u16; 4] = [4, 7, 9, 11];
+const LOCAL_MESSAGE_SUBTYPES: [u16; 4] = [6, 7, 10, 11];
+const ADD_PATH_MESSAGE_SUBTYPES: [u16; 4] = [8, 9, 10, 11];
+const MAX_BGP4MP_SUBTYPE: u16 = 11;
+
+const BGP_MARKER: [u8; 16] = [0xff; 16];
+const BGP_UPDATE: u8 = 2;
+/// OPEN, NOTIFICATION, KEEPALIVE, ROUTE-REFRESH, CAPABILITY and the pre-standard ROUTE-REFRESH.
+const BGP_CONTROL_TYPES: [u8; 6] = [1, 3, 4, 5, 6, 128];
+
+pub(super) fn read_records(mut input: impl BufRead, collector: &mut RouteCollector) -> Result<()> {
+    let mut reader = RecordReader {
+        collector,
+        peers: Vec::new(),
+    };
+    let mut buffer = Vec::new();
+    let (mut record_number, mut offset) = (1u64, 0);
+    while !input.fill_buf()?.is_empty() {
+        reader
+            .read_record(&mut input, &mut buffer)
+            .with_context(|| format!("MRT record {record_number} at byte {offset}"))?;
+        record_number += 1;
+        offset += u64::from(HEADER_BYTES) + buffer.len() as u64;
+    }
+    Ok(())
+}
+
+fn read_part<'a>(
+    input: impl Read,
+    name: &str,
+    length: u32,
+    buffer: &'a mut Vec<u8>,
+) -> Result<Decoder<'a>> {
+    buffer.clear();
+    input.take(length.into()).read_to_end(buffer)?;
+    Decoder(buffer)
+        .read_bytes(name, length as usize)
+        .map(Decoder)
+}
+
+struct RecordReader<'a> {
+    collector: &'a mut RouteCollector,
+    /// The last PEER_INDEX_TABLE.
+    peers: Vec<IpAddr>,
+}
+
+impl RecordReader<'_> {
+    /// Reads one record, and leaves its body in `buffer`.
+    fn read_record(&mut self, mut input: impl Read, buffer: &mut Vec<u8>) -> Result<()> {
+        let mut header = read_part(&mut input, "record header", HEADER_BYTES, buffer)?;
+        header.read_u32("timestamp")?;
+        let record_type = header.read_u16("type")?;
+        let subtype = header.read_u16("subtype")?;
+        let length = header.read_u32("length")?;
+        ensure!(
+            length <= MAX_RECORD_BYTES,
+            "record length is {length}, expected at most {MAX_RECORD_BYTES}"
+        );
+        let mut body = read_part(input, "record body", length, buffer)?;
+        match record_type {
+            TABLE_DUMP => self.read_table_dump(subtype, body),
+            TABLE_DUMP_V2 => self.read_table_dump_v2(subtype, body),
+            BGP4MP => self.read_bgp4mp(subtype, body),
+            BGP4MP_ET => {
+                body.read_u32("microsecond timestamp")?;
+                self.read_bgp4mp(subtype, body)
+            }
+            _ if LINK_STATE_TYPES.contains(&record_type) => self.skip_record(),
+            _ => bail!(
+                "record type is {record_type}, expected TABLE_DUMP, TABLE_DUMP_V2, BGP4MP or BGP4MP_ET"
+            ),
+        }
+    }
+
+    fn skip_record(&mut self) -> Result<()> {
+        self.collector.skip_record();
+        Ok(())
+    }
+
+    fn read_table_entry(
+        &mut self,
+        body: &mut Decoder,
+        peer: IpAddr,
+        nlri: Nlri,
+        family: Family,
+    ) -> Result<()> {
+        let attributes = Attributes::decode(body)?;
+        let next_hop = attributes.find_table_next_hop(family)?;
+        self.collector
+            .announce_path(peer, nlri, next_hop, attributes.metric)
+    }
+
+    fn read_table_dump(&mut self, subtype: u16, mut body: Decoder) -> Result<()> {
+        let family = Family::from_afi(subtype)
+            .with_context(|| format!("TABLE_DUMP subtype is {subtype}, expected 1 or 2"))?;
+        body.read_u32("view and sequence number")?;
+        let prefix = build_masked_prefix(
+            body.read_address("prefix", family)?,
+            body.read_u8("prefix length")?,
+        )?;
+        body.read_bytes("status and originated time", 5)?;
+        let peer = body.read_address("peer address", family)?;
+        body.read_u16("peer AS")?;
+        self.read_table_entry(
+            &mut body,
+            peer,
+            Nlri {
+                prefix,
+                path_id: None,
+            },
+            family,
+        )?;
+        body.check_end("the path attributes")
+    }
+
+    fn read_table_dump_v2(&mut self, subtype: u16, mut body: Decoder) -> Result<()> {
+        match subtype {
+            PEER_INDEX_TABLE => return self.read_peer_index_table(body),
+            GEO_PEER_TABLE => return self.skip_record(),
+            _ => {}
+        }
+        let has_path_ids = subtype > GEO_PEER_TABLE;
+        let rib_subtype = if has_path_ids {
+            subtype - RIB_ADD_PATH_OFFSET
+        } else {
+            subtype
+        };
+        body.read_u32("sequence number")?;
+        let family = match rib_subtype {
+            RIB_IPV4_UNICAST => Some(Family::Ipv4),
+            RIB_IPV6_UNICAST => Some(Family::Ipv6),
+            RIB_IPV4_MULTICAST | RIB_IPV6_MULTICAST => None,
+            RIB_GENERIC => body.read_unicast_family()?,
+            _ => bail!("TABLE_DUMP_V2 subtype is {subtype}, expected 1 to 12"),
+        };
+        let Some(family) = family else {
+            return self.skip_record();
+        };
+        // RIB_GENERIC_ADDPATH has the identifier in its NLRI, the other subtypes in each entry.
+        let record_path_id = body.read_path_id(has_path_ids && rib_subtype == RIB_GENERIC)?;
+        let prefix = body.read_prefix(family)?;
+        for _ in 0..body.read_u16("entry count")? {
+            let peer_index = body.read_u16("peer index")?;
+            let peer = *self.peers.get(usize::from(peer_index)).with_context(|| {
+                format!(
+                    "peer index is {peer_index}, but the PEER_INDEX_TABLE has {} peers",
+                    self.peers.len()
+                )
+            })?;
+            body.read_u32("originated time")?;
+            let path_id = body
+                .read_path_id(has_path_ids && rib_subtype != RIB_GENERIC)?
+                .or(record_path_id);
+            self.read_table_entry(&mut body, peer, Nlri { prefix, path_id }, family)?;
+        }
+        body.check_end("the last RIB entry")
+    }
+
+    fn read_peer_index_table(&mut self, mut body: Decoder) -> Result<()> {
+        body.read_u32("collector identifier")?;
+        body.read_section("view name")?;
+        self.peers.clear();
+        for _ in 0..body.read_u16("peer count")? {
+            let peer_type = body.read_u8("peer type")?;
+            let family = if peer_type & 1 == 0 {
+                Family::Ipv4
+            } else {
+                Family::Ipv6
+            };
+            body.read_u32("peer identifier")?;
+            self.peers.push(body.read_address("peer address", family)?);
+            body.read_bytes("peer AS", if peer_type & 2 == 0 { 2 } else { 4 })?;
+        }
+        body.check_end("the last peer")
+    }
+
+    fn read_bgp4mp(&mut self, subtype: u16, mut body: Decoder) -> Result<()> {
+        ensure!(
+            subtype <= MAX_BGP4MP_SUBTYPE,
+            "BGP4MP subtype is {subtype}, expected at most {MAX_BGP4MP_SUBTYPE}"
+        );
+        if STATE_CHANGE_SUBTYPES.contains(&subtype) || subtype == SNAPSHOT_SUBTYPE {
+            return self.skip_record();
+        }
+        body.read_bytes(
+            "AS numbers",
+            if AS4_MESSAGE_SUBTYPES.contains(&subtype) {
+                8
+            } else {
+                4
+            },
+        )?;
+        // Zebra omits the addresses from messages of a session that is not established.
+        if body.0.starts_with(&BGP_MARKER)
+            && body
+                .0
+                .get(18)
+                .is_some_and(|message_type| BGP_CONTROL_TYPES.contains(message_type))
+        {
+            return self.skip_record();
+        }
+        body.read_u16("interface index")?;
+        let afi = body.read_u16("address family")?;
+        let family = Family::from_afi(afi)
+            .with_context(|| format!("address family is {afi}, expected 1 or 2"))?;
+        let peer = body.read_address("peer address", family)?;
+        let local_address = body.read_address("local address", family)?;
+        if subtype == ENTRY_SUBTYPE {
+            // OpenBGPD writes its own address first in this subtype.
+            return self.read_bgp4mp_entry(local_address, body);
+        }
+        let sender = if LOCAL_MESSAGE_SUBTYPES.contains(&subtype) {
+            local_address
+        } else {
+            peer
+        };
+        self.read_message(sender, ADD_PATH_MESSAGE_SUBTYPES.contains(&subtype), body)
+    }
+
+    /// BGP4MP_ENTRY is OpenBGPD's `table-mp` format.
+    fn read_bgp4mp_entry(&mut self, peer: IpAddr, mut body: Decoder) -> Result<()> {
+        body.read_bytes("view, status and time", 8)?;
+        let Some(family) = body.read_unicast_family()? else {
+            return self.skip_record();
+        };
+        let next_hop = body.read_next_hop()?;
+        let nlri = Nlri {
+            prefix: body.read_prefix(family)?,
+            path_id: None,
+        };
+        let metric = Attributes::decode(&mut body)?.metric;
+        body.check_end("the path attributes")?;
+        self.collector
+            .announce_path(peer, nlri, Some(next_hop), metric)
+    }
+
+    fn read_message(
+        &mut self,
+        sender: IpAddr,
+        has_path_ids: bool,
+        mut message: Decoder,
+    ) -> Result<()> {
+        let expected_length = message.0.len();
+        let marker = message.read_array("BGP marker")?;
+        ensure!(
+            marker == BGP_MARKER,
+            "BGP marker is {marker:02x?}, expected all ones"
+        );
+        let length = usize::from(message.read_u16("BGP message length")?);
+        ensure!(
+            length == expected_length,
+            "BGP message length is {length}, expected {expected_length}"
+        );
+        match message.read_u8("BGP message type")? {
+            BGP_UPDATE => {}
+            message_type if BGP_CONTROL_TYPES.contains(&message_type) => return self.skip_record(),
+            message_type => bail!("BGP message type is {message_type}, expected 1 to 6 or 128"),
+        }
+        let update = UpdateMessage::decode(message, has_path_ids)?;
+        if update.withdrawals.is_empty() && update.announcements.is_empty() {
+            return self.skip_record();
+        }
+        for nlri in update.withdrawals {
+            self.collector.withdraw_path(sender, nlri)?;
+        }
+        for (nlri, next_hop) in update.announcements {
+            self.collector
+                .announce_path(sender, nlri, Some(next_hop), update.metric)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,380 @@
+use std::io::Write;
+
+use super::*;
+
+const PEER: [u8; 4] = [192, 0, 2, 1];
+const LOCAL_ADDRESS: [u8; 4] = [192, 0, 2, 254];
+/// 2001:db8::/32 as NLRI.
+const IPV6_NLRI: [u8; 5] = [32, 0x20, 0x01, 0x0d, 0xb8];
+
+fn encode_ipv6(text: &str) -> [u8; 16] {
+    text.parse::<std::net::Ipv6Addr>().unwrap().octets()
+}
+
+fn encode_section(bytes: &[u8]) -> Vec<u8> {
+    [&(bytes.len() as u16).to_be_bytes(), bytes].concat()
+}
+
+fn encode_record(record_type: u8, subtype: u8, parts: &[&[u8]]) -> Vec<u8> {
+    // This timestamp equals the magic number of bzip2.
+    [
+        b"BZh9",
+        &[0, record_type, 0, subtype, 0, 0][..],
+        &encode_section(&parts.concat()),
+    ]
+    .concat()
+}
+
+fn encode_attribute(code: u8, parts: &[&[u8]]) -> Vec<u8> {
+    [vec![0x90, code], encode_section(&parts.concat())].concat()
+}
+
+/// NEXT_HOP 198.51.100.`host` and MULTI_EXIT_DISC `host`.
+fn encode_path(host: u8) -> Vec<u8> {
+    vec![0x40, 3, 4, 198, 51, 100, host, 0x80, 4, 4, 0, 0, 0, host]
+}
+
+/// The body of a BGP4MP record with 4-byte AS numbers.
+fn encode_update(withdrawn: &[u8], attributes: &[u8], announced: &[u8]) -> Vec<u8> {
+    let body = [
+        &encode_section(withdrawn),
+        &encode_section(attributes),
+        announced,
+    ]
+    .concat();
+    let length = (body.len() as u16 + 19).to_be_bytes();
+    [
+        &[0; 11][..],
+        &[1],
+        &PEER,
+        &LOCAL_ADDRESS,
+        &[0xff; 16],
+        &length,
+        &[2],
+        &body,
+    ]
+    .concat()
+}
+
+fn encode_rib(subtype: u8, nlri: &[u8], entries: &[(u8, &[u8], Vec<u8>)]) -> Vec<u8> {
+    let mut body = [&[0; 4], nlri, &[0, entries.len() as u8]].concat();
+    for (peer_index, path_id, attributes) in entries {
+        body.extend(
+            [
+                &[0, *peer_index, 0, 0, 0, 0],
+                *path_id,
+                &encode_section(attributes),
+            ]
+            .concat(),
+        );
+    }
+    encode_record(13, subtype, &[&body])
+}
+
+/// Peer 0 is `PEER`, and peer 1 is 2001:db8::99.
+fn encode_peer_table() -> Vec<u8> {
+    let second_peer = encode_ipv6("2001:db8::99");
+    encode_record(
+        13,
+        1,
+        &[
+            &[0; 7],
+            &[2],
+            &[0; 5],
+            &PEER,
+            &[0; 2],
+            &[3; 5],
+            &second_peer,
+            &[0; 4],
+        ],
+    )
+}
+
+fn build_update_records() -> Vec<Vec<u8>> {
+    let mp_reach = encode_attribute(
+        14,
+        &[
+            &[0, 2, 1, 32],
+            &encode_ipv6("2001:db8::1"),
+            &encode_ipv6("fe80::1"),
+            &[0],
+            &IPV6_NLRI,
+        ],
+    );
+    let mp_unreach = encode_attribute(15, &[&[0, 2, 1, 0]]);
+    let multicast = encode_attribute(14, &[&[0, 1, 2, 4], &PEER, &[0, 8, 99]]);
+    vec![
+        // A leading default route resembles a path identifier. The last prefix has host bits.
+        encode_record(
+            16,
+            4,
+            &[&encode_update(
+                &[],
+                &[encode_path(1), mp_reach].concat(),
+                &[0, 16, 10, 1, 15, 10, 3],
+            )],
+        ),
+        encode_record(
+            17,
+            4,
+            &[&[0; 4], &encode_update(&[16, 10, 1], &mp_unreach, &[])],
+        ),
+        encode_record(16, 4, &[&encode_update(&[], &multicast, &[])]),
+        encode_record(
+            16,
+            5,
+            &[&[0; 11], &[1], &PEER, &LOCAL_ADDRESS, &[0, 6, 0, 1]],
+        ),
+    ]
+}
+
+const EXPECTED_UPDATES: [&str; 5] = [
+    "0.0.0.0/0 198.51.100.1 1",
+    "10.1.0.0/16 withdrawn",
+    "10.2.0.0/15 198.51.100.1 1",
+    "::/0 withdrawn",
+    "2001:db8::/32 2001:db8::1 1",
+];
+
+fn build_table_records() -> Vec<Vec<u8>> {
+    let next_hop = encode_ipv6("2001:db8::1");
+    let short_mp_reach = encode_attribute(14, &[&[16], &next_hop]);
+    let both_next_hops = [
+        encode_path(2),
+        encode_attribute(14, &[&[0, 2, 1, 16], &next_hop, &[0, 0]]),
+    ]
+    .concat();
+    vec![
+        encode_peer_table(),
+        encode_rib(
+            2,
+            &[8, 1],
+            &[(0, &[], both_next_hops.clone()), (1, &[], Vec::new())],
+        ),
+        encode_rib(2, &[8, 2], &[(0, &[], short_mp_reach.clone())]),
+        encode_rib(
+            8,
+            &[8, 3],
+            &[
+                (0, &[0, 0, 0, 9], encode_path(4)),
+                (0, &[0, 0, 0, 1], encode_path(3)),
+            ],
+        ),
+        encode_rib(6, &[0, 1, 1, 8, 4], &[(0, &[], encode_path(5))]),
+        encode_rib(3, &[8, 99], &[(0, &[], encode_path(5))]),
+        encode_record(
+            12,
+            1,
+            &[
+                &[0; 4],
+                &[5, 0, 0, 0, 8],
+                &[0; 5],
+                &PEER,
+                &[0; 2],
+                &encode_section(&encode_path(6)),
+            ],
+        ),
+        encode_record(
+            16,
+            2,
+            &[
+                &[0; 7],
+                &[1],
+                &PEER,
+                &LOCAL_ADDRESS,
+                &[0; 8],
+                &[0, 1, 1, 4],
+                &PEER,
+                &[8, 6, 0, 0],
+            ],
+        ),
+        encode_rib(4, &[0], &[(0, &[], both_next_hops)]),
+        encode_rib(4, &IPV6_NLRI, &[(0, &[], short_mp_reach)]),
+    ]
+}
+
+#[test]
+fn read_updates_of_both_families() {
+    let file = assert_routes(build_update_records().concat(), &EXPECTED_UPDATES);
+    assert_eq!(
+        (file.format, file.row_count, file.skipped_count),
+        (FileFormat::Mrt, 6, 2)
+    );
+}
+
+#[test]
+fn read_every_table_format() {
+    let expected = [
+        "1.0.0.0/8 198.51.100.2 2",
+        "2.0.0.0/8 2001:db8::1 0",
+        "3.0.0.0/8 198.51.100.4|198.51.100.3 4",
+        "4.0.0.0/8 198.51.100.5 5",
+        "5.0.0.0/8 198.51.100.6 6",
+        "6.0.0.0/8 192.0.2.1 0",
+        "::/0 2001:db8::1 2",
+        "2001:db8::/32 2001:db8::1 0",
+    ];
+    assert_eq!(
+        assert_routes(build_table_records().concat(), &expected).skipped_count,
+        2
+    );
+}
+
+#[test]
+fn keep_first_eight_distinct_live_paths() {
+    let announce_path = |path_id, host| {
+        encode_record(
+            16,
+            9,
+            &[&encode_update(
+                &[],
+                &encode_path(host),
+                &[0, 0, 0, path_id, 8, 10],
+            )],
+        )
+    };
+    let mut contents: Vec<u8> = (1..=12)
+        .flat_map(|path_id| announce_path(path_id, path_id))
+        .collect();
+    contents.extend(announce_path(3, 2));
+    contents.extend(encode_record(
+        16,
+        9,
+        &[&encode_update(&[0, 0, 0, 1, 8, 10], &[], &[])],
+    ));
+    let next_hops = [2, 4, 5, 6, 7, 8, 9, 10].map(|host| format!("198.51.100.{host}"));
+    assert_routes(
+        contents,
+        &[&format!("10.0.0.0/8 {} 2", next_hops.join("|"))],
+    );
+}
+
+#[test]
+fn require_peer_among_several() {
+    let contents = [
+        encode_peer_table(),
+        encode_rib(
+            2,
+            &[8, 1],
+            &[(1, &[], encode_path(2)), (0, &[], encode_path(1))],
+        ),
+        encode_rib(2, &[8, 2], &[(0, &[], encode_path(1))]),
+        // A message that the collector sent is not a route of its peer.
+        encode_record(16, 7, &[&encode_update(&[8, 1], &[], &[])]),
+    ]
+    .concat();
+    assert_error(
+        &contents,
+        &[
+            "3 BGP peers",
+            "--peer",
+            "192.0.2.1: 2 rows",
+            "192.0.2.254: 1 rows",
+            "2001:db8::99: 1 rows",
+        ],
+    );
+    let file = read_contents(&contents, Some("2001:db8::99")).unwrap();
+    assert_eq!(format_routes(&file), ["1.0.0.0/8 198.51.100.2 2"]);
+    let message = read_contents(&contents, Some("192.0.2.77"))
+        .unwrap_err()
+        .to_string();
+    assert!(
+        message.contains("192.0.2.77") && message.contains("192.0.2.1: 2 rows"),
+        "{message}"
+    );
+}
+
+#[test]
+fn read_concatenated_archives_and_refuse_truncated_ones() {
+    let (mut gzip, mut bzip2) = (Vec::new(), Vec::new());
+    for record in build_update_records() {
+        flate2::write::GzEncoder::new(&mut gzip, Default::default())
+            .write_all(&record)
+            .unwrap();
+        bzip2::write::BzEncoder::new(&mut bzip2, Default::default())
+            .write_all(&record)
+            .unwrap();
+    }
+    for (name, archive) in [("gzip", gzip), ("bzip2", bzip2)] {
+        assert_routes(&archive, &EXPECTED_UPDATES);
+        assert_error(&archive[..archive.len() - 3], &[name, "truncated"]);
+    }
+}
+
+#[test]
+fn refuse_every_truncation() {
+    let peer_table = encode_peer_table();
+    for record in [build_table_records(), build_update_records()].concat() {
+        for length in 1..record.len() {
+            assert_error(
+                [&peer_table, &record[..length]].concat(),
+                &["MRT record 2 at byte 56", "truncated"],
+            );
+        }
+    }
+}
+
+#[test]
+fn refuse_corruption_inside_complete_record() {
+    let record = encode_rib(2, &[8, 1], &[(0, &[], encode_path(1))]);
+    for (index, value, cause) in [
+        (5, 99, "record type is 99"),
+        (7, 13, "subtype is 13"),
+        (8, 255, "record length is"),
+        (16, 33, "prefix length is 33"),
+        (19, 2, "peer index is truncated"),
+        (19, 0, "unexpected bytes"),
+        (21, 2, "peer index is 2"),
+        (30, 5, "NEXT_HOP length is 5"),
+        (37, 9, "attribute value is truncated"),
+    ] {
+        let mut record = record.clone();
+        record[index] = value;
+        assert_error([encode_peer_table(), record].concat(), &[cause]);
+    }
+    assert_error(
+        encode_record(16, 4, &[&encode_update(&[], &[], &[8, 10])]),
+        &["10.0.0.0/8 has no NEXT_HOP"],
+    );
+}
+
+#[test]
+fn survive_every_single_byte_change() {
+    let contents = [build_table_records(), build_update_records()]
+        .concat()
+        .concat();
+    let mut error_count = 0;
+    for index in 0..contents.len() {
+        for value in [0, 1, 0x7f, 0xff] {
+            let mut changed = contents.clone();
+            changed[index] = value;
+            error_count += usize::from(read_contents(changed, Some("192.0.2.1")).is_err());
+        }
+    }
+    assert!(
+        error_count > contents.len() / 2,
+        "only {error_count} changes were refused"
+    );
+}
+
+#[test]
+fn read_path_ids_under_plain_subtype() {
+    // Also well-formed as plain NLRI: three default routes, a /1 and a /10.
+    let update = encode_update(&[], &encode_path(1), &[0, 0, 0, 1, 24, 10, 0, 0]);
+    assert_routes(
+        encode_record(16, 4, &[&update]),
+        &["10.0.0.0/24 198.51.100.1 1"],
+    );
+}
+
+#[test]
+fn refuse_table_without_any_next_hop() {
+    let contents = [
+        encode_peer_table(),
+        encode_rib(4, &IPV6_NLRI, &[(0, &[], Vec::new())]),
+    ];
+    assert_error(
+        contents.concat(),
+        &["none of the file's 1 routes has a next hop"],
+    );
+}

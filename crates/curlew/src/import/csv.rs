@@ -34,7 +34,9 @@ impl Column {
             "prefix" => Some(Self::Prefix),
             "nexthop" | "nexthops" => Some(Self::NextHop),
             "metric" => Some(Self::Metric),
-            "comment" | "comments" | "description" | "note" | "notes" => Some(Self::Comment),
+            "comment" | "comments" | "description" | "note" | "notes" | "remark" | "remarks" => {
+                Some(Self::Comment)
+            }
             "" => Some(Self::Unnamed),
             _ => None,
         }
@@ -97,7 +99,7 @@ fn parse_header(line: &str, delimiter: char) -> Result<Vec<Column>> {
     for name in line.split(delimiter).map(trim_field) {
         match Column::from_name(name) {
             None => bail!(
-                "column name is {}, expected prefix, next_hop, metric or comment",
+                "column name is {}, expected prefix, next_hop, metric or comment (which is ignored)",
                 quote_value(name)
             ),
             Some(column @ (Column::Prefix | Column::NextHop | Column::Metric))

@@ -180,8 +180,8 @@ fn build_table_records() -> Vec<Vec<u8>> {
             &[
                 &[0; 7],
                 &[1],
-                &PEER,
                 &LOCAL_ADDRESS,
+                &PEER,
                 &[0; 8],
                 &[0, 1, 1, 4],
                 &PEER,

@@ -1,7 +1,7 @@
 //! The wide-area proxy: delay, loss, bandwidth limits and cuts between regions on loopback.
 //!
-//! Each region has one UDP thread and one TCP thread for the traffic addressed to its nodes, so
-//! the queue of a directed link belongs to one thread.
+//! Traffic is sharded by transport and by the region of the destination node, so the queue of a
+//! directed link belongs to one thread.
 
 mod counters;
 mod poller;
@@ -28,7 +28,9 @@ use crate::{AddressPlan, Error, Fault, LinkTable, Result, Topology};
 
 /// A thread starts at most one iteration per interval, which batches system calls under load.
 /// Traffic is delivered up to this much late, and never early (journal/063-proxy-timing.md).
-const MIN_ITERATION_INTERVAL: Duration = Duration::from_micros(200);
+const MIN_ITERATION_INTERVAL: Duration = Duration::from_micros(400);
+/// A wake-up costs more than forwarding a datagram, so small machines use few UDP threads.
+const CORES_PER_UDP_THREAD: usize = 2;
 /// Readiness events that one iteration handles.
 const MAX_EVENT_COUNT: usize = 256;
 /// How long a bind is retried. A child that another thread is spawning holds a copy of every
@@ -56,7 +58,7 @@ impl Network {
     }
 }
 
-/// The traffic of one transport to the nodes of one region.
+/// The traffic of one transport to the nodes of some regions.
 trait Shard: Send + 'static {
     /// Handles `events`, delivers what is due, and returns the next deadline.
     fn run_iteration(
@@ -102,10 +104,16 @@ impl Proxy {
             network: network.clone(),
             workers: Vec::new(),
         };
-        for region in 0..topology.get_region_count() {
-            proxy.spawn_worker(format!("proxy-udp-{region}"), |poller| {
-                udp::UdpShard::new(network.clone(), region, sockets.clone(), &poller)
+        let region_count = topology.get_region_count();
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let udp_thread_count = core_count.div_ceil(CORES_PER_UDP_THREAD).min(region_count);
+        for index in 0..udp_thread_count {
+            let regions = (index..region_count).step_by(udp_thread_count);
+            proxy.spawn_worker(format!("proxy-udp-{index}"), |poller| {
+                udp::UdpShard::new(network.clone(), regions, sockets.clone(), &poller)
             })?;
+        }
+        for region in 0..region_count {
             proxy.spawn_worker(format!("proxy-tcp-{region}"), |poller| {
                 tcp::TcpShard::new(network.clone(), region, poller)
             })?;

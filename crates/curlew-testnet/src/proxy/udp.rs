@@ -4,8 +4,8 @@
 //! from socket i, so both nodes see only the addresses of the cluster file.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
+use std::collections::{BinaryHeap, HashMap};
 use std::io::{IoSlice, IoSliceMut};
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
@@ -22,7 +22,7 @@ use nix::sys::time::TimeSpec;
 use super::{Network, Poller, ProxyCounters, Shard, ShardCounters, bind_port};
 use crate::error::Context;
 use crate::links::Link;
-use crate::{AddressPlan, LinkTable, Result};
+use crate::{AddressPlan, LinkTable, Result, Topology};
 
 /// Requested socket buffer size. The kernel caps it at `net.core.rmem_max` and `wmem_max`.
 const SOCKET_BUFFER_BYTES: usize = 8 << 20;
@@ -32,7 +32,7 @@ const RECEIVE_BATCH_SIZE: usize = 16;
 const MAX_BATCH_COUNT: usize = 8;
 /// The largest UDP payload, which also bounds a GSO packet.
 const MAX_PACKET_BYTES: usize = 1 << 16;
-/// Memory for the packets in flight to one region.
+/// Memory for the packets in flight through one thread.
 const MAX_IN_FLIGHT_BYTES: usize = 256 << 20;
 /// A link with a bandwidth limit drops a datagram that would wait longer for transmission.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
@@ -64,6 +64,13 @@ struct Packet {
 }
 
 impl Packet {
+    fn get_regions(&self, topology: &Topology) -> (usize, usize) {
+        (
+            topology.get_node_region(self.source),
+            topology.get_node_region(self.destination),
+        )
+    }
+
     fn count_datagrams(&self) -> u64 {
         self.segment_size
             .map_or(1, |size| self.payload.len().div_ceil(size.into()) as u64)
@@ -77,13 +84,13 @@ impl Packet {
 /// Ordered by due time, then by arrival.
 type ScheduledPacket = Reverse<(Instant, u64, Packet)>;
 
-/// The packets in flight to one region.
+/// The packets in flight through one thread.
 struct DelayQueue {
     packets: BinaryHeap<ScheduledPacket>,
     memory_bytes: usize,
     arrival_count: u64,
-    /// By source region: when the link has transmitted everything that it accepted.
-    link_idle_times: Vec<Instant>,
+    /// By source and destination region: when the link has transmitted everything that it accepted.
+    link_idle_times: HashMap<(usize, usize), Instant>,
 }
 
 impl DelayQueue {
@@ -92,7 +99,7 @@ impl DelayQueue {
         &mut self,
         packet: Packet,
         arrival_time: Instant,
-        source_region: usize,
+        regions: (usize, usize),
         link: &Link,
         totals: &mut ProxyCounters,
     ) {
@@ -109,7 +116,7 @@ impl DelayQueue {
                     payload: segment.into(),
                     ..packet
                 };
-                self.push_packet(datagram, arrival_time, source_region, link, totals);
+                self.push_packet(datagram, arrival_time, regions, link, totals);
             }
             return;
         }
@@ -123,7 +130,7 @@ impl DelayQueue {
         }
         let mut departure_time = arrival_time;
         if let Some(bytes_per_second) = link.bytes_per_second {
-            let idle_time = &mut self.link_idle_times[source_region];
+            let idle_time = self.link_idle_times.entry(regions).or_insert(arrival_time);
             if *idle_time > arrival_time + MAX_QUEUE_DELAY {
                 totals.bandwidth_drop_count += 1;
                 return;
@@ -160,7 +167,6 @@ struct ReceiveState {
 
 pub(super) struct UdpShard {
     network: Arc<Network>,
-    region: usize,
     sockets: Arc<[UdpSocket]>,
     receive_states: Vec<ReceiveState>,
     buffer: Vec<u8>,
@@ -170,11 +176,11 @@ pub(super) struct UdpShard {
 impl UdpShard {
     pub fn new(
         network: Arc<Network>,
-        region: usize,
+        regions: impl Iterator<Item = usize>,
         sockets: Arc<[UdpSocket]>,
         poller: &Poller,
     ) -> Result<Self> {
-        for node in network.iter_region_nodes(region) {
+        for node in regions.flat_map(|region| network.iter_region_nodes(region)) {
             poller
                 .register(
                     &sockets[usize::from(node)],
@@ -197,10 +203,9 @@ impl UdpShard {
                 packets: BinaryHeap::new(),
                 memory_bytes: 0,
                 arrival_count: 0,
-                link_idle_times: vec![now; network.topology.get_region_count()],
+                link_idle_times: HashMap::new(),
             },
             network,
-            region,
             sockets,
         })
     }
@@ -275,10 +280,10 @@ impl UdpShard {
                 segment_size,
                 payload,
             };
-            let source_region = self.network.topology.get_node_region(source);
-            let link = links.get_link(source_region, self.region);
+            let regions = packet.get_regions(&self.network.topology);
+            let link = links.get_link(regions.0, regions.1);
             self.queue
-                .push_packet(packet, arrival_time, source_region, link, totals);
+                .push_packet(packet, arrival_time, regions, link, totals);
         }
         packet_count
     }
@@ -286,10 +291,8 @@ impl UdpShard {
     fn deliver_due_packets(&mut self, links: &LinkTable, counters: &mut ShardCounters) {
         let now = Instant::now();
         while let Some((due_time, packet)) = self.queue.pop_due_packet(now) {
-            let source_region = self.network.topology.get_node_region(packet.source);
-            if links.is_cut(source_region, self.region)
-                || !self.network.is_confirmed(packet.destination)
-            {
+            let (from, to) = packet.get_regions(&self.network.topology);
+            if links.is_cut(from, to) || !self.network.is_confirmed(packet.destination) {
                 counters.totals.unreachable_drop_count += packet.count_datagrams();
                 continue;
             }
@@ -299,7 +302,7 @@ impl UdpShard {
                 continue;
             }
             counters.totals.forwarded_datagram_count += packet.count_datagrams();
-            if source_region != self.region {
+            if from != to {
                 counters.totals.wide_area_bytes += packet.payload.len() as u64;
             }
         }

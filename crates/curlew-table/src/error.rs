@@ -49,6 +49,10 @@ pub enum Error {
         value: u64,
         limit: u64,
     },
+    #[error("key range is {range}, expected its start to be below its end")]
+    EmptyKeyRange { range: String },
+    #[error("chunk is invalid: {reason}")]
+    InvalidChunk { reason: String },
     #[error("zstd frame is invalid: {reason}")]
     Decompression { reason: String },
     #[error("proof has root {actual_root}, expected {expected_root}")]

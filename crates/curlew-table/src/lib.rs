@@ -2,14 +2,29 @@
 //!
 //! `docs/table-format.md` specifies the hashed bytes and the proof format.
 
+mod chunk;
+mod compression;
+mod delta;
+mod diff;
+mod encoding;
 mod error;
 mod hash;
 mod height;
+mod join;
+mod key;
+mod node;
 mod prefix;
+mod proof;
 mod record;
+mod table;
 
+pub use chunk::{Chunk, ChunkQuery, MAX_CHUNK_BYTES, MAX_CHUNK_RECORD_COUNT, VerifiedChunk};
+pub use delta::Delta;
 pub use error::{Error, Result};
 pub use hash::Hash;
 pub use height::Height;
+pub use key::KeyRange;
 pub use prefix::Prefix;
+pub use proof::{Proof, VerifiedProof};
 pub use record::{BootRecord, Entry, MAX_NEXT_HOP_COUNT, NodeKey, Record, Route, Update};
+pub use table::{MAX_KEY_RANGE_COUNT, Table};

@@ -76,6 +76,14 @@ impl Prefix {
     }
 }
 
+/// Returns every prefix that contains `address`, longest first.
+pub(crate) fn iter_covering_prefixes(address: IpAddr) -> impl Iterator<Item = Prefix> {
+    let bits = get_address_bits(address);
+    (0..=Prefix::from(address).length)
+        .rev()
+        .map(move |length| Prefix::from_bits(address.is_ipv6(), bits, length))
+}
+
 /// Returns the bits of `address`, left-aligned.
 pub(crate) fn get_address_bits(address: IpAddr) -> u128 {
     match address {

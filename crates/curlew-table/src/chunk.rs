@@ -1,0 +1,220 @@
+//! Verified transfer of key ranges (`docs/protocol.md` section 8).
+//!
+//! A *segment* is a largest subtree of at most [`MAX_SEGMENT_RECORD_COUNT`] records. The reader
+//! sends fingerprints of its segments. The server names those that it has too, and sends the records
+//! of its other segments with a proof of both ends of the range. The reader rebuilds every subtree
+//! that the proof prunes inside the range, so no record can be added, changed or omitted.
+
+use std::{collections::HashMap, io};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::encoding::{EncodedRecord, EncodedRecords, check_limit, merge_records};
+use crate::join::build_node;
+use crate::key::Key;
+use crate::node::Node;
+use crate::{Delta, Error, Hash, KeyRange, Proof, Result, Table, VerifiedProof};
+
+/// The largest number of records in a chunk.
+pub const MAX_CHUNK_RECORD_COUNT: usize = 8192;
+/// Bounds the encoded size of a chunk: incompressible records of the largest size, and a proof.
+pub const MAX_CHUNK_BYTES: usize = 2 << 20;
+const MAX_SEGMENT_RECORD_COUNT: usize = 64;
+/// The largest number of fingerprints in a query.
+const MAX_FINGERPRINT_COUNT: usize = 1024;
+
+/// A differing segment matches one of a query's fingerprints with probability 2^-38. The chunk then
+/// fails verification, and a query with another salt succeeds.
+type Fingerprint = [u8; 6];
+
+/// A request for the leading part of a key range.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChunkQuery {
+    /// The part of the requested range that `fingerprints` describe.
+    leading_range: KeyRange,
+    end: Key,
+    salt: u64,
+    #[borsh(deserialize_with = "read_bounded_list::<_, _, MAX_FINGERPRINT_COUNT>")]
+    fingerprints: Vec<Fingerprint>,
+}
+
+/// An unverified reply to a [`ChunkQuery`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Chunk {
+    end: Key,
+    /// One bit per fingerprint of the query, set if the server has that segment.
+    #[borsh(deserialize_with = "read_bounded_list::<_, _, { MAX_FINGERPRINT_COUNT / 8 }>")]
+    match_bitmap: Vec<u8>,
+    #[borsh(deserialize_with = "read_bounded_list::<_, _, MAX_CHUNK_BYTES>")]
+    encoded_delta: Vec<u8>,
+    boundary_proof: Proof,
+}
+
+/// The reader's table joined with `delta` dominates the server's table in the queried range, up to
+/// `remainder`. If the reader's table is empty, `delta` is exactly the server's part of that range.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VerifiedChunk {
+    pub delta: Delta,
+    pub remainder: Option<KeyRange>,
+}
+
+fn read_bounded_list<R: io::Read, T: BorshDeserialize, const MAX_LENGTH: usize>(
+    reader: &mut R,
+) -> io::Result<Vec<T>> {
+    let length = u32::deserialize_reader(reader)?;
+    check_limit("list length", length.into(), MAX_LENGTH)?;
+    Vec::deserialize_reader(&mut io::Read::chain(&length.to_le_bytes()[..], reader))
+}
+
+fn compute_fingerprint(segment: &Node, salt: u64) -> Fingerprint {
+    let mut input = [0; 40];
+    input[..8].copy_from_slice(&salt.to_le_bytes());
+    input[8..].copy_from_slice(&segment.get_hash().0);
+    let hash = Hash::compute(&input);
+    std::array::from_fn(|index| hash.0[index])
+}
+
+impl Table {
+    fn iter_segments(&self, range: KeyRange) -> impl Iterator<Item = &Node> {
+        self.root.iter_subtrees(range, MAX_SEGMENT_RECORD_COUNT)
+    }
+
+    /// Describes this table's records at the start of `range`. Use a new random `salt` for every
+    /// query: an operator who predicts it can craft routes that make honest chunks fail.
+    pub fn build_chunk_query(&self, range: KeyRange, salt: u64) -> ChunkQuery {
+        let mut segments = self.iter_segments(range);
+        let fingerprints = segments
+            .by_ref()
+            .take(MAX_FINGERPRINT_COUNT)
+            .map(|segment| compute_fingerprint(segment, salt))
+            .collect();
+        let end = segments.next().map_or(range.end, Node::get_lower_bound);
+        ChunkQuery {
+            leading_range: KeyRange {
+                start: range.start,
+                end,
+            },
+            end: range.end,
+            salt,
+            fingerprints,
+        }
+    }
+
+    pub fn build_chunk(&self, query: &ChunkQuery) -> Chunk {
+        let indexes: HashMap<_, _> = query.fingerprints.iter().zip(0usize..).collect();
+        let mut match_bitmap = vec![0; query.fingerprints.len().div_ceil(8)];
+        let KeyRange { start, mut end } = query.leading_range;
+        let mut records = Vec::new();
+        for segment in self.iter_segments(query.leading_range) {
+            if let Some(index) = indexes.get(&compute_fingerprint(segment, query.salt)) {
+                match_bitmap[index / 8] |= 1 << (index % 8);
+            } else if records.len() + segment.get_record_count() <= MAX_CHUNK_RECORD_COUNT {
+                records.extend(segment.iter_records(query.leading_range));
+            } else {
+                end = segment.get_lower_bound();
+                break;
+            }
+        }
+        Chunk {
+            end,
+            match_bitmap,
+            encoded_delta: Delta::from_sorted(records).encode(),
+            boundary_proof: self.prove_keys(&[start, end]),
+        }
+    }
+
+    /// Verifies `chunk` against the `root` of the server's table. This table must be the one that
+    /// built `query`. A valid chunk covers all fingerprints of `query` or is almost full.
+    pub fn verify_chunk(
+        &self,
+        query: &ChunkQuery,
+        chunk: &Chunk,
+        root: &Hash,
+    ) -> Result<VerifiedChunk> {
+        let KeyRange {
+            start,
+            end: max_end,
+        } = query.leading_range;
+        let Some(range) = KeyRange::new(start, chunk.end).filter(|range| range.end <= max_end)
+        else {
+            return reject_chunk(format!(
+                "end is {:?}, expected above {start:?} and at most {max_end:?}",
+                chunk.end
+            ));
+        };
+        let (bitmap_size, expected_size) = (
+            chunk.match_bitmap.len(),
+            query.fingerprints.len().div_ceil(8),
+        );
+        if bitmap_size != expected_size {
+            return reject_chunk(format!(
+                "match_bitmap has {bitmap_size} bytes, expected {expected_size}"
+            ));
+        }
+        let proof = chunk.boundary_proof.verify(root)?;
+        let delta = Delta::decode(&chunk.encoded_delta, MAX_CHUNK_RECORD_COUNT)?;
+        let min_record_count = MAX_CHUNK_RECORD_COUNT - MAX_SEGMENT_RECORD_COUNT;
+        if chunk.end < max_end && delta.len() < min_record_count {
+            return reject_chunk(format!(
+                "record_count of a partial chunk is {}, expected at least {min_record_count}",
+                delta.len()
+            ));
+        }
+        let matched_records = self
+            .iter_segments(range)
+            .zip(0..query.fingerprints.len())
+            .filter(|(_, index)| chunk.match_bitmap[index / 8] >> (index % 8) & 1 == 1)
+            .flat_map(|(segment, _)| segment.iter_records(range));
+        let records: Vec<_> = merge_records(matched_records, delta.iter_encoded()).collect();
+        check_range(&proof, range, &records)?;
+        Ok(VerifiedChunk {
+            delta,
+            remainder: KeyRange::new(chunk.end, query.end),
+        })
+    }
+}
+
+fn reject_chunk<T>(reason: String) -> Result<T> {
+    Err(Error::InvalidChunk { reason })
+}
+
+/// Checks that the sorted `records` are exactly those of the proven table in `range`.
+fn check_range(
+    proof: &VerifiedProof,
+    range: KeyRange,
+    mut records: &[EncodedRecord],
+) -> Result<()> {
+    let mut unpruned_records = Vec::new();
+    let mut buffer = Vec::new();
+    for (path, expected_hash) in &proof.pruned_subtrees {
+        let (first_key, last_key) = (*path.get_first_key(), path.get_last_key());
+        if last_key < range.start || first_key >= range.end {
+            continue;
+        }
+        if first_key < range.start || last_key >= range.end {
+            return Err(Error::IncompleteProof {
+                subject: format!("both ends of {range:?}"),
+            });
+        }
+        let start = records.partition_point(|record| record.to_key() < first_key);
+        let end = records.partition_point(|record| record.to_key() <= last_key);
+        let hash = build_node(&records[start..end], &mut buffer).get_hash();
+        if hash != *expected_hash {
+            return reject_chunk(format!(
+                "subtree {first_key:?} has hash {hash}, expected {expected_hash}"
+            ));
+        }
+        unpruned_records.extend_from_slice(&records[..start]);
+        records = &records[end..];
+    }
+    unpruned_records.extend_from_slice(records);
+    if !EncodedRecords(&proof.records)
+        .filter(|record| record.is_in_range(&range))
+        .eq(unpruned_records)
+    {
+        return reject_chunk(format!(
+            "records at the ends of {range:?} differ from the leaves of boundary_proof"
+        ));
+    }
+    Ok(())
+}

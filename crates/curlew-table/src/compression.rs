@@ -1,0 +1,236 @@
+//! The compressed form of a [`Delta`]: one column per field, in one zstd frame.
+
+use std::collections::HashMap;
+use std::io::{self, Read, Write};
+
+use crate::encoding::{MAX_RECORD_BYTES, Reader, check_limit, write_integer};
+use crate::key::{BOOT_KIND, KEY_SIZES, Key, count_common_bytes};
+use crate::{Delta, Error, Result};
+
+const FORMAT_VERSION: u8 = 1;
+const COMPRESSION_LEVEL: i32 = 1;
+/// Bounds the decompressor's window to 1 MiB.
+const MAX_WINDOW_LOG: u32 = 20;
+/// Bounds the column bytes of one record: its fields with their sizes and dictionary indexes.
+const MAX_COLUMN_BYTES_PER_RECORD: usize = MAX_RECORD_BYTES + 32;
+/// A column of at least this size ends its zstd block, so the next one gets its own entropy code.
+const MIN_BLOCK_BYTES: usize = 64;
+const COLUMN_COUNT: usize = 9;
+
+/// Writes each distinct field once, and its distance from the end of the dictionary for a repetition.
+#[derive(Default)]
+struct DictionaryWriter<'a> {
+    indexes: HashMap<&'a [u8], u64>,
+    index_column: Vec<u8>,
+    field_column: Vec<u8>,
+}
+
+impl<'a> DictionaryWriter<'a> {
+    fn write_field(&mut self, field: &'a [u8]) {
+        let next_index = self.indexes.len() as u64 + 1;
+        let index = *self.indexes.entry(field).or_insert(next_index);
+        // The distance from the newest field is small for runs; 0 introduces a new field.
+        write_integer(&mut self.index_column, next_index - index);
+        if index == next_index {
+            self.field_column.push(field.len() as u8);
+            self.field_column.extend_from_slice(field);
+        }
+    }
+}
+
+struct DictionaryReader<'a> {
+    fields: Vec<&'a [u8]>,
+    index_column: Reader<'a>,
+    field_column: Reader<'a>,
+}
+
+impl<'a> DictionaryReader<'a> {
+    fn new(index_column: Reader<'a>, field_column: Reader<'a>) -> Self {
+        Self {
+            fields: Vec::new(),
+            index_column,
+            field_column,
+        }
+    }
+
+    fn read_field(&mut self) -> Result<&'a [u8]> {
+        let distance = self
+            .index_column
+            .read_limited_integer("dictionary distance", self.fields.len())?;
+        if distance == 0 {
+            let size = self.field_column.read_byte()?;
+            self.fields.push(self.field_column.read_bytes(size.into())?);
+        }
+        Ok(self.fields[self.fields.len() - distance.max(1)])
+    }
+}
+
+/// Returns how many leading bytes of a key of `kind` with `last_byte` are stored in the key column.
+/// The last byte of a route's key is its prefix length, which implies the trailing zeros.
+fn get_significant_size(kind: u8, last_byte: u8) -> usize {
+    let max_size = KEY_SIZES[usize::from(kind)] - 1;
+    if kind == BOOT_KIND {
+        max_size
+    } else {
+        max_size.min(1 + usize::from(last_byte).div_ceil(8))
+    }
+}
+
+fn build_columns(delta: &Delta) -> [Vec<u8>; COLUMN_COUNT] {
+    let [
+        mut key_headers,
+        mut last_key_bytes,
+        mut keys,
+        mut suffix_sizes,
+        mut suffixes,
+    ] = [const { Vec::new() }; 5];
+    let (mut integers, mut next_hops) = (DictionaryWriter::default(), DictionaryWriter::default());
+    let mut previous_key = Key::MIN;
+    for record in delta.iter_encoded() {
+        let key = record.get_key();
+        let last_byte = key[key.len() - 1];
+        let significant = &key[1..get_significant_size(record.get_kind(), last_byte)];
+        let common_size = count_common_bytes(significant, &previous_key.0[1..]);
+        key_headers.push(record.get_kind() << 6 | common_size as u8);
+        last_key_bytes.push(last_byte);
+        if let Some((first, rest)) = significant[common_size..].split_first() {
+            keys.push(first.wrapping_sub(previous_key.0[1 + common_size]));
+            keys.extend_from_slice(rest);
+        }
+        previous_key = record.to_key();
+
+        let [integer_field, next_hop_field, suffix] = record.split_value();
+        integers.write_field(integer_field);
+        next_hops.write_field(next_hop_field);
+        suffix_sizes.push(suffix.len() as u8);
+        suffixes.extend_from_slice(suffix);
+    }
+    [
+        key_headers,
+        last_key_bytes,
+        keys,
+        integers.index_column,
+        integers.field_column,
+        next_hops.index_column,
+        next_hops.field_column,
+        suffix_sizes,
+        suffixes,
+    ]
+}
+
+/// Reverses [`build_columns`]. The caller validates the returned records.
+fn join_columns(columns: [Reader; COLUMN_COUNT], record_count: usize) -> Result<Vec<u8>> {
+    let [
+        mut key_headers,
+        mut last_key_bytes,
+        mut keys,
+        integer_indexes,
+        integer_fields,
+        next_hop_indexes,
+        next_hop_fields,
+        mut suffix_sizes,
+        mut suffixes,
+    ] = columns;
+    let mut integers = DictionaryReader::new(integer_indexes, integer_fields);
+    let mut next_hops = DictionaryReader::new(next_hop_indexes, next_hop_fields);
+    let mut output = Vec::new();
+    let mut previous_key = Key::MIN;
+    for _ in 0..record_count {
+        let (key_header, last_byte) = (key_headers.read_byte()?, last_key_bytes.read_byte()?);
+        let kind = check_limit("key kind", (key_header >> 6).into(), BOOT_KIND.into())?;
+        let significant_size = get_significant_size(kind as u8, last_byte);
+        let common_size = check_limit(
+            "common key size",
+            (key_header & 63).into(),
+            significant_size - 1,
+        )?;
+        let mut key = previous_key;
+        key.0[0] = kind as u8;
+        if let Some((first, rest)) = key.0[1 + common_size..significant_size].split_first_mut() {
+            *first = first.wrapping_add(keys.read_byte()?);
+            rest.copy_from_slice(keys.read_bytes(rest.len())?);
+        }
+        key.0[significant_size..].fill(0);
+        key.0[KEY_SIZES[kind] - 1] = last_byte;
+        previous_key = key;
+
+        let suffix = suffixes.read_bytes(suffix_sizes.read_byte()?.into())?;
+        let fields = [
+            key.get_bytes(),
+            integers.read_field()?,
+            next_hops.read_field()?,
+            suffix,
+        ];
+        let size = 1 + fields.iter().map(|field| field.len() as u64).sum::<u64>();
+        output.push(check_limit("record size", size, MAX_RECORD_BYTES)? as u8);
+        fields
+            .iter()
+            .for_each(|field| output.extend_from_slice(field));
+    }
+    Ok(output)
+}
+
+fn compress_columns(output: Vec<u8>, columns: &[Vec<u8>]) -> io::Result<Vec<u8>> {
+    let mut encoder = zstd::Encoder::new(output, COMPRESSION_LEVEL)?;
+    encoder.set_pledged_src_size(Some(columns.iter().map(|column| column.len() as u64).sum()))?;
+    encoder.window_log(MAX_WINDOW_LOG)?;
+    for column in columns {
+        encoder.write_all(column)?;
+        if column.len() >= MIN_BLOCK_BYTES {
+            encoder.flush()?;
+        }
+    }
+    encoder.finish()
+}
+
+fn decompress_frame(frame: &[u8], max_size: u64) -> io::Result<Vec<u8>> {
+    let mut decoder = zstd::Decoder::with_buffer(frame)?;
+    decoder.window_log_max(MAX_WINDOW_LOG)?;
+    let mut output = Vec::new();
+    decoder.take(max_size).read_to_end(&mut output)?;
+    Ok(output)
+}
+
+pub(crate) fn compress_delta(delta: &Delta) -> Vec<u8> {
+    let mut output = vec![FORMAT_VERSION];
+    write_integer(&mut output, delta.len() as u64);
+    if delta.is_empty() {
+        return output;
+    }
+    let columns = build_columns(delta);
+    columns
+        .iter()
+        .for_each(|column| write_integer(&mut output, column.len() as u64));
+    compress_columns(output, &columns).expect("compression into memory does not fail")
+}
+
+/// Returns the concatenated records of an encoded delta. The caller validates them.
+pub(crate) fn decompress_records(bytes: &[u8], max_record_count: usize) -> Result<Vec<u8>> {
+    let mut reader = Reader(bytes);
+    reader.read_format_version("delta", FORMAT_VERSION)?;
+    let record_count = reader.read_limited_integer("delta record_count", max_record_count)?;
+    if record_count == 0 {
+        return reader.check_end().map(|()| Vec::new());
+    }
+    let max_total_size = record_count.saturating_mul(MAX_COLUMN_BYTES_PER_RECORD);
+    let mut total_size = 0;
+    let mut column_sizes = [0; COLUMN_COUNT];
+    for size in &mut column_sizes {
+        *size = reader.read_limited_integer("delta column size", max_total_size - total_size)?;
+        total_size += *size;
+    }
+    // One more byte than expected reveals a frame that is too long.
+    let content =
+        decompress_frame(reader.0, (total_size as u64).saturating_add(1)).map_err(|error| {
+            Error::Decompression {
+                reason: error.to_string(),
+            }
+        })?;
+    let mut reader = Reader(&content);
+    let mut columns = [const { Reader(&[]) }; COLUMN_COUNT];
+    for (column, size) in columns.iter_mut().zip(column_sizes) {
+        column.0 = reader.read_bytes(size)?;
+    }
+    reader.check_end()?;
+    join_columns(columns, record_count)
+}

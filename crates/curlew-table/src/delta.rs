@@ -1,0 +1,109 @@
+//! Sorted sets of records.
+
+use std::fmt;
+
+use crate::encoding::{
+    EncodedRecord, EncodedRecords, merge_records, validate_records, write_record,
+};
+use crate::{Record, Result, compression};
+
+/// Records in key order, at most one per key.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Delta {
+    bytes: Vec<u8>,
+    record_count: usize,
+}
+
+impl Delta {
+    /// `records` must have strictly increasing keys.
+    pub(crate) fn from_sorted<'a>(records: impl IntoIterator<Item = EncodedRecord<'a>>) -> Self {
+        let mut delta = Self::default();
+        for record in records {
+            delta.bytes.extend_from_slice(record.0);
+            delta.record_count += 1;
+        }
+        delta.bytes.shrink_to_fit();
+        delta
+    }
+
+    pub(crate) fn iter_encoded(&self) -> EncodedRecords<'_> {
+        EncodedRecords(&self.bytes)
+    }
+
+    pub fn len(&self) -> usize {
+        self.record_count
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.record_count == 0
+    }
+
+    /// Returns the heap memory that this delta occupies.
+    pub fn get_memory_bytes(&self) -> usize {
+        self.bytes.capacity()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Record> + '_ {
+        self.iter_encoded().map(EncodedRecord::decode)
+    }
+
+    /// Returns the highest-ranked record of each key in either delta.
+    pub fn merge(&self, other: &Delta) -> Delta {
+        Self::from_sorted(merge_records(self.iter_encoded(), other.iter_encoded()))
+    }
+
+    /// Omits the tombstones of epochs below `minimum_epoch` (`docs/protocol.md` section 10).
+    pub fn remove_tombstones(&self, minimum_epoch: u64) -> Delta {
+        Self::from_sorted(
+            self.iter_encoded()
+                .filter(|record| !record.is_expired_tombstone(minimum_epoch)),
+        )
+    }
+
+    /// Returns the compressed form for the network and the disk.
+    pub fn encode(&self) -> Vec<u8> {
+        compression::compress_delta(self)
+    }
+
+    /// Decodes untrusted `bytes`, in time and memory proportional to `max_record_count` at most.
+    pub fn decode(bytes: &[u8], max_record_count: usize) -> Result<Delta> {
+        let mut bytes = compression::decompress_records(bytes, max_record_count)?;
+        bytes.shrink_to_fit();
+        Ok(Self {
+            record_count: validate_records(&bytes)?,
+            bytes,
+        })
+    }
+}
+
+impl FromIterator<Record> for Delta {
+    /// Accepts any order, and keeps the highest-ranked record of each key.
+    fn from_iter<I: IntoIterator<Item = Record>>(records: I) -> Self {
+        Self::from_sorted(sort_records(&encode_records(records)))
+    }
+}
+
+pub(crate) fn encode_records(records: impl IntoIterator<Item = Record>) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    records
+        .into_iter()
+        .for_each(|record| write_record(&mut bytes, &record));
+    bytes
+}
+
+/// Returns the highest-ranked record of each key in `bytes`, in key order.
+pub(crate) fn sort_records(bytes: &[u8]) -> Vec<EncodedRecord<'_>> {
+    let mut records: Vec<_> = EncodedRecords(bytes).collect();
+    records.sort_unstable_by(|left, right| {
+        left.compare_keys(*right)
+            .then_with(|| right.get_value().cmp(left.get_value()))
+    });
+    records.dedup_by(|right, left| left.compare_keys(*right).is_eq());
+    records
+}
+
+impl fmt::Debug for Delta {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_list().entries(self.iter()).finish()
+    }
+}

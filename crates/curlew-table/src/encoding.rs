@@ -1,0 +1,372 @@
+//! The canonical encoding of records, which is hashed, sent in proofs and stored in leaves.
+//!
+//! Encoded keys compare in key order and encoded values in rank order, so a join decodes nothing.
+
+use std::cmp::Ordering;
+use std::net::{IpAddr, Ipv4Addr};
+
+use crate::key::{BOOT_KIND, IPV4_KIND, IPV6_KIND, KEY_SIZES, Key, KeyRange};
+use crate::{BootRecord, Entry, Error, Height, MAX_NEXT_HOP_COUNT, Prefix, Record, Result, Route};
+
+/// The size of a record with an IPv6 key, the largest integers and 8 IPv6 next hops.
+pub(crate) const MAX_RECORD_BYTES: usize = 1 + 18 + 9 + 9 + 5 + 3 + 128 + 5;
+/// The largest integer that is encoded as one byte.
+const MAX_SHORT_INTEGER: u8 = 247;
+/// The `family_bits` of an entry without next hops.
+pub(crate) const TOMBSTONE_FAMILY_BITS: u8 = 1;
+
+/// Appends `value` in an order-preserving, variable-length encoding.
+pub(crate) fn write_integer(output: &mut Vec<u8>, value: u64) {
+    if value <= MAX_SHORT_INTEGER.into() {
+        output.push(value as u8);
+    } else {
+        let zero_byte_count = value.leading_zeros() as usize / 8;
+        output.push(u8::MAX - zero_byte_count as u8);
+        output.extend_from_slice(&(value << (8 * zero_byte_count)).to_be_bytes());
+        output.truncate(output.len() - zero_byte_count);
+    }
+}
+
+fn get_integer_size(first_byte: u8) -> usize {
+    1 + usize::from(first_byte.saturating_sub(MAX_SHORT_INTEGER))
+}
+
+pub(crate) fn write_record(output: &mut Vec<u8>, record: &Record) {
+    let start = output.len();
+    output.push(0);
+    match record {
+        Record::Route(prefix, entry) => {
+            output.extend_from_slice(Key::from_prefix(prefix).get_bytes());
+            for value in [entry.epoch, entry.version, entry.operator_id.into()] {
+                write_integer(output, value);
+            }
+            match &entry.route {
+                Some(route) => write_route(output, route),
+                None => output.push(TOMBSTONE_FAMILY_BITS),
+            }
+        }
+        Record::Boot(node_key, boot_record) => {
+            output.extend_from_slice(Key::from_node_key(node_key).get_bytes());
+            for value in <[u64; 3]>::from(boot_record.height) {
+                write_integer(output, value);
+            }
+            output.extend_from_slice(&boot_record.nonce);
+        }
+    }
+    output[start] = (output.len() - start) as u8;
+}
+
+fn write_route(output: &mut Vec<u8>, route: &Route) {
+    write_integer(output, route.get_family_bits());
+    for next_hop in route.get_next_hops() {
+        match next_hop {
+            IpAddr::V4(address) => output.extend_from_slice(&address.octets()),
+            IpAddr::V6(address) => output.extend_from_slice(&address.octets()),
+        }
+    }
+    write_integer(output, route.get_metric().into());
+}
+
+pub(crate) fn check_limit(parameter: &'static str, value: u64, limit: usize) -> Result<usize> {
+    let limit = limit as u64;
+    if value > limit {
+        return Err(Error::LimitExceeded {
+            parameter,
+            value,
+            limit,
+        });
+    }
+    Ok(value as usize)
+}
+
+pub(crate) fn check_encoding(
+    is_valid: bool,
+    parameter: &'static str,
+    value: usize,
+    expected: &'static str,
+) -> Result<()> {
+    if !is_valid {
+        return Err(Error::InvalidEncoding {
+            parameter,
+            value: value as u64,
+            expected,
+        });
+    }
+    Ok(())
+}
+
+/// A cursor over untrusted bytes.
+pub(crate) struct Reader<'a>(pub &'a [u8]);
+
+impl<'a> Reader<'a> {
+    #[inline]
+    pub fn read_bytes(&mut self, size: usize) -> Result<&'a [u8]> {
+        match self.0.split_off(..size) {
+            Some(bytes) => Ok(bytes),
+            None => Err(Error::Truncated {
+                available_bytes: self.0.len(),
+                expected_bytes: size,
+            }),
+        }
+    }
+
+    #[inline]
+    pub fn read_array<const SIZE: usize>(&mut self) -> Result<[u8; SIZE]> {
+        let mut array = [0; SIZE];
+        array.copy_from_slice(self.read_bytes(SIZE)?);
+        Ok(array)
+    }
+
+    #[inline]
+    pub fn read_byte(&mut self) -> Result<u8> {
+        Ok(self.read_bytes(1)?[0])
+    }
+
+    pub fn read_format_version(
+        &mut self,
+        format: &'static str,
+        expected_version: u8,
+    ) -> Result<()> {
+        match self.read_byte()? {
+            format_version if format_version == expected_version => Ok(()),
+            format_version => Err(Error::UnknownFormatVersion {
+                format,
+                format_version,
+                expected_version,
+            }),
+        }
+    }
+
+    #[inline]
+    pub fn read_integer(&mut self) -> Result<u64> {
+        let first_byte = self.read_byte()?;
+        if first_byte <= MAX_SHORT_INTEGER {
+            return Ok(first_byte.into());
+        }
+        let bytes = self.read_bytes((first_byte - MAX_SHORT_INTEGER).into())?;
+        let value = bytes
+            .iter()
+            .fold(0, |value, &byte| value << 8 | u64::from(byte));
+        let is_shortest = bytes[0] != 0 && value > MAX_SHORT_INTEGER.into();
+        check_encoding(
+            is_shortest,
+            "integer",
+            value as usize,
+            "its shortest encoding",
+        )?;
+        Ok(value)
+    }
+
+    #[inline]
+    pub fn read_limited_integer(&mut self, parameter: &'static str, limit: usize) -> Result<usize> {
+        check_limit(parameter, self.read_integer()?, limit)
+    }
+
+    pub fn check_end(&self) -> Result<()> {
+        check_encoding(self.0.is_empty(), "trailing_byte_count", self.0.len(), "0")
+    }
+
+    fn read_address(&mut self, is_ipv6: bool) -> Result<IpAddr> {
+        Ok(if is_ipv6 {
+            self.read_array::<16>()?.into()
+        } else {
+            self.read_array::<4>()?.into()
+        })
+    }
+
+    fn read_route(&mut self) -> Result<Option<Route>> {
+        let family_bits =
+            self.read_limited_integer("family_bits", (2 << MAX_NEXT_HOP_COUNT) - 1)?;
+        if family_bits == TOMBSTONE_FAMILY_BITS.into() {
+            return Ok(None);
+        }
+        let mut next_hops = [IpAddr::V4(Ipv4Addr::UNSPECIFIED); MAX_NEXT_HOP_COUNT];
+        let next_hop_count = family_bits.checked_ilog2().unwrap_or(0) as usize;
+        for (next_hop, shift) in next_hops.iter_mut().zip((0..next_hop_count).rev()) {
+            *next_hop = self.read_address(family_bits >> shift & 1 == 1)?;
+        }
+        let metric = self.read_limited_integer("metric", u32::MAX as usize)? as u32;
+        Route::new(&next_hops[..next_hop_count], metric).map(Some)
+    }
+
+    /// Reads one record, and refuses every encoding but the canonical one.
+    pub fn read_record(&mut self) -> Result<Record> {
+        let size = usize::from(self.read_byte()?);
+        let mut body = Reader(self.read_bytes(size.saturating_sub(1))?);
+        let kind = body.read_limited_integer("key kind", BOOT_KIND.into())? as u8;
+        let record = if kind == BOOT_KIND {
+            let node_key = body.read_array()?;
+            let height = Height::new(
+                body.read_integer()?,
+                body.read_integer()?,
+                body.read_integer()?,
+            );
+            Record::Boot(
+                node_key,
+                BootRecord {
+                    height,
+                    nonce: body.read_array()?,
+                },
+            )
+        } else {
+            let prefix = Prefix::new(body.read_address(kind == IPV6_KIND)?, body.read_byte()?)?;
+            let entry = Entry {
+                epoch: body.read_integer()?,
+                version: body.read_integer()?,
+                operator_id: body.read_limited_integer("operator_id", u32::MAX as usize)? as u32,
+                route: body.read_route()?,
+            };
+            Record::Route(prefix, entry)
+        };
+        body.check_end()?;
+        Ok(record)
+    }
+}
+
+/// Checks that `bytes` holds canonical records with increasing keys, and returns their number.
+pub(crate) fn validate_records(bytes: &[u8]) -> Result<usize> {
+    let mut reader = Reader(bytes);
+    let mut previous_key: &[u8] = &[];
+    let mut record_count = 0;
+    while !reader.0.is_empty() {
+        let start = reader.0;
+        reader.read_record()?;
+        let key = EncodedRecord::from_start(start).get_key();
+        check_encoding(
+            previous_key < key,
+            "index of an unsorted record",
+            record_count,
+            "increasing keys",
+        )?;
+        previous_key = key;
+        record_count += 1;
+    }
+    Ok(record_count)
+}
+
+/// One valid encoded record, including its size byte.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct EncodedRecord<'a>(pub &'a [u8]);
+
+impl<'a> EncodedRecord<'a> {
+    /// Returns the record at the start of `bytes`.
+    pub fn from_start(bytes: &'a [u8]) -> Self {
+        Self(&bytes[..bytes[0].into()])
+    }
+
+    pub fn get_kind(self) -> u8 {
+        self.0[1]
+    }
+
+    pub fn get_key(self) -> &'a [u8] {
+        &self.0[1..][..KEY_SIZES[usize::from(self.get_kind())]]
+    }
+
+    pub fn to_key(self) -> Key {
+        Key::from_bytes(self.get_key())
+    }
+
+    /// Returns the first 8 bytes of the padded key, which decide most comparisons.
+    pub fn get_key_head(self) -> u64 {
+        let head = u64::from_be_bytes(
+            *self.0[1..]
+                .first_chunk()
+                .expect("a record has at least 11 bytes"),
+        );
+        if self.get_kind() == IPV4_KIND {
+            head & !0xffff
+        } else {
+            head
+        }
+    }
+
+    pub fn compare_keys(self, other: Self) -> Ordering {
+        self.get_key_head()
+            .cmp(&other.get_key_head())
+            .then_with(|| self.get_key().cmp(other.get_key()))
+    }
+
+    pub fn is_in_range(self, range: &KeyRange) -> bool {
+        let head = self.get_key_head();
+        range.start.get_head() < head && head < range.end.get_head()
+            || range.contains_key(&self.to_key())
+    }
+
+    /// Returns the encoded value. Values of one key compare in rank order.
+    pub fn get_value(self) -> &'a [u8] {
+        &self.0[1 + self.get_key().len()..]
+    }
+
+    /// Splits the value into its three leading integers, its next hops, and its metric or nonce.
+    pub fn split_value(self) -> [&'a [u8]; 3] {
+        let value = self.get_value();
+        let integers_size = (0..3).fold(0, |offset, _| offset + get_integer_size(value[offset]));
+        let (integers, rest) = value.split_at(integers_size);
+        if self.get_kind() == BOOT_KIND {
+            return [integers, &[], rest];
+        }
+        let family_bits = Reader(rest).read_integer().expect("the record is valid");
+        let address_bytes = 4 * family_bits.ilog2() + 12 * (family_bits.count_ones() - 1);
+        let (next_hops, metric) = rest.split_at(get_integer_size(rest[0]) + address_bytes as usize);
+        [integers, next_hops, metric]
+    }
+
+    pub fn is_live_route(self) -> bool {
+        self.split_value()[1].len() > 1
+    }
+
+    pub fn is_expired_tombstone(self, minimum_epoch: u64) -> bool {
+        let [integers, next_hops, _] = self.split_value();
+        next_hops == [TOMBSTONE_FAMILY_BITS]
+            && Reader(integers)
+                .read_integer()
+                .is_ok_and(|epoch| epoch < minimum_epoch)
+    }
+
+    pub fn decode(self) -> Record {
+        Reader(self.0).read_record().expect("the record is valid")
+    }
+
+    /// Returns `None` for a boot record.
+    pub fn decode_entry(self) -> Option<(Prefix, Entry)> {
+        match self.decode() {
+            Record::Route(prefix, entry) => Some((prefix, entry)),
+            Record::Boot(..) => None,
+        }
+    }
+}
+
+/// An iterator over concatenated valid records.
+#[derive(Clone, Default)]
+pub(crate) struct EncodedRecords<'a>(pub &'a [u8]);
+
+impl<'a> Iterator for EncodedRecords<'a> {
+    type Item = EncodedRecord<'a>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let size = usize::from(*self.0.first()?);
+        self.0.split_off(..size).map(EncodedRecord)
+    }
+}
+
+/// Merges two sorted sequences and keeps the higher-ranked record of each key.
+pub(crate) fn merge_records<'a>(
+    left: impl Iterator<Item = EncodedRecord<'a>>,
+    right: impl Iterator<Item = EncodedRecord<'a>>,
+) -> impl Iterator<Item = EncodedRecord<'a>> {
+    let (mut left, mut right) = (left.peekable(), right.peekable());
+    std::iter::from_fn(move || {
+        let (Some(&left_record), Some(&right_record)) = (left.peek(), right.peek()) else {
+            return left.next().or_else(|| right.next());
+        };
+        match left_record.compare_keys(right_record) {
+            Ordering::Less => left.next(),
+            Ordering::Greater => right.next(),
+            Ordering::Equal => Some(std::cmp::max_by_key(
+                left.next()?,
+                right.next()?,
+                |record| record.get_value(),
+            )),
+        }
+    })
+}

@@ -1,0 +1,245 @@
+//! Merkle proofs of presence, absence and longest match.
+//!
+//! A proof is the trie in preorder, with each subtree that it does not need replaced by its hash.
+
+use std::{fmt, net::IpAddr};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::encoding::{
+    EncodedRecord, EncodedRecords, MAX_RECORD_BYTES, Reader, check_encoding, validate_records,
+    write_integer,
+};
+use crate::key::{DIGIT_BITS, FAN_OUT, Key, MAX_KEY_BYTES};
+use crate::node::{BRANCH_TAG, MAX_LEAF_RECORD_COUNT, Node, Path, write_branch_header};
+use crate::prefix::iter_covering_prefixes;
+use crate::{Entry, Error, Hash, Prefix, Result, Table};
+
+const FORMAT_VERSION: u8 = 1;
+const LEAF_TAG: u8 = 1;
+const PRUNED_TAG: u8 = 2;
+
+/// An unverified proof. Verification takes time and memory proportional to its size.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proof(Vec<u8>);
+
+impl Table {
+    /// Proves the entry, or the absence, of each of `prefixes`.
+    pub fn prove_prefixes(&self, prefixes: impl IntoIterator<Item = Prefix>) -> Proof {
+        let mut keys: Vec<_> = prefixes
+            .into_iter()
+            .map(|prefix| Key::from_prefix(&prefix))
+            .collect();
+        keys.sort_unstable();
+        self.prove_keys(&keys)
+    }
+
+    /// Proves the longest match of `address`, and that no longer prefix of it has a route.
+    pub fn prove_longest_match(&self, address: IpAddr) -> Proof {
+        let length = self
+            .find_longest_match(address)
+            .map_or(0, |(prefix, _)| prefix.get_length());
+        self.prove_prefixes(
+            iter_covering_prefixes(address).take_while(|prefix| prefix.get_length() >= length),
+        )
+    }
+
+    pub(crate) fn prove_keys(&self, sorted_keys: &[Key]) -> Proof {
+        let mut output = Vec::with_capacity(4096);
+        output.push(FORMAT_VERSION);
+        write_node(&mut output, &self.root, sorted_keys);
+        Proof(output)
+    }
+}
+
+fn write_node(output: &mut Vec<u8>, node: &Node, keys: &[Key]) {
+    if keys.is_empty() {
+        output.push(PRUNED_TAG);
+        output.extend_from_slice(&node.get_hash().0);
+    } else if let Node::Branch(branch) = node {
+        let path = &branch.path;
+        write_branch_header(output, path, &branch.children);
+        // The header alone proves the absence of the keys outside `path`.
+        let is_inside = |key: &Key| path.contains_key(&key.0);
+        let start = keys.iter().position(is_inside).unwrap_or(0);
+        let end = keys
+            .iter()
+            .rposition(is_inside)
+            .map_or(0, |index| index + 1);
+        let mut keys = &keys[start..end];
+        for (digit, child) in branch.children.iter().enumerate() {
+            let child_keys;
+            (child_keys, keys) =
+                keys.split_at(keys.partition_point(|key| path.get_next_digit(&key.0) <= digit));
+            if !child.is_empty() {
+                write_node(output, child, child_keys);
+            }
+        }
+    } else {
+        let records = node.iter_leaf_records().0;
+        output.push(LEAF_TAG);
+        write_integer(output, records.len() as u64);
+        output.extend_from_slice(records);
+    }
+}
+
+impl Proof {
+    pub fn from_bytes(bytes: Vec<u8>) -> Self {
+        Self(bytes)
+    }
+
+    /// Returns the bytes that `docs/table-format.md` specifies. Borsh prepends their size.
+    pub fn get_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    pub fn verify(&self, root: &Hash) -> Result<VerifiedProof> {
+        let mut reader = Reader(&self.0);
+        reader.read_format_version("proof", FORMAT_VERSION)?;
+        let mut proof = VerifiedProof {
+            records: Vec::new(),
+            record_offsets: Vec::new(),
+            pruned_subtrees: Vec::new(),
+        };
+        let actual_root = proof.read_node(&mut reader, Path::ROOT, &mut Vec::new())?;
+        reader.check_end()?;
+        if actual_root != *root {
+            return Err(Error::RootMismatch {
+                actual_root,
+                expected_root: *root,
+            });
+        }
+        // The caller may not have authenticated `root` yet, so the records are still untrusted.
+        proof
+            .record_offsets
+            .reserve(validate_records(&proof.records)?);
+        let mut offset = 0;
+        for record in EncodedRecords(&proof.records) {
+            proof.record_offsets.push(offset);
+            offset += record.0.len();
+        }
+        Ok(proof)
+    }
+}
+
+/// The part of a table that a proof reveals: every key outside its pruned subtrees.
+#[derive(Clone)]
+pub struct VerifiedProof {
+    pub(crate) records: Vec<u8>,
+    record_offsets: Vec<usize>,
+    /// Disjoint and in key order.
+    pub(crate) pruned_subtrees: Vec<(Path, Hash)>,
+}
+
+impl VerifiedProof {
+    /// Reads the subtree at `position` and returns its hash. Every level extends `position`, so
+    /// the key size bounds the recursion.
+    fn read_node(
+        &mut self,
+        reader: &mut Reader,
+        position: Path,
+        buffer: &mut Vec<u8>,
+    ) -> Result<Hash> {
+        match reader.read_limited_integer("proof node tag", PRUNED_TAG.into())? as u8 {
+            BRANCH_TAG => self.read_branch(reader, position, buffer),
+            LEAF_TAG => {
+                let size = reader
+                    .read_limited_integer("leaf size", MAX_LEAF_RECORD_COUNT * MAX_RECORD_BYTES)?;
+                let records = reader.read_bytes(size)?;
+                // Whole records only: the hashed bytes of a branch must not pass as a leaf.
+                let mut remainder = Reader(records);
+                while let Some(&record_size) = remainder.0.first() {
+                    check_encoding(record_size != BRANCH_TAG, "record size", 0, "at least 11")?;
+                    remainder.read_bytes(record_size.into())?;
+                }
+                self.records.extend_from_slice(records);
+                Ok(Hash::compute(records))
+            }
+            _ => {
+                let hash = Hash(reader.read_array()?);
+                self.pruned_subtrees.push((position, hash));
+                Ok(hash)
+            }
+        }
+    }
+
+    fn read_branch(
+        &mut self,
+        reader: &mut Reader,
+        position: Path,
+        buffer: &mut Vec<u8>,
+    ) -> Result<Hash> {
+        let digit_count = reader
+            .read_limited_integer("branch digit_count", MAX_KEY_BYTES * 8 / DIGIT_BITS - 1)?;
+        let child_bitmap =
+            reader.read_limited_integer("branch child_bitmap", (1 << FAN_OUT) - 1)?;
+        let digits = reader.read_bytes((digit_count * DIGIT_BITS).div_ceil(8))?;
+        let path = Path::new(digits, digit_count);
+        let is_nested = digit_count >= position.get_digit_count()
+            && position.contains_key(&path.get_first_key().0);
+        check_encoding(
+            is_nested,
+            "branch digit_count",
+            digit_count,
+            "a path that extends its parent's path",
+        )?;
+
+        let start = buffer.len();
+        buffer.extend_from_slice(&[BRANCH_TAG, digit_count as u8, child_bitmap as u8]);
+        buffer.extend_from_slice(digits);
+        for digit in (0..FAN_OUT).filter(|digit| child_bitmap >> digit & 1 == 1) {
+            let hash = self.read_node(reader, path.append_digit(digit), buffer)?;
+            buffer.extend_from_slice(&hash.0);
+        }
+        let hash = Hash::compute(&buffer[start..]);
+        buffer.truncate(start);
+        Ok(hash)
+    }
+
+    /// Returns `None` if `prefix` is proven absent, and an error if the proof does not cover it.
+    pub fn get_entry(&self, prefix: &Prefix) -> Result<Option<Entry>> {
+        let key = Key::from_prefix(prefix);
+        let preceding_count = self
+            .pruned_subtrees
+            .partition_point(|(path, _)| *path.get_first_key() <= key);
+        if self.pruned_subtrees[..preceding_count]
+            .last()
+            .is_some_and(|(path, _)| path.contains_key(&key.0))
+        {
+            return Err(Error::IncompleteProof {
+                subject: format!("prefix {prefix}"),
+            });
+        }
+        let get_record = |offset: usize| EncodedRecord::from_start(&self.records[offset..]);
+        let index = self
+            .record_offsets
+            .binary_search_by_key(&key.get_bytes(), |&offset| get_record(offset).get_key());
+        Ok(index
+            .ok()
+            .and_then(|index| get_record(self.record_offsets[index]).decode_entry())
+            .map(|(_, entry)| entry))
+    }
+
+    /// Returns `None` if it is proven that no route contains `address`, and an error if the proof
+    /// does not cover a prefix that could change the answer.
+    pub fn find_longest_match(&self, address: IpAddr) -> Result<Option<(Prefix, Entry)>> {
+        for prefix in iter_covering_prefixes(address) {
+            if let Some(entry) = self
+                .get_entry(&prefix)?
+                .filter(|entry| entry.route.is_some())
+            {
+                return Ok(Some((prefix, entry)));
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl fmt::Debug for VerifiedProof {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("VerifiedProof")
+            .field("record_count", &self.record_offsets.len())
+            .finish_non_exhaustive()
+    }
+}

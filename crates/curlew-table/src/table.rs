@@ -1,0 +1,233 @@
+//! The immutable table and its lattice operations (`docs/protocol.md` section 2).
+
+use std::{fmt, net::IpAddr};
+
+use crate::delta::{encode_records, sort_records};
+use crate::diff::iter_undominated;
+use crate::encoding::EncodedRecord;
+use crate::key::Key;
+use crate::node::Node;
+use crate::prefix::iter_covering_prefixes;
+use crate::{BootRecord, Delta, Entry, Hash, KeyRange, NodeKey, Prefix, Record, Route, join};
+
+/// A longer input is joined in batches of this many records, which bounds temporary memory.
+const MAX_BATCH_RECORD_COUNT: usize = 1 << 16;
+/// The largest number of ranges that [`Table::split_key_space`] returns.
+pub const MAX_KEY_RANGE_COUNT: usize = 4096;
+
+/// A map from each key to its highest-ranked record. Clones share all memory, and the root
+/// depends on the contents alone.
+#[derive(Clone, Default)]
+pub struct Table {
+    pub(crate) root: Node,
+}
+
+impl Table {
+    pub fn get_root(&self) -> Hash {
+        self.root.get_hash()
+    }
+
+    /// Returns the number of prefixes that have a route.
+    pub fn get_route_count(&self) -> usize {
+        self.root
+            .get_summary()
+            .map_or(0, |summary| summary.route_count as usize)
+    }
+
+    /// Returns the number of prefixes that have a route or a tombstone.
+    pub fn get_entry_count(&self) -> usize {
+        self.get_record_count() - self.root.count_boot_records()
+    }
+
+    /// Returns the number of routes, tombstones and boot records.
+    pub fn get_record_count(&self) -> usize {
+        self.root.get_record_count()
+    }
+
+    pub fn get_entry(&self, prefix: &Prefix) -> Option<Entry> {
+        Some(
+            self.root
+                .find_record(&Key::from_prefix(prefix))?
+                .decode_entry()?
+                .1,
+        )
+    }
+
+    pub fn get_boot_record(&self, node_key: &NodeKey) -> Option<BootRecord> {
+        match self
+            .root
+            .find_record(&Key::from_node_key(node_key))?
+            .decode()
+        {
+            Record::Boot(_, boot_record) => Some(boot_record),
+            Record::Route(..) => None,
+        }
+    }
+
+    /// Returns the most specific prefix that contains `address` and has a route.
+    pub fn find_longest_match(&self, address: IpAddr) -> Option<(Prefix, Entry)> {
+        iter_covering_prefixes(address)
+            .filter_map(|prefix| self.root.find_record(&Key::from_prefix(&prefix)))
+            .find(|record| record.is_live_route())?
+            .decode_entry()
+    }
+
+    /// Returns all records in key order.
+    pub fn iter(&self) -> impl Iterator<Item = Record> + '_ {
+        self.root
+            .iter_records(KeyRange::FULL)
+            .map(EncodedRecord::decode)
+    }
+
+    /// Returns the prefixes that have a route, in key order.
+    pub fn iter_routes(&self) -> impl Iterator<Item = (Prefix, Route)> + '_ {
+        self.root
+            .iter_records(KeyRange::FULL)
+            .filter_map(EncodedRecord::decode_entry)
+            .filter_map(|(prefix, entry)| Some((prefix, entry.route?)))
+    }
+
+    /// Returns the join with `records`, which may be unsorted and may repeat keys.
+    #[must_use]
+    pub fn join_records(&self, records: impl IntoIterator<Item = Record>) -> Table {
+        let mut records = records.into_iter().fuse();
+        let mut table = self.clone();
+        loop {
+            let bytes = encode_records(records.by_ref().take(MAX_BATCH_RECORD_COUNT));
+            if bytes.is_empty() {
+                return table;
+            }
+            table = table.join_sorted(&sort_records(&bytes));
+        }
+    }
+
+    /// Equals `join_records(delta.iter())`, but does not decode or sort the records.
+    #[must_use]
+    pub fn join_delta(&self, delta: &Delta) -> Table {
+        self.join_in_batches(delta.iter_encoded())
+    }
+
+    #[must_use]
+    pub fn join(&self, other: &Table) -> Table {
+        if other.dominates(self) {
+            return other.clone();
+        }
+        self.join_in_batches(iter_undominated(&other.root, &self.root))
+    }
+
+    fn join_in_batches<'a>(
+        &self,
+        mut sorted_records: impl Iterator<Item = EncodedRecord<'a>>,
+    ) -> Table {
+        let mut table = self.clone();
+        loop {
+            let batch: Vec<_> = sorted_records
+                .by_ref()
+                .take(MAX_BATCH_RECORD_COUNT)
+                .collect();
+            if batch.is_empty() {
+                return table;
+            }
+            table = table.join_sorted(&batch);
+        }
+    }
+
+    fn join_sorted(&self, records: &[EncodedRecord]) -> Table {
+        Table {
+            root: join::join_sorted(&self.root, records),
+        }
+    }
+
+    /// Returns whether `other <= self` in the lattice.
+    pub fn dominates(&self, other: &Table) -> bool {
+        self.get_record_count() >= other.get_record_count()
+            && iter_undominated(&other.root, &self.root).next().is_none()
+    }
+
+    /// Returns whether this table holds `record` or a higher-ranked record of its key.
+    pub fn dominates_record(&self, record: &Record) -> bool {
+        match record {
+            Record::Route(prefix, entry) => self.get_entry(prefix).as_ref() >= Some(entry),
+            Record::Boot(node_key, boot_record) => {
+                self.get_boot_record(node_key) >= Some(*boot_record)
+            }
+        }
+    }
+
+    /// Returns the records of this table that `older` does not dominate.
+    pub fn diff(&self, older: &Table) -> Delta {
+        Delta::from_sorted(iter_undominated(&self.root, &older.root))
+    }
+
+    /// Omits the tombstones of epochs below `minimum_epoch` (`docs/protocol.md` section 10).
+    #[must_use]
+    pub fn remove_tombstones(&self, minimum_epoch: u64) -> Table {
+        Table {
+            root: join::remove_tombstones(&self.root, minimum_epoch, &mut Vec::new()),
+        }
+    }
+
+    /// Returns the first `max_record_count` records of `range`, and the remainder of `range` if it
+    /// holds more records.
+    pub fn read_range(
+        &self,
+        range: KeyRange,
+        max_record_count: usize,
+    ) -> (Delta, Option<KeyRange>) {
+        let mut records = self.root.iter_records(range);
+        let delta = Delta::from_sorted(records.by_ref().take(max_record_count));
+        (
+            delta,
+            records
+                .next()
+                .and_then(|record| KeyRange::new(record.to_key(), range.end)),
+        )
+    }
+
+    /// Partitions [`KeyRange::FULL`] into 1 to `part_count` ranges with about equal record counts.
+    /// A small table yields fewer ranges. Check a peer's ranges with [`KeyRange::is_partitioned_by`].
+    pub fn split_key_space(&self, part_count: usize) -> Vec<KeyRange> {
+        let part_size = self
+            .get_record_count()
+            .div_ceil(part_count.clamp(1, MAX_KEY_RANGE_COUNT));
+        let mut ranges = Vec::new();
+        let (mut start, mut record_count) = (Key::MIN, 0);
+        for subtree in self.root.iter_subtrees(KeyRange::FULL, part_size / 16) {
+            if record_count >= (ranges.len() + 1) * part_size {
+                let end = subtree.get_lower_bound();
+                ranges.push(KeyRange { start, end });
+                start = end;
+            }
+            record_count += subtree.get_record_count();
+        }
+        ranges.push(KeyRange {
+            start,
+            end: Key::MAX,
+        });
+        ranges
+    }
+}
+
+impl FromIterator<Record> for Table {
+    fn from_iter<I: IntoIterator<Item = Record>>(records: I) -> Self {
+        Self::default().join_records(records)
+    }
+}
+
+impl PartialEq for Table {
+    fn eq(&self, other: &Self) -> bool {
+        self.get_root() == other.get_root()
+    }
+}
+
+impl Eq for Table {}
+
+impl fmt::Debug for Table {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("Table")
+            .field("root", &self.get_root())
+            .field("record_count", &self.get_record_count())
+            .finish()
+    }
+}

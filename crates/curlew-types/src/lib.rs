@@ -1,3 +1,66 @@
-//! Cluster file, keys, requests, certificates and receipts: encoding and verification.
+//! Cluster file, keys, requests, certificates and receipts: encoding and verification. No I/O.
+//!
+//! Each signed object has a wire type, which anyone can decode, and a verified type, which only
+//! its `verify_*` function constructs. `docs/formats.md` specifies the bytes.
 
+mod certificate;
+mod cluster;
+mod crypto;
+mod error;
+mod evidence;
 pub mod frame;
+pub mod genesis;
+mod history;
+mod keys;
+mod node_set;
+mod proposal;
+mod receipt;
+mod request;
+mod term;
+mod text;
+mod view;
+
+pub use certificate::{
+    Certificate, Header, PartialCertificate, Vote, WireCertificate, verify_certificate,
+};
+pub use cluster::{
+    AdministratorSignature, Beacon, Cluster, ClusterFile, DerCertificate, NodeInfo, OperatorInfo,
+    compute_max_faulty_count, compute_quorum,
+};
+pub use crypto::{
+    BlsPublicKey, BlsSignature, Domain, OperatorSignature, PublicKey, Signature, Signer, Verifier,
+};
+pub use curlew_table::{Hash, Height, NodeKey};
+pub use error::{Error, Result};
+pub use evidence::Evidence;
+pub use history::ViewHistory;
+pub use keys::{AdministratorKey, BeaconShare, NodeKeys, OperatorKey, deal_beacon};
+pub use node_set::NodeSet;
+pub use proposal::{SignedProposal, compute_batch_hash};
+pub use receipt::{Outcome, Receipt, VerifiedReceipt};
+pub use request::{
+    Author, MAX_REQUEST_BYTES, MAX_REQUEST_UPDATE_COUNT, Request, WireRequest, sign_boot_request,
+    sign_request, sign_request_with, verify_request, verify_requests,
+};
+pub use term::{
+    TermCertificate, TermVote, WireTermCertificate, combine_term_votes, verify_term_certificate,
+};
+pub use text::FORMAT_VERSION;
+pub use view::{Adoption, Change, View, merge_changes};
+
+/// Index into [`ClusterFile::nodes`].
+pub type NodeIndex = u16;
+/// Index into [`ClusterFile::regions`].
+pub type RegionIndex = usize;
+/// [`OperatorInfo::id`]: stable across epochs, and part of each entry's rank.
+pub type OperatorId = u32;
+/// SHA-256 of a request's bytes, signature included.
+pub type RequestId = Hash;
+
+/// Maximum number of nodes in a cluster: the width of a [`NodeSet`].
+pub const MAX_NODE_COUNT: usize = 256;
+
+/// Returns the borsh encoding of `value`.
+pub fn encode_borsh(value: &impl borsh::BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("writing to a Vec cannot fail")
+}

@@ -1,0 +1,119 @@
+//! The fields of the cluster file. Their order defines its hash.
+
+use std::net::SocketAddr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use curlew_table::Prefix;
+use serde::{Deserialize, Serialize};
+
+use crate::text::{format_toml, parse_toml};
+use crate::{
+    AdministratorKey, BlsPublicKey, BlsSignature, Domain, Hash, NodeKey, OperatorId, PublicKey,
+    RegionIndex, Result, Signature, encode_borsh,
+};
+
+/// The membership and keys of one epoch, not yet validated: see [`crate::Cluster`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterFile {
+    pub format_version: u32,
+    /// Random, and equal in all epochs. Request signatures are bound to it.
+    pub cluster_id: Hash,
+    /// The first epoch is 1.
+    pub epoch: u64,
+    /// Hash of the previous epoch's file; `None` in epoch 1.
+    pub previous_hash: Option<Hash>,
+    /// Root of the table at height (epoch, 0, 0).
+    pub starting_root: Hash,
+    /// Requests of earlier epochs are expired.
+    pub minimum_request_epoch: u64,
+    /// Table size, tombstones included, past which admission refuses new prefixes.
+    pub max_entry_count: u64,
+    pub regions: Vec<String>,
+    /// The authorities that issue client and edge relay credentials.
+    pub client_ca_certificates: Vec<DerCertificate>,
+    /// SHA-256 of the SubjectPublicKeyInfo of each revoked credential.
+    pub revoked_credentials: Vec<Hash>,
+    pub administrator_keys: Vec<PublicKey>,
+    /// Number of `administrator_keys` that must sign: more than half.
+    pub administrator_threshold: u32,
+    pub beacon: Beacon,
+    pub nodes: Vec<NodeInfo>,
+    pub operators: Vec<OperatorInfo>,
+    /// Signatures on the hash of all preceding fields.
+    #[serde(default)]
+    pub signatures: Vec<AdministratorSignature>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeInfo {
+    pub name: String,
+    pub region: RegionIndex,
+    /// UDP address for QUIC between nodes.
+    pub peer_address: SocketAddr,
+    /// TCP address of the gRPC API.
+    pub api_address: SocketAddr,
+    #[serde(with = "hex::serde")]
+    pub identity_key: NodeKey,
+    pub vote_key: BlsPublicKey,
+    pub proof_of_possession: BlsSignature,
+    /// The boot nonce with which the node skips the fence (`docs/protocol.md` section 10).
+    pub boot_nonce: Option<[u8; 16]>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OperatorInfo {
+    pub id: OperatorId,
+    pub name: String,
+    pub public_key: PublicKey,
+    /// The operator may update these prefixes and all that they contain.
+    pub scopes: Vec<Prefix>,
+    /// Applies at admission only, never to validity.
+    pub max_updates_per_second: u32,
+}
+
+/// Public data of the threshold key that signs term certificates.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Beacon {
+    pub public_key: BlsPublicKey,
+    /// One key per node, by node index.
+    pub share_keys: Vec<BlsPublicKey>,
+}
+
+/// An X.509 certificate, which this crate does not parse.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct DerCertificate(#[serde(with = "hex::serde")] pub Vec<u8>);
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AdministratorSignature {
+    pub public_key: PublicKey,
+    pub signature: Signature,
+}
+
+impl ClusterFile {
+    pub fn from_toml(text: &str) -> Result<Self> {
+        parse_toml("cluster file", text)
+    }
+
+    pub fn to_toml(&self) -> String {
+        format_toml(self)
+    }
+
+    /// SHA-256 of the borsh encoding without `signatures`, the last field.
+    pub fn compute_hash(&self) -> Hash {
+        let bytes = encode_borsh(self);
+        Hash::compute(&bytes[..bytes.len() - encode_borsh(&self.signatures).len()])
+    }
+
+    /// Signs the current contents, replacing any earlier signature of `key`.
+    pub fn add_signature(&mut self, key: &AdministratorKey) {
+        let signed = key.sign_message(Domain::ClusterFile, &self.compute_hash().0);
+        self.signatures
+            .retain(|other| other.public_key != signed.public_key);
+        self.signatures.push(signed);
+    }
+}

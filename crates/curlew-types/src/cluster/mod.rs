@@ -1,0 +1,274 @@
+//! The validated cluster file.
+
+mod file;
+mod validation;
+
+use std::collections::HashMap;
+use std::fmt;
+use std::sync::Arc;
+
+pub use file::{
+    AdministratorSignature, Beacon, ClusterFile, DerCertificate, NodeInfo, OperatorInfo,
+};
+use validation::check_range;
+pub(crate) use validation::{build_field_error, check_node_count};
+
+use crate::crypto::{ClusterVerifier, ed25519};
+use crate::{
+    BeaconShare, Domain, Error, Hash, Height, NodeIndex, NodeKey, NodeKeys, NodeSet, OperatorId,
+    PublicKey, RegionIndex, Result, Verifier,
+};
+
+/// f in `docs/protocol.md` section 1.
+pub fn compute_max_faulty_count(node_count: usize) -> usize {
+    node_count.saturating_sub(1) / 3
+}
+
+/// q in `docs/protocol.md` section 1: any two sets of q nodes share more than f.
+pub fn compute_quorum(node_count: usize) -> usize {
+    (node_count + compute_max_faulty_count(node_count)) / 2 + 1
+}
+
+/// A cluster file with valid fields, signed by the threshold of its own administrator keys.
+#[derive(Clone)]
+pub struct Cluster {
+    file: Arc<ClusterFile>,
+    hash: Hash,
+    all_nodes: NodeSet,
+    region_nodes: Vec<NodeSet>,
+    operator_indexes: HashMap<OperatorId, usize>,
+    verifier: Arc<dyn Verifier>,
+}
+
+impl Cluster {
+    /// Validates `file`, except for the slow checks of [`Self::verify_keys`].
+    pub fn new(file: ClusterFile) -> Result<Self> {
+        validation::check_fields(&file)?;
+        let mut region_nodes = vec![NodeSet::default(); file.regions.len()];
+        for (index, node) in file.nodes.iter().enumerate() {
+            region_nodes[node.region].insert(index as NodeIndex);
+        }
+        let cluster = Self {
+            hash: file.compute_hash(),
+            all_nodes: (0..file.nodes.len() as NodeIndex).collect(),
+            region_nodes,
+            operator_indexes: file
+                .operators
+                .iter()
+                .map(|operator| operator.id)
+                .zip(0..)
+                .collect(),
+            verifier: Arc::new(ClusterVerifier::new(&file)?),
+            file: Arc::new(file),
+        };
+        cluster.verify_file_signatures(&cluster)?;
+        Ok(cluster)
+    }
+
+    pub fn from_toml(text: &str) -> Result<Self> {
+        Self::new(ClusterFile::from_toml(text)?)
+    }
+
+    pub fn to_toml(&self) -> String {
+        self.file.to_toml()
+    }
+
+    /// Checks each vote key's subgroup and proof of possession, and each Ed25519 key's order.
+    ///
+    /// The administrator calls this before releasing a file, and each node at start. Clients rely on
+    /// the administrator's signature, as they do for the choice of keys.
+    pub fn verify_keys(&self) -> Result<()> {
+        validation::verify_keys(&self.file)
+    }
+
+    /// Returns the index of the node whose three public keys match `keys`.
+    pub fn check_node_keys(&self, keys: &NodeKeys) -> Result<NodeIndex> {
+        let identity_key = PublicKey(keys.get_identity_key());
+        let node = (self.find_node(&identity_key.0)).ok_or_else(|| {
+            Error::KeyMismatch(format!("no node has identity_key {identity_key}"))
+        })?;
+        if keys.get_vote_key() != self.get_node(node).vote_key {
+            return Err(Error::KeyMismatch(format!(
+                "vote_secret is not the secret of nodes[{node}].vote_key"
+            )));
+        }
+        let share_key = keys.get_beacon_share().map(BeaconShare::get_public_key);
+        if share_key != Some(self.file.beacon.share_keys[usize::from(node)]) {
+            return Err(Error::KeyMismatch(format!(
+                "beacon_share is missing or not the secret of beacon.share_keys[{node}]"
+            )));
+        }
+        Ok(node)
+    }
+
+    /// Checks that `administrator_threshold` distinct administrator keys signed `message`.
+    pub fn verify_administrator_signatures(
+        &self,
+        domain: Domain,
+        message: &[u8],
+        signatures: &[AdministratorSignature],
+    ) -> Result<()> {
+        let valid_count = (self.file.administrator_keys.iter())
+            .filter_map(|key| signatures.iter().find(|signed| signed.public_key == *key))
+            .filter(|signed| {
+                ed25519::verify_message(signed.public_key, domain, message, &signed.signature)
+            })
+            .count();
+        let threshold = self.file.administrator_threshold;
+        if valid_count < threshold as usize {
+            return Err(build_field_error(
+                "signatures",
+                format!(
+                    "valid for {valid_count} administrator_keys of epoch {}",
+                    self.get_epoch()
+                ),
+                format!("at least administrator_threshold {threshold}"),
+            ));
+        }
+        Ok(())
+    }
+
+    fn verify_file_signatures(&self, signed: &Cluster) -> Result<()> {
+        self.verify_administrator_signatures(
+            Domain::ClusterFile,
+            &signed.hash.0,
+            &signed.file.signatures,
+        )
+    }
+
+    /// Checks that `next` is the file of the following epoch, signed by this epoch's administrators.
+    pub fn verify_successor(&self, next: &Cluster) -> Result<()> {
+        let (file, epoch) = (&next.file, self.get_epoch() + 1);
+        check_range(
+            "cluster_id",
+            file.cluster_id,
+            self.file.cluster_id,
+            self.file.cluster_id,
+        )?;
+        check_range("epoch", file.epoch, epoch, epoch)?;
+        check_range(
+            "previous_hash",
+            file.previous_hash.unwrap_or(Hash([0; 32])),
+            self.hash,
+            self.hash,
+        )?;
+        check_range(
+            "minimum_request_epoch",
+            file.minimum_request_epoch,
+            self.file.minimum_request_epoch,
+            epoch,
+        )?;
+        self.verify_file_signatures(next)
+    }
+
+    /// Checks that a message's `cluster_hash` names this file.
+    pub fn check_hash(&self, cluster_hash: Hash) -> Result<()> {
+        if cluster_hash != self.hash {
+            return Err(Error::ClusterMismatch {
+                actual: cluster_hash,
+                expected: self.hash,
+            });
+        }
+        Ok(())
+    }
+
+    /// Checks that a `node` index from untrusted input is in range.
+    pub fn check_node(&self, node: NodeIndex) -> Result<()> {
+        if !self.all_nodes.contains(node) {
+            return Err(Error::UnknownNode {
+                node,
+                node_count: self.get_node_count(),
+            });
+        }
+        Ok(())
+    }
+
+    pub fn get_file(&self) -> &ClusterFile {
+        &self.file
+    }
+
+    pub fn get_hash(&self) -> Hash {
+        self.hash
+    }
+
+    pub fn get_epoch(&self) -> u64 {
+        self.file.epoch
+    }
+
+    /// The height of the table whose root is `starting_root`.
+    pub fn get_starting_height(&self) -> Height {
+        Height {
+            epoch: self.file.epoch,
+            term: 0,
+            sequence: 0,
+        }
+    }
+
+    pub fn get_node_count(&self) -> usize {
+        self.file.nodes.len()
+    }
+
+    pub fn get_quorum(&self) -> usize {
+        compute_quorum(self.get_node_count())
+    }
+
+    pub fn get_max_faulty_count(&self) -> usize {
+        compute_max_faulty_count(self.get_node_count())
+    }
+
+    pub fn get_all_nodes(&self) -> NodeSet {
+        self.all_nodes
+    }
+
+    /// Panics if `node` is out of range: see [`Self::check_node`].
+    pub fn get_node(&self, node: NodeIndex) -> &NodeInfo {
+        &self.file.nodes[usize::from(node)]
+    }
+
+    pub fn find_node(&self, identity_key: &NodeKey) -> Option<NodeIndex> {
+        self.all_nodes
+            .iter()
+            .find(|&node| self.get_node(node).identity_key == *identity_key)
+    }
+
+    pub fn get_region_count(&self) -> usize {
+        self.region_nodes.len()
+    }
+
+    /// Panics if `node` is out of range: see [`Self::check_node`].
+    pub fn get_region(&self, node: NodeIndex) -> RegionIndex {
+        self.get_node(node).region
+    }
+
+    /// Empty only if `region` is out of range.
+    pub fn get_region_nodes(&self, region: RegionIndex) -> NodeSet {
+        self.region_nodes.get(region).copied().unwrap_or_default()
+    }
+
+    pub fn get_operator(&self, operator_id: OperatorId) -> Option<&OperatorInfo> {
+        self.operator_indexes
+            .get(&operator_id)
+            .map(|&index| &self.file.operators[index])
+    }
+
+    pub fn get_verifier(&self) -> &dyn Verifier {
+        &*self.verifier
+    }
+
+    /// Returns a copy that checks signatures with `verifier`, for simulation with a cheaper scheme.
+    pub fn with_verifier(&self, verifier: Arc<dyn Verifier>) -> Self {
+        Self {
+            verifier,
+            ..self.clone()
+        }
+    }
+}
+
+impl fmt::Debug for Cluster {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        (formatter.debug_struct("Cluster"))
+            .field("epoch", &self.get_epoch())
+            .field("hash", &self.hash)
+            .finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,123 @@
+//! BLS signatures with signatures in G1 and keys in G2 (`min_sig`).
+
+use blst::min_sig::{AggregateSignature, PublicKey, SecretKey, Signature};
+use blst::{BLST_ERROR, MultiPoint, blst_fp12, blst_scalar};
+use blstrs::{G1Affine, G1Projective, G2Affine};
+use group::CurveAffine;
+use rand::{CryptoRng, RngExt};
+
+use super::{BlsPublicKey, BlsSignature, Domain};
+
+/// Width of the random weights in batch verification. A bad batch passes with probability 2^-64.
+const WEIGHT_BITS: usize = 64;
+
+pub(crate) fn generate_key(rng: &mut impl CryptoRng) -> SecretKey {
+    SecretKey::key_gen(&rng.random::<[u8; 32]>(), &[]).expect("the key material has 32 bytes")
+}
+
+pub(crate) fn get_public_key(key: &SecretKey) -> BlsPublicKey {
+    BlsPublicKey(key.sk_to_pk().serialize())
+}
+
+pub(crate) fn sign_message(key: &SecretKey, domain: Domain, message: &[u8]) -> BlsSignature {
+    BlsSignature(key.sign(message, domain.get_tag(), &[]).serialize())
+}
+
+/// Accepts a curve point other than the identity. Does not check the subgroup.
+pub(crate) fn decode_key(key: &BlsPublicKey) -> Option<PublicKey> {
+    PublicKey::deserialize(&key.0)
+        .ok()
+        .filter(|key| *key != PublicKey::default())
+}
+
+/// Accepts the canonical encoding of a curve point. Does not check the subgroup.
+pub(crate) fn decode_signature(signature: &BlsSignature) -> Option<Signature> {
+    Signature::deserialize(&signature.0).ok()
+}
+
+/// The sum gets its subgroup check when it is verified, so the terms need none.
+pub(crate) fn aggregate_signatures(signatures: &[BlsSignature]) -> Option<BlsSignature> {
+    let points = signatures
+        .iter()
+        .map(decode_signature)
+        .collect::<Option<Vec<_>>>()?;
+    (!points.is_empty()).then(|| encode_aggregate(points.add()))
+}
+
+pub(crate) fn encode_aggregate(aggregate: AggregateSignature) -> BlsSignature {
+    BlsSignature(aggregate.to_signature().serialize())
+}
+
+/// Checks `e(signature, -generator) * e(hash(message), key) = 1`.
+///
+/// `Signature::verify` runs two separate Miller loops; one loop over both pairs shares the squarings.
+pub(crate) fn verify_signature(
+    key: &PublicKey,
+    domain: Domain,
+    message: &[u8],
+    signature: &Signature,
+) -> bool {
+    if *key == PublicKey::default() || signature.validate(true).is_err() {
+        return false;
+    }
+    let hash = G1Affine::from(G1Projective::hash_to_curve(message, domain.get_tag(), &[]));
+    let keys = [*(-G2Affine::generator()).as_ref(), (*key).into()];
+    let points = [(*signature).into(), *hash.as_ref()];
+    // The default of `blst_fp12` is one.
+    blst_fp12::miller_loop_n(&keys, &points).final_exp() == blst_fp12::default()
+}
+
+/// Checks each of `signatures` on one `message` against the key at its index, with one pairing.
+/// Random weights keep the errors of two signatures from canceling.
+pub(crate) fn verify_each(
+    keys: &[PublicKey],
+    domain: Domain,
+    message: &[u8],
+    signatures: &[Signature],
+) -> bool {
+    match (keys, signatures) {
+        ([], []) => true,
+        ([key], [signature]) => verify_signature(key, domain, message, signature),
+        _ => {
+            let mut weights = vec![0u8; keys.len() * WEIGHT_BITS / 8];
+            rand::fill(&mut weights[..]);
+            signatures.iter().all(Signature::subgroup_check) && {
+                let key = keys.mult(&weights, WEIGHT_BITS).to_public_key();
+                let signature = signatures.mult(&weights, WEIGHT_BITS).to_signature();
+                verify_signature(&key, domain, message, &signature)
+            }
+        }
+    }
+}
+
+pub(crate) fn prove_possession(key: &SecretKey) -> BlsSignature {
+    sign_message(key, Domain::ProofOfPossession, &get_public_key(key).0)
+}
+
+/// Checks all proofs of possession in one batch, with subgroup checks of keys and proofs.
+pub(crate) fn verify_possession(proofs: &[(BlsPublicKey, BlsSignature)]) -> bool {
+    let decoded = proofs
+        .iter()
+        .map(|(key, proof)| decode_key(key).zip(decode_signature(proof)));
+    let Some(decoded) = decoded.collect::<Option<Vec<_>>>() else {
+        return false;
+    };
+    let (keys, signatures): (Vec<_>, Vec<_>) =
+        decoded.iter().map(|(key, proof)| (key, proof)).unzip();
+    let messages: Vec<&[u8]> = proofs.iter().map(|(key, _)| &key.0[..]).collect();
+    let mut weights = vec![blst_scalar::default(); proofs.len()];
+    for weight in &mut weights {
+        rand::fill(&mut weight.b[..WEIGHT_BITS / 8]);
+    }
+    let tag = Domain::ProofOfPossession.get_tag();
+    Signature::verify_multiple_aggregate_signatures(
+        &messages,
+        tag,
+        &keys,
+        true,
+        &signatures,
+        true,
+        &weights,
+        WEIGHT_BITS,
+    ) == BLST_ERROR::BLST_SUCCESS
+}

@@ -1,0 +1,45 @@
+//! Ed25519 under the ZIP-215 rules, by which single and batch verification agree.
+
+use ed25519_zebra::{SigningKey, VerificationKey, batch};
+
+use super::{Domain, PublicKey, Signature};
+
+fn prefix_tag(domain: Domain, message: &[u8]) -> Vec<u8> {
+    [domain.get_tag(), message].concat()
+}
+
+pub(crate) fn get_public_key(key: &SigningKey) -> PublicKey {
+    PublicKey(VerificationKey::from(key).into())
+}
+
+pub(crate) fn sign_message(key: &SigningKey, domain: Domain, message: &[u8]) -> Signature {
+    Signature(key.sign(&prefix_tag(domain, message)).to_bytes())
+}
+
+pub(crate) fn build_item(
+    key: PublicKey,
+    domain: Domain,
+    message: &[u8],
+    signature: &Signature,
+) -> batch::Item {
+    let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
+    (key.0.into(), signature, &prefix_tag(domain, message)).into()
+}
+
+pub(crate) fn verify_message(
+    key: PublicKey,
+    domain: Domain,
+    message: &[u8],
+    signature: &Signature,
+) -> bool {
+    build_item(key, domain, message, signature)
+        .verify_single()
+        .is_ok()
+}
+
+/// Whether `key` is a curve point of large order. ZIP-215 accepts the all-zero signature on every
+/// message under exactly the keys of small order, such as an all-zero placeholder.
+pub(crate) fn is_valid_key(key: PublicKey) -> bool {
+    let zero = ed25519_zebra::Signature::from_bytes(&[0; 64]);
+    VerificationKey::try_from(key.0).is_ok_and(|key| key.verify(&zero, b"").is_err())
+}

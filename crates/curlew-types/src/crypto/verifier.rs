@@ -1,0 +1,147 @@
+use std::collections::HashMap;
+
+use blst::MultiPoint;
+use blst::min_sig::{self, AggregatePublicKey};
+
+use super::{
+    BlsPublicKey, BlsSignature, Domain, OperatorSignature, PublicKey, Signature, Verifier, bls,
+    ed25519, threshold,
+};
+use crate::cluster::build_field_error;
+use crate::{ClusterFile, NodeIndex, NodeSet, OperatorId, Result};
+
+/// The decoded public keys of a cluster file.
+pub(crate) struct ClusterVerifier {
+    identity_keys: Vec<PublicKey>,
+    operator_keys: HashMap<OperatorId, PublicKey>,
+    all_nodes: NodeSet,
+    vote_keys: Vec<min_sig::PublicKey>,
+    vote_key_sum: AggregatePublicKey,
+    share_keys: Vec<min_sig::PublicKey>,
+    beacon_key: min_sig::PublicKey,
+}
+
+fn decode_key(key: &BlsPublicKey, field: std::fmt::Arguments<'_>) -> Result<min_sig::PublicKey> {
+    bls::decode_key(key)
+        .ok_or_else(|| build_field_error(field, key, "a G2 point other than the identity"))
+}
+
+impl ClusterVerifier {
+    /// `file` lists at least one node.
+    pub(crate) fn new(file: &ClusterFile) -> Result<Self> {
+        let vote_keys = (file.nodes.iter().enumerate())
+            .map(|(index, node)| {
+                decode_key(&node.vote_key, format_args!("nodes[{index}].vote_key"))
+            })
+            .collect::<Result<Vec<_>>>()?;
+        let share_keys = (file.beacon.share_keys.iter().enumerate())
+            .map(|(index, key)| decode_key(key, format_args!("beacon.share_keys[{index}]")))
+            .collect::<Result<_>>()?;
+        Ok(Self {
+            identity_keys: file
+                .nodes
+                .iter()
+                .map(|node| PublicKey(node.identity_key))
+                .collect(),
+            operator_keys: file
+                .operators
+                .iter()
+                .map(|operator| (operator.id, operator.public_key))
+                .collect(),
+            all_nodes: (0..file.nodes.len() as NodeIndex).collect(),
+            vote_key_sum: vote_keys.add(),
+            vote_keys,
+            share_keys,
+            beacon_key: decode_key(&file.beacon.public_key, format_args!("beacon.public_key"))?,
+        })
+    }
+
+    /// Sums the keys of a non-empty subset of the nodes. For a majority, subtracting the absent
+    /// keys from the total takes fewer additions.
+    fn sum_vote_keys(&self, signers: NodeSet) -> AggregatePublicKey {
+        let absent = self.all_nodes - signers;
+        if signers.len() <= absent.len() {
+            let keys: Vec<_> = signers
+                .iter()
+                .map(|node| self.vote_keys[usize::from(node)])
+                .collect();
+            return keys.add();
+        }
+        let mut sum = self.vote_key_sum;
+        if !absent.is_empty() {
+            sum.sub_aggregate(&self.sum_vote_keys(absent));
+        }
+        sum
+    }
+}
+
+impl Verifier for ClusterVerifier {
+    fn verify_message(
+        &self,
+        node: NodeIndex,
+        domain: Domain,
+        message: &[u8],
+        signature: &Signature,
+    ) -> bool {
+        let key = self.identity_keys.get(usize::from(node));
+        key.is_some_and(|&key| ed25519::verify_message(key, domain, message, signature))
+    }
+
+    fn verify_operator_signatures(&self, signatures: &[OperatorSignature]) -> bool {
+        let mut batch = ed25519_zebra::batch::Verifier::new();
+        for signed in signatures {
+            let Some(&key) = self.operator_keys.get(&signed.operator_id) else {
+                return false;
+            };
+            let item = ed25519::build_item(
+                key,
+                Domain::OperatorRequest,
+                &signed.message,
+                &signed.signature,
+            );
+            if signatures.len() == 1 {
+                return item.verify_single().is_ok();
+            }
+            batch.queue(item);
+        }
+        signatures.is_empty() || batch.verify(rand::rng()).is_ok()
+    }
+
+    fn aggregate_votes(&self, signatures: &[BlsSignature]) -> Option<BlsSignature> {
+        bls::aggregate_signatures(signatures)
+    }
+
+    fn verify_votes(&self, signers: NodeSet, message: &[u8], signature: &BlsSignature) -> bool {
+        if signers.is_empty() || !(signers - self.all_nodes).is_empty() {
+            return false;
+        }
+        bls::decode_signature(signature).is_some_and(|signature| {
+            let key = self.sum_vote_keys(signers).to_public_key();
+            bls::verify_signature(&key, Domain::Vote, message, &signature)
+        })
+    }
+
+    fn verify_term_shares(&self, message: &[u8], shares: &[(NodeIndex, BlsSignature)]) -> bool {
+        let decoded = shares.iter().map(|(node, share)| {
+            self.share_keys
+                .get(usize::from(*node))
+                .copied()
+                .zip(bls::decode_signature(share))
+        });
+        decoded
+            .collect::<Option<(Vec<_>, Vec<_>)>>()
+            .is_some_and(|(keys, shares)| {
+                bls::verify_each(&keys, Domain::TermVote, message, &shares)
+            })
+    }
+
+    fn combine_term_shares(&self, shares: &[(NodeIndex, BlsSignature)]) -> Option<BlsSignature> {
+        threshold::combine_shares(shares)
+    }
+
+    fn verify_term_signature(&self, message: &[u8], signature: &BlsSignature) -> bool {
+        bls::decode_signature(signature).is_some_and(|signature| {
+            bls::verify_signature(&self.beacon_key, Domain::TermVote, message, &signature)
+        })
+    }
+}

@@ -1,0 +1,176 @@
+//! Signing and verification of requests.
+//!
+//! Validity depends only on a request's bytes and the cluster file (`docs/protocol.md` section 2).
+
+mod updates;
+mod wire;
+
+use std::ops::Deref;
+
+use curlew_table::{BootRecord, Update};
+use wire::Kind;
+pub use wire::{Author, MAX_REQUEST_BYTES, MAX_REQUEST_UPDATE_COUNT, WireRequest};
+
+use crate::{
+    Cluster, Domain, Error, Hash, NodeIndex, OperatorId, OperatorKey, OperatorSignature, Result,
+    Signature, Signer,
+};
+
+/// A valid request. It encodes like [`WireRequest`] and has no decoder.
+#[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize)]
+pub struct Request(WireRequest);
+
+impl Request {
+    pub fn to_wire(&self) -> WireRequest {
+        self.0.clone()
+    }
+}
+
+impl Deref for Request {
+    type Target = WireRequest;
+
+    fn deref(&self) -> &WireRequest {
+        &self.0
+    }
+}
+
+fn build_message(cluster: &Cluster, body_hash: Hash) -> [u8; 64] {
+    let mut message = [0; 64];
+    message[..32].copy_from_slice(&cluster.get_file().cluster_id.0);
+    message[32..].copy_from_slice(&body_hash.0);
+    message
+}
+
+/// Signs `updates` in the epoch of `cluster`, keeping their order. Does not check authorization.
+pub fn sign_request(
+    cluster: &Cluster,
+    key: &OperatorKey,
+    updates: &[Update],
+) -> Result<WireRequest> {
+    sign_request_with(cluster, key.get_operator_id(), updates, |message| {
+        key.sign_message(message)
+    })
+}
+
+/// Like [`sign_request`]; `sign` signs [`OperatorSignature::message`] in [`Domain::OperatorRequest`].
+pub fn sign_request_with(
+    cluster: &Cluster,
+    operator_id: OperatorId,
+    updates: &[Update],
+    sign: impl FnOnce(&[u8]) -> Signature,
+) -> Result<WireRequest> {
+    WireRequest::from_updates(cluster.get_epoch(), operator_id, updates, |body_hash| {
+        sign(&build_message(cluster, body_hash))
+    })
+}
+
+/// Signs the boot record of `node`, whose keys `signer` must hold.
+pub fn sign_boot_request(
+    cluster: &Cluster,
+    node: NodeIndex,
+    signer: &dyn Signer,
+    record: BootRecord,
+) -> Request {
+    let kind = Kind::Boot {
+        node,
+        identity_key: cluster.get_node(node).identity_key,
+        record,
+    };
+    let sign =
+        |body_hash| signer.sign_message(Domain::BootRequest, &build_message(cluster, body_hash));
+    Request(
+        WireRequest::build(cluster.get_epoch(), kind, &[], sign)
+            .expect("every boot record has an encoding"),
+    )
+}
+
+pub fn verify_request(request: WireRequest, cluster: &Cluster) -> Result<Request> {
+    check_requests(std::slice::from_ref(&request), cluster)?;
+    Ok(Request(request))
+}
+
+/// Verifies all operator signatures in one batch. Succeeds exactly if [`verify_request`] succeeds
+/// for every request.
+pub fn verify_requests(requests: Vec<WireRequest>, cluster: &Cluster) -> Result<Vec<Request>> {
+    check_requests(&requests, cluster)?;
+    Ok(requests.into_iter().map(Request).collect())
+}
+
+fn check_requests(requests: &[WireRequest], cluster: &Cluster) -> Result<()> {
+    let verifier = cluster.get_verifier();
+    let mut batch = Vec::with_capacity(requests.len());
+    for request in requests {
+        check_epoch(request.get_epoch(), cluster)?;
+        let message = build_message(cluster, request.get_body_hash());
+        let signature = request.get_signature();
+        match request.get_kind() {
+            Kind::Updates { operator_id, .. } => {
+                check_scopes(request, operator_id, cluster)?;
+                batch.push(OperatorSignature {
+                    operator_id,
+                    message,
+                    signature,
+                });
+            }
+            Kind::Boot {
+                node, identity_key, ..
+            } => {
+                cluster.check_node(node)?;
+                if cluster.get_node(node).identity_key != identity_key
+                    || !verifier.verify_message(node, Domain::BootRequest, &message, &signature)
+                {
+                    return Err(Error::InvalidRequestSignature(Author::Node(node)));
+                }
+            }
+        }
+    }
+    if batch.is_empty() || verifier.verify_operator_signatures(&batch) {
+        return Ok(());
+    }
+    let mut suspects = &batch[..];
+    while suspects.len() > 1 {
+        let (left, right) = suspects.split_at(suspects.len() / 2);
+        suspects = if verifier.verify_operator_signatures(left) {
+            right
+        } else {
+            left
+        };
+    }
+    Err(Error::InvalidRequestSignature(Author::Operator(
+        suspects[0].operator_id,
+    )))
+}
+
+fn check_epoch(epoch: u64, cluster: &Cluster) -> Result<()> {
+    let minimum_request_epoch = cluster.get_file().minimum_request_epoch;
+    if epoch > cluster.get_epoch() {
+        return Err(Error::FutureEpoch {
+            epoch,
+            cluster_epoch: cluster.get_epoch(),
+        });
+    }
+    if epoch < minimum_request_epoch {
+        return Err(Error::Expired {
+            epoch,
+            minimum_request_epoch,
+        });
+    }
+    Ok(())
+}
+
+fn check_scopes(request: &WireRequest, operator_id: OperatorId, cluster: &Cluster) -> Result<()> {
+    let scopes = &cluster
+        .get_operator(operator_id)
+        .ok_or(Error::UnknownOperator(operator_id))?
+        .scopes;
+    match request
+        .iter_prefixes()
+        .find(|prefix| !scopes.iter().any(|scope| scope.contains(prefix)))
+    {
+        Some(prefix) => Err(Error::OutOfScope {
+            operator_id,
+            prefix,
+        }),
+        None => Ok(()),
+    }
+}

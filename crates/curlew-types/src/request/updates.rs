@@ -1,0 +1,191 @@
+//! The compact encoding of a list of updates (`docs/formats.md`). Each list has one encoding.
+
+use std::net::{IpAddr, Ipv4Addr};
+
+use curlew_table::{MAX_NEXT_HOP_COUNT, Prefix, Route, Update};
+
+use crate::{Error, Result};
+
+/// The flag bits that hold the number of next hops. Zero is a withdrawal.
+const NEXT_HOP_COUNT_MASK: u8 = 0x0f;
+const IPV6_FLAG: u8 = 0x10;
+/// Set exactly if the version differs from the previous update's, or from 0 in the first update.
+const VERSION_FLAG: u8 = 0x20;
+
+pub(super) fn encode_updates(updates: &[Update], output: &mut Vec<u8>) {
+    let mut previous_version = 0;
+    for update in updates {
+        let (address, length) = (update.prefix.get_address(), update.prefix.get_length());
+        let next_hops = update.route.as_ref().map_or(&[][..], Route::get_next_hops);
+        let has_version = update.version != previous_version;
+        previous_version = update.version;
+        let flags = next_hops.len() as u8
+            | (IPV6_FLAG * u8::from(address.is_ipv6()))
+            | (VERSION_FLAG * u8::from(has_version));
+        output.extend([flags, length]);
+        let prefix_end = output.len() + usize::from(length.div_ceil(8));
+        encode_address(address, output);
+        output.truncate(prefix_end);
+        if has_version {
+            output.extend(update.version.to_le_bytes());
+        }
+        if let Some(route) = &update.route {
+            output.extend(route.get_metric().to_le_bytes());
+            output.push(
+                next_hops
+                    .iter()
+                    .rfold(0, |families, hop| families << 1 | u8::from(hop.is_ipv6())),
+            );
+            for &next_hop in next_hops {
+                encode_address(next_hop, output);
+            }
+        }
+    }
+}
+
+fn encode_address(address: IpAddr, output: &mut Vec<u8>) {
+    match address {
+        IpAddr::V4(address) => output.extend(address.octets()),
+        IpAddr::V6(address) => output.extend(address.octets()),
+    }
+}
+
+fn get_address_size(is_ipv6: bool) -> usize {
+    if is_ipv6 { 16 } else { 4 }
+}
+
+/// Pads `bytes`, which is at most one address long, with zeros.
+fn decode_address(bytes: &[u8], is_ipv6: bool) -> IpAddr {
+    let mut octets = [0; 16];
+    octets[..bytes.len()].copy_from_slice(bytes);
+    if is_ipv6 {
+        octets.into()
+    } else {
+        [octets[0], octets[1], octets[2], octets[3]].into()
+    }
+}
+
+/// A validated update whose route is still encoded: validation and scope checks never build it.
+pub(super) struct EncodedUpdate<'a> {
+    pub prefix: Prefix,
+    version: u64,
+    metric: u32,
+    next_hop_count: usize,
+    /// Bit `i` is set if next hop `i` is IPv6.
+    families: u8,
+    addresses: &'a [u8],
+}
+
+impl EncodedUpdate<'_> {
+    pub fn to_update(&self) -> Update {
+        let route = (self.next_hop_count > 0).then(|| {
+            let next_hops =
+                &mut [IpAddr::V4(Ipv4Addr::UNSPECIFIED); MAX_NEXT_HOP_COUNT][..self.next_hop_count];
+            let mut remaining = self.addresses;
+            for (index, next_hop) in next_hops.iter_mut().enumerate() {
+                let is_ipv6 = self.families >> index & 1 == 1;
+                let bytes;
+                (bytes, remaining) = remaining.split_at(get_address_size(is_ipv6));
+                *next_hop = decode_address(bytes, is_ipv6);
+            }
+            Route::new(next_hops, self.metric).expect("next_hop_count is 1 to 8")
+        });
+        Update {
+            prefix: self.prefix,
+            version: self.version,
+            route,
+        }
+    }
+}
+
+/// Yields updates until the bytes end. The items after an error are meaningless.
+pub(super) struct UpdateReader<'a> {
+    remaining: &'a [u8],
+    version: u64,
+}
+
+#[cold]
+fn build_error(reason: std::fmt::Arguments<'_>) -> Box<Error> {
+    Box::new(Error::new_malformed("request", reason))
+}
+
+impl<'a> UpdateReader<'a> {
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self {
+            remaining: bytes,
+            version: 0,
+        }
+    }
+
+    fn read_bytes(&mut self, count: usize) -> Result<&'a [u8], Box<Error>> {
+        self.remaining
+            .split_off(..count)
+            .ok_or_else(|| build_error(format_args!("the last update is truncated")))
+    }
+
+    fn read_array<const N: usize>(&mut self) -> Result<[u8; N], Box<Error>> {
+        Ok(self
+            .read_bytes(N)?
+            .try_into()
+            .expect("read_bytes returns N bytes"))
+    }
+
+    fn read_update(&mut self) -> Result<EncodedUpdate<'a>, Box<Error>> {
+        let [flags, length] = self.read_array()?;
+        let next_hop_count = usize::from(flags & NEXT_HOP_COUNT_MASK);
+        if flags & !(NEXT_HOP_COUNT_MASK | IPV6_FLAG | VERSION_FLAG) != 0
+            || next_hop_count > MAX_NEXT_HOP_COUNT
+        {
+            return Err(build_error(format_args!(
+                "update flags {flags:#04x} are undefined"
+            )));
+        }
+        let is_ipv6 = flags & IPV6_FLAG != 0;
+        let address_size = usize::from(length.div_ceil(8));
+        if address_size > get_address_size(is_ipv6) {
+            return Err(build_error(format_args!(
+                "prefix length {length} exceeds the address"
+            )));
+        }
+        let address = decode_address(self.read_bytes(address_size)?, is_ipv6);
+        let prefix =
+            Prefix::new(address, length).map_err(|error| build_error(format_args!("{error}")))?;
+        if flags & VERSION_FLAG != 0 {
+            let version = u64::from_le_bytes(self.read_array()?);
+            if std::mem::replace(&mut self.version, version) == version {
+                return Err(build_error(format_args!(
+                    "unchanged version {version} is not omitted"
+                )));
+            }
+        }
+        let mut update = EncodedUpdate {
+            prefix,
+            version: self.version,
+            metric: 0,
+            next_hop_count,
+            families: 0,
+            addresses: &[],
+        };
+        if next_hop_count > 0 {
+            update.metric = u32::from_le_bytes(self.read_array()?);
+            let [families] = self.read_array()?;
+            if u32::from(families) >> next_hop_count != 0 {
+                return Err(build_error(format_args!(
+                    "families {families:#04x} exceeds next_hop_count {next_hop_count}"
+                )));
+            }
+            update.families = families;
+            update.addresses =
+                self.read_bytes(4 * next_hop_count + 12 * families.count_ones() as usize)?;
+        }
+        Ok(update)
+    }
+}
+
+impl<'a> Iterator for UpdateReader<'a> {
+    type Item = Result<EncodedUpdate<'a>, Box<Error>>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        (!self.remaining.is_empty()).then(|| self.read_update())
+    }
+}

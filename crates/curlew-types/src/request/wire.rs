@@ -1,0 +1,306 @@
+//! A well-formed request whose signature and scopes are not yet checked.
+
+use std::sync::Arc;
+use std::{fmt, io};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use curlew_table::{BootRecord, Entry, Prefix, Record, Table, Update};
+use sha2::{Digest, Sha256};
+
+use super::updates::{EncodedUpdate, UpdateReader, encode_updates};
+use crate::text::check_version;
+use crate::{
+    Error, FORMAT_VERSION, Hash, NodeIndex, NodeKey, OperatorId, RequestId, Result, Signature,
+    encode_borsh,
+};
+
+/// Maximum number of updates under one signature.
+pub const MAX_REQUEST_UPDATE_COUNT: usize = 10_000;
+/// Maximum size of a request. [`MAX_REQUEST_UPDATE_COUNT`] updates of the maximum 159 bytes fit.
+pub const MAX_REQUEST_BYTES: usize = 1_600_000;
+
+/// The owner of the key that signed a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Author {
+    Operator(OperatorId),
+    Node(NodeIndex),
+}
+
+impl fmt::Display for Author {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Operator(operator_id) => write!(formatter, "operator_id {operator_id}"),
+            Self::Node(node) => write!(formatter, "node {node}"),
+        }
+    }
+}
+
+/// The fields after a request's format version and epoch.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) enum Kind {
+    Updates {
+        operator_id: OperatorId,
+        update_count: u16,
+    },
+    Boot {
+        node: NodeIndex,
+        identity_key: NodeKey,
+        record: BootRecord,
+    },
+}
+
+struct Decoded {
+    bytes: Bytes,
+    id: RequestId,
+    /// Hash of `bytes` without the signature.
+    body_hash: Hash,
+    epoch: u64,
+    kind: Kind,
+    updates: std::ops::Range<usize>,
+}
+
+/// A request in canonical encoding and within the size limits. `clone` is O(1).
+#[derive(Clone)]
+pub struct WireRequest(Arc<Decoded>);
+
+fn check_size(size: usize) -> Result<()> {
+    if size > MAX_REQUEST_BYTES {
+        return Err(Error::RequestTooLarge(size));
+    }
+    Ok(())
+}
+
+fn check_update_count(update_count: usize) -> Result<u16> {
+    match update_count {
+        1..=MAX_REQUEST_UPDATE_COUNT => Ok(update_count as u16),
+        _ => Err(Error::InvalidUpdateCount(update_count)),
+    }
+}
+
+impl WireRequest {
+    /// Copies `bytes`, so a stored request never keeps a larger network buffer alive.
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        check_size(bytes.len())?;
+        Self::decode_owned(bytes.into())
+    }
+
+    fn decode_owned(bytes: Box<[u8]>) -> Result<Self> {
+        let Some((body @ [version, fields @ ..], signature)) = bytes.split_last_chunk::<64>()
+        else {
+            return Err(Error::new_malformed(
+                "request",
+                format!("size {} is too small", bytes.len()),
+            ));
+        };
+        check_version("request", u32::from(*version))?;
+        let mut remaining = fields;
+        let (epoch, kind) = <(u64, Kind)>::deserialize(&mut remaining)
+            .map_err(|error| Error::new_malformed("request", error))?;
+        let expected_count = match kind {
+            Kind::Updates { update_count, .. } => {
+                usize::from(check_update_count(update_count.into())?)
+            }
+            Kind::Boot { .. } => 0,
+        };
+        let mut updates = UpdateReader::new(remaining).take(expected_count + 1);
+        if updates
+            .try_fold(0, |count, update| update.map(|_| count + 1))
+            .map_err(|error| *error)?
+            != expected_count
+        {
+            return Err(Error::new_malformed(
+                "request",
+                format!(
+                    "size {} does not match update_count {expected_count}",
+                    bytes.len()
+                ),
+            ));
+        }
+        let hasher = Sha256::new_with_prefix(body);
+        Ok(Self(Arc::new(Decoded {
+            body_hash: Hash(hasher.clone().finalize().into()),
+            id: Hash(hasher.chain_update(signature).finalize().into()),
+            epoch,
+            kind,
+            updates: body.len() - remaining.len()..body.len(),
+            bytes: bytes.into(),
+        })))
+    }
+
+    /// `sign` receives the hash of the body.
+    pub(super) fn build(
+        epoch: u64,
+        kind: Kind,
+        updates: &[Update],
+        sign: impl FnOnce(Hash) -> Signature,
+    ) -> Result<Self> {
+        let mut bytes = encode_borsh(&(FORMAT_VERSION as u8, epoch, kind));
+        encode_updates(updates, &mut bytes);
+        bytes.extend(sign(Hash::compute(&bytes)).0);
+        Self::decode_owned(bytes.into())
+    }
+
+    /// `sign` receives the hash of the body.
+    pub(crate) fn from_updates(
+        epoch: u64,
+        operator_id: OperatorId,
+        updates: &[Update],
+        sign: impl FnOnce(Hash) -> Signature,
+    ) -> Result<Self> {
+        let update_count = check_update_count(updates.len())?;
+        Self::build(
+            epoch,
+            Kind::Updates {
+                operator_id,
+                update_count,
+            },
+            updates,
+            sign,
+        )
+    }
+
+    pub fn get_bytes(&self) -> &Bytes {
+        &self.0.bytes
+    }
+
+    pub fn get_id(&self) -> RequestId {
+        self.0.id
+    }
+
+    pub(super) fn get_body_hash(&self) -> Hash {
+        self.0.body_hash
+    }
+
+    pub(super) fn get_kind(&self) -> Kind {
+        self.0.kind
+    }
+
+    pub fn get_signature(&self) -> Signature {
+        Signature(
+            *self
+                .0
+                .bytes
+                .last_chunk()
+                .expect("decoding checked the size"),
+        )
+    }
+
+    pub fn get_author(&self) -> Author {
+        match self.0.kind {
+            Kind::Updates { operator_id, .. } => Author::Operator(operator_id),
+            Kind::Boot { node, .. } => Author::Node(node),
+        }
+    }
+
+    pub fn get_epoch(&self) -> u64 {
+        self.0.epoch
+    }
+
+    /// The number of records: 1 for a boot request.
+    pub fn get_update_count(&self) -> usize {
+        match self.0.kind {
+            Kind::Updates { update_count, .. } => update_count.into(),
+            Kind::Boot { .. } => 1,
+        }
+    }
+
+    pub fn get_boot_record(&self) -> Option<BootRecord> {
+        match self.0.kind {
+            Kind::Updates { .. } => None,
+            Kind::Boot { record, .. } => Some(record),
+        }
+    }
+
+    /// Heap bytes that this request keeps alive.
+    pub fn get_memory_bytes(&self) -> usize {
+        self.0.bytes.len() + size_of::<Decoded>()
+    }
+
+    fn iter_encoded(&self) -> impl Iterator<Item = EncodedUpdate<'_>> {
+        UpdateReader::new(&self.0.bytes[self.0.updates.clone()])
+            .map(|update| update.expect("decoding checked every update"))
+    }
+
+    /// The prefix of each update, in request order. Cheaper than [`Self::iter_updates`].
+    pub fn iter_prefixes(&self) -> impl Iterator<Item = Prefix> {
+        self.iter_encoded().map(|update| update.prefix)
+    }
+
+    /// The updates in request order; none for a boot request.
+    pub fn iter_updates(&self) -> impl Iterator<Item = Update> {
+        self.iter_encoded().map(|update| update.to_update())
+    }
+
+    /// The ranked records that this request joins into a table, in request order.
+    pub fn iter_records(&self) -> impl Iterator<Item = Record> {
+        let epoch = self.0.epoch;
+        let (operator_id, boot_record) = match self.0.kind {
+            Kind::Updates { operator_id, .. } => (operator_id, None),
+            Kind::Boot {
+                identity_key,
+                record,
+                ..
+            } => (0, Some(Record::Boot(identity_key, record))),
+        };
+        self.iter_updates()
+            .map(
+                move |Update {
+                          prefix,
+                          version,
+                          route,
+                      }| {
+                    Record::Route(
+                        prefix,
+                        Entry {
+                            epoch,
+                            version,
+                            operator_id,
+                            route,
+                        },
+                    )
+                },
+            )
+            .chain(boot_record)
+    }
+
+    pub fn is_dominated_by(&self, table: &Table) -> bool {
+        self.iter_records()
+            .all(|record| table.dominates_record(&record))
+    }
+}
+
+impl PartialEq for WireRequest {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.id == other.0.id
+    }
+}
+
+impl Eq for WireRequest {}
+
+impl fmt::Debug for WireRequest {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        (formatter.debug_struct("WireRequest"))
+            .field("id", &self.0.id)
+            .field("author", &self.get_author())
+            .field("update_count", &self.get_update_count())
+            .finish_non_exhaustive()
+    }
+}
+
+impl BorshSerialize for WireRequest {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.0.bytes[..].serialize(writer)
+    }
+}
+
+impl BorshDeserialize for WireRequest {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let convert_error = |error| io::Error::new(io::ErrorKind::InvalidData, error);
+        let size = u32::deserialize_reader(reader)? as usize;
+        check_size(size).map_err(convert_error)?;
+        let mut bytes = vec![0; size];
+        reader.read_exact(&mut bytes)?;
+        Self::decode_owned(bytes.into()).map_err(convert_error)
+    }
+}

@@ -1,0 +1,58 @@
+//! Versioned TOML and JSON files.
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result};
+
+/// Version of every format that this crate defines.
+pub const FORMAT_VERSION: u32 = 1;
+
+#[derive(Deserialize)]
+struct Versioned {
+    format_version: u32,
+}
+
+pub(crate) fn check_version(format: &'static str, version: u32) -> Result<()> {
+    if version != FORMAT_VERSION {
+        return Err(Error::UnknownVersion { format, version });
+    }
+    Ok(())
+}
+
+/// Checks `format_version` before any other field. Errors give a line number and never quote the
+/// line, which may hold a secret key.
+pub(crate) fn parse_toml<T: DeserializeOwned>(format: &'static str, text: &str) -> Result<T> {
+    let convert_error = |error: toml::de::Error| {
+        let offset = error.span().map_or(0, |span| span.start);
+        let line = 1 + text
+            .bytes()
+            .take(offset)
+            .filter(|&byte| byte == b'\n')
+            .count();
+        Error::new_malformed(format, format!("line {line}: {}", error.message()))
+    };
+    let document = toml::de::DeTable::parse(text).map_err(convert_error)?;
+    if let Some(value) = document.get_ref().get("format_version") {
+        let version = u32::deserialize(toml::de::ValueDeserializer::from(value.clone()));
+        check_version(format, version.map_err(convert_error)?)?;
+    }
+    T::deserialize(toml::de::Deserializer::from(document)).map_err(convert_error)
+}
+
+/// Checks `format_version` before any other field.
+pub(crate) fn parse_json<T: DeserializeOwned>(format: &'static str, text: &str) -> Result<T> {
+    let text = text.trim_start_matches('\u{feff}');
+    let convert_error = |error| Error::new_malformed(format, error);
+    let versioned: Versioned = serde_json::from_str(text).map_err(convert_error)?;
+    check_version(format, versioned.format_version)?;
+    serde_json::from_str(text).map_err(convert_error)
+}
+
+pub(crate) fn format_toml(value: &impl Serialize) -> String {
+    toml::to_string(value).expect("file types are tables with string keys")
+}
+
+pub(crate) fn format_json(value: &impl Serialize) -> String {
+    serde_json::to_string_pretty(value).expect("file types are objects with string keys") + "\n"
+}

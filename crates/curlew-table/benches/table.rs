@@ -1,0 +1,353 @@
+//! Measures the table's operations in CPU time: `cargo bench -p curlew-table -- --help`.
+
+use std::collections::VecDeque;
+use std::hint::black_box;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::path::PathBuf;
+
+use clap::{Parser, ValueEnum};
+use curlew_table::{Delta, Entry, KeyRange, Prefix, Record, Route, Table};
+use nix::sys::resource::{UsageWho, getrusage};
+use nix::sys::time::TimeValLike;
+use rand::prelude::*;
+
+const NEXT_HOP_LIST_COUNT: usize = 4096;
+const REQUEST_UPDATE_COUNT: usize = 100;
+/// The number of recent tables that stay referenced during the join measurements.
+const LIVE_VERSION_COUNT: usize = 20;
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Section {
+    Join,
+    Proof,
+    Delta,
+    Chunk,
+    Lookup,
+}
+
+#[derive(Parser)]
+struct Options {
+    /// The sections to run [default: all].
+    sections: Vec<Section>,
+    /// A file with one prefix per line. Random /24 and /48 prefixes fill the rest of the table.
+    #[arg(long)]
+    prefix_file: Option<PathBuf>,
+    #[arg(long, default_value_t = 2_000_000)]
+    entry_count: usize,
+    /// Each next-hop list has between 1 and this many next hops.
+    #[arg(long, default_value_t = 3)]
+    max_next_hop_count: usize,
+    /// Passed by `cargo bench`.
+    #[arg(long, hide = true)]
+    bench: bool,
+}
+
+struct Workload {
+    rng: StdRng,
+    prefixes: Vec<Prefix>,
+    /// IPv4 lists have even indexes, IPv6 lists odd ones.
+    next_hop_lists: Vec<Vec<IpAddr>>,
+    update_count: usize,
+    version: u64,
+    operator_id: u32,
+}
+
+impl Workload {
+    fn new(options: &Options) -> Self {
+        let mut rng = StdRng::seed_from_u64(1);
+        let text = options
+            .prefix_file
+            .as_ref()
+            .map(|path| std::fs::read_to_string(path).expect("prefix_file is readable"));
+        let mut prefixes: Vec<Prefix> = text
+            .unwrap_or_default()
+            .lines()
+            .take(options.entry_count)
+            .map(|line| line.parse().unwrap())
+            .collect();
+        while prefixes.len() < options.entry_count {
+            prefixes.resize_with(options.entry_count, || match rng.random_bool(0.7) {
+                true => {
+                    Prefix::new_truncated(Ipv4Addr::from_bits(rng.random()).into(), 24).unwrap()
+                }
+                false => Prefix::new_truncated(
+                    Ipv6Addr::from_bits(0x2a0 << 116 | rng.random::<u128>() >> 12).into(),
+                    48,
+                )
+                .unwrap(),
+            });
+            prefixes.sort();
+            prefixes.dedup();
+        }
+        let next_hop_lists = (0..NEXT_HOP_LIST_COUNT)
+            .map(|index| {
+                (0..rng.random_range(1..=options.max_next_hop_count))
+                    .map(|_| match index % 2 {
+                        0 => IpAddr::from([10u8, rng.random(), rng.random(), rng.random()]),
+                        _ => {
+                            IpAddr::from([0x2001u16, 0xdb8, rng.random(), 0, 0, 0, 0, rng.random()])
+                        }
+                    })
+                    .collect()
+            })
+            .collect();
+        Self {
+            rng,
+            prefixes,
+            next_hop_lists,
+            update_count: 0,
+            version: 1_800_000_000_000_000,
+            operator_id: 0,
+        }
+    }
+
+    fn build_record(&mut self, prefix_index: usize) -> Record {
+        if self.update_count.is_multiple_of(REQUEST_UPDATE_COUNT) {
+            self.version += self.rng.random_range(1..10_000);
+            self.operator_id = self.rng.random_range(0..1000);
+        }
+        self.update_count += 1;
+        let prefix = self.prefixes[prefix_index];
+        let list_index = self.rng.random_range(0..NEXT_HOP_LIST_COUNT / 2) * 2
+            + usize::from(prefix.get_address().is_ipv6());
+        let route = Route::new(
+            &self.next_hop_lists[list_index],
+            self.rng.random_range(0..1000),
+        )
+        .ok();
+        Record::Route(
+            prefix,
+            Entry {
+                epoch: 1,
+                version: self.version,
+                operator_id: self.operator_id,
+                route,
+            },
+        )
+    }
+
+    /// A skewed batch follows Zipf's law with exponent 1, with the ranks scattered over the table.
+    fn build_batch(&mut self, record_count: usize, is_skewed: bool) -> Vec<Record> {
+        let prefix_count = self.prefixes.len();
+        (0..record_count)
+            .map(|_| {
+                let index = match is_skewed {
+                    true => {
+                        (prefix_count as f64).powf(self.rng.random()) as usize * 2_654_435_761
+                            % prefix_count
+                    }
+                    false => self.rng.random_range(0..prefix_count),
+                };
+                self.build_record(index)
+            })
+            .collect()
+    }
+
+    fn sample_prefixes(&mut self, prefix_count: usize) -> Vec<Prefix> {
+        (0..prefix_count)
+            .map(|_| *self.prefixes.choose(&mut self.rng).unwrap())
+            .collect()
+    }
+}
+
+/// Returns the result of `operation` and its CPU time in microseconds.
+fn measure_cpu<T>(operation: impl FnOnce() -> T) -> (T, f64) {
+    let get_cpu_us = || {
+        let usage = getrusage(UsageWho::RUSAGE_SELF).unwrap();
+        (usage.user_time() + usage.system_time()).num_microseconds()
+    };
+    let start_us = get_cpu_us();
+    let result = black_box(operation());
+    (result, (get_cpu_us() - start_us) as f64)
+}
+
+/// Returns the mean CPU time of `operation` in microseconds.
+fn measure_each<I, T>(
+    inputs: impl ExactSizeIterator<Item = I>,
+    mut operation: impl FnMut(I) -> T,
+) -> f64 {
+    let input_count = inputs.len() as f64;
+    measure_cpu(|| inputs.for_each(|input| drop(black_box(operation(input))))).1 / input_count
+}
+
+fn get_resident_bytes() -> f64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let line = status
+        .lines()
+        .find(|line| line.starts_with("VmRSS:"))
+        .unwrap();
+    line.split_whitespace()
+        .nth(1)
+        .unwrap()
+        .parse::<f64>()
+        .unwrap()
+        * 1024.0
+}
+
+fn measure_joins(workload: &mut Workload, table: &mut Table, initial_bytes: f64) {
+    for (batch_size, is_skewed) in [100, 400, 10_000]
+        .into_iter()
+        .flat_map(|size| [(size, false), (size, true)])
+    {
+        let mut versions = VecDeque::new();
+        let mut samples_us: Vec<_> = (0..15)
+            .map(|_| {
+                let records = workload.build_batch(30_000, is_skewed);
+                measure_each(records.chunks(batch_size), |batch| {
+                    *table = table.join_records(batch.iter().cloned());
+                    versions.push_front(table.clone());
+                    versions.truncate(LIVE_VERSION_COUNT);
+                    table.get_root()
+                }) / batch_size as f64
+            })
+            .collect();
+        samples_us.sort_by(f64::total_cmp);
+        println!(
+            "join, batches of {batch_size}, {}: median {:.2} us/update, minimum {:.2}; {:.1} resident bytes/entry",
+            if is_skewed { "skewed" } else { "uniform" },
+            samples_us[samples_us.len() / 2],
+            samples_us[0],
+            (get_resident_bytes() - initial_bytes) / table.get_entry_count() as f64,
+        );
+    }
+}
+
+fn measure_proofs(workload: &mut Workload, table: &Table) {
+    let root = table.get_root();
+    for (name, prefix_count) in [("1 prefix", 1), ("100 prefixes", 100), ("longest match", 1)] {
+        let prefixes = workload.sample_prefixes(50_000);
+        let build_proof = |prefixes: &[Prefix]| match name {
+            "longest match" => table.prove_longest_match(prefixes[0].get_address()),
+            _ => table.prove_prefixes(prefixes.iter().copied()),
+        };
+        let build_us = measure_each(prefixes.chunks(prefix_count), build_proof);
+        let proofs: Vec<_> = prefixes[..5000]
+            .chunks(prefix_count)
+            .map(build_proof)
+            .collect();
+        let verify_us = measure_each(
+            proofs.iter().zip(prefixes.chunks(prefix_count)),
+            |(proof, prefixes)| {
+                let proof = proof.verify(&root).unwrap();
+                prefixes
+                    .iter()
+                    .for_each(|prefix| drop(black_box(proof.get_entry(prefix))));
+            },
+        );
+        let size = proofs
+            .iter()
+            .map(|proof| proof.get_bytes().len())
+            .sum::<usize>()
+            / proofs.len();
+        println!("proof, {name}: {size} bytes, build {build_us:.1} us, verify {verify_us:.1} us");
+    }
+}
+
+fn measure_deltas(workload: &mut Workload, table: &Table) {
+    for batch_size in [100, 400, 10_000] {
+        let batch_count = 20_000 / batch_size;
+        let tables: Vec<_> = (0..batch_count)
+            .map(|_| table.join_records(workload.build_batch(batch_size, false)))
+            .collect();
+        let diff_us = measure_each(tables.iter(), |newer| newer.diff(table));
+        let deltas: Vec<_> = tables.iter().map(|newer| newer.diff(table)).collect();
+        let encode_us = measure_each(deltas.iter(), Delta::encode);
+        let encodings: Vec<_> = deltas.iter().map(Delta::encode).collect();
+        let decode_us = measure_each(encodings.iter(), |bytes| {
+            Delta::decode(bytes, batch_size).unwrap()
+        });
+        let size = encodings.iter().map(Vec::len).sum::<usize>() as f64 / batch_count as f64;
+        let [size, diff_us, encode_us, decode_us] =
+            [size, diff_us, encode_us, decode_us].map(|value| value / batch_size as f64);
+        println!(
+            "delta of {batch_size}, per update: {size:.1} bytes, diff {diff_us:.2} us, encode {encode_us:.2} us, decode {decode_us:.2} us"
+        );
+    }
+}
+
+fn measure_transfer(name: &str, mut reader: Table, server: &Table) {
+    let (mut query_bytes, mut chunk_bytes, mut chunk_count, mut server_us) = (0, 0, 0, 0.0);
+    let mut remainder = Some(KeyRange::FULL);
+    let ((), total_us) = measure_cpu(|| {
+        while let Some(range) = remainder {
+            let query = reader.build_chunk_query(range, chunk_count);
+            let (chunk, build_us) = measure_cpu(|| server.build_chunk(&query));
+            let verified = reader
+                .verify_chunk(&query, &chunk, &server.get_root())
+                .unwrap();
+            reader = reader.join_delta(&verified.delta);
+            remainder = verified.remainder;
+            server_us += build_us;
+            query_bytes += borsh::object_length(&query).unwrap();
+            chunk_bytes += borsh::object_length(&chunk).unwrap();
+            chunk_count += 1;
+        }
+    });
+    assert_eq!(&reader, server);
+    println!(
+        "transfer, {name}: {chunk_count} chunks, {query_bytes} query bytes, {chunk_bytes} chunk bytes, server {:.0} ms, reader {:.0} ms",
+        server_us / 1e3,
+        (total_us - server_us) / 1e3,
+    );
+}
+
+fn measure_lookups(workload: &mut Workload, table: &Table) {
+    let addresses: Vec<_> = workload
+        .sample_prefixes(1_000_000)
+        .iter()
+        .map(|prefix| match prefix.get_address() {
+            IpAddr::V4(address) => {
+                IpAddr::from(address | Ipv4Addr::from_bits(workload.rng.random::<u8>().into()))
+            }
+            IpAddr::V6(address) => {
+                IpAddr::from(address | Ipv6Addr::from_bits(workload.rng.random::<u64>().into()))
+            }
+        })
+        .collect();
+    let lookup_us = measure_each(addresses.iter(), |&address| {
+        table.find_longest_match(address)
+    });
+    println!(
+        "longest match in the trie: {:.2} million/s",
+        1.0 / lookup_us
+    );
+}
+
+fn main() {
+    let options = Options::parse();
+    // `cargo test --all-targets` runs this program without `--bench`.
+    if !options.bench {
+        return;
+    }
+    let is_selected = |section| options.sections.is_empty() || options.sections.contains(&section);
+    let mut workload = Workload::new(&options);
+    let initial_bytes = get_resident_bytes();
+    let (mut table, build_us) = measure_cpu(|| {
+        (0..options.entry_count)
+            .map(|index| workload.build_record(index))
+            .collect::<Table>()
+    });
+    let entry_bytes = (get_resident_bytes() - initial_bytes) / options.entry_count as f64;
+    println!(
+        "generate and build: {:.0} ms, {entry_bytes:.1} resident bytes/entry",
+        build_us / 1e3
+    );
+
+    if is_selected(Section::Join) {
+        measure_joins(&mut workload, &mut table, initial_bytes);
+    }
+    if is_selected(Section::Proof) {
+        measure_proofs(&mut workload, &table);
+    }
+    if is_selected(Section::Delta) {
+        measure_deltas(&mut workload, &table);
+    }
+    if is_selected(Section::Chunk) {
+        measure_transfer("empty reader", Table::default(), &table);
+        let newer = table.join_records(workload.build_batch(options.entry_count / 1000, false));
+        measure_transfer("0.1% changed", table.clone(), &newer);
+    }
+    if is_selected(Section::Lookup) {
+        measure_lookups(&mut workload, &table);
+    }
+}

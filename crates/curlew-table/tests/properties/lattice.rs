@@ -1,0 +1,127 @@
+use std::net::{IpAddr, Ipv6Addr};
+
+use curlew_table::{Delta, Prefix, Record, Table};
+use proptest::{collection::vec, prelude::*};
+
+use crate::model::*;
+
+proptest! {
+    #[test]
+    fn table_equals_model(records in build_records_strategy(), probes in build_records_strategy()) {
+        let (table, model) = (build_table(&records), Model::new(&records));
+        prop_assert_eq!(table.iter().collect::<Vec<_>>(), model.to_records());
+        let routes: Vec<_> = (model.entries.iter())
+            .filter_map(|(prefix, entry)| Some((*prefix, entry.route.clone()?)))
+            .collect();
+        prop_assert_eq!(table.get_route_count(), routes.len());
+        prop_assert_eq!(table.iter_routes().collect::<Vec<_>>(), routes);
+        prop_assert_eq!(table.get_entry_count(), model.entries.len());
+        for probe in probes.iter().chain(&records) {
+            prop_assert_eq!(table.dominates_record(probe), model.dominates_record(probe));
+            match probe {
+                Record::Route(prefix, _) => {
+                    prop_assert_eq!(table.get_entry(prefix), model.entries.get(prefix).cloned());
+                }
+                Record::Boot(key, _) => {
+                    let expected = model.boot_records.get(key).copied();
+                    prop_assert_eq!(table.get_boot_record(key), expected);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn root_depends_on_contents_alone(records in build_records_strategy(), batch_size in 1..200usize) {
+        let sorted = Model::new(&records).to_records();
+        let expected = build_table(&sorted);
+        let reversed: Vec<_> = sorted.iter().rev().cloned().collect();
+        for sequence in [records, sorted, reversed] {
+            let batches = sequence.chunks(batch_size);
+            let table = batches.fold(Table::default(), |table, batch| table.join_records(batch.to_vec()));
+            prop_assert_eq!(&table, &expected);
+            prop_assert_eq!(table.get_route_count(), expected.get_route_count());
+            prop_assert_eq!(table.get_entry_count(), expected.get_entry_count());
+        }
+    }
+
+    #[test]
+    fn join_satisfies_lattice_laws(records in vec(build_records_strategy(), 3)) {
+        let [first, second, third] = [0, 1, 2].map(|index| build_table(&records[index]));
+        let joined = first.join(&second);
+        let expected = Model::new(records[0].iter().chain(&records[1])).to_records();
+        prop_assert_eq!(joined.iter().collect::<Vec<_>>(), expected);
+        prop_assert_eq!(&joined, &second.join(&first));
+        prop_assert_eq!(joined.join(&third), first.join(&second.join(&third)));
+        prop_assert_eq!(&first.join(&first), &first);
+        prop_assert_eq!(&first.join_records(records[0].clone()), &first);
+        prop_assert_eq!(&first.join(&Table::default()), &first);
+        prop_assert!(joined.dominates(&first) && joined.dominates(&second));
+        prop_assert_eq!(first.dominates(&second), joined == first);
+        // A join leaves its operands unchanged.
+        prop_assert_eq!(first.iter().collect::<Vec<_>>(), Model::new(&records[0]).to_records());
+    }
+
+    #[test]
+    fn diff_returns_undominated_records(records in vec(build_records_strategy(), 3)) {
+        let base = build_table(&records[0]);
+        let [newer, older] = [1, 2].map(|index| base.join_records(records[index].clone()));
+        let model = Model::new(records[0].iter().chain(&records[2]));
+        let expected: Vec<_> = newer.iter().filter(|record| !model.dominates_record(record)).collect();
+        let delta = newer.diff(&older);
+        prop_assert_eq!(older.dominates(&newer), expected.is_empty());
+        prop_assert_eq!(delta.len(), expected.len());
+        prop_assert_eq!(delta.iter().collect::<Vec<_>>(), expected);
+        prop_assert_eq!(older.join_delta(&delta), older.join_records(records[1].clone()));
+    }
+
+    #[test]
+    fn merged_deltas_equal_model(records in vec(build_records_strategy(), 2)) {
+        let [left, right] = [0, 1].map(|index| Delta::from_iter(records[index].clone()));
+        let expected = Model::new(records.iter().flatten()).to_records();
+        prop_assert_eq!(left.merge(&right).iter().collect::<Vec<_>>(), expected);
+    }
+
+    #[test]
+    fn removing_tombstones_equals_rebuilding(
+        mut records in build_records_strategy(),
+        route_interval in 1..40usize,
+        minimum_epoch in prop_oneof![0..4u64, Just(u64::MAX)],
+    ) {
+        for (index, record) in records.iter_mut().enumerate() {
+            if let Record::Route(_, entry) = record && index % route_interval != 0 {
+                entry.route = None;
+            }
+        }
+        let mut expected = Model::new(&records).to_records();
+        expected.retain(|record| match record {
+            Record::Route(_, entry) => entry.route.is_some() || entry.epoch >= minimum_epoch,
+            Record::Boot(..) => true,
+        });
+        prop_assert_eq!(build_table(&records).remove_tombstones(minimum_epoch), build_table(&expected));
+        let delta = Delta::from_iter(records).remove_tombstones(minimum_epoch);
+        prop_assert_eq!(delta, Delta::from_iter(expected));
+    }
+}
+
+#[test]
+fn match_each_of_129_nested_prefixes() {
+    for bits in [0, u128::MAX] {
+        let address = IpAddr::from(Ipv6Addr::from_bits(bits));
+        let mut table = Table::default();
+        for length in 0..=128 {
+            let prefix = Prefix::new_truncated(address, length).unwrap();
+            table = table.join_records([build_announcement(prefix, 1)]);
+            assert_eq!(table.find_longest_match(address).unwrap().0, prefix);
+        }
+        for length in 0..128 {
+            let address = Ipv6Addr::from_bits(bits ^ 1 << (127 - length)).into();
+            let proof = table.prove_longest_match(address);
+            assert!(proof.get_bytes().len() < 16 << 10);
+            let result = proof
+                .verify(&table.get_root())
+                .unwrap()
+                .find_longest_match(address);
+            assert_eq!(result.unwrap().unwrap().0.get_length(), length);
+        }
+    }
+}

@@ -1,0 +1,7 @@
+//! Property tests of the table against a plain map.
+
+mod chunks;
+mod encodings;
+mod lattice;
+mod model;
+mod proofs;

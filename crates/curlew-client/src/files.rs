@@ -25,6 +25,17 @@ pub fn read_text(path: &Path) -> io::Result<String> {
     Ok(text)
 }
 
+/// Reads the text file at `path`, the value of `parameter`, and parses it.
+pub fn parse_file<T, E: ToString>(
+    parameter: &'static str,
+    path: &Path,
+    parse: impl FnOnce(&str) -> Result<T, E>,
+) -> crate::Result<T> {
+    let build_error = |reason| crate::Error::InvalidConfig { parameter, reason };
+    let text = read_text(path).map_err(|error| build_error(error.to_string()))?;
+    parse(&text).map_err(|error| build_error(format!("{}: {}", path.display(), error.to_string())))
+}
+
 /// Makes the creations, renames and removals in `directory` durable.
 pub fn sync_directory(directory: &Path) -> io::Result<()> {
     File::open(directory)

@@ -1,4 +1,14 @@
 //! The gRPC API and the client library that signs, submits, fails over, reads and verifies.
 
+mod client;
+mod config;
+pub mod connection;
+mod error;
 pub mod files;
 pub mod proto;
+pub mod tls;
+
+pub use client::{Client, Commit, Read, RouteChange, SUBMIT_TIMEOUT, get_unix_time_us};
+pub use config::ClientConfig;
+pub use connection::Connector;
+pub use error::{Error, Result};

@@ -1,0 +1,63 @@
+//! Verifies each header's certificate once, off the async runtime.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, LazyLock};
+use std::thread::available_parallelism;
+
+use curlew_types::{Certificate, Cluster, Header, WireCertificate, verify_certificate};
+use parking_lot::Mutex;
+use tokio::sync::{OnceCell, Semaphore};
+
+/// Most headers that the cache holds: about 5 s of views at a 20 ms tick.
+const MAX_CACHED_HEADER_COUNT: usize = 256;
+
+#[derive(Default)]
+pub struct CertificateCache {
+    /// Newest first.
+    entries: Mutex<VecDeque<(Header, Arc<OnceCell<Certificate>>)>>,
+}
+
+impl CertificateCache {
+    /// Returns a verified certificate for the header of `wire`. Each region aggregates its own, so
+    /// the result may have other signers than `wire`, which the caller must then discard.
+    pub async fn verify_certificate(
+        &self,
+        wire: WireCertificate,
+        cluster: &Arc<Cluster>,
+    ) -> curlew_types::Result<Certificate> {
+        let cell = self.get_cell(wire.header);
+        let verify = || {
+            let cluster = Arc::clone(cluster);
+            run_computation(move || verify_certificate(wire, &cluster))
+        };
+        // Concurrent callers wait for one verification. If it fails, the next verifies its own bytes.
+        cell.get_or_try_init(verify).await.cloned()
+    }
+
+    fn get_cell(&self, header: Header) -> Arc<OnceCell<Certificate>> {
+        let mut entries = self.entries.lock();
+        if let Some((_, cell)) = entries.iter().find(|(cached, _)| *cached == header) {
+            return Arc::clone(cell);
+        }
+        entries.truncate(MAX_CACHED_HEADER_COUNT - 1);
+        entries.push_front((header, Arc::default()));
+        Arc::clone(&entries[0].1)
+    }
+}
+
+/// Runs `compute` on a blocking thread. At most one computation per core runs at a time.
+pub async fn run_computation<T: Send + 'static>(compute: impl FnOnce() -> T + Send + 'static) -> T {
+    static CORES: LazyLock<Semaphore> =
+        LazyLock::new(|| Semaphore::new(available_parallelism().map_or(1, usize::from)));
+    let permit = CORES.acquire().await;
+    let task = tokio::task::spawn_blocking(move || {
+        let _permit = permit;
+        compute()
+    });
+    match task.await.map_err(|error| error.try_into_panic()) {
+        Ok(value) => value,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and drops this task next.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}

@@ -1,0 +1,228 @@
+//! The highest height that a client has seen, shared by all processes with its `state_directory`.
+//!
+//! The file is one checksummed record inside one disk sector, overwritten under `flock`. The lock
+//! is never held during an fsync, and concurrent callers share one write.
+
+use std::fs::{File, OpenOptions};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use curlew_types::frame::{FileFormat, Framing};
+use curlew_types::{Hash, Height, encode_borsh};
+use parking_lot::Mutex;
+
+use crate::files;
+
+const FILE_FORMAT: FileFormat = FileFormat {
+    name: "client height file",
+    magic: *b"CURLEWHT",
+    version: 1,
+};
+/// The record fits in this many bytes, which a disk writes atomically.
+const SECTOR_BYTES: usize = 512;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Durability {
+    /// Other processes see the height, and it survives the end of this one.
+    Written,
+    /// The height also survives a power loss.
+    Synced,
+}
+
+#[derive(Default)]
+struct Progress {
+    requested: Height,
+    written: Height,
+    synced: Height,
+}
+
+pub struct HeightFloor {
+    path: PathBuf,
+    file: File,
+    progress: Mutex<Progress>,
+    /// Held during a write, so that the callers behind it share the next one.
+    write_turn: tokio::sync::Mutex<()>,
+    /// The same for fsync. It is separate so that receipts never wait for a read's fsync.
+    sync_turn: tokio::sync::Mutex<()>,
+}
+
+impl HeightFloor {
+    pub fn open(state_directory: &Path, cluster_id: Hash) -> io::Result<Arc<Self>> {
+        files::create_directory(state_directory)?;
+        let path = state_directory.join(format!("{cluster_id}.height"));
+        let file = (OpenOptions::new()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(false))
+        .open(&path)
+        .map_err(|error| files::add_path(error, "open", &path))?;
+        let floor = Self {
+            path,
+            file,
+            progress: Mutex::default(),
+            write_turn: Default::default(),
+            sync_turn: Default::default(),
+        };
+        floor.get_height()?;
+        Ok(Arc::new(floor))
+    }
+
+    pub fn get_height(&self) -> io::Result<Height> {
+        // A read that overlaps a write fails its checksum, and is repeated under the lock.
+        self.read_record()
+            .or_else(|_| self.lock_file().and_then(|_lock| self.read_record()))
+            .map_err(|error| files::add_path(error, "read", &self.path))
+    }
+
+    /// Makes the floor at least `height`.
+    pub async fn raise_height(
+        self: &Arc<Self>,
+        height: Height,
+        durability: Durability,
+    ) -> io::Result<()> {
+        let is_written = {
+            let mut progress = self.progress.lock();
+            progress.requested = progress.requested.max(height);
+            progress.written >= height
+        };
+        if !is_written {
+            let _turn = self.write_turn.lock().await;
+            if self.progress.lock().written < height {
+                self.run_blocking(Self::write_record).await?;
+            }
+        }
+        if durability == Durability::Synced && self.progress.lock().synced < height {
+            let _turn = self.sync_turn.lock().await;
+            if self.progress.lock().synced < height {
+                self.run_blocking(Self::sync_record).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn run_blocking(
+        self: &Arc<Self>,
+        operation: fn(&Self) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let floor = Arc::clone(self);
+        let result = tokio::task::spawn_blocking(move || operation(&floor)).await?;
+        result.map_err(|error| files::add_path(error, "write", &self.path))
+    }
+
+    /// Locks a new descriptor, since `flock` does not exclude threads that share one.
+    fn lock_file(&self) -> io::Result<File> {
+        let lock = File::open(&self.path)?;
+        lock.lock()?;
+        Ok(lock)
+    }
+
+    fn write_record(&self) -> io::Result<()> {
+        let _lock = self.lock_file()?;
+        let height = self.progress.lock().requested;
+        if self.read_record()? < height {
+            let frame = Framing::PACKED.encode(&encode_borsh(&height));
+            self.file
+                .write_all_at(&[&FILE_FORMAT.encode_header()[..], &frame].concat(), 0)?;
+        }
+        self.progress.lock().written = height;
+        Ok(())
+    }
+
+    fn sync_record(&self) -> io::Result<()> {
+        let Progress {
+            written, synced, ..
+        } = *self.progress.lock();
+        self.file.sync_data()?;
+        if synced == Height::default() {
+            files::sync_directory(files::get_parent_directory(&self.path))?;
+        }
+        let mut progress = self.progress.lock();
+        progress.synced = progress.synced.max(written);
+        Ok(())
+    }
+
+    fn read_record(&self) -> io::Result<Height> {
+        let mut sector = [0; SECTOR_BYTES];
+        let length = self.file.read_at(&mut sector, 0)?;
+        if sector == [0; SECTOR_BYTES] {
+            // The file is new, or its first write was lost before any fsync.
+            return Ok(Height::default());
+        }
+        let frames = FILE_FORMAT
+            .strip_header(&sector[..length])
+            .map_err(build_damage_error)?;
+        let scan = Framing::PACKED.scan(frames);
+        let payload = scan
+            .payloads
+            .first()
+            .ok_or_else(|| build_damage_error("checksum mismatch"))?;
+        borsh::from_slice(payload).map_err(build_damage_error)
+    }
+}
+
+fn build_damage_error(cause: impl std::fmt::Display) -> io::Error {
+    let message = format!("{cause}; after deleting the file, one read may be older than the last");
+    io::Error::new(io::ErrorKind::InvalidData, message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CLUSTER_ID: Hash = Hash([1; 32]);
+
+    fn build_height(sequence: u64) -> Height {
+        Height {
+            epoch: 1,
+            term: 1,
+            sequence,
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn never_lower_height_with_concurrent_writers() {
+        let directory = tempfile::tempdir().unwrap();
+        let writers = (0..8).map(|offset| {
+            let floor = HeightFloor::open(directory.path(), CLUSTER_ID).unwrap();
+            tokio::spawn(async move {
+                for step in 0..200 {
+                    let height = build_height(step * 8 + offset);
+                    floor
+                        .raise_height(height, Durability::Written)
+                        .await
+                        .unwrap();
+                    assert!(floor.get_height().unwrap() >= height);
+                }
+            })
+        });
+        futures::future::try_join_all(writers).await.unwrap();
+        let read_height =
+            |cluster_id| HeightFloor::open(directory.path(), cluster_id)?.get_height();
+        assert_eq!(read_height(CLUSTER_ID).unwrap(), build_height(1599));
+        assert_eq!(read_height(Hash([2; 32])).unwrap(), Height::default());
+    }
+
+    #[tokio::test]
+    async fn refuse_file_with_any_flipped_bit() {
+        let directory = tempfile::tempdir().unwrap();
+        let floor = HeightFloor::open(directory.path(), CLUSTER_ID).unwrap();
+        floor
+            .raise_height(build_height(7), Durability::Synced)
+            .await
+            .unwrap();
+        let intact = std::fs::read(&floor.path).unwrap();
+        for index in 0..intact.len() {
+            let mut damaged = intact.clone();
+            damaged[index] ^= 1;
+            std::fs::write(&floor.path, damaged).unwrap();
+            let error = floor.get_height().unwrap_err();
+            assert!(
+                error.to_string().contains(".height"),
+                "byte {index}: {error}"
+            );
+        }
+    }
+}

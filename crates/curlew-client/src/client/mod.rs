@@ -1,0 +1,239 @@
+//! The client: signs, submits, fails over, reads and verifies. It trusts the cluster file and no node.
+
+mod attempts;
+mod certificates;
+mod failure;
+mod floor;
+mod pool;
+mod read;
+mod selector;
+mod submit;
+mod versions;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use certificates::{CertificateCache, run_computation};
+use curlew_table::{Entry, Prefix, Proof, Route, Update};
+use curlew_types::{
+    Certificate, Cluster, Height, MAX_REQUEST_UPDATE_COUNT, NodeIndex, OperatorKey, Outcome,
+    WireRequest, sign_request, verify_request,
+};
+use failure::{FailureKind, NodeFailure};
+use floor::{Durability, HeightFloor};
+use parking_lot::Mutex;
+use pool::ConnectionPool;
+pub use read::Read;
+use read::ReadState;
+use selector::NodeSelector;
+use submit::SubmitState;
+pub use submit::{Commit, SUBMIT_TIMEOUT};
+use tokio::time::Instant;
+use versions::VersionTracker;
+
+use crate::proto::monitor_client::MonitorClient;
+use crate::proto::{GetStatusRequest, NodeStatus};
+use crate::{ClientConfig, Connector, Error, Result};
+
+/// Limit on one status call, connection set-up included.
+const STATUS_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A larger proof is verified on a blocking thread.
+const MAX_INLINE_PROOF_BYTES: usize = 16 << 10;
+
+/// An update without its version. `None` withdraws the prefix.
+pub type RouteChange = (Prefix, Option<Route>);
+
+/// Clones share connections and state. One client can submit for many operator keys at once.
+#[derive(Clone)]
+pub struct Client(Arc<SharedState>);
+
+struct SharedState {
+    connector: Connector,
+    pool: ConnectionPool,
+    certificates: CertificateCache,
+    floor: Arc<HeightFloor>,
+    versions: Mutex<VersionTracker>,
+    submits: SubmitState,
+    reads: ReadState,
+}
+
+impl Client {
+    /// Opens the height file in `state_directory`. Connections open at their first use.
+    pub fn new(connector: Connector, state_directory: &Path) -> Result<Self> {
+        let cluster = connector.get_cluster();
+        let region_nodes = cluster.get_region_nodes(connector.get_region());
+        let build_selector =
+            || NodeSelector::new(connector.get_nodes(), region_nodes, Instant::now());
+        Ok(Self(Arc::new(SharedState {
+            pool: ConnectionPool::new(connector.clone()),
+            certificates: CertificateCache::default(),
+            floor: HeightFloor::open(state_directory, cluster.get_file().cluster_id)?,
+            versions: Mutex::default(),
+            submits: SubmitState::new(build_selector()),
+            reads: ReadState::new(build_selector()),
+            connector,
+        })))
+    }
+
+    /// With `pinned_node` the client talks to that node only, and believes its refusals.
+    pub fn from_config(config: &ClientConfig, pinned_node: Option<NodeIndex>) -> Result<Self> {
+        Self::new(
+            Connector::from_config(config, pinned_node)?,
+            &config.state_directory,
+        )
+    }
+
+    pub fn get_cluster(&self) -> &Arc<Cluster> {
+        self.0.connector.get_cluster()
+    }
+
+    pub fn get_connector(&self) -> &Connector {
+        &self.0.connector
+    }
+
+    /// The highest height of any read or receipt, by any process with this `state_directory`.
+    pub fn get_minimum_height(&self) -> Result<Height> {
+        Ok(self.0.floor.get_height()?)
+    }
+
+    /// Signs `changes` as one request. Each version is the maximum of the clock in microseconds and
+    /// the highest version that this client has seen for the prefix, plus 1.
+    pub fn sign_changes(&self, key: &OperatorKey, changes: &[RouteChange]) -> Result<WireRequest> {
+        let updates = self
+            .0
+            .versions
+            .lock()
+            .build_updates(changes, get_unix_time_us());
+        sign_request(self.get_cluster(), key, &updates).map_err(Error::from_invalid_request)
+    }
+
+    /// Makes later updates outrank `entries`. Reads with proof and receipts do this by themselves.
+    pub fn observe_entries<'a>(&self, entries: impl IntoIterator<Item = (Prefix, &'a Entry)>) {
+        let (mut versions, now_us) = (self.0.versions.lock(), get_unix_time_us());
+        for (prefix, entry) in entries {
+            // Rank starts with the epoch, so any version outranks an entry of an earlier one.
+            if entry.epoch == self.get_cluster().get_epoch() {
+                versions.observe_version(prefix, entry.version, now_us);
+            }
+        }
+    }
+
+    /// Checks, without a network, that the cluster file lets `key` update all of `prefixes`.
+    pub fn check_authorization(
+        &self,
+        key: &OperatorKey,
+        prefixes: impl IntoIterator<Item = Prefix>,
+    ) -> Result<()> {
+        // Applies the nodes' own rule to requests that are never sent and would outrank nothing.
+        let mut updates = prefixes
+            .into_iter()
+            .map(|prefix| Update {
+                prefix,
+                version: 0,
+                route: None,
+            })
+            .peekable();
+        while updates.peek().is_some() {
+            let batch: Vec<_> = updates.by_ref().take(MAX_REQUEST_UPDATE_COUNT).collect();
+            sign_request(self.get_cluster(), key, &batch)
+                .and_then(|request| verify_request(request, self.get_cluster()))
+                .map_err(Error::from_invalid_request)?;
+        }
+        Ok(())
+    }
+
+    /// Returns what `node` claims about itself. Panics if `node` is out of range.
+    pub async fn get_status(&self, node: NodeIndex) -> Result<NodeStatus> {
+        let call = |channel| async {
+            MonitorClient::new(channel)
+                .get_status(GetStatusRequest {})
+                .await
+        };
+        match tokio::time::timeout(STATUS_TIMEOUT, self.0.pool.call_node(node, call)).await {
+            Ok(Ok(status)) => Ok(status),
+            Ok(Err(NodeFailure {
+                kind: FailureKind::Unauthorized,
+                message,
+            })) => Err(Error::Unauthorized(format!("node {node}: {message}"))),
+            Ok(Err(failure)) => Err(Error::Unavailable(format!(
+                "node {node}: {}",
+                failure.message
+            ))),
+            Err(_) => Err(Error::Unavailable(format!(
+                "node {node}: no answer within {STATUS_TIMEOUT:?}"
+            ))),
+        }
+    }
+
+    /// Decodes and verifies the canonical bytes of a certificate.
+    pub async fn verify_certificate(&self, bytes: &[u8]) -> Result<Certificate> {
+        self.decode_certificate(bytes)
+            .await
+            .map_err(|failure| Error::VerificationFailed(failure.message))
+    }
+
+    async fn decode_certificate(&self, bytes: &[u8]) -> Result<Certificate, NodeFailure> {
+        let wire = borsh::from_slice(bytes).map_err(NodeFailure::from_invalid_response)?;
+        self.0
+            .certificates
+            .verify_certificate(wire, self.get_cluster())
+            .await
+            .map_err(NodeFailure::from_invalid_response)
+    }
+
+    /// Verifies `certificate`, and passes it to `verify_proof` with the decoded `proof`.
+    async fn verify_response<T: Send + 'static>(
+        &self,
+        certificate: &[u8],
+        proof: Bytes,
+        verify_proof: impl FnOnce(Certificate, Proof) -> curlew_types::Result<T> + Send + 'static,
+    ) -> Result<T, NodeFailure> {
+        let certificate = self.decode_certificate(certificate).await?;
+        let is_small = proof.len() <= MAX_INLINE_PROOF_BYTES;
+        let verify = move || {
+            let proof = borsh::from_slice(&proof).map_err(NodeFailure::from_invalid_response)?;
+            verify_proof(certificate, proof).map_err(NodeFailure::from_invalid_response)
+        };
+        if is_small {
+            verify()
+        } else {
+            run_computation(verify).await
+        }
+    }
+
+    /// Makes later reads include `commit`, and later updates outrank the entries that superseded it.
+    async fn record_commit(&self, commit: &Commit) -> Result<()> {
+        if commit.outcomes.contains(&Outcome::Superseded) {
+            let (client, receipt) = (self.clone(), commit.receipt.clone());
+            let observe_winners = move || -> curlew_types::Result<()> {
+                let proof = receipt.proof.verify(&receipt.certificate.header.root)?;
+                for prefix in receipt.request.iter_prefixes() {
+                    client.observe_entries(
+                        proof
+                            .get_entry(&prefix)?
+                            .iter()
+                            .map(|entry| (prefix, entry)),
+                    );
+                }
+                Ok(())
+            };
+            run_computation(observe_winners)
+                .await
+                .map_err(|error| Error::VerificationFailed(error.to_string()))?;
+        }
+        Ok(self
+            .0
+            .floor
+            .raise_height(commit.certificate.get_height(), Durability::Written)
+            .await?)
+    }
+}
+
+/// The wall clock in microseconds since the Unix epoch, or 0 if it is set before that.
+pub fn get_unix_time_us() -> u64 {
+    SystemTime::UNIX_EPOCH
+        .elapsed()
+        .map_or(0, |elapsed| elapsed.as_micros() as u64)
+}

@@ -1,0 +1,339 @@
+//! Reads with proof. A read is never below a read or receipt that ended before it started.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_table::{Entry, Prefix};
+use curlew_types::{Certificate, Height, NodeIndex, NodeSet};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use tonic::transport::Channel;
+
+use super::attempts::Attempts;
+use super::failure::{FailureTally, NodeFailure};
+use super::floor::Durability;
+use super::selector::{NodeSelector, Selection};
+use super::{Client, get_unix_time_us};
+use crate::proto::views_client::ViewsClient;
+use crate::proto::{self, MAX_RESPONSE_BYTES};
+use crate::{Error, Result};
+
+/// Limit on one read.
+const READ_TIMEOUT: Duration = Duration::from_millis(2500);
+/// Time without a usable answer before more nodes are asked.
+const FAILOVER_DELAY: Duration = Duration::from_millis(200);
+/// Nodes in the first failover. Each later one asks twice as many.
+const FAILOVER_NODE_COUNT: usize = 5;
+/// A healthy cluster certifies a view every 200 ms, so an older one starts a search for a newer one.
+const STALE_AGE: Duration = Duration::from_millis(1500);
+/// Limit on that search: a new connection and one call, at a round trip of 180 ms.
+const SEARCH_TIMEOUT: Duration = Duration::from_millis(600);
+/// After a search that found only stale views, such views are accepted at once for this long.
+const SEARCH_INTERVAL: Duration = Duration::from_secs(2);
+/// Pause before asking a node again that was below the minimum height.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A value proven against a certified view.
+#[derive(Clone, Debug)]
+pub struct Read<T> {
+    pub value: T,
+    pub certificate: Certificate,
+    /// The node that answered.
+    pub node: NodeIndex,
+}
+
+/// What all reads of one client share.
+pub struct ReadState {
+    selector: Mutex<NodeSelector>,
+    /// The best height and the end of the last search that found only stale views.
+    last_search: Mutex<Option<(Height, Instant)>>,
+}
+
+impl ReadState {
+    pub fn new(selector: NodeSelector) -> Self {
+        Self {
+            selector: Mutex::new(selector),
+            last_search: Mutex::default(),
+        }
+    }
+
+    fn is_fresh_enough(&self, certificate: &Certificate) -> bool {
+        certificate.get_age(get_unix_time_us()) <= STALE_AGE
+            || self.last_search.lock().is_some_and(|(height, ended_at)| {
+                certificate.get_height() >= height && ended_at.elapsed() < SEARCH_INTERVAL
+            })
+    }
+}
+
+impl Client {
+    /// Reads the entry of exactly `prefix`. A withdrawn prefix has an entry without a route.
+    pub async fn read_prefix(&self, prefix: Prefix) -> Result<Read<Option<Entry>>> {
+        let Read {
+            mut value,
+            certificate,
+            node,
+        } = self.read_prefixes(&[prefix]).await?;
+        Ok(Read {
+            value: value.pop().flatten(),
+            certificate,
+            node,
+        })
+    }
+
+    /// Reads the entries of `prefixes`, in their order, from one view.
+    pub async fn read_prefixes(&self, prefixes: &[Prefix]) -> Result<Read<Vec<Option<Entry>>>> {
+        let shared_prefixes: Arc<[Prefix]> = prefixes.into();
+        let read: Read<Vec<Option<Entry>>> = self
+            .run_read(move |client, node, minimum_height| {
+                let prefixes = Arc::clone(&shared_prefixes);
+                async move {
+                    let request = proto::GetEntriesRequest {
+                        prefixes: prefixes.iter().map(Prefix::to_string).collect(),
+                        minimum_height: Some(minimum_height.into()),
+                        include_routes: false,
+                    };
+                    let call =
+                        |channel| async { build_views_client(channel).get_entries(request).await };
+                    let response = client.0.pool.call_node(node, call).await?;
+                    client
+                        .verify_response(
+                            &response.certificate,
+                            response.proof,
+                            move |certificate, proof| {
+                                let proof = proof.verify(&certificate.get_header().root)?;
+                                let value = prefixes
+                                    .iter()
+                                    .map(|prefix| proof.get_entry(prefix))
+                                    .collect::<Result<_, _>>()?;
+                                Ok(Read {
+                                    value,
+                                    certificate,
+                                    node,
+                                })
+                            },
+                        )
+                        .await
+                }
+            })
+            .await?;
+        self.observe_entries(
+            prefixes
+                .iter()
+                .zip(&read.value)
+                .filter_map(|(prefix, entry)| Some((*prefix, entry.as_ref()?))),
+        );
+        Ok(read)
+    }
+
+    /// Reads the longest prefix that contains `address` and has a route.
+    pub async fn lookup_address(&self, address: IpAddr) -> Result<Read<Option<(Prefix, Entry)>>> {
+        let read = self
+            .run_read(move |client, node, minimum_height| async move {
+                let request = proto::LookupAddressRequest {
+                    address: address.to_string(),
+                    minimum_height: Some(minimum_height.into()),
+                    include_routes: false,
+                };
+                let call =
+                    |channel| async { build_views_client(channel).lookup_address(request).await };
+                let response = client.0.pool.call_node(node, call).await?;
+                client
+                    .verify_response(
+                        &response.certificate,
+                        response.proof,
+                        move |certificate, proof| {
+                            let value = proof
+                                .verify(&certificate.get_header().root)?
+                                .find_longest_match(address)?;
+                            Ok(Read {
+                                value,
+                                certificate,
+                                node,
+                            })
+                        },
+                    )
+                    .await
+            })
+            .await?;
+        self.observe_entries(read.value.iter().map(|(prefix, entry)| (*prefix, entry)));
+        Ok(read)
+    }
+
+    /// Reads the certificate of a recent view.
+    pub async fn read_certificate(&self) -> Result<Read<()>> {
+        self.run_read(|client, node, minimum_height| async move {
+            let request = proto::GetCertificateRequest {
+                minimum_height: Some(minimum_height.into()),
+            };
+            let call =
+                |channel| async move { build_views_client(channel).get_certificate(request).await };
+            let response = client.0.pool.call_node(node, call).await?;
+            Ok(Read {
+                value: (),
+                certificate: client.decode_certificate(&response.certificate).await?,
+                node,
+            })
+        })
+        .await
+    }
+
+    /// Calls `fetch` with a client, a node and the minimum height, until an answer is acceptable.
+    async fn run_read<T, F>(
+        &self,
+        fetch: impl Fn(Client, NodeIndex, Height) -> F,
+    ) -> Result<Read<T>>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<Read<T>, NodeFailure>> + Send + 'static,
+    {
+        let minimum_height = self.get_minimum_height()?;
+        let search = Search {
+            client: self,
+            fetch: |node| fetch(self.clone(), node, minimum_height),
+            minimum_height,
+            attempts: Attempts::new(Instant::now() + READ_TIMEOUT),
+            failures: FailureTally::new(&self.0.connector),
+            lagging_nodes: NodeSet::default(),
+            newest: None,
+        };
+        let read = search.find_answer().await?;
+        self.0
+            .floor
+            .raise_height(read.certificate.get_height(), Durability::Synced)
+            .await?;
+        Ok(read)
+    }
+}
+
+fn build_views_client(channel: Channel) -> ViewsClient<Channel> {
+    ViewsClient::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES)
+}
+
+/// One read's search for a node with a recent view.
+struct Search<'a, T, Fetch> {
+    client: &'a Client,
+    fetch: Fetch,
+    minimum_height: Height,
+    attempts: Attempts<Read<T>>,
+    failures: FailureTally,
+    /// The nodes whose answer was stale or below `minimum_height`, and the newest such answer.
+    lagging_nodes: NodeSet,
+    newest: Option<Read<T>>,
+}
+
+impl<T, F, Fetch> Search<'_, T, Fetch>
+where
+    T: Send + 'static,
+    F: Future<Output = Result<Read<T>, NodeFailure>> + Send + 'static,
+    Fetch: Fn(NodeIndex) -> F,
+{
+    async fn find_answer(mut self) -> Result<Read<T>> {
+        let state = &self.client.0.reads;
+        let Selection { primary, probe } = state.selector.lock().select_primary(Instant::now());
+        std::iter::once(primary)
+            .chain(probe)
+            .for_each(|node| self.ask_node(node, None));
+        let mut failover_at = Instant::now() + FAILOVER_DELAY;
+        let mut failover_node_count = FAILOVER_NODE_COUNT;
+        // Set once a stale but acceptable answer has arrived.
+        let mut search_deadline: Option<Instant> = None;
+
+        while !self.attempts.is_expired()
+            && search_deadline.is_none_or(|deadline| Instant::now() < deadline)
+        {
+            let wake_at = search_deadline.map_or(failover_at, |deadline| deadline.min(failover_at));
+            let completion = self.attempts.wait_for_completion(wake_at).await;
+            let is_failover_due = completion.as_ref().is_none_or(|(node, _)| {
+                *node == primary && failover_node_count == FAILOVER_NODE_COUNT
+            });
+            match completion {
+                Some((node, Ok(read))) if read.certificate.get_height() < self.minimum_height => {
+                    self.keep_answer(read);
+                    self.ask_node(node, Some(POLL_INTERVAL));
+                }
+                Some((node, Ok(read))) if state.is_fresh_enough(&read.certificate) => {
+                    self.record_failures(self.lagging_nodes - NodeSet::from_node(node));
+                    return Ok(read);
+                }
+                Some((_, Ok(read))) => {
+                    self.keep_answer(read);
+                    search_deadline.get_or_insert(Instant::now() + SEARCH_TIMEOUT);
+                }
+                Some((node, Err(failure))) => {
+                    self.failures.add_failure(node, failure);
+                    self.failures.find_permanent_error().map_or(Ok(()), Err)?;
+                }
+                None => {
+                    self.record_failures(self.attempts.running_nodes & NodeSet::from_node(primary))
+                }
+            }
+            if is_failover_due || self.attempts.running_nodes.is_empty() {
+                let nodes = state
+                    .selector
+                    .lock()
+                    .select_alternatives(failover_node_count, self.attempts.started_nodes);
+                nodes.into_iter().for_each(|node| self.ask_node(node, None));
+                failover_node_count = failover_node_count.saturating_mul(2);
+                failover_at = Instant::now() + FAILOVER_DELAY;
+            }
+            if self.attempts.running_nodes.is_empty() {
+                break;
+            }
+        }
+
+        let read = self.newest.ok_or_else(|| self.failures.build_error())?;
+        let newest_height = read.certificate.get_height();
+        if newest_height < self.minimum_height {
+            return Err(Error::Behind {
+                newest_height,
+                minimum_height: self.minimum_height,
+            });
+        }
+        *state.last_search.lock() = Some((newest_height, Instant::now()));
+        Ok(read)
+    }
+
+    fn ask_node(&mut self, node: NodeIndex, delay: Option<Duration>) {
+        let (client, fetch) = (self.client.clone(), (self.fetch)(node));
+        self.attempts.start_attempt(node, async move {
+            if let Some(delay) = delay {
+                sleep(delay).await;
+            }
+            let sent_at = Instant::now();
+            let result = fetch.await;
+            let (state, now) = (&client.0.reads, Instant::now());
+            match &result {
+                Ok(read) if state.is_fresh_enough(&read.certificate) => state
+                    .selector
+                    .lock()
+                    .record_success(node, Some(now - sent_at), now),
+                // A stale view is the node's fault only if another node has a fresh one.
+                Ok(_) => {}
+                Err(_) => state.selector.lock().record_failure(node, now),
+            }
+            result
+        });
+    }
+
+    fn keep_answer(&mut self, read: Read<T>) {
+        self.lagging_nodes.insert(read.node);
+        self.newest = self
+            .newest
+            .take()
+            .into_iter()
+            .chain([read])
+            .max_by_key(|read| read.certificate.get_height());
+    }
+
+    fn record_failures(&self, nodes: NodeSet) {
+        nodes.iter().for_each(|node| {
+            self.client
+                .0
+                .reads
+                .selector
+                .lock()
+                .record_failure(node, Instant::now())
+        });
+    }
+}

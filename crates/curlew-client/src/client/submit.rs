@@ -1,0 +1,328 @@
+//! Submission with failover (`docs/protocol.md` section 9).
+//!
+//! A request goes to one ingress. After a refusal or `FAILOVER_DELAY` it goes to `FAILOVER_NODE_COUNT`
+//! more nodes, which escalate it. That multiplies the cluster's work, so it is limited whenever the
+//! cause may be load: see [`Submission::choose_failover_count`].
+
+use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_types::{Certificate, NodeIndex, Outcome, Receipt, WireRequest, verify_request};
+use governor::clock::MonotonicClock;
+use governor::state::{InMemoryState, NotKeyed};
+use governor::{Quota, RateLimiter};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
+
+use super::Client;
+use super::attempts::Attempts;
+use super::failure::{FailureKind, FailureTally, NodeFailure};
+use super::selector::{NodeSelector, Selection};
+use crate::proto::updates_client::UpdatesClient;
+use crate::proto::{MAX_RESPONSE_BYTES, SubmitRequest};
+use crate::{Error, Result};
+
+/// Default limit on one submission: a node's own limit of 3 s, and a round trip.
+pub const SUBMIT_TIMEOUT: Duration = Duration::from_millis(3300);
+/// Time without a receipt before the first failover. Later failovers wait twice as long.
+const FAILOVER_DELAY: Duration = Duration::from_millis(500);
+/// Added to `SUBMIT_TIMEOUT` and `FAILOVER_DELAY` for each update of a request.
+const DELAY_PER_UPDATE: Duration = Duration::from_micros(100);
+/// Interval at which a postponed failover is considered again.
+const POSTPONE_INTERVAL: Duration = Duration::from_millis(100);
+const FAILOVER_NODE_COUNT: usize = 5;
+/// Most failovers of one submission.
+const MAX_FAILOVER_COUNT: usize = 4;
+/// A request counts as overtaken once one that was submitted this much later has a receipt.
+const OVERTAKE_MARGIN: Duration = Duration::from_millis(200);
+/// Most updates that one client has in escalation. Each request counts as at least `MIN_ESCALATION_WEIGHT`.
+const MAX_ESCALATED_UPDATE_COUNT: usize = 32_768;
+const MIN_ESCALATION_WEIGHT: usize = 32;
+/// Most retries per second, and their burst size, that one client makes after `overloaded`.
+const OVERLOAD_RETRY_RATE: NonZeroU32 = NonZeroU32::new(20).unwrap();
+/// An honest node under overload still accepts some request within this time.
+const OVERLOAD_ANSWER_INTERVAL: Duration = Duration::from_secs(5);
+
+/// A verified receipt.
+#[derive(Clone, Debug)]
+pub struct Commit {
+    pub receipt: Receipt,
+    pub certificate: Certificate,
+    /// One per update, in request order.
+    pub outcomes: Vec<Outcome>,
+    /// The node that sent the receipt.
+    pub node: NodeIndex,
+}
+
+/// What all submissions of one client share.
+pub struct SubmitState {
+    selector: Mutex<NodeSelector>,
+    escalation_permits: Arc<Semaphore>,
+    /// The library's default clock would calibrate itself at every process start.
+    overload_retries: RateLimiter<
+        NotKeyed,
+        InMemoryState,
+        MonotonicClock,
+        governor::middleware::NoOpMiddleware<std::time::Instant>,
+    >,
+    /// The latest start of a submission that has a receipt.
+    newest_committed_start: Mutex<Option<Instant>>,
+}
+
+impl SubmitState {
+    pub fn new(selector: NodeSelector) -> Self {
+        Self {
+            selector: Mutex::new(selector),
+            escalation_permits: Arc::new(Semaphore::new(MAX_ESCALATED_UPDATE_COUNT)),
+            overload_retries: RateLimiter::direct_with_clock(
+                Quota::per_second(OVERLOAD_RETRY_RATE),
+                MonotonicClock,
+            ),
+            newest_committed_start: Mutex::default(),
+        }
+    }
+}
+
+impl Client {
+    /// Submits `request` and verifies its receipt, within about [`SUBMIT_TIMEOUT`].
+    ///
+    /// After [`Error::Unavailable`] or [`Error::Overloaded`], wait and submit the same request again.
+    pub async fn submit_request(&self, request: WireRequest) -> Result<Commit> {
+        let timeout = SUBMIT_TIMEOUT + compute_size_delay(&request);
+        self.submit_request_until(request, Instant::now() + timeout)
+            .await
+    }
+
+    /// Like [`Self::submit_request`], but fails at `deadline` at the latest.
+    pub async fn submit_request_until(
+        &self,
+        request: WireRequest,
+        deadline: Instant,
+    ) -> Result<Commit> {
+        let started_at = Instant::now();
+        let Selection { primary, probe } =
+            self.0.submits.selector.lock().select_primary(started_at);
+        let mut submission = Submission {
+            client: self,
+            state: &self.0.submits,
+            failover_delay: FAILOVER_DELAY + compute_size_delay(&request),
+            request,
+            started_at,
+            primary,
+            is_primary_overloaded: false,
+            attempts: Attempts::new(deadline),
+            failures: FailureTally::new(&self.0.connector),
+            failover_count: 0,
+            escalation_permit: None,
+        };
+        std::iter::once(primary)
+            .chain(probe)
+            .for_each(|node| submission.send_request(node, false));
+        let commit = submission.wait_for_receipt().await?;
+        self.record_commit(&commit).await?;
+        Ok(commit)
+    }
+
+    async fn fetch_receipt(
+        &self,
+        node: NodeIndex,
+        request: WireRequest,
+        escalate: bool,
+    ) -> Result<Commit, NodeFailure> {
+        let message = SubmitRequest {
+            request: request.get_bytes().clone(),
+            escalate,
+        };
+        let call = |channel| async {
+            UpdatesClient::new(channel)
+                .max_decoding_message_size(MAX_RESPONSE_BYTES)
+                .submit(message)
+                .await
+        };
+        let response = self.0.pool.call_node(node, call).await?;
+        self.verify_response(
+            &response.certificate,
+            response.proof,
+            move |certificate, proof| {
+                let receipt = Receipt {
+                    request,
+                    certificate: certificate.to_wire(),
+                    proof,
+                };
+                let outcomes = receipt.verify_with_certificate(&certificate)?.outcomes;
+                Ok(Commit {
+                    receipt,
+                    certificate,
+                    outcomes,
+                    node,
+                })
+            },
+        )
+        .await
+    }
+}
+
+fn compute_size_delay(request: &WireRequest) -> Duration {
+    DELAY_PER_UPDATE * request.get_update_count() as u32
+}
+
+struct Submission<'a> {
+    client: &'a Client,
+    state: &'a SubmitState,
+    request: WireRequest,
+    started_at: Instant,
+    failover_delay: Duration,
+    primary: NodeIndex,
+    is_primary_overloaded: bool,
+    attempts: Attempts<Commit>,
+    failures: FailureTally,
+    failover_count: usize,
+    escalation_permit: Option<OwnedSemaphorePermit>,
+}
+
+impl Submission<'_> {
+    async fn wait_for_receipt(mut self) -> Result<Commit> {
+        let mut failover_at = self.started_at + self.failover_delay;
+        loop {
+            match self.attempts.wait_for_completion(failover_at).await {
+                Some((_, Ok(commit))) => {
+                    self.handle_receipt();
+                    return Ok(commit);
+                }
+                Some((node, Err(failure))) => {
+                    self.handle_failure(node, failure)?;
+                    let is_first_refusal = node == self.primary && self.failover_count == 0;
+                    if !is_first_refusal && !self.attempts.running_nodes.is_empty() {
+                        continue;
+                    }
+                }
+                None if self.attempts.is_expired() => return Err(self.failures.build_error()),
+                None if self.is_queued_behind_load() => {
+                    failover_at = Instant::now() + POSTPONE_INTERVAL;
+                    continue;
+                }
+                None => {
+                    let mut selector = self.state.selector.lock();
+                    self.attempts
+                        .running_nodes
+                        .iter()
+                        .for_each(|node| selector.record_failure(node, Instant::now()));
+                }
+            }
+            self.start_failover();
+            if self.attempts.running_nodes.is_empty() {
+                return Err(self.failures.build_error());
+            }
+            failover_at = Instant::now() + self.failover_delay * 2;
+        }
+    }
+
+    fn send_request(&mut self, node: NodeIndex, escalate: bool) {
+        let (client, request) = (self.client.clone(), self.request.clone());
+        // After a failover the request may be decided already, so its latency says nothing.
+        let sample_start = (self.failover_count == 0).then_some(self.started_at);
+        self.attempts.start_attempt(node, async move {
+            let result = client.fetch_receipt(node, request, escalate).await;
+            let (mut selector, now) = (client.0.submits.selector.lock(), Instant::now());
+            match &result {
+                Ok(_) => selector.record_success(node, sample_start.map(|start| now - start), now),
+                Err(failure) if failure.kind <= FailureKind::InvalidResponse => {
+                    selector.record_failure(node, now)
+                }
+                // Whether a refusal is the node's fault depends on the rest of the submission.
+                Err(_) => {}
+            }
+            result
+        });
+    }
+
+    fn handle_receipt(&self) {
+        let now = Instant::now();
+        if self.is_primary_overloaded {
+            let mut selector = self.state.selector.lock();
+            if !selector.has_answered_within(self.primary, OVERLOAD_ANSWER_INTERVAL, now) {
+                selector.record_failure(self.primary, now);
+            }
+        }
+        let mut newest_start = self.state.newest_committed_start.lock();
+        *newest_start = Some(self.started_at).max(*newest_start);
+    }
+
+    /// Fails if the request can never succeed.
+    fn handle_failure(&mut self, node: NodeIndex, failure: NodeFailure) -> Result<()> {
+        if failure.kind == FailureKind::Overloaded {
+            self.is_primary_overloaded |= node == self.primary;
+        } else {
+            if node == self.primary || failure.kind == FailureKind::Unauthorized {
+                // Validity depends on the bytes and the cluster file alone, so the client can judge it.
+                verify_request(self.request.clone(), self.client.get_cluster())
+                    .map_err(Error::from_invalid_request)?;
+            }
+            self.state
+                .selector
+                .lock()
+                .record_failure(node, Instant::now());
+        }
+        self.failures.add_failure(node, failure);
+        self.failures.find_permanent_error().map_or(Ok(()), Err)
+    }
+
+    /// Whether the ingress still delivers receipts, in order. Then the cluster is slow, and more
+    /// copies of the request would make it slower.
+    fn is_queued_behind_load(&self) -> bool {
+        let margin = OVERTAKE_MARGIN + compute_size_delay(&self.request);
+        let is_overtaken =
+            *self.state.newest_committed_start.lock() > Some(self.started_at + margin);
+        !is_overtaken
+            && self.attempts.running_nodes.contains(self.primary)
+            && self.state.selector.lock().has_answered_within(
+                self.primary,
+                self.failover_delay,
+                Instant::now(),
+            )
+    }
+
+    fn start_failover(&mut self) {
+        let node_count = self.choose_failover_count();
+        self.failover_count += 1;
+        let nodes = self
+            .state
+            .selector
+            .lock()
+            .select_alternatives(node_count, self.attempts.started_nodes);
+        for node in nodes {
+            self.send_request(node, node_count == FAILOVER_NODE_COUNT);
+        }
+    }
+
+    /// Returns how many more nodes get the request.
+    fn choose_failover_count(&mut self) -> usize {
+        if self.failover_count >= MAX_FAILOVER_COUNT {
+            return 0;
+        }
+        let is_majority =
+            |kind| self.failures.count_failures(kind) * 2 > self.attempts.started_nodes.len();
+        if self.failover_count > 0
+            && (is_majority(FailureKind::Unauthorized) || is_majority(FailureKind::Refused))
+        {
+            // A quorum holds the f + 1 honest nodes that confirm a true refusal.
+            return self.client.get_cluster().get_quorum();
+        }
+        if self.is_primary_overloaded || is_majority(FailureKind::Overloaded) {
+            return usize::from(self.state.overload_retries.check().is_ok());
+        }
+        if self.escalation_permit.is_none() {
+            let weight = self.request.get_update_count().max(MIN_ESCALATION_WEIGHT);
+            self.escalation_permit = Arc::clone(&self.state.escalation_permits)
+                .try_acquire_many_owned(weight as u32)
+                .ok();
+        }
+        if self.escalation_permit.is_some() {
+            FAILOVER_NODE_COUNT
+        } else {
+            1
+        }
+    }
+}

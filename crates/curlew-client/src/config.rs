@@ -1,0 +1,64 @@
+//! The client configuration file.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use curlew_types::{Cluster, OperatorKey, RegionIndex};
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result, files};
+
+/// The contents of `client.toml`. In the file, paths are relative to its directory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClientConfig {
+    pub cluster_file: PathBuf,
+    /// PEM file with the certificate and private key that the administrator issued.
+    pub credential_file: PathBuf,
+    /// Needed for writes only.
+    pub operator_key_file: Option<PathBuf>,
+    /// Holds the highest height that this client has seen. Processes may share it.
+    pub state_directory: PathBuf,
+    /// Name of the cluster file's region whose nodes this client tries first.
+    pub region: String,
+    /// Replaces every node's `api_address`, by node index.
+    pub node_addresses: Option<Vec<SocketAddr>>,
+}
+
+impl ClientConfig {
+    pub fn load(path: &Path) -> Result<Self> {
+        let mut config: Self = files::parse_file("config", path, |text| toml::from_str(text))?;
+        let paths = [
+            &mut config.cluster_file,
+            &mut config.credential_file,
+            &mut config.state_directory,
+        ];
+        for field in paths.into_iter().chain(&mut config.operator_key_file) {
+            *field = files::get_parent_directory(path).join(&field);
+        }
+        Ok(config)
+    }
+
+    pub fn load_cluster(&self) -> Result<Cluster> {
+        files::parse_file("cluster_file", &self.cluster_file, Cluster::from_toml)
+    }
+
+    pub fn load_operator_key(&self) -> Result<OperatorKey> {
+        let path = self.operator_key_file.as_ref().ok_or_else(|| {
+            Error::Unauthorized("operator_key_file is not set, so this client can only read".into())
+        })?;
+        files::parse_file("operator_key_file", path, OperatorKey::from_toml)
+    }
+
+    /// Returns the index of `region` in `cluster`.
+    pub fn find_region(&self, cluster: &Cluster) -> Result<RegionIndex> {
+        let regions = &cluster.get_file().regions;
+        regions
+            .iter()
+            .position(|name| *name == self.region)
+            .ok_or_else(|| Error::InvalidConfig {
+                parameter: "region",
+                reason: format!("{:?}, expected one of {regions:?}", self.region),
+            })
+    }
+}

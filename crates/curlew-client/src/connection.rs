@@ -1,0 +1,211 @@
+//! gRPC channels to nodes and edge relays.
+//!
+//! A cut link drops traffic and closes nothing, so each connection has a connect timeout and
+//! HTTP/2 keepalive.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_types::{Cluster, NodeIndex, NodeSet, RegionIndex};
+use hyper_util::rt::TokioIo;
+use rustls::pki_types::ServerName;
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+use tonic::transport::{Channel, Endpoint, Uri};
+use tower::Service;
+use tower::util::BoxService;
+
+use crate::tls::{self, Credential, ServerIdentity};
+use crate::{ClientConfig, Error, Result};
+
+/// Limit on the TCP and TLS handshakes together.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A connection with an open call is pinged after this long without incoming data.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+/// A connection is closed if a ping has no answer after this long.
+const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(3);
+/// HTTP/2 receive window of one call: 186 Mbit/s at a round trip of 180 ms.
+const STREAM_WINDOW_BYTES: u32 = 4 << 20;
+/// HTTP/2 receive window of one connection.
+const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
+
+/// Opens authenticated channels to the nodes of one cluster.
+#[derive(Clone, Debug)]
+pub struct Connector {
+    cluster: Arc<Cluster>,
+    credential: Credential,
+    addresses: Arc<[SocketAddr]>,
+    nodes: NodeSet,
+    region: RegionIndex,
+}
+
+impl Connector {
+    /// Uses every node, from region 0. `addresses` replaces the cluster file's `api_address` values.
+    pub fn new(
+        cluster: Arc<Cluster>,
+        credential: Credential,
+        addresses: Option<Vec<SocketAddr>>,
+    ) -> Result<Self> {
+        let nodes = &cluster.get_file().nodes;
+        let addresses =
+            addresses.unwrap_or_else(|| nodes.iter().map(|node| node.api_address).collect());
+        if addresses.len() != nodes.len() {
+            return Err(Error::InvalidConfig {
+                parameter: "node_addresses",
+                reason: format!(
+                    "length is {}, expected node_count {}",
+                    addresses.len(),
+                    nodes.len()
+                ),
+            });
+        }
+        Ok(Self {
+            nodes: cluster.get_all_nodes(),
+            region: 0,
+            cluster,
+            credential,
+            addresses: addresses.into(),
+        })
+    }
+
+    /// Loads the files that `config` names. With `pinned_node`, uses only that node, at its `api_address`.
+    pub fn from_config(config: &ClientConfig, pinned_node: Option<NodeIndex>) -> Result<Self> {
+        let cluster = Arc::new(config.load_cluster()?);
+        let credential = Credential::load(&config.credential_file)?;
+        let region = config.find_region(&cluster)?;
+        match pinned_node {
+            Some(node) => Self::new(cluster, credential, None)?.with_pinned_node(node),
+            None => Ok(
+                Self::new(cluster, credential, config.node_addresses.clone())?.with_region(region),
+            ),
+        }
+    }
+
+    pub fn with_region(self, region: RegionIndex) -> Self {
+        Self { region, ..self }
+    }
+
+    /// Restricts [`Self::get_nodes`] to `node`.
+    pub fn with_pinned_node(self, node: NodeIndex) -> Result<Self> {
+        self.cluster
+            .check_node(node)
+            .map_err(|error| Error::InvalidConfig {
+                parameter: "node",
+                reason: error.to_string(),
+            })?;
+        Ok(Self {
+            nodes: NodeSet::from_node(node),
+            region: self.cluster.get_region(node),
+            ..self
+        })
+    }
+
+    pub fn get_cluster(&self) -> &Arc<Cluster> {
+        &self.cluster
+    }
+
+    pub fn get_credential(&self) -> &Credential {
+        &self.credential
+    }
+
+    /// The nodes that this client may use: all, or the pinned one.
+    pub fn get_nodes(&self) -> NodeSet {
+        self.nodes
+    }
+
+    /// The region whose nodes this client tries first.
+    pub fn get_region(&self) -> RegionIndex {
+        self.region
+    }
+
+    /// Returns a new channel that connects at its first call, and again after a failure.
+    /// Panics if `node` is out of range.
+    pub fn connect_node(&self, node: NodeIndex) -> Result<Channel> {
+        Ok(build_endpoint().connect_with_connector_lazy(self.build_node_dialer(node)?))
+    }
+
+    /// Like [`Self::connect_node`], for an edge relay at `address` (`HOST:PORT`) that serves other relays.
+    pub fn connect_relay(&self, address: impl ToString) -> Result<Channel> {
+        let dialer = self.build_dialer(address.to_string(), ServerIdentity::Relay)?;
+        Ok(build_endpoint().connect_with_connector_lazy(dialer))
+    }
+
+    /// Like [`Self::connect_node`], but completes the handshakes first.
+    pub(crate) async fn dial_node(&self, node: NodeIndex) -> Result<Channel, tonic::Status> {
+        let dialer = self
+            .build_node_dialer(node)
+            .map_err(|error| tonic::Status::from_error(error.into()))?;
+        build_endpoint()
+            .connect_with_connector(dialer)
+            .await
+            .map_err(|error| tonic::Status::from_error(error.into()))
+    }
+
+    /// Returns the reason if `node` rejects this client's credential. A TLS 1.3 server does that after
+    /// the client's handshake has completed, so a gRPC call sees only a closed connection.
+    pub(crate) async fn find_credential_rejection(&self, node: NodeIndex) -> Option<String> {
+        let handshakes = self.build_node_dialer(node).ok()?.call(Uri::default());
+        let mut stream = handshakes.await.ok()?.into_inner();
+        let error = tokio::time::timeout(CONNECT_TIMEOUT, stream.read_u8())
+            .await
+            .ok()?
+            .err()?;
+        match error.get_ref()?.downcast_ref()? {
+            rustls::Error::AlertReceived(alert) => Some(format!(
+                "credential_file is rejected with TLS alert {alert:?}"
+            )),
+            _ => None,
+        }
+    }
+
+    fn build_node_dialer(&self, node: NodeIndex) -> Result<Dialer> {
+        let identity = ServerIdentity::Node(self.cluster.get_node(node).identity_key);
+        self.build_dialer(self.addresses[usize::from(node)].to_string(), identity)
+    }
+
+    fn build_dialer(&self, address: String, server: ServerIdentity) -> Result<Dialer> {
+        let config = Arc::new(tls::build_client_config(
+            &self.cluster,
+            &self.credential,
+            server,
+        )?);
+        Ok(BoxService::new(tower::service_fn(move |_: Uri| {
+            open_stream(address.clone(), Arc::clone(&config))
+        })))
+    }
+}
+
+type Stream = TokioIo<TlsStream<TcpStream>>;
+type Dialer = BoxService<Uri, Stream, io::Error>;
+
+async fn open_stream(address: String, config: Arc<rustls::ClientConfig>) -> io::Result<Stream> {
+    let handshakes = async {
+        let stream = TcpStream::connect(&address).await?;
+        stream.set_nodelay(true)?;
+        let server_name = ServerName::try_from(tls::SERVER_NAME).map_err(io::Error::other)?;
+        TlsConnector::from(config)
+            .connect(server_name, stream)
+            .await
+            .map(TokioIo::new)
+    };
+    tokio::time::timeout(CONNECT_TIMEOUT, handshakes)
+        .await
+        .unwrap_or_else(|_| {
+            let message = format!("no connection to {address} within {CONNECT_TIMEOUT:?}");
+            Err(io::Error::new(io::ErrorKind::TimedOut, message))
+        })
+}
+
+fn build_endpoint() -> Endpoint {
+    // The dialer does TLS. An `https` URI here would make tonic add a second layer.
+    Endpoint::from_static("http://curlew")
+        .origin(Uri::from_static("https://curlew"))
+        .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
+        .keep_alive_timeout(KEEPALIVE_TIMEOUT)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+}

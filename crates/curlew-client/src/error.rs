@@ -1,0 +1,52 @@
+use curlew_types::Height;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("invalid {parameter}: {reason}")]
+    InvalidConfig {
+        parameter: &'static str,
+        reason: String,
+    },
+    #[error("invalid request: {0}")]
+    InvalidRequest(String),
+    /// No receipt or answer came in time. A submitted request may still be decided: sending it
+    /// again is harmless, and a higher version cancels it.
+    #[error("unavailable: {0}")]
+    Unavailable(String),
+    /// Like `Unavailable`, but the nodes refused because of load or the operator's rate limit.
+    #[error("overloaded: {0}")]
+    Overloaded(String),
+    #[error("unauthorized: {0}")]
+    Unauthorized(String),
+    /// The nodes refuse a valid request for a reason that a retry does not remove, such as a full table.
+    #[error("refused: {0}")]
+    Refused(String),
+    /// Every node that answered sent an invalid certificate or proof.
+    #[error("verification failed: {0}")]
+    VerificationFailed(String),
+    #[error(
+        "every reachable node is behind this client's last read: \
+         the newest height is {newest_height}, expected at least {minimum_height}"
+    )]
+    Behind {
+        newest_height: Height,
+        minimum_height: Height,
+    },
+    #[error(transparent)]
+    Tls(#[from] crate::tls::Error),
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+}
+
+impl Error {
+    /// Converts the reason why a request is invalid in the cluster file.
+    pub(crate) fn from_invalid_request(error: curlew_types::Error) -> Self {
+        if error.is_unauthorized() {
+            Self::Unauthorized(error.to_string())
+        } else {
+            Self::InvalidRequest(error.to_string())
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! Mutually authenticated TLS 1.3, with the cluster file as the only trust anchor.
+//!
+//! A node presents a self-signed certificate of its identity key, which the cluster file pins.
+//! Clients and edge relays present a credential from an authority in the cluster file.
+
+mod credential;
+mod verifier;
+
+use std::sync::{Arc, LazyLock};
+
+pub use credential::{ClientAuthority, Credential};
+use curlew_types::{Cluster, NodeKey};
+use rustls::client::Resumption;
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::server::{NoServerSessionStorage, VerifierBuilderError};
+use rustls::version::TLS13;
+pub use verifier::{PeerVerifier, compute_fingerprint, get_identity_key};
+
+/// The DNS name in every certificate. Keys identify peers, so it carries no information.
+pub const SERVER_NAME: &str = "curlew";
+
+const HTTP2_PROTOCOL: &[u8] = b"h2";
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("PEM text has no valid {0} section")]
+    MissingSection(&'static str),
+    #[error("cluster file field client_ca_certificates is invalid: {0}")]
+    InvalidAuthorities(#[from] VerifierBuilderError),
+    #[error(transparent)]
+    Certificate(#[from] rcgen::Error),
+    #[error(transparent)]
+    Rustls(#[from] rustls::Error),
+}
+
+/// Who must be at the other end of a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ServerIdentity {
+    /// The node with this identity key.
+    Node(NodeKey),
+    /// Any holder of a valid credential.
+    Relay,
+}
+
+/// Builds the gRPC server side, which presents `credential` and requires one from each client.
+pub fn build_server_config(
+    cluster: &Cluster,
+    credential: &Credential,
+) -> Result<rustls::ServerConfig, Error> {
+    build_server_config_with(
+        PeerVerifier::for_credentials(cluster)?,
+        credential,
+        HTTP2_PROTOCOL,
+    )
+}
+
+/// Builds the gRPC client side, which presents `credential` and accepts only `server`.
+pub fn build_client_config(
+    cluster: &Cluster,
+    credential: &Credential,
+    server: ServerIdentity,
+) -> Result<rustls::ClientConfig, Error> {
+    let verifier = match server {
+        ServerIdentity::Node(identity_key) => PeerVerifier::for_nodes([identity_key]),
+        ServerIdentity::Relay => PeerVerifier::for_credentials(cluster)?,
+    };
+    build_client_config_with(verifier, credential, HTTP2_PROTOCOL)
+}
+
+/// Builds a server side for the ALPN `protocol`. Sessions are never resumed, since a resumed
+/// session skips the revocation check.
+pub fn build_server_config_with(
+    verifier: Arc<PeerVerifier>,
+    credential: &Credential,
+    protocol: &[u8],
+) -> Result<rustls::ServerConfig, Error> {
+    let mut config = rustls::ServerConfig::builder_with_provider(get_crypto_provider())
+        .with_protocol_versions(&[&TLS13])?
+        .with_client_cert_verifier(verifier)
+        .with_cert_resolver(credential.to_resolver());
+    config.alpn_protocols = vec![protocol.to_vec()];
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    config.send_tls13_tickets = 0;
+    Ok(config)
+}
+
+/// Builds a client side for the ALPN `protocol`.
+pub fn build_client_config_with(
+    verifier: Arc<PeerVerifier>,
+    credential: &Credential,
+    protocol: &[u8],
+) -> Result<rustls::ClientConfig, Error> {
+    let mut config = rustls::ClientConfig::builder_with_provider(get_crypto_provider())
+        .with_protocol_versions(&[&TLS13])?
+        .dangerous()
+        .with_custom_certificate_verifier(verifier)
+        .with_client_cert_resolver(credential.to_resolver());
+    config.alpn_protocols = vec![protocol.to_vec()];
+    config.resumption = Resumption::disabled();
+    Ok(config)
+}
+
+#[allow(
+    deprecated,
+    reason = "ring lacks post-quantum key exchange; Curlew uses X25519"
+)]
+pub fn get_crypto_provider() -> Arc<CryptoProvider> {
+    static PROVIDER: LazyLock<Arc<CryptoProvider>> =
+        LazyLock::new(|| Arc::new(ring::default_provider()));
+    Arc::clone(&PROVIDER)
+}

@@ -1,0 +1,159 @@
+//! Decides whose certificate is accepted. rustls checks every signature.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use curlew_types::{Cluster, Hash, NodeKey};
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::{
+    CertificateError, DigitallySignedStruct, DistinguishedName, PeerIncompatible, RootCertStore,
+    SignatureScheme,
+};
+
+use super::{Error, get_crypto_provider};
+
+/// The bytes that precede an Ed25519 key in its SubjectPublicKeyInfo (RFC 8410 section 4).
+const ED25519_SPKI_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+
+/// Returns the subject key of `certificate`, if it is an Ed25519 key.
+pub fn get_identity_key(certificate: &CertificateDer<'_>) -> Option<NodeKey> {
+    let key_info = ParsedCertificate::try_from(certificate)
+        .ok()?
+        .subject_public_key_info();
+    key_info.strip_prefix(ED25519_SPKI_PREFIX)?.try_into().ok()
+}
+
+/// A rustls verifier for either side of a connection.
+#[derive(Debug)]
+pub struct PeerVerifier(Policy);
+
+#[derive(Debug)]
+enum Policy {
+    Pinned(Vec<NodeKey>),
+    Issued {
+        chain_verifier: Arc<dyn ClientCertVerifier>,
+        revoked: HashSet<Hash>,
+    },
+}
+
+impl PeerVerifier {
+    /// Accepts a peer that proves possession of one of `identity_keys`.
+    pub fn for_nodes(identity_keys: impl IntoIterator<Item = NodeKey>) -> Arc<Self> {
+        Arc::new(Self(Policy::Pinned(identity_keys.into_iter().collect())))
+    }
+
+    /// Accepts a credential that an authority of `cluster` issued and that is not revoked.
+    pub fn for_credentials(cluster: &Cluster) -> Result<Arc<Self>, Error> {
+        let file = cluster.get_file();
+        let mut roots = RootCertStore::empty();
+        for certificate in &file.client_ca_certificates {
+            roots.add(certificate.0.as_slice().into())?;
+        }
+        let chain_verifier =
+            WebPkiClientVerifier::builder_with_provider(roots.into(), get_crypto_provider())
+                .build()?;
+        let revoked = file.revoked_credentials.iter().copied().collect();
+        Ok(Arc::new(Self(Policy::Issued {
+            chain_verifier,
+            revoked,
+        })))
+    }
+
+    fn verify_peer(
+        &self,
+        certificate: &CertificateDer<'_>,
+        now: UnixTime,
+    ) -> Result<(), rustls::Error> {
+        match &self.0 {
+            Policy::Pinned(keys) => match get_identity_key(certificate) {
+                Some(key) if keys.contains(&key) => Ok(()),
+                _ => Err(CertificateError::UnknownIssuer.into()),
+            },
+            Policy::Issued {
+                chain_verifier,
+                revoked,
+            } => {
+                chain_verifier.verify_client_cert(certificate, &[], now)?;
+                if revoked.contains(&compute_fingerprint(certificate)?) {
+                    return Err(CertificateError::Revoked.into());
+                }
+                Ok(())
+            }
+        }
+    }
+}
+
+/// SHA-256 of the certificate's SubjectPublicKeyInfo. A hash of the whole certificate would not
+/// identify a credential: its holder can turn the issuer's ECDSA signature (r, s) into (r, -s).
+pub fn compute_fingerprint(certificate: &CertificateDer<'_>) -> Result<Hash, rustls::Error> {
+    Ok(Hash::compute(
+        &ParsedCertificate::try_from(certificate)?.subject_public_key_info(),
+    ))
+}
+
+/// The methods that both rustls verifier traits declare.
+macro_rules! implement_signature_methods {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _message: &[u8],
+            _certificate: &CertificateDer<'_>,
+            _signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            Err(PeerIncompatible::Tls12NotOffered.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            certificate: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            let algorithms = get_crypto_provider().signature_verification_algorithms;
+            rustls::crypto::verify_tls13_signature(message, certificate, signature, &algorithms)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            get_crypto_provider()
+                .signature_verification_algorithms
+                .supported_schemes()
+        }
+    };
+}
+
+impl ServerCertVerifier for PeerVerifier {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer<'_>,
+        _intermediates: &[CertificateDer<'_>],
+        _server_name: &ServerName<'_>,
+        _ocsp_response: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        self.verify_peer(certificate, now)
+            .map(|()| ServerCertVerified::assertion())
+    }
+
+    implement_signature_methods!();
+}
+
+impl ClientCertVerifier for PeerVerifier {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        certificate: &CertificateDer<'_>,
+        _intermediates: &[CertificateDer<'_>],
+        now: UnixTime,
+    ) -> Result<ClientCertVerified, rustls::Error> {
+        self.verify_peer(certificate, now)
+            .map(|()| ClientCertVerified::assertion())
+    }
+
+    implement_signature_methods!();
+}

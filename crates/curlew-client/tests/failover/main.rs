@@ -1,0 +1,215 @@
+//! The client against mock nodes that refuse, lie or stay silent.
+
+mod mock;
+
+use curlew_client::tls::ClientAuthority;
+use curlew_client::{Client, Commit, Error, Result};
+use curlew_table::{Prefix, Route};
+use curlew_types::{NodeSet, OperatorKey, Outcome};
+use futures::future::join_all;
+use mock::{Behavior, MockCluster};
+use tonic::Code;
+
+/// f = 5 nodes, which include the client's whole region.
+const FAULTY_NODES: [usize; 5] = [0, 8, 1, 2, 3];
+
+fn get_prefix() -> Prefix {
+    "10.0.0.0/8".parse().unwrap()
+}
+
+async fn submit_route(client: &Client, key: &OperatorKey, metric: u32) -> Result<Commit> {
+    let route = Route::new(&["192.0.2.1".parse().unwrap()], metric).unwrap();
+    client
+        .submit_request(client.sign_changes(key, &[(get_prefix(), Some(route))])?)
+        .await
+}
+
+async fn check_faulty_nodes(nodes: &[usize], behavior: Behavior) {
+    let mock = MockCluster::start().await;
+    mock.set_behavior(nodes.iter().copied(), behavior);
+    let commit = submit_route(&mock.open_client(), &mock.generated.operator_keys[0], 7)
+        .await
+        .unwrap();
+    assert_eq!(
+        commit
+            .receipt
+            .verify(&mock.generated.cluster)
+            .unwrap()
+            .outcomes,
+        [Outcome::Applied]
+    );
+
+    let read = mock.open_client().read_prefix(get_prefix()).await.unwrap();
+    assert_eq!(
+        read.value.unwrap().route.unwrap().get_metric(),
+        7,
+        "{behavior:?}"
+    );
+    let read = mock
+        .open_client()
+        .lookup_address("10.1.2.3".parse().unwrap())
+        .await
+        .unwrap();
+    assert_eq!(read.value.unwrap().0, get_prefix(), "{behavior:?}");
+    assert_eq!(read.certificate.get_height().term, 1, "{behavior:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn succeed_despite_faulty_region() {
+    let refusals = [
+        Code::PermissionDenied,
+        Code::Unavailable,
+        Code::InvalidArgument,
+        Code::Internal,
+    ]
+    .map(Behavior::Refuse);
+    let lies = [
+        Behavior::Silent,
+        Behavior::Stale,
+        Behavior::ForgedCertificate,
+        Behavior::WrongProof,
+    ];
+    for behavior in refusals.into_iter().chain(lies) {
+        check_faulty_nodes(&FAULTY_NODES, behavior).await;
+    }
+    check_faulty_nodes(
+        &FAULTY_NODES[..4],
+        Behavior::Refuse(Code::ResourceExhausted),
+    )
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn spread_over_region_and_avoid_failing_ingress() {
+    for behavior in [
+        Behavior::Honest,
+        Behavior::Silent,
+        Behavior::Refuse(Code::ResourceExhausted),
+    ] {
+        let mock = MockCluster::start().await;
+        mock.set_behavior([0], behavior);
+        let client = mock.open_client();
+        for metric in 0..100 {
+            submit_route(&client, &mock.generated.operator_keys[0], metric)
+                .await
+                .unwrap();
+        }
+        let submissions = mock.submissions.lock().clone();
+        let count_submissions = |index| {
+            submissions
+                .iter()
+                .filter(|(node, _)| *node == index)
+                .count()
+        };
+        if behavior == Behavior::Honest {
+            assert!(
+                count_submissions(0) > 0 && count_submissions(8) > 0,
+                "{submissions:?}"
+            );
+            assert!(
+                count_submissions(0) + count_submissions(8) > 80,
+                "{submissions:?}"
+            );
+        } else {
+            assert!(
+                count_submissions(0) < 20 && count_submissions(8) > 80,
+                "{behavior:?}: {submissions:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn escalate_only_after_first_refusal() {
+    let mock = MockCluster::start().await;
+    mock.set_behavior(0..16, Behavior::Refuse(Code::Unavailable));
+    let error = submit_route(&mock.open_client(), &mock.generated.operator_keys[0], 0)
+        .await
+        .unwrap_err();
+    assert!(
+        matches!(&error, Error::Unavailable(message) if message.contains("mock [2J refusal")),
+        "{error}"
+    );
+    let submissions = mock.submissions.lock();
+    assert!(matches!(submissions[0], (0 | 8, false)));
+    assert!(submissions[1..].iter().all(|(_, escalate)| *escalate));
+    assert_eq!(
+        submissions
+            .iter()
+            .map(|(node, _)| *node)
+            .collect::<NodeSet>()
+            .len(),
+        16
+    );
+    assert_eq!(submissions.len(), 16);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn limit_retries_under_overload() {
+    let mock = MockCluster::start().await;
+    mock.set_behavior(0..16, Behavior::Refuse(Code::ResourceExhausted));
+    let client = mock.open_client();
+    let results = join_all(
+        (0..500).map(|metric| submit_route(&client, &mock.generated.operator_keys[0], metric)),
+    )
+    .await;
+    assert!(
+        results
+            .iter()
+            .all(|result| matches!(result, Err(Error::Overloaded(_))))
+    );
+    let submission_count = mock.submissions.lock().len();
+    assert!(
+        submission_count < 700,
+        "submission_count is {submission_count}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn report_true_refusals() {
+    let mock = MockCluster::start().await;
+    let unknown_key = OperatorKey::generate(0, &mut rand::rng());
+    let result = submit_route(&mock.open_client(), &unknown_key, 0).await;
+    assert!(matches!(result, Err(Error::Unauthorized(_))), "{result:?}");
+    assert_eq!(mock.submissions.lock().len(), 1);
+
+    let foreign = ClientAuthority::generate()
+        .unwrap()
+        .issue_credential("foreign")
+        .unwrap();
+    let result = mock
+        .open_client_with(mock.build_connector(&foreign))
+        .read_prefix(get_prefix())
+        .await;
+    assert!(matches!(result, Err(Error::Unauthorized(_))), "{result:?}");
+
+    mock.set_behavior(0..16, Behavior::Refuse(Code::FailedPrecondition));
+    let result = submit_route(&mock.open_client(), &mock.generated.operator_keys[0], 0).await;
+    assert!(matches!(result, Err(Error::Refused(_))), "{result:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn never_read_backward_after_restart() {
+    let mock = MockCluster::start().await;
+    let read_sequence = async || {
+        mock.open_client()
+            .read_prefix(get_prefix())
+            .await
+            .map(|read| read.certificate.get_height().sequence)
+    };
+
+    // An isolated region serves its last view.
+    mock.set_behavior(0..16, Behavior::Silent);
+    mock.set_behavior([0, 8], Behavior::Stale);
+    assert_eq!(read_sequence().await.unwrap(), 0);
+
+    // A fresher view is preferred once one is reachable.
+    mock.set_behavior((1..16).filter(|&node| node != 8), Behavior::Honest);
+    assert_eq!(read_sequence().await.unwrap(), 1);
+
+    mock.set_behavior(0..15, Behavior::Stale);
+    assert_eq!(read_sequence().await.unwrap(), 1);
+    mock.set_behavior([15], Behavior::Stale);
+    let result = read_sequence().await;
+    assert!(matches!(result, Err(Error::Behind { .. })), "{result:?}");
+}

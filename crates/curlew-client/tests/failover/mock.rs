@@ -1,0 +1,256 @@
+//! gRPC servers that share one table and certify it with every node's key. Each can misbehave.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_client::proto::updates_server::{Updates, UpdatesServer};
+use curlew_client::proto::views_server::{Views, ViewsServer};
+use curlew_client::proto::*;
+use curlew_client::tls::{self, ClientAuthority, Credential};
+use curlew_client::{Client, Connector, get_unix_time_us};
+use curlew_table::{Prefix, Proof, Table};
+use curlew_types::genesis::{Generated, Spec, generate_cluster};
+use curlew_types::{
+    Header, Height, NodeIndex, PartialCertificate, View, Vote, WireRequest, encode_borsh,
+    verify_certificate, verify_request,
+};
+use futures::StreamExt;
+use parking_lot::Mutex;
+use tempfile::TempDir;
+use tokio::net::TcpListener;
+use tokio_rustls::TlsAcceptor;
+use tonic::transport::Server;
+use tonic::transport::server::TcpIncoming;
+use tonic::{Code, Request, Response, Status};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Behavior {
+    Honest,
+    Silent,
+    Refuse(Code),
+    /// Answers from the empty first view, whose certificate is valid and a minute old.
+    Stale,
+    /// Answers with a valid proof under a header that no node signed.
+    ForgedCertificate,
+    /// Answers with the newest certificate and a proof from the empty table.
+    WrongProof,
+}
+
+pub struct MockCluster {
+    pub generated: Generated,
+    pub credential: Credential,
+    state_directory: TempDir,
+    views: Mutex<Vec<View>>,
+    behaviors: Mutex<Vec<Behavior>>,
+    /// The node and the `escalate` flag of each submission received.
+    pub submissions: Mutex<Vec<(NodeIndex, bool)>>,
+}
+
+impl MockCluster {
+    /// Starts 16 nodes. The client's region has nodes 0 and 8.
+    pub async fn start() -> Arc<Self> {
+        let mut listeners = Vec::new();
+        for _ in 0..16 {
+            listeners.push(TcpListener::bind("127.0.0.1:0").await.unwrap());
+        }
+        let authority = ClientAuthority::generate().unwrap();
+        let spec = Spec {
+            client_ca_certificates: vec![authority.get_certificate_der()],
+            api_addresses: listeners
+                .iter()
+                .map(|listener| listener.local_addr().unwrap())
+                .collect(),
+            ..Spec::new(listeners.len())
+        };
+        let mock = Arc::new(Self {
+            generated: generate_cluster(&spec, &mut rand::rng()).unwrap(),
+            credential: authority.issue_credential("client").unwrap(),
+            state_directory: tempfile::tempdir().unwrap(),
+            views: Mutex::default(),
+            behaviors: Mutex::new(vec![Behavior::Honest; listeners.len()]),
+            submissions: Mutex::default(),
+        });
+        mock.certify_view(Duration::from_secs(60), Table::clone);
+        mock.certify_view(Duration::ZERO, Table::clone);
+        for (node, listener) in (0..).zip(listeners) {
+            let credential =
+                Credential::from_node_keys(&mock.generated.node_keys[usize::from(node)]).unwrap();
+            let acceptor = TlsAcceptor::from(Arc::new(
+                tls::build_server_config(&mock.generated.cluster, &credential).unwrap(),
+            ));
+            let streams = TcpIncoming::from(listener)
+                .with_nodelay(Some(true))
+                .filter_map(move |stream| {
+                    let handshake = acceptor.accept(stream.unwrap());
+                    async { handshake.await.ok().map(Ok::<_, std::io::Error>) }
+                });
+            let service = Arc::new(MockNode {
+                mock: Arc::clone(&mock),
+                node,
+            });
+            let server = Server::builder()
+                .add_service(UpdatesServer::from_arc(Arc::clone(&service)))
+                .add_service(ViewsServer::from_arc(service));
+            tokio::spawn(server.serve_with_incoming(streams));
+        }
+        mock
+    }
+
+    pub fn build_connector(&self, credential: &Credential) -> Connector {
+        Connector::new(
+            Arc::new(self.generated.cluster.clone()),
+            credential.clone(),
+            None,
+        )
+        .unwrap()
+    }
+
+    /// All clients share one `state_directory`, like successive runs of one program.
+    pub fn open_client(&self) -> Client {
+        self.open_client_with(self.build_connector(&self.credential))
+    }
+
+    pub fn open_client_with(&self, connector: Connector) -> Client {
+        Client::new(connector, self.state_directory.path()).unwrap()
+    }
+
+    pub fn set_behavior(&self, nodes: impl IntoIterator<Item = usize>, behavior: Behavior) {
+        nodes
+            .into_iter()
+            .for_each(|node| self.behaviors.lock()[node] = behavior);
+    }
+
+    fn certify_view(&self, age: Duration, change: impl FnOnce(&Table) -> Table) {
+        let cluster = &self.generated.cluster;
+        let mut views = self.views.lock();
+        let table = change(views.last().map_or(&Table::default(), View::get_table));
+        let header = Header {
+            cluster_hash: cluster.get_hash(),
+            height: Height {
+                epoch: 1,
+                term: 1,
+                sequence: views.len() as u64,
+            },
+            timestamp_us: get_unix_time_us() - age.as_micros() as u64,
+            root: table.get_root(),
+        };
+        let votes: Vec<_> = (0..)
+            .zip(&self.generated.node_keys)
+            .map(|(node, keys)| Vote::sign(header, node, keys).to_partial())
+            .collect();
+        let wire =
+            PartialCertificate::aggregate(&votes.iter().collect::<Vec<_>>(), cluster).unwrap();
+        views.push(View::new(verify_certificate(wire, cluster).unwrap(), table).unwrap());
+    }
+}
+
+struct MockNode {
+    mock: Arc<MockCluster>,
+    node: NodeIndex,
+}
+
+impl MockNode {
+    fn get_behavior(&self) -> Behavior {
+        self.mock.behaviors.lock()[usize::from(self.node)]
+    }
+
+    async fn build_response(
+        &self,
+        prove: impl FnOnce(&Table) -> Proof,
+    ) -> Result<ProofResponse, Status> {
+        let views = self.mock.views.lock().clone();
+        let (first, newest) = (&views[0], views.last().unwrap());
+        let mut certificate = newest.get_certificate().to_wire();
+        let mut table = newest.get_table();
+        match self.get_behavior() {
+            Behavior::Honest => {}
+            Behavior::Silent => std::future::pending().await,
+            Behavior::Refuse(code) => return Err(Status::new(code, "mock \u{1b}[2J refusal")),
+            Behavior::Stale => {
+                (certificate, table) = (first.get_certificate().to_wire(), first.get_table())
+            }
+            Behavior::ForgedCertificate => certificate.header.height.term = u64::MAX,
+            Behavior::WrongProof => table = first.get_table(),
+        }
+        Ok(ProofResponse {
+            certificate: encode_borsh(&certificate).into(),
+            proof: encode_borsh(&prove(table)).into(),
+            routes: Vec::new(),
+        })
+    }
+}
+
+type Reply<T> = Result<Response<T>, Status>;
+
+#[tonic::async_trait]
+impl Updates for MockNode {
+    async fn submit(&self, request: Request<SubmitRequest>) -> Reply<SubmitResponse> {
+        let SubmitRequest { request, escalate } = request.into_inner();
+        self.mock.submissions.lock().push((self.node, escalate));
+        let request = verify_request(
+            WireRequest::decode(&request).unwrap(),
+            &self.mock.generated.cluster,
+        )
+        .map_err(|error| Status::permission_denied(error.to_string()))?;
+        if matches!(
+            self.get_behavior(),
+            Behavior::Honest | Behavior::ForgedCertificate
+        ) {
+            self.mock.certify_view(Duration::ZERO, |table| {
+                table.join_records(request.iter_records())
+            });
+        }
+        let ProofResponse {
+            certificate, proof, ..
+        } = self
+            .build_response(|table| table.prove_prefixes(request.iter_prefixes()))
+            .await?;
+        Ok(Response::new(SubmitResponse { certificate, proof }))
+    }
+}
+
+#[tonic::async_trait]
+impl Views for MockNode {
+    type SubscribeStream = futures::stream::Empty<Result<ViewUpdate, Status>>;
+
+    async fn get_entries(&self, request: Request<GetEntriesRequest>) -> Reply<ProofResponse> {
+        let prefixes: Vec<Prefix> = request
+            .get_ref()
+            .prefixes
+            .iter()
+            .map(|text| text.parse().unwrap())
+            .collect();
+        self.build_response(|table| table.prove_prefixes(prefixes))
+            .await
+            .map(Response::new)
+    }
+
+    async fn lookup_address(&self, request: Request<LookupAddressRequest>) -> Reply<ProofResponse> {
+        let address = request.get_ref().address.parse().unwrap();
+        self.build_response(|table| table.prove_longest_match(address))
+            .await
+            .map(Response::new)
+    }
+
+    async fn get_certificate(
+        &self,
+        _: Request<GetCertificateRequest>,
+    ) -> Reply<GetCertificateResponse> {
+        Err(Status::unimplemented("GetCertificate"))
+    }
+
+    async fn subscribe(&self, _: Request<SubscribeRequest>) -> Reply<Self::SubscribeStream> {
+        Err(Status::unimplemented("Subscribe"))
+    }
+
+    async fn split_key_space(
+        &self,
+        _: Request<SplitKeySpaceRequest>,
+    ) -> Reply<SplitKeySpaceResponse> {
+        Err(Status::unimplemented("SplitKeySpace"))
+    }
+
+    async fn get_chunk(&self, _: Request<GetChunkRequest>) -> Reply<GetChunkResponse> {
+        Err(Status::unimplemented("GetChunk"))
+    }
+}

@@ -1,1 +1,4 @@
 //! Byzantine lattice agreement as synchronous state machines.
+
+pub mod catch_up;
+mod token_bucket;

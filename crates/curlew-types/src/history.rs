@@ -16,12 +16,15 @@ struct Step {
     certificate: Certificate,
     change: Change,
     byte_count: usize,
+    /// `ViewHistory::pushed_record_count` before this step.
+    record_offset: u64,
 }
 
 /// A gapless chain of the newest adoptions, without their tables.
 #[derive(Clone, Debug)]
 pub struct ViewHistory {
     steps: VecDeque<Step>,
+    pushed_record_count: u64,
     byte_count: usize,
     max_age: Duration,
     max_bytes: usize,
@@ -37,6 +40,7 @@ impl ViewHistory {
     pub fn new(max_age: Duration, max_bytes: usize) -> Self {
         Self {
             steps: VecDeque::new(),
+            pushed_record_count: 0,
             byte_count: 0,
             max_age,
             max_bytes,
@@ -63,7 +67,9 @@ impl ViewHistory {
             certificate,
             change: adoption.change.clone(),
             byte_count,
+            record_offset: self.pushed_record_count,
         });
+        self.pushed_record_count += adoption.change.get_record_count() as u64;
         while let Some(oldest) = self.steps.front()
             && (self.byte_count > self.max_bytes
                 || oldest.certificate.get_age(timestamp_us) > self.max_age)
@@ -87,15 +93,24 @@ impl ViewHistory {
         &self,
         height: Height,
     ) -> Option<impl Iterator<Item = (&Certificate, &Change)>> {
+        let steps = self.steps.range(self.find_start(height)?..);
+        Some(steps.map(|step| (&step.certificate, &step.change)))
+    }
+
+    /// The number of records in [`Self::get_changes_since`], in logarithmic time.
+    pub fn count_records_since(&self, height: Height) -> Option<usize> {
+        let first = self.steps.get(self.find_start(height)?);
+        Some(first.map_or(0, |step| {
+            (self.pushed_record_count - step.record_offset) as usize
+        }))
+    }
+
+    /// The index of the first step above `height`, if the chain reaches down to `height`.
+    fn find_start(&self, height: Height) -> Option<usize> {
         let start = self
             .steps
             .partition_point(|step| step.certificate.get_height() <= height);
-        let first = self.steps.get(start).or(self.steps.back())?;
-        (first.base <= height).then(|| {
-            self.steps
-                .range(start..)
-                .map(|step| (&step.certificate, &step.change))
-        })
+        (self.steps.get(start).or(self.steps.back())?.base <= height).then_some(start)
     }
 
     /// The changes from the decided table at `height` to the newest; `None` if they are not all retained.

@@ -1,0 +1,232 @@
+//! Fetches certified tables that the live stream does not deliver, and serves them to peers
+//! (`docs/protocol.md` section 8, `docs/catch-up.md`).
+//!
+//! `follower` closes gaps that peers retain as deltas, and `transfer` all others, with chunks. Both
+//! ask only members of their own region, this node included. A member's `server` answers from its
+//! view or, failing that, its `relay` fetches the answer once for the whole region.
+
+mod fair_queue;
+mod fetch;
+mod follower;
+mod job;
+mod message;
+mod payload;
+mod relay;
+mod server;
+mod side_delta;
+mod sources;
+mod step;
+mod transfer;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_table::Table;
+use curlew_types::{Adoption, Cluster, Height, NodeIndex, NodeSet, View};
+
+use self::follower::Follower;
+use self::job::Finished;
+pub use self::job::{Job, JobOutput};
+pub use self::message::{Answer, Message, Query, Refusal, Reply, Request};
+use self::server::Server;
+use self::sources::Sources;
+use self::step::Step;
+use self::transfer::Transfer;
+
+/// The state of the node, as of one call.
+pub struct Context<'a> {
+    pub now: Duration,
+    /// Height of `table`.
+    pub height: Height,
+    /// The decided table.
+    pub table: &'a Table,
+    /// The decided view; `None` before the first certificate.
+    pub view: Option<&'a View>,
+    /// The peers whose links are up.
+    pub peers: NodeSet,
+    /// Lifts the rate limits: the cluster has no quorum without the readers.
+    pub is_urgent: bool,
+}
+
+#[derive(Debug)]
+pub enum Output {
+    Send {
+        to: NodeIndex,
+        message: Message,
+        is_bulk: bool,
+    },
+    /// The job's output must be passed to [`CatchUp::handle_job`].
+    RunJob(Job),
+    Adopt(Adoption),
+    Misbehaved {
+        peer: NodeIndex,
+        reason: String,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Progress {
+    pub target: Height,
+    /// Whether a chunk transfer is advancing.
+    pub is_bulk: bool,
+    /// The part of the key space that the transfer has covered, from 0 to 1.
+    pub fraction: f64,
+    /// Payload bytes since the node was last at its target.
+    pub received_bytes: u64,
+}
+
+pub struct CatchUp {
+    height: Height,
+    target: Height,
+    received_bytes: u64,
+    is_bulk: bool,
+    sources: Sources,
+    follower: Follower,
+    transfer: Option<Transfer>,
+    server: Server,
+}
+
+impl CatchUp {
+    pub fn new(cluster: Arc<Cluster>, node: NodeIndex, seed: [u8; 32]) -> Self {
+        Self {
+            height: Height::default(),
+            target: Height::default(),
+            received_bytes: 0,
+            is_bulk: false,
+            sources: Sources::new(cluster, node, seed),
+            follower: Follower::default(),
+            transfer: None,
+            server: Server::new(),
+        }
+    }
+
+    /// Records the `height` that `peer` claims to hold. A claim only orders the choice of sources.
+    pub fn note_peer_height(&mut self, peer: NodeIndex, height: Height, now: Duration) {
+        self.sources.note_claim(peer, height, now);
+    }
+
+    /// Works until the decided height is at least `height`, which has a verified certificate.
+    pub fn request_height(&mut self, height: Height) {
+        self.target = self.target.max(height);
+    }
+
+    /// Must see every adoption, including those of [`Output::Adopt`].
+    pub fn record_adoption(&mut self, adoption: &Adoption) {
+        self.set_height(adoption.view.get_height());
+        self.server.history.push(adoption);
+    }
+
+    /// `None` at or above the requested height.
+    pub fn get_progress(&self) -> Option<Progress> {
+        (self.height < self.target).then(|| Progress {
+            target: self.target,
+            is_bulk: self.is_bulk,
+            fraction: self.transfer.as_ref().map_or(0.0, Transfer::get_fraction),
+            received_bytes: self.received_bytes,
+        })
+    }
+
+    pub fn handle_message(
+        &mut self,
+        context: &Context,
+        from: NodeIndex,
+        message: Message,
+    ) -> Vec<Output> {
+        let mut outputs = Vec::new();
+        if self.sources.cluster.get_all_nodes().contains(from) {
+            self.dispatch_message(context, from, message, &mut outputs);
+        }
+        self.advance_roles(context, outputs)
+    }
+
+    pub fn handle_job(&mut self, context: &Context, output: JobOutput) -> Vec<Output> {
+        let mut outputs = Vec::new();
+        let step = &mut Step::new(context, &mut self.sources, &mut outputs);
+        match *output.0 {
+            Finished::Server(served) => self.server.handle_job(step, served),
+            Finished::Follower { id, result } => self.follower.handle_job(step, id, result),
+            Finished::Transfer { id, result } => {
+                if let Some(transfer) = &mut self.transfer {
+                    transfer.handle_job(step, id, result);
+                }
+            }
+        }
+        self.advance_roles(context, outputs)
+    }
+
+    pub fn poll(&mut self, context: &Context) -> Vec<Output> {
+        self.advance_roles(context, Vec::new())
+    }
+
+    fn set_height(&mut self, height: Height) {
+        self.height = self.height.max(height);
+        if self.height >= self.target {
+            self.follower = Follower::default();
+            self.transfer = None;
+            self.received_bytes = 0;
+            self.is_bulk = false;
+        }
+    }
+
+    fn dispatch_message(
+        &mut self,
+        context: &Context,
+        from: NodeIndex,
+        message: Message,
+        outputs: &mut Vec<Output>,
+    ) {
+        let step = &mut Step::new(context, &mut self.sources, outputs);
+        match message {
+            Message::Request(request) => self.server.handle_request(step, from, request),
+            Message::Reply { id, reply } => {
+                self.server.handle_reply(step, from, id, &reply);
+                self.follower.handle_reply(step, from, id, &reply);
+                if let Some(transfer) = &mut self.transfer {
+                    transfer.handle_reply(step, from, id, &reply);
+                }
+                self.received_bytes += step.received_bytes as u64;
+            }
+        }
+    }
+
+    /// Starts all work that is due, and delivers the messages that this node sends to itself.
+    fn advance_roles(&mut self, context: &Context, mut outputs: Vec<Output>) -> Vec<Output> {
+        self.set_height(context.height);
+        // `context` is outdated once the caller applies an adoption.
+        let is_adopting = outputs
+            .iter()
+            .any(|output| matches!(output, Output::Adopt(_)));
+        let node = self.sources.node;
+        loop {
+            if self.height < self.target && !is_adopting {
+                self.poll_reader(context, &mut outputs);
+            }
+            self.server
+                .poll(&mut Step::new(context, &mut self.sources, &mut outputs));
+            let is_loopback =
+                |output: &mut Output| matches!(output, Output::Send { to, .. } if *to == node);
+            let Some(Output::Send { message, .. }) = outputs.extract_if(.., is_loopback).next()
+            else {
+                return outputs;
+            };
+            self.dispatch_message(context, node, message, &mut outputs);
+        }
+    }
+
+    /// The follower keeps trying during a transfer, which lying peers may have caused.
+    fn poll_reader(&mut self, context: &Context, outputs: &mut Vec<Output>) {
+        let step = &mut Step::new(context, &mut self.sources, outputs);
+        self.follower.poll(step, self.target);
+        self.transfer.take_if(|transfer| transfer.is_obsolete(step));
+        if self.transfer.is_none() && self.follower.is_beyond_retention() {
+            self.transfer = Some(Transfer::new(context));
+        }
+        if let Some(transfer) = &mut self.transfer {
+            transfer.poll(step);
+        }
+        self.is_bulk = self
+            .transfer
+            .as_ref()
+            .is_some_and(|transfer| transfer.is_advancing(context.now));
+    }
+}

@@ -1,0 +1,256 @@
+//! Answers queries from the decided view and its history, within limits per peer and in total.
+
+use curlew_types::{Certificate, Change, Height, NodeIndex, ViewHistory};
+
+use super::fair_queue::FairQueue;
+use super::job::Finished;
+use super::payload::{self, MAX_DELTA_RECORD_COUNT};
+use super::relay::Relay;
+use super::step::Step;
+use super::{Context, Query, Refusal, Reply, Request};
+
+/// The requests of one peer in one queue, or waiting in the relay. Exceeds a reader's window.
+pub(super) const MAX_REQUESTS_PER_PEER: usize = 40;
+/// Concurrent jobs per class. Holds also while the rate limits are lifted.
+const MAX_JOB_COUNT: usize = 2;
+/// A delta of at most this many records is served as live traffic.
+const SMALL_DELTA_RECORD_COUNT: usize = 16_384;
+/// A relayed delta of at most this size is sent as live traffic.
+const SMALL_DELTA_BYTES: usize = 256 << 10;
+/// Changes are added to a delta up to this many records.
+const DELTA_RECORD_COUNT: usize = 100_000;
+/// Charged for every reply in addition to its bytes.
+const REPLY_COST_BYTES: usize = 2 << 10;
+/// The minimum charge for building a plan or a chunk, which can be small and still take work.
+const SCAN_COST_BYTES: usize = 16 << 10;
+/// The minimum charge for merging one record, which the merge may drop.
+const RECORD_COST_BYTES: usize = 8;
+
+/// Each class has its own queue and limits, so that none can starve another.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Class {
+    SmallDelta,
+    RegionBulk,
+    RemoteBulk,
+    Relayed,
+}
+
+impl Class {
+    const ALL: [Self; 4] = [
+        Self::SmallDelta,
+        Self::RegionBulk,
+        Self::RemoteBulk,
+        Self::Relayed,
+    ];
+
+    /// The limits are bytes per second, per peer and in total.
+    fn create_queue(self) -> FairQueue {
+        match self {
+            Self::SmallDelta => FairQueue::new(2 << 20, 8 << 20),
+            Self::RegionBulk => FairQueue::new(8 << 20, 12 << 20),
+            Self::RemoteBulk => FairQueue::new(3 << 20, 4 << 20),
+            Self::Relayed => FairQueue::new(16 << 20, 128 << 20),
+        }
+    }
+}
+
+/// Where a reply goes.
+#[derive(Clone, Copy)]
+pub(super) struct Requester {
+    pub peer: NodeIndex,
+    id: u64,
+    class: Class,
+    is_follower: bool,
+}
+
+/// The result of a server's job.
+pub(super) struct Served {
+    requester: Requester,
+    reply: Reply,
+    min_cost_bytes: usize,
+}
+
+/// Builds a reply on a background thread.
+type BuildReply = Box<dyn FnOnce() -> Reply + Send + Sync>;
+
+pub(super) struct Server {
+    pub history: ViewHistory,
+    relay: Relay,
+    /// By `Class`.
+    queues: [FairQueue; Class::ALL.len()],
+    job_counts: [usize; Class::ALL.len()],
+}
+
+impl Server {
+    pub fn new() -> Self {
+        Self {
+            history: ViewHistory::default(),
+            relay: Relay::default(),
+            queues: Class::ALL.map(Class::create_queue),
+            job_counts: [0; _],
+        }
+    }
+
+    pub fn handle_request(&mut self, step: &mut Step, from: NodeIndex, request: Request) {
+        let (id, is_member) = (request.id, step.sources.region.contains(from));
+        let class = match self.check_query(step.context, &request.query) {
+            Ok(true) => Class::SmallDelta,
+            Ok(false) if is_member => Class::RegionBulk,
+            Ok(false) => Class::RemoteBulk,
+            Err(_) if request.may_relay && is_member => Class::Relayed,
+            Err(refusal) => return step.send_reply(from, id, Reply::Refused(refusal), false),
+        };
+        let is_slow_delta =
+            matches!(request.query, Query::Delta { .. }) && class != Class::SmallDelta;
+        if !self.queues[class as usize].push_request(from, request, step.context.now) {
+            step.send_reply(from, id, Reply::Refused(Refusal::Unavailable), false);
+        } else if is_slow_delta {
+            step.send_reply(from, id, Reply::Pending, false);
+        }
+    }
+
+    /// Checks that this node can answer `query` itself. Returns whether the answer is a small delta.
+    fn check_query(&self, context: &Context, query: &Query) -> Result<bool, Refusal> {
+        if context.view.is_none() || context.height < query.get_min_height() {
+            return Err(Refusal::Behind);
+        }
+        let (Query::Delta { since } | Query::SideDelta { since }) = *query else {
+            return Ok(false);
+        };
+        let record_count = self
+            .history
+            .count_records_since(since)
+            .ok_or(Refusal::NotRetained)?;
+        Ok(record_count <= SMALL_DELTA_RECORD_COUNT)
+    }
+
+    /// Returns the work of answering `query`, and its minimum cost in bytes.
+    fn prepare_reply(
+        &self,
+        context: &Context,
+        query: Query,
+    ) -> Result<(BuildReply, usize), Refusal> {
+        let view = context.view.ok_or(Refusal::Behind)?.clone();
+        match query {
+            Query::Delta { since } | Query::SideDelta { since } => self.prepare_delta(since),
+            Query::Plan { .. } => Ok((
+                Box::new(move || payload::build_plan(&view)),
+                SCAN_COST_BYTES,
+            )),
+            Query::Chunk { query, .. } => Ok((
+                Box::new(move || payload::build_chunk(&view, &query)),
+                SCAN_COST_BYTES,
+            )),
+        }
+    }
+
+    fn prepare_delta(&self, since: Height) -> Result<(BuildReply, usize), Refusal> {
+        let (mut certificates, mut changes): (Vec<Certificate>, Vec<Change>) = Default::default();
+        let mut record_count = 0;
+        for (certificate, change) in self.history.iter_since(since).ok_or(Refusal::NotRetained)? {
+            let limit = if changes.is_empty() {
+                MAX_DELTA_RECORD_COUNT
+            } else {
+                DELTA_RECORD_COUNT
+            };
+            if record_count + change.get_record_count() > limit {
+                break;
+            }
+            record_count += change.get_record_count().max(1);
+            certificates.push(certificate.clone());
+            changes.push(change.clone());
+        }
+        Ok((
+            Box::new(move || payload::build_delta(&certificates, &changes)),
+            record_count * RECORD_COST_BYTES,
+        ))
+    }
+
+    pub fn handle_reply(&mut self, step: &mut Step, from: NodeIndex, id: u64, reply: &Reply) {
+        self.relay.handle_reply(step, from, id, reply);
+    }
+
+    pub fn handle_job(&mut self, step: &mut Step, served: Served) {
+        self.job_counts[served.requester.class as usize] -= 1;
+        self.send_reply(step, served.requester, served.reply, served.min_cost_bytes);
+    }
+
+    pub fn poll(&mut self, step: &mut Step) {
+        self.relay.poll(step);
+        self.send_relayed_replies(step);
+        for class in Class::ALL {
+            while self.job_counts[class as usize] < MAX_JOB_COUNT
+                && let Some((peer, request)) = self.queues[class as usize].pop_request(step.context)
+            {
+                let is_follower = matches!(request.query, Query::Delta { .. });
+                self.start_request(
+                    step,
+                    Requester {
+                        peer,
+                        id: request.id,
+                        class,
+                        is_follower,
+                    },
+                    request,
+                );
+            }
+        }
+    }
+
+    fn start_request(&mut self, step: &mut Step, requester: Requester, request: Request) {
+        if requester.class == Class::Relayed {
+            self.relay.handle_request(step, requester, request);
+            return self.send_relayed_replies(step);
+        }
+        match self.prepare_reply(step.context, request.query) {
+            Ok((build_reply, min_cost_bytes)) => {
+                self.job_counts[requester.class as usize] += 1;
+                step.run_job(move || {
+                    Finished::Server(Served {
+                        requester,
+                        reply: build_reply(),
+                        min_cost_bytes,
+                    })
+                });
+            }
+            Err(refusal) => self.send_reply(step, requester, Reply::Refused(refusal), 0),
+        }
+    }
+
+    fn send_relayed_replies(&mut self, step: &mut Step) {
+        for (requester, reply) in std::mem::take(&mut self.relay.replies) {
+            self.send_reply(step, requester, reply, 0);
+        }
+    }
+
+    fn send_reply(
+        &mut self,
+        step: &mut Step,
+        requester: Requester,
+        reply: Reply,
+        min_cost_bytes: usize,
+    ) {
+        let Requester {
+            peer,
+            id,
+            class,
+            is_follower,
+        } = requester;
+        let byte_count = if let Reply::Answer(answer) = &reply {
+            answer.payload.len()
+        } else {
+            0
+        };
+        self.queues[class as usize].charge_peer(
+            step.context,
+            peer,
+            REPLY_COST_BYTES + byte_count.max(min_cost_bytes),
+        );
+        step.send_reply(
+            peer,
+            id,
+            reply,
+            !is_follower || byte_count > SMALL_DELTA_BYTES,
+        );
+    }
+}

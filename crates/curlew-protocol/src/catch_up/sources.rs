@@ -1,0 +1,197 @@
+//! Chooses the node to ask.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_types::{Cluster, Hash, Height, NodeIndex, NodeSet, encode_borsh};
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha12Rng;
+
+use super::{Context, Query};
+
+/// A lower claim replaces a higher one only after this long, since messages are reordered.
+const CLAIM_LIFETIME: Duration = Duration::from_secs(2);
+/// A failed region member is skipped for this long, and 4 times longer after each further failure.
+const MIN_BACKOFF: Duration = Duration::from_secs(2);
+/// Also the time without failures after which the backoff returns to its minimum.
+const MAX_BACKOFF: Duration = Duration::from_secs(128);
+/// A relay spreads its chunk queries over this many remote nodes.
+const CHUNK_SOURCE_COUNT: usize = 4;
+
+#[derive(Clone, Default)]
+struct Peer {
+    claimed_height: Height,
+    claimed_at: Duration,
+    backoff: Duration,
+    skipped_until: Duration,
+}
+
+pub(super) struct Sources {
+    pub cluster: Arc<Cluster>,
+    pub node: NodeIndex,
+    /// The members of this node's region, itself included.
+    pub region: NodeSet,
+    /// Peers whose cached answers the relay has yet to evict.
+    pub newly_blamed: NodeSet,
+    rng: ChaCha12Rng,
+    peers: Vec<Peer>,
+    /// Peers in order of preference, by `get_order_index`. A peer that fails moves to the back,
+    /// so a node stays with sources that work, and tries every other peer before a failed one.
+    orders: [Vec<NodeIndex>; 3],
+}
+
+fn get_order_index(query: &Query) -> usize {
+    match query {
+        Query::Delta { .. } => 0,
+        Query::SideDelta { .. } => 1,
+        Query::Plan { .. } | Query::Chunk { .. } => 2,
+    }
+}
+
+impl Sources {
+    pub fn new(cluster: Arc<Cluster>, node: NodeIndex, seed: [u8; 32]) -> Self {
+        let mut rng = ChaCha12Rng::from_seed(seed);
+        let orders = std::array::from_fn(|_| {
+            let mut order = Vec::from(cluster.get_all_nodes() - NodeSet::from_node(node));
+            order.shuffle(&mut rng);
+            order
+        });
+        let region = cluster.get_region_nodes(cluster.get_region(node));
+        Self {
+            peers: vec![Peer::default(); cluster.get_node_count()],
+            cluster,
+            node,
+            region,
+            newly_blamed: NodeSet::default(),
+            rng,
+            orders,
+        }
+    }
+
+    /// Random, so that a reply to a request from before a restart matches nothing.
+    pub fn generate_id(&mut self) -> u64 {
+        self.rng.random()
+    }
+
+    pub fn note_claim(&mut self, peer: NodeIndex, height: Height, now: Duration) {
+        if let Some(peer) = self.peers.get_mut(usize::from(peer))
+            && (height >= peer.claimed_height || now >= peer.claimed_at + CLAIM_LIFETIME)
+        {
+            (peer.claimed_height, peer.claimed_at) = (height, now);
+        }
+    }
+
+    fn filter_peers(&self, nodes: NodeSet, predicate: impl Fn(&Peer) -> bool) -> NodeSet {
+        nodes
+            .iter()
+            .filter(|&node| node != self.node && predicate(&self.peers[usize::from(node)]))
+            .collect()
+    }
+
+    /// Whether a connected peer claims a height above the decided one and below `limit`.
+    pub fn has_claim_below(&self, context: &Context, limit: Height) -> bool {
+        !self
+            .filter_peers(context.peers, |peer| {
+                context.height < peer.claimed_height && peer.claimed_height < limit
+            })
+            .is_empty()
+    }
+
+    fn get_usable_members(&self, context: &Context) -> NodeSet {
+        self.filter_peers(self.region & context.peers, |peer| {
+            context.now >= peer.skipped_until
+        })
+    }
+
+    fn iter_preferred(&self, query: &Query, nodes: NodeSet) -> impl Iterator<Item = NodeIndex> {
+        self.orders[get_order_index(query)]
+            .iter()
+            .copied()
+            .filter(move |&node| nodes.contains(node))
+    }
+
+    /// The preferred region peer. Claims are ignored: they are older than a small gap, and a
+    /// refusal from inside the region is quick.
+    pub fn select_member(
+        &self,
+        context: &Context,
+        query: &Query,
+        excluded: NodeSet,
+    ) -> Option<NodeIndex> {
+        self.iter_preferred(query, self.get_usable_members(context) - excluded)
+            .next()
+    }
+
+    /// The region member that relays `key`, possibly this node. Rendezvous hashing makes members
+    /// agree without coordination, and moves only the keys of a member that is skipped.
+    pub fn select_owner(&self, context: &Context, key: Hash, excluded: NodeSet) -> NodeIndex {
+        let members = (self.get_usable_members(context) - excluded)
+            .iter()
+            .chain([self.node]);
+        members
+            .max_by_key(|&member| Hash::compute(&encode_borsh(&(key, member))))
+            .unwrap_or(self.node)
+    }
+
+    /// The node that the relay asks: a region peer that claims the view, otherwise a remote node
+    /// that claims to be ahead, otherwise any remote node.
+    pub fn select_upstream(
+        &mut self,
+        context: &Context,
+        query: &Query,
+        excluded: NodeSet,
+    ) -> Option<NodeIndex> {
+        let min_height = query.get_min_height();
+        let holders = self.filter_peers(self.get_usable_members(context) - excluded, |peer| {
+            peer.claimed_height >= min_height
+        });
+        let remote = context.peers - self.region - excluded;
+        let ahead = self.filter_peers(remote, |peer| {
+            peer.claimed_height >= min_height || peer.claimed_height > context.height
+        });
+        let candidates = [holders, ahead, remote]
+            .into_iter()
+            .find(|nodes| !nodes.is_empty())?;
+        let source_count = if matches!(query, Query::Chunk { .. }) {
+            CHUNK_SOURCE_COUNT
+        } else {
+            1
+        };
+        let preferred: Vec<_> = self
+            .iter_preferred(query, candidates)
+            .take(source_count)
+            .collect();
+        preferred.choose(&mut self.rng).copied()
+    }
+
+    /// Makes `peer` the last choice for queries of the same type as `query`.
+    pub fn demote_peer(&mut self, peer: NodeIndex, query: &Query) {
+        let order = &mut self.orders[get_order_index(query)];
+        if let Some(index) = order.iter().position(|&node| node == peer) {
+            order[index..].rotate_left(1);
+        }
+    }
+
+    /// Penalizes `peer`, and has the relay evict its cached answers.
+    pub fn reject_peer(&mut self, peer: NodeIndex, query: &Query, now: Duration) {
+        self.penalize_peer(peer, query, now);
+        self.newly_blamed.insert(peer);
+    }
+
+    /// Demotes `peer`, and skips it for a while if it is a region member.
+    pub fn penalize_peer(&mut self, peer: NodeIndex, query: &Query, now: Duration) {
+        self.demote_peer(peer, query);
+        let peer = &mut self.peers[usize::from(peer)];
+        // Requests that were in flight together count as one failure.
+        if now >= peer.skipped_until {
+            let factor = if now >= peer.skipped_until + MAX_BACKOFF {
+                0
+            } else {
+                4
+            };
+            peer.backoff = (peer.backoff * factor).clamp(MIN_BACKOFF, MAX_BACKOFF);
+            peer.skipped_until = now + peer.backoff;
+        }
+    }
+}

@@ -1,0 +1,388 @@
+//! Crosses a gap of any size at a cost that follows the table difference.
+//!
+//! A pass walks the key space with chunks. Each chunk comes from whichever view its source holds, at
+//! or above the pass's start height, so no server pins a table. The decided table, joined with all
+//! chunks and with the changes from the start height to a height above every chunk's, is the table
+//! at that height. If those changes are lost, another pass fetches what differs by then.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use curlew_table::{Delta, KeyRange, Table, VerifiedChunk};
+use curlew_types::{Adoption, Certificate, NodeIndex};
+
+use super::fair_queue::create_bucket;
+use super::fetch::Fetch;
+use super::job::Finished;
+use super::message::get_next_height;
+use super::payload::{PayloadError, build_adoption};
+use super::side_delta::SideDelta;
+use super::step::{Origin, Step};
+use super::{Answer, Context, Output, Query, Reply};
+use crate::token_bucket::TokenBucket;
+
+/// The rate of one reader. Since members share answers, it is also that of a whole region, summed
+/// over its wide-area links.
+const BYTES_PER_SECOND: usize = 8 << 20;
+/// Bounds of the number of chunks that are in flight, under verification or not yet joined.
+const MIN_WINDOW: usize = 2;
+const MAX_WINDOW: usize = 32;
+const INITIAL_WINDOW: usize = 8;
+/// A slower chunk shrinks the window by one, and a faster chunk grows it.
+const TARGET_LATENCY: Duration = Duration::from_millis(750);
+const INITIAL_MAX_REMAINDER_COUNT: usize = 8;
+/// A transfer without progress for this long is stalled.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The result of a transfer's job.
+pub(super) enum Verified {
+    Plan(Certificate, Vec<KeyRange>),
+    Chunk(Certificate, VerifiedChunk),
+    SideDelta(Certificate, Delta),
+    Joined(Table),
+    Complete(Adoption),
+}
+
+/// Runs a job that verifies the certificate of `answer`, then calls `verify_payload`.
+pub(super) fn verify_answer(
+    step: &mut Step,
+    id: u64,
+    query: &Query,
+    answer: Box<Answer>,
+    verify_payload: impl FnOnce(&Answer, Certificate) -> Result<Verified, PayloadError>
+    + Send
+    + Sync
+    + 'static,
+) {
+    let (cluster, min_height) = (step.sources.cluster.clone(), query.get_min_height());
+    step.run_job(move || {
+        let certificate = answer.verify_certificate(min_height, &cluster);
+        Finished::Transfer {
+            id,
+            result: certificate.and_then(|certificate| verify_payload(&answer, certificate)),
+        }
+    });
+}
+
+struct Pass {
+    /// Builds every query of the pass, so that readers with equal tables send equal queries.
+    base: Table,
+    range_count: usize,
+    waiting_ranges: VecDeque<KeyRange>,
+    fetches: Vec<(KeyRange, Fetch)>,
+    /// Equal for readers that share a plan, and unknown before the plan's view was certified.
+    salt: u64,
+    plan_origin: Origin,
+    /// The chunks that did not cover their range.
+    remainder_count: usize,
+    side_delta: SideDelta,
+}
+
+enum Phase {
+    Planning(Box<Fetch>),
+    Reading(Box<Pass>),
+}
+
+pub(super) struct Transfer {
+    phase: Phase,
+    /// The decided table joined with verified chunks. It holds only certified records.
+    table: Table,
+    unjoined: Vec<Delta>,
+    /// The highest view of any plan or chunk.
+    highest: Option<Certificate>,
+    /// The one running job that reads `table`: a join or the completion.
+    table_job_id: Option<u64>,
+    /// A plan with more remainders serializes the pass, and is replaced. Doubles each time.
+    max_remainder_count: usize,
+    window: usize,
+    budget: TokenBucket,
+    progressed_at: Duration,
+}
+
+impl Transfer {
+    pub fn new(context: &Context) -> Self {
+        Self {
+            phase: Phase::Planning(
+                Fetch::new(Query::Plan {
+                    min_height: get_next_height(context.height),
+                })
+                .into(),
+            ),
+            table: context.table.clone(),
+            unjoined: Vec::new(),
+            highest: None,
+            table_job_id: None,
+            max_remainder_count: INITIAL_MAX_REMAINDER_COUNT,
+            window: INITIAL_WINDOW,
+            budget: create_bucket(BYTES_PER_SECOND),
+            progressed_at: context.now,
+        }
+    }
+
+    fn is_stalled(&self, now: Duration) -> bool {
+        self.table_job_id.is_none() && now >= self.progressed_at + STALL_TIMEOUT
+    }
+
+    pub fn is_advancing(&self, now: Duration) -> bool {
+        self.highest.is_some() && !self.is_stalled(now)
+    }
+
+    /// Whether the decided view has overtaken the transfer, or the transfer waits for a view that
+    /// no peer delivers while a lower one is on offer. A transfer that is merely cut off is kept.
+    pub fn is_obsolete(&self, step: &Step) -> bool {
+        let height = match &self.phase {
+            Phase::Planning(fetch) => fetch.query.get_min_height(),
+            Phase::Reading(pass) => pass.side_delta.get_start_height(),
+        };
+        let has_lower_offer = |highest: &Certificate| {
+            step.sources
+                .has_claim_below(step.context, highest.get_height())
+        };
+        step.context.height >= height
+            || (self.is_stalled(step.context.now)
+                && self.highest.as_ref().is_some_and(has_lower_offer))
+    }
+
+    pub fn get_fraction(&self) -> f64 {
+        match &self.phase {
+            Phase::Planning(_) => 0.0,
+            Phase::Reading(pass) => {
+                1.0 - (pass.waiting_ranges.len() + pass.fetches.len()) as f64
+                    / pass.range_count as f64
+            }
+        }
+    }
+
+    /// Starts another pass if the side delta is lost or the plan is unbalanced.
+    fn check_pass(&mut self, step: &mut Step) {
+        let Phase::Reading(pass) = &self.phase else {
+            return;
+        };
+        let mut query = Query::Plan {
+            min_height: pass.side_delta.get_start_height(),
+        };
+        if pass.side_delta.is_lost() {
+            query = Query::Plan {
+                min_height: get_next_height(pass.side_delta.end.get_height()),
+            };
+        } else if pass.remainder_count > self.max_remainder_count {
+            self.max_remainder_count *= 2;
+            step.sources
+                .reject_peer(pass.plan_origin.peer, &query, step.context.now);
+        } else {
+            return;
+        }
+        self.phase = Phase::Planning(Fetch::new(query).into());
+    }
+
+    pub fn poll(&mut self, step: &mut Step) {
+        self.check_pass(step);
+        self.start_join(step);
+        let (pass, highest) = match (&mut self.phase, &self.highest) {
+            (Phase::Reading(pass), Some(highest)) => (pass, highest),
+            (Phase::Planning(fetch), _) => return fetch.poll(step),
+            (Phase::Reading(_), None) => return,
+        };
+        while pass.fetches.len() + self.unjoined.len() < self.window
+            && (self.budget.try_take(0, step.context.now) || step.context.is_urgent)
+            && let Some(range) = pass.waiting_ranges.pop_front()
+        {
+            let (min_height, query) = (
+                pass.side_delta.get_start_height(),
+                pass.base.build_chunk_query(range, pass.salt),
+            );
+            pass.fetches
+                .push((range, Fetch::new(Query::Chunk { min_height, query })));
+        }
+        pass.fetches
+            .iter_mut()
+            .for_each(|(_, fetch)| fetch.poll(step));
+
+        let has_all_chunks = pass.waiting_ranges.is_empty() && pass.fetches.is_empty();
+        if has_all_chunks && self.table_job_id.is_none() {
+            // Without updates during the pass no delta is needed, and after a cold start none exists.
+            let completion = if self.table.get_root() == highest.get_header().root {
+                Some((highest.clone(), Default::default()))
+            } else {
+                let SideDelta { end, delta, .. } = &pass.side_delta;
+                (end.get_height() >= highest.get_height()).then(|| (end.clone(), delta.clone()))
+            };
+            if let Some((certificate, delta)) = completion {
+                return self.start_completion(step, certificate, delta);
+            }
+        }
+        pass.side_delta
+            .poll(step, highest.get_height(), has_all_chunks);
+    }
+
+    fn start_table_job(
+        &mut self,
+        step: &mut Step,
+        job: impl FnOnce(Table) -> Result<Verified, PayloadError> + Send + Sync + 'static,
+    ) {
+        let (id, table) = (step.sources.generate_id(), self.table.clone());
+        self.table_job_id = Some(id);
+        step.run_job(move || Finished::Transfer {
+            id,
+            result: job(table),
+        });
+    }
+
+    fn start_join(&mut self, step: &mut Step) {
+        if self.table_job_id.is_none() && !self.unjoined.is_empty() {
+            let deltas = std::mem::take(&mut self.unjoined);
+            self.start_table_job(step, move |table| {
+                Ok(Verified::Joined(
+                    deltas
+                        .iter()
+                        .fold(table, |table, delta| table.join_delta(delta)),
+                ))
+            });
+        }
+    }
+
+    fn start_completion(
+        &mut self,
+        step: &mut Step,
+        certificate: Certificate,
+        delta: std::sync::Arc<Delta>,
+    ) {
+        let (decided, height) = (step.context.table.clone(), step.context.height);
+        self.start_table_job(step, move |table| {
+            build_adoption(certificate, table.join_delta(&delta), &decided, height)
+                .map(Verified::Complete)
+        });
+    }
+
+    pub fn handle_reply(&mut self, step: &mut Step, from: NodeIndex, id: u64, reply: &Reply) {
+        match &mut self.phase {
+            Phase::Planning(fetch) => {
+                if let Some(answer) = fetch.handle_reply(step, from, id, reply) {
+                    verify_answer(step, id, &fetch.query, answer, |answer, certificate| {
+                        Ok(Verified::Plan(certificate, answer.decode_plan()?))
+                    });
+                }
+            }
+            Phase::Reading(pass) => {
+                pass.side_delta.handle_reply(step, from, id, reply);
+                for (_, fetch) in &mut pass.fetches {
+                    if let Some(answer) = fetch.handle_reply(step, from, id, reply)
+                        && let Query::Chunk { query, .. } = &fetch.query
+                    {
+                        if !step.context.is_urgent {
+                            self.budget
+                                .take_tokens(answer.payload.len(), step.context.now);
+                        }
+                        let (base, query) = (pass.base.clone(), query.clone());
+                        verify_answer(
+                            step,
+                            id,
+                            &fetch.query,
+                            answer,
+                            move |answer, certificate| {
+                                Ok(Verified::Chunk(
+                                    certificate,
+                                    answer.verify_chunk(&base, &query)?,
+                                ))
+                            },
+                        );
+                    }
+                }
+            }
+        }
+    }
+
+    pub fn handle_job(&mut self, step: &mut Step, id: u64, result: Result<Verified, PayloadError>) {
+        let now = step.context.now;
+        let is_table_job = self
+            .table_job_id
+            .take_if(|table_job_id| *table_job_id == id)
+            .is_some();
+        let is_awaited = |fetch: &Fetch| fetch.get_origin(id).is_some();
+        match (result, &mut self.phase) {
+            (Ok(Verified::Joined(table)), _) if is_table_job => self.table = table,
+            (Ok(Verified::Complete(adoption)), _)
+                if is_table_job && adoption.view.get_height() > step.context.height =>
+            {
+                step.outputs.push(Output::Adopt(adoption));
+            }
+            (Ok(Verified::Plan(certificate, ranges)), Phase::Planning(fetch)) => {
+                let Some(plan_origin) = fetch.get_origin(id) else {
+                    return;
+                };
+                self.note_certificate(&certificate);
+                self.phase = Phase::Reading(Box::new(Pass {
+                    base: self.table.clone(),
+                    range_count: ranges.len(),
+                    waiting_ranges: ranges.into(),
+                    fetches: Vec::new(),
+                    salt: u64::from_le_bytes(std::array::from_fn(|index| {
+                        certificate.as_wire().signature.0[8 + index]
+                    })),
+                    plan_origin,
+                    remainder_count: 0,
+                    side_delta: SideDelta::new(certificate, now),
+                }));
+            }
+            (Ok(Verified::Chunk(certificate, chunk)), Phase::Reading(pass)) => {
+                let Some(index) = pass.fetches.iter().position(|(_, fetch)| is_awaited(fetch))
+                else {
+                    return;
+                };
+                let is_slow = pass.fetches.remove(index).1.latency > TARGET_LATENCY;
+                self.window = if is_slow {
+                    self.window - 1
+                } else {
+                    self.window + 1
+                }
+                .clamp(MIN_WINDOW, MAX_WINDOW);
+                if let Some(remainder) = chunk.remainder {
+                    pass.waiting_ranges.push_front(remainder);
+                    pass.remainder_count += 1;
+                }
+                self.unjoined
+                    .extend(Some(chunk.delta).filter(|delta| !delta.is_empty()));
+                self.note_certificate(&certificate);
+            }
+            (Ok(Verified::SideDelta(end, merged)), Phase::Reading(pass)) => {
+                if !pass.side_delta.extend_delta(now, id, end, merged) {
+                    return;
+                }
+            }
+            (Err(error), Phase::Reading(pass)) if is_table_job => {
+                return pass.side_delta.restart_delta(step, &error);
+            }
+            (Err(error), Phase::Reading(pass)) => {
+                return match pass.fetches.iter_mut().find(|(_, fetch)| is_awaited(fetch)) {
+                    Some((range, fetch)) => {
+                        fetch.reject_answer(step, &error);
+                        // A collision of fingerprints would repeat with the shared salt.
+                        if !fetch.is_shared()
+                            && let Query::Chunk { query, .. } = &mut fetch.query
+                        {
+                            *query = pass
+                                .base
+                                .build_chunk_query(*range, step.sources.generate_id());
+                        }
+                    }
+                    None => pass.side_delta.handle_error(step, id, &error),
+                };
+            }
+            (Err(error), Phase::Planning(fetch)) if is_awaited(fetch) => {
+                return fetch.reject_answer(step, &error);
+            }
+            _ => return,
+        }
+        self.progressed_at = now;
+    }
+
+    fn note_certificate(&mut self, certificate: &Certificate) {
+        if self
+            .highest
+            .as_ref()
+            .is_none_or(|highest| highest.get_height() < certificate.get_height())
+        {
+            self.highest = Some(certificate.clone());
+        }
+    }
+}

@@ -5,6 +5,7 @@ mod config;
 pub mod connection;
 mod error;
 pub mod files;
+pub mod follower;
 pub mod proto;
 pub mod tls;
 

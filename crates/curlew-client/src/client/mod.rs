@@ -1,8 +1,8 @@
 //! The client: signs, submits, fails over, reads and verifies. It trusts the cluster file and no node.
 
 mod attempts;
-mod certificates;
-mod failure;
+pub(crate) mod certificates;
+pub(crate) mod failure;
 mod floor;
 mod pool;
 mod read;

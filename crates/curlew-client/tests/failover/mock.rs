@@ -253,4 +253,8 @@ impl Views for MockNode {
     async fn get_chunk(&self, _: Request<GetChunkRequest>) -> Reply<GetChunkResponse> {
         Err(Status::unimplemented("GetChunk"))
     }
+
+    async fn end_transfer(&self, _: Request<EndTransferRequest>) -> Reply<EndTransferResponse> {
+        Err(Status::unimplemented("EndTransfer"))
+    }
 }

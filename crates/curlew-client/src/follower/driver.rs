@@ -1,0 +1,147 @@
+//! A follower's task: selects a source, follows it until it fails, and backs off.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+
+use super::Context;
+use super::backoff::Backoff;
+use super::monitor::{Monitor, Replacement};
+use super::replica::Replica;
+use super::sources::{Candidate, Sources, build_error};
+use super::subscription::Subscription;
+use crate::client::failure::{FailureKind, NodeFailure};
+use crate::{Error, Result};
+
+/// Most sources that one search asks.
+const MAX_SEARCH_SOURCE_COUNT: usize = 16;
+/// Consecutive failed subscriptions, about 6 s of backoff, from which the caller gets an error.
+const REPORTED_FAILURE_COUNT: u32 = 6;
+/// Time for the current source to deliver a height that another has shown. It doubles after each
+/// move without a new view, so that a large delta gets through a slow link.
+const INITIAL_GRACE_PERIOD: Duration = Duration::from_millis(400);
+const MAX_GRACE_PERIOD: Duration = Duration::from_secs(30);
+
+pub(super) struct Driver<R: Replica> {
+    context: Context,
+    sources: Arc<Sources>,
+    replica: R,
+    outputs: mpsc::Sender<Result<R::Output>>,
+    backoff: Backoff,
+    grace_period: Duration,
+}
+
+impl<R: Replica> Driver<R> {
+    pub fn new(context: Context, replica: R, outputs: mpsc::Sender<Result<R::Output>>) -> Self {
+        Self {
+            sources: Sources::new(context.config.clone()),
+            context,
+            replica,
+            outputs,
+            backoff: Backoff::default(),
+            grace_period: INITIAL_GRACE_PERIOD,
+        }
+    }
+
+    /// Runs until the task is aborted.
+    pub async fn follow_sources(mut self) {
+        loop {
+            let mut sources = self.sources.list_sources();
+            sources.truncate(MAX_SEARCH_SOURCE_COUNT);
+            let minimum_height = self
+                .replica
+                .get_height()
+                .unwrap_or_default()
+                .max(self.context.config.minimum_height);
+            let (error, is_reported) =
+                match self.sources.find_candidate(sources, minimum_height).await {
+                    Ok(candidate) => (
+                        self.follow_until_failure(candidate).await,
+                        self.backoff.failure_count >= REPORTED_FAILURE_COUNT,
+                    ),
+                    Err(error) => (error, true),
+                };
+            self.record_error(error.to_string());
+            if is_reported {
+                self.outputs.try_send(Err(error)).ok();
+            }
+            sleep(self.backoff.record_failure()).await;
+        }
+    }
+
+    /// Follows `candidate` and then its replacements.
+    async fn follow_until_failure(&mut self, mut candidate: Candidate) -> Error {
+        loop {
+            let source = candidate.source.clone();
+            let replacement = match self.follow_source(candidate).await {
+                Ok(replacement) => replacement,
+                Err(failure) => {
+                    self.sources.record_failure(&source, failure.kind);
+                    let is_invalid = failure.kind == FailureKind::InvalidResponse;
+                    self.context
+                        .status
+                        .send_modify(|status| status.invalid_source_count += u64::from(is_invalid));
+                    return build_error(&source, &failure);
+                }
+            };
+            candidate = replacement.candidate;
+            if replacement.is_current_behind {
+                self.sources
+                    .record_failure(&source, FailureKind::Unavailable);
+                self.grace_period = MAX_GRACE_PERIOD.min(self.grace_period * 2);
+                self.record_error(format!(
+                    "{source} did not deliver height {}, which {} has",
+                    candidate.height, candidate.source
+                ));
+            }
+        }
+    }
+
+    async fn follow_source(&mut self, candidate: Candidate) -> Result<Replacement, NodeFailure> {
+        let Candidate {
+            source, channel, ..
+        } = candidate;
+        let height = self.replica.get_height();
+        let mut monitor = Monitor::new(
+            Arc::clone(&self.sources),
+            source.clone(),
+            height,
+            self.grace_period,
+        );
+        let mut subscription = tokio::select! {
+            result = Subscription::open(channel, height, !R::HAS_TABLE) => result?,
+            replacement = monitor.find_replacement() => return Ok(replacement),
+        };
+        tracing::debug!(%source, "subscribed");
+        self.context.status.send_modify(|status| {
+            status.source = Some(source);
+            status.subscription_count += 1;
+        });
+        loop {
+            // A source is not behind while its updates wait for this follower.
+            let update = tokio::select! {
+                biased;
+                result = subscription.receive_or_fail() => result?,
+                replacement = monitor.find_replacement() => return Ok(replacement),
+            };
+            let (certificate, output) = self
+                .replica
+                .apply_update(update, &mut subscription, &self.context)
+                .await?;
+            monitor.record_certificate(&certificate);
+            (self.backoff, self.grace_period) = (Backoff::default(), INITIAL_GRACE_PERIOD);
+            if certificate.get_height() >= self.context.config.minimum_height {
+                self.outputs.send(Ok(output)).await.ok();
+            }
+        }
+    }
+
+    fn record_error(&self, message: String) {
+        tracing::debug!(reason = message, "not subscribed");
+        self.context
+            .status
+            .send_modify(|status| (status.source, status.last_error) = (None, Some(message)));
+    }
+}

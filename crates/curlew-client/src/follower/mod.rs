@@ -1,0 +1,159 @@
+//! Follows the certified views of a cluster, from nodes or edge relays, and trusts neither.
+//!
+//! A background task subscribes to one source, verifies what it sends, and moves to another source
+//! if it fails, sends invalid data or falls behind (`docs/protocol.md` section 8).
+
+mod backoff;
+mod driver;
+mod monitor;
+mod replica;
+mod sources;
+mod subscription;
+mod transfer;
+
+use std::sync::Arc;
+
+use curlew_types::{Adoption, Certificate, Height, NodeIndex, View, WireCertificate};
+use tokio::sync::{mpsc, watch};
+use tokio_util::task::AbortOnDropHandle;
+
+use self::driver::Driver;
+use self::replica::{CertificateReplica, Replica, TableReplica};
+pub use self::sources::Source;
+pub use self::subscription::{Subscription, UnverifiedUpdate};
+use crate::client::certificates::CertificateCache;
+use crate::client::failure::NodeFailure;
+use crate::{Connector, Error, Result};
+
+/// Most records in one delta of a subscription. A server starts a transfer instead of exceeding it.
+pub const MAX_DELTA_RECORD_COUNT: usize = 2_000_000;
+
+/// Followers whose configurations are clones of one another verify each certificate only once.
+#[derive(Clone)]
+pub struct FollowerConfig {
+    connector: Connector,
+    certificates: Arc<CertificateCache>,
+    /// No view below this height is delivered.
+    pub minimum_height: Height,
+    /// The node to try first.
+    pub first_node: Option<NodeIndex>,
+    /// Edge relays (`HOST:PORT`) to prefer over the connector's nodes.
+    pub upstream_relays: Vec<String>,
+}
+
+impl FollowerConfig {
+    pub fn new(connector: Connector) -> Self {
+        Self {
+            connector,
+            certificates: Arc::default(),
+            minimum_height: Height::default(),
+            first_node: None,
+            upstream_relays: Vec::new(),
+        }
+    }
+
+    pub fn get_connector(&self) -> &Connector {
+        &self.connector
+    }
+
+    async fn verify_certificate(&self, wire: WireCertificate) -> Result<Certificate, NodeFailure> {
+        let result = self
+            .certificates
+            .verify_certificate(wire, self.connector.get_cluster())
+            .await;
+        result.map_err(NodeFailure::from_invalid_response)
+    }
+}
+
+/// What a follower is doing, and its totals since it started.
+#[derive(Clone, Debug, Default)]
+pub struct FollowerStatus {
+    /// `None` between subscriptions.
+    pub source: Option<Source>,
+    /// Subscriptions opened.
+    pub subscription_count: u64,
+    /// Subscriptions ended because their source sent invalid data.
+    pub invalid_source_count: u64,
+    /// Table transfers started.
+    pub transfer_count: u64,
+    /// Bytes of deltas and their certificates received.
+    pub delta_bytes: u64,
+    pub chunk_bytes: u64,
+    /// Why the last subscription ended, or the last search for a source failed.
+    pub last_error: Option<String>,
+}
+
+/// A verified stream of views. Dropping it ends the subscription.
+pub struct Follower<T = Adoption> {
+    outputs: mpsc::Receiver<Result<T>>,
+    status: watch::Receiver<FollowerStatus>,
+    _task: AbortOnDropHandle<()>,
+}
+
+/// A follower that keeps no table, for monitors and load tests. It receives every delta and fails
+/// over like a [`Follower`], but verifies only the certificates.
+pub type CertificateFollower = Follower<Certificate>;
+
+impl Follower {
+    /// Follows the views above `held_view`. Must be called within a tokio runtime.
+    pub fn start(config: FollowerConfig, held_view: Option<View>) -> Self {
+        Self::spawn_driver(config, TableReplica::new(held_view))
+    }
+
+    /// Waits for a view above the previous one. A slow caller skips views. Cancel-safe.
+    ///
+    /// After a table transfer, `base` is the view's own height and `change` is empty. An error
+    /// reports that several sources in a row have failed: the follower keeps trying.
+    pub async fn receive_adoption(&mut self) -> Result<Adoption> {
+        self.receive_output().await
+    }
+}
+
+impl CertificateFollower {
+    /// Must be called within a tokio runtime.
+    pub fn start_without_table(config: FollowerConfig) -> Self {
+        Self::spawn_driver(config, CertificateReplica::default())
+    }
+
+    /// Like [`Follower::receive_adoption`].
+    pub async fn receive_certificate(&mut self) -> Result<Certificate> {
+        self.receive_output().await
+    }
+}
+
+impl<T: Send + 'static> Follower<T> {
+    pub fn watch_status(&self) -> watch::Receiver<FollowerStatus> {
+        self.status.clone()
+    }
+
+    fn spawn_driver(config: FollowerConfig, replica: impl Replica<Output = T>) -> Self {
+        let (output_sender, outputs) = mpsc::channel(1);
+        let (status_sender, status) = watch::channel(FollowerStatus::default());
+        let driver = Driver::new(
+            Context {
+                config,
+                status: status_sender,
+            },
+            replica,
+            output_sender,
+        );
+        Self {
+            outputs,
+            status,
+            _task: AbortOnDropHandle::new(tokio::spawn(driver.follow_sources())),
+        }
+    }
+
+    async fn receive_output(&mut self) -> Result<T> {
+        self.outputs
+            .recv()
+            .await
+            .unwrap_or_else(|| Err(Error::Unavailable("the follower's task has stopped".into())))
+    }
+}
+
+/// What the parts of one follower share.
+struct Context {
+    config: FollowerConfig,
+    status: watch::Sender<FollowerStatus>,
+}

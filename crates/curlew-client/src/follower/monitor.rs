@@ -1,0 +1,145 @@
+//! Decides when a follower leaves a source that has not failed.
+//!
+//! Silence alone proves nothing, since a cluster without a quorum certifies no views. A source is
+//! behind only if another one shows a valid certificate that it does not deliver in time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_types::{Certificate, Height};
+use rand::seq::IndexedRandom;
+use tokio::time::{Instant, sleep_until};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::backoff::{Backoff, add_jitter};
+use super::sources::{Candidate, Source, Sources};
+use crate::get_unix_time_us;
+
+/// A view of this age starts comparisons with other sources. An idle, healthy cluster stays under 600 ms.
+const STALE_AGE: Duration = Duration::from_secs(1);
+/// Mean interval of comparisons while views are fresh. They find a source that delays views by less
+/// than [`STALE_AGE`], and a preferred source that has returned.
+const COMPARISON_INTERVAL: Duration = Duration::from_secs(30);
+
+enum State {
+    Waiting,
+    Probing(AbortOnDropHandle<Option<Candidate>>),
+    /// The current source has until the deadline to deliver the candidate's height.
+    Comparing(Candidate, Instant),
+}
+
+pub(super) struct Replacement {
+    pub candidate: Candidate,
+    /// Otherwise the candidate is only in a preferred tier.
+    pub is_current_behind: bool,
+}
+
+pub(super) struct Monitor {
+    sources: Arc<Sources>,
+    current: Source,
+    grace_period: Duration,
+    height: Option<Height>,
+    state: State,
+    stale_at: Instant,
+    routine_comparison_at: Instant,
+    /// Spaces the comparisons while the view stays stale.
+    backoff: Backoff,
+    backoff_end: Instant,
+}
+
+impl Monitor {
+    pub fn new(
+        sources: Arc<Sources>,
+        current: Source,
+        height: Option<Height>,
+        grace_period: Duration,
+    ) -> Self {
+        let now = Instant::now();
+        Self {
+            sources,
+            current,
+            grace_period,
+            height,
+            state: State::Waiting,
+            stale_at: now + STALE_AGE,
+            routine_comparison_at: now + add_jitter(COMPARISON_INTERVAL),
+            backoff: Backoff::default(),
+            backoff_end: now,
+        }
+    }
+
+    pub fn record_certificate(&mut self, certificate: &Certificate) {
+        self.height = Some(certificate.get_height());
+        if let Some(remainder) = STALE_AGE.checked_sub(certificate.get_age(get_unix_time_us())) {
+            self.stale_at = Instant::now() + remainder + add_jitter(STALE_AGE / 10);
+            self.backoff = Backoff::default();
+        }
+    }
+
+    /// Waits until another source should replace the current one. Cancel-safe.
+    pub async fn find_replacement(&mut self) -> Replacement {
+        loop {
+            match &mut self.state {
+                State::Waiting => {
+                    sleep_until(
+                        self.routine_comparison_at
+                            .min(self.stale_at.max(self.backoff_end)),
+                    )
+                    .await;
+                    self.state = State::Probing(self.spawn_probe());
+                }
+                State::Probing(task) => {
+                    let candidate = task.await.ok().flatten();
+                    let now = Instant::now();
+                    self.backoff_end = now + self.backoff.record_failure();
+                    self.routine_comparison_at = now + add_jitter(COMPARISON_INTERVAL);
+                    self.state = candidate.map_or(State::Waiting, |candidate| {
+                        State::Comparing(candidate, now + self.grace_period)
+                    });
+                }
+                State::Comparing(_, deadline) => {
+                    sleep_until(*deadline).await;
+                    if let State::Comparing(candidate, _) =
+                        std::mem::replace(&mut self.state, State::Waiting)
+                    {
+                        let is_current_behind = self.height < Some(candidate.height);
+                        if is_current_behind
+                            || self.sources.is_preferred(&candidate.source, &self.current)
+                        {
+                            return Replacement {
+                                candidate,
+                                is_current_behind,
+                            };
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    /// Asks the best other source for a newer view, then a random one, since a whole region may lag or lie.
+    fn spawn_probe(&self) -> AbortOnDropHandle<Option<Candidate>> {
+        let mut others = self.sources.list_sources();
+        others.retain(|source| *source != self.current);
+        let random_source = others
+            .get(1..)
+            .and_then(|rest| rest.choose(&mut rand::rng()));
+        let selection = others
+            .first()
+            .into_iter()
+            .chain(random_source)
+            .cloned()
+            .collect();
+        let next_height = self.height.map(|height| Height {
+            sequence: height.sequence.saturating_add(1),
+            ..height
+        });
+        let sources = Arc::clone(&self.sources);
+        AbortOnDropHandle::new(tokio::spawn(async move {
+            sources
+                .find_candidate(selection, next_height.unwrap_or_default())
+                .await
+                .ok()
+        }))
+    }
+}

@@ -1,0 +1,225 @@
+//! The servers that a follower may use, and the search for one with a recent view.
+
+use std::collections::HashMap;
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_types::{Height, NodeIndex};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use tokio::time::{Instant, sleep_until, timeout};
+use tonic::transport::Channel;
+
+use super::FollowerConfig;
+use crate::client::failure::{FailureKind, NodeFailure};
+use crate::proto::GetCertificateRequest;
+use crate::proto::views_client::ViewsClient;
+use crate::{Error, Result};
+
+/// Limit on connecting to one candidate and getting its certificate.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(2500);
+/// A search doubles the number of candidates that it has asked at this interval.
+const SEARCH_STEP: Duration = Duration::from_millis(250);
+/// How long a source that failed or fell behind is tried last.
+const FAILURE_PENALTY: Duration = Duration::from_secs(20);
+/// How long a source that sent invalid data is tried last.
+const INVALID_DATA_PENALTY: Duration = Duration::from_secs(600);
+
+/// A server of views.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Source {
+    Node(NodeIndex),
+    /// An edge relay at `HOST:PORT`.
+    Relay(String),
+}
+
+impl fmt::Display for Source {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Node(node) => write!(formatter, "node {node}"),
+            Self::Relay(address) => write!(formatter, "relay {address}"),
+        }
+    }
+}
+
+/// A connected source that has shown a valid certificate at `height`.
+pub(super) struct Candidate {
+    pub source: Source,
+    pub channel: Channel,
+    pub height: Height,
+}
+
+pub(super) struct Sources {
+    config: FollowerConfig,
+    /// The end of each failed source's penalty.
+    penalties: Mutex<HashMap<Source, Instant>>,
+}
+
+impl Sources {
+    pub fn new(config: FollowerConfig) -> Arc<Self> {
+        Arc::new(Self {
+            config,
+            penalties: Mutex::default(),
+        })
+    }
+
+    pub fn record_failure(&self, source: &Source, kind: FailureKind) {
+        let penalty = if kind == FailureKind::InvalidResponse {
+            INVALID_DATA_PENALTY
+        } else {
+            FAILURE_PENALTY
+        };
+        let end = Instant::now() + penalty;
+        self.penalties
+            .lock()
+            .entry(source.clone())
+            .and_modify(|current| *current = end.max(*current))
+            .or_insert(end);
+    }
+
+    /// Whether a follower should leave `current` for `other` if both are up to date.
+    pub fn is_preferred(&self, other: &Source, current: &Source) -> bool {
+        self.get_tier(other) < self.get_tier(current) && self.get_penalty_end(other).is_none()
+    }
+
+    fn get_penalty_end(&self, source: &Source) -> Option<Instant> {
+        self.penalties
+            .lock()
+            .get(source)
+            .copied()
+            .filter(|end| *end > Instant::now())
+    }
+
+    /// 0 for upstream relays, 1 for the region's nodes, 2 for other nodes.
+    fn get_tier(&self, source: &Source) -> usize {
+        let connector = &self.config.connector;
+        match source {
+            Source::Relay(_) => 0,
+            Source::Node(node)
+                if connector.get_cluster().get_region(*node) == connector.get_region() =>
+            {
+                1
+            }
+            Source::Node(_) => 2,
+        }
+    }
+
+    /// Lists all sources in the order in which to try them: at random within a tier, and a lower
+    /// tier with a lead of two, so that a search gets past a failed region quickly.
+    pub fn list_sources(&self) -> Vec<Source> {
+        let relays = self
+            .config
+            .upstream_relays
+            .iter()
+            .cloned()
+            .map(Source::Relay);
+        let mut sources: Vec<_> = relays
+            .chain(self.config.connector.get_nodes().iter().map(Source::Node))
+            .collect();
+        sources.shuffle(&mut rand::rng());
+        let first_source = self.config.first_node.map(Source::Node);
+        let mut ranks = [0, 2, 4];
+        sources.sort_by_cached_key(|source| {
+            let (tier, penalty_end) = (self.get_tier(source), self.get_penalty_end(source));
+            ranks[tier] += usize::from(penalty_end.is_none());
+            (
+                penalty_end,
+                Some(source) != first_source.as_ref(),
+                ranks[tier],
+                tier,
+            )
+        });
+        sources
+    }
+
+    /// Returns the first of `sources` to show a valid certificate at or above `minimum_height`.
+    pub async fn find_candidate(
+        &self,
+        sources: Vec<Source>,
+        minimum_height: Height,
+    ) -> Result<Candidate> {
+        let mut waiting = sources.into_iter().map(|source| async move {
+            (self.probe_source(&source, minimum_height).await, source)
+        });
+        let mut probes: FuturesUnordered<_> = waiting.next().into_iter().collect();
+        let mut step_at = Instant::now() + SEARCH_STEP;
+        let (mut newest_height, mut failures) = (None, Vec::new());
+        while !probes.is_empty() {
+            let start_count = tokio::select! {
+                Some((result, source)) = probes.next() => {
+                    match result {
+                        Ok(candidate) if candidate.height >= minimum_height => return Ok(candidate),
+                        Ok(candidate) => newest_height = newest_height.max(Some(candidate.height)),
+                        Err(failure) => {
+                            self.record_failure(&source, failure.kind);
+                            failures.push((source, failure));
+                        }
+                    }
+                    1
+                }
+                () = sleep_until(step_at) => {
+                    step_at = Instant::now() + SEARCH_STEP;
+                    probes.len()
+                }
+            };
+            probes.extend(waiting.by_ref().take(start_count));
+        }
+        Err(
+            match (
+                newest_height,
+                failures.iter().max_by_key(|(_, failure)| failure.kind),
+            ) {
+                (Some(newest_height), _) => Error::Behind {
+                    newest_height,
+                    minimum_height,
+                },
+                (None, Some((source, failure))) => build_error(source, failure),
+                (None, None) => Error::Unavailable("there is no source to ask".into()),
+            },
+        )
+    }
+
+    async fn probe_source(
+        &self,
+        source: &Source,
+        minimum_height: Height,
+    ) -> Result<Candidate, NodeFailure> {
+        let channel = match source {
+            Source::Node(node) => self.config.connector.connect_node(*node),
+            Source::Relay(address) => self.config.connector.connect_relay(address),
+        };
+        let channel = channel.map_err(|error| NodeFailure::new(FailureKind::Unreachable, error))?;
+        let mut client = ViewsClient::new(channel.clone());
+        let request = GetCertificateRequest {
+            minimum_height: Some(minimum_height.into()),
+        };
+        let response = timeout(PROBE_TIMEOUT, client.get_certificate(request))
+            .await
+            .map_err(|_| {
+                NodeFailure::new(
+                    FailureKind::Unreachable,
+                    format!("no response within {PROBE_TIMEOUT:?}"),
+                )
+            })??;
+        let wire = borsh::from_slice(&response.get_ref().certificate)
+            .map_err(NodeFailure::from_invalid_response)?;
+        let height = self.config.verify_certificate(wire).await?.get_height();
+        Ok(Candidate {
+            source: source.clone(),
+            channel,
+            height,
+        })
+    }
+}
+
+pub(super) fn build_error(source: &Source, failure: &NodeFailure) -> Error {
+    let message = format!("{source}: {}", failure.message);
+    match failure.kind {
+        FailureKind::InvalidResponse => Error::VerificationFailed(message),
+        FailureKind::Overloaded => Error::Overloaded(message),
+        _ => Error::Unavailable(message),
+    }
+}

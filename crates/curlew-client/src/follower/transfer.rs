@@ -1,0 +1,201 @@
+//! Fetches the parts of a table that differ from the local one, as chunks verified on arrival.
+//!
+//! The server pins no view. If the transfer starts at height H0 and every chunk is from a view in
+//! H0..=Hn, then the local table, the chunks and the deltas from H0 to Hn join to the table at Hn.
+
+use curlew_table::{Chunk, Delta, KeyRange, Table, VerifiedChunk};
+use curlew_types::Height;
+use futures::future::try_join_all;
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+use tonic::transport::Channel;
+
+use super::Context;
+use super::replica::Batch;
+use super::subscription::{CALL_TIMEOUT, Subscription, finish_call};
+use crate::client::certificates::run_computation;
+use crate::client::failure::{FailureKind, NodeFailure};
+use crate::proto::views_client::ViewsClient;
+use crate::proto::{EndTransferRequest, GetChunkRequest, SplitKeySpaceRequest};
+
+/// Key ranges that are fetched in parallel, each with one chunk in flight. As many verified chunks
+/// may wait to be joined.
+const RANGE_COUNT: usize = 32;
+
+pub(super) struct Transfer {
+    /// The local table joined with every verified chunk.
+    table: Table,
+    /// The greatest height of those chunks.
+    height: Height,
+}
+
+impl Transfer {
+    pub fn new(table: Table) -> Self {
+        Self {
+            table,
+            height: Height::default(),
+        }
+    }
+
+    /// Fetches the transfer of `batch`, and extends `batch` to the height of every chunk. Returns the
+    /// table that the deltas of `batch` apply to.
+    pub async fn fetch_table(
+        &mut self,
+        batch: &mut Batch,
+        subscription: &mut Subscription,
+        context: &Context,
+    ) -> Result<Table, NodeFailure> {
+        context
+            .status
+            .send_modify(|status| status.transfer_count += 1);
+        let transfer_id = batch.transfer_id.take().unwrap_or_default();
+        let mut client = subscription.client.clone();
+        let fetcher = ChunkFetcher {
+            client: client.clone(),
+            transfer_id,
+            table: self.table.clone(),
+            context,
+        };
+        tokio::select! {
+            result = self.join_chunks(fetcher) => result?,
+            Err(failure) = extend_batch(batch, None, subscription, context) => return Err(failure),
+        }
+        tokio::spawn(async move {
+            finish_call(client.end_transfer(EndTransferRequest { transfer_id })).await
+        });
+        timeout(
+            CALL_TIMEOUT,
+            extend_batch(batch, Some(self.height), subscription, context),
+        )
+        .await
+        .map_err(|_| {
+            NodeFailure::new(
+                FailureKind::Unavailable,
+                format!(
+                    "no update reached chunk height {} within {CALL_TIMEOUT:?}",
+                    self.height
+                ),
+            )
+        })??;
+        Ok(self.table.clone())
+    }
+
+    async fn join_chunks(&mut self, fetcher: ChunkFetcher<'_>) -> Result<(), NodeFailure> {
+        let ranges = fetcher.fetch_ranges().await?;
+        let (sender, mut receiver) = mpsc::channel(RANGE_COUNT);
+        let fetches: Vec<_> = ranges
+            .into_iter()
+            .map(|range| fetcher.fetch_range(range, sender.clone()))
+            .collect();
+        drop(sender);
+        let joins = async {
+            let mut chunks = Vec::new();
+            while receiver.recv_many(&mut chunks, RANGE_COUNT).await > 0 {
+                let (heights, deltas): (Vec<Height>, Vec<Delta>) = chunks.drain(..).unzip();
+                self.height = heights.into_iter().fold(self.height, Height::max);
+                let table = self.table.clone();
+                self.table = run_computation(move || {
+                    deltas
+                        .iter()
+                        .fold(table, |table, delta| table.join_delta(delta))
+                })
+                .await;
+            }
+        };
+        tokio::join!(try_join_all(fetches), joins).0.map(drop)
+    }
+}
+
+/// Adds updates to `batch` until it reaches `end_height`, or without one until a failure.
+async fn extend_batch(
+    batch: &mut Batch,
+    end_height: Option<Height>,
+    subscription: &mut Subscription,
+    context: &Context,
+) -> Result<(), NodeFailure> {
+    while end_height.is_none_or(|height| batch.get_height() < height) {
+        batch.add_update(subscription.receive_or_fail().await?, context)?;
+        if batch.transfer_id.is_some() {
+            return Err(NodeFailure::new(
+                FailureKind::Unavailable,
+                "the deltas have a gap during the transfer",
+            ));
+        }
+    }
+    Ok(())
+}
+
+struct ChunkFetcher<'a> {
+    client: ViewsClient<Channel>,
+    transfer_id: u64,
+    /// The table that queries describe.
+    table: Table,
+    context: &'a Context,
+}
+
+impl ChunkFetcher<'_> {
+    async fn fetch_ranges(&self) -> Result<Vec<KeyRange>, NodeFailure> {
+        let request = SplitKeySpaceRequest {
+            part_count: RANGE_COUNT as u32,
+        };
+        let response = finish_call(self.client.clone().split_key_space(request)).await?;
+        let ranges: Option<Vec<KeyRange>> = response
+            .ranges
+            .iter()
+            .map(|bytes| borsh::from_slice(bytes).ok())
+            .collect();
+        ranges
+            .filter(|ranges| {
+                ranges.len() <= RANGE_COUNT && KeyRange::FULL.is_partitioned_by(ranges)
+            })
+            .ok_or_else(|| {
+                NodeFailure::from_invalid_response(format!(
+                    "ranges is not a partition of the key space into at most {RANGE_COUNT} parts"
+                ))
+            })
+    }
+
+    async fn fetch_range(
+        &self,
+        range: KeyRange,
+        chunks: mpsc::Sender<(Height, Delta)>,
+    ) -> Result<(), NodeFailure> {
+        let mut remainder = Some(range);
+        while let Some(range) = remainder {
+            let (height, chunk) = self.fetch_chunk(range).await?;
+            remainder = chunk.remainder;
+            chunks.send((height, chunk.delta)).await.ok();
+        }
+        Ok(())
+    }
+
+    async fn fetch_chunk(&self, range: KeyRange) -> Result<(Height, VerifiedChunk), NodeFailure> {
+        let query = self.table.build_chunk_query(range, rand::random());
+        let request = GetChunkRequest {
+            transfer_id: self.transfer_id,
+            query: curlew_types::encode_borsh(&query).into(),
+        };
+        let response = finish_call(self.client.clone().get_chunk(request)).await?;
+        self.context
+            .status
+            .send_modify(|status| status.chunk_bytes += response.chunk.len() as u64);
+        let wire =
+            borsh::from_slice(&response.certificate).map_err(NodeFailure::from_invalid_response)?;
+        let header = *self
+            .context
+            .config
+            .verify_certificate(wire)
+            .await?
+            .get_header();
+        let table = self.table.clone();
+        run_computation(move || {
+            let chunk: Chunk =
+                borsh::from_slice(&response.chunk).map_err(NodeFailure::from_invalid_response)?;
+            let chunk = table
+                .verify_chunk(&query, &chunk, &header.root)
+                .map_err(NodeFailure::from_invalid_response)?;
+            Ok((header.height, chunk))
+        })
+        .await
+    }
+}

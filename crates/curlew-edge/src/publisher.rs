@@ -1,0 +1,64 @@
+//! Hands views from the thread that adopts them to the threads that serve them.
+
+use std::sync::Arc;
+
+use arc_swap::ArcSwapOption;
+use curlew_types::{Adoption, View};
+use tokio::sync::mpsc;
+
+use crate::ServerMetrics;
+
+/// Most adoptions that wait for the reader threads. Later ones are dropped, which costs each
+/// subscriber a transfer.
+const MAX_QUEUED_ADOPTION_COUNT: usize = 1024;
+
+/// Holds the newest view. It shares no lock with readers: one that is descheduled at low priority
+/// would block the voter.
+#[derive(Clone, Default)]
+pub struct ViewPublisher(Arc<State>);
+
+#[derive(Default)]
+struct State {
+    view: ArcSwapOption<View>,
+    server_queue: ArcSwapOption<mpsc::Sender<Adoption>>,
+    metrics: ServerMetrics,
+}
+
+impl ViewPublisher {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Serves `adoption.view` from now on, unless it is not above the current view. Never blocks.
+    /// Calls must not overlap.
+    pub fn publish(&self, adoption: Adoption) {
+        let view = adoption.view.clone();
+        if self
+            .get_view()
+            .is_some_and(|current| current.get_height() >= view.get_height())
+        {
+            return;
+        }
+        if let Some(queue) = &*self.0.server_queue.load() {
+            queue.try_send(adoption).ok();
+        }
+        self.0.view.store(Some(Arc::new(view)));
+    }
+
+    pub fn get_view(&self) -> Option<View> {
+        self.0.view.load().as_deref().cloned()
+    }
+
+    /// The measurements of the server that serves this publisher.
+    pub fn get_metrics(&self) -> &ServerMetrics {
+        &self.0.metrics
+    }
+
+    /// Returns the adoptions from now on, each queued before [`Self::get_view`] returns its view.
+    /// Closes the previous queue.
+    pub(crate) fn open_queue(&self) -> mpsc::Receiver<Adoption> {
+        let (sender, receiver) = mpsc::channel(MAX_QUEUED_ADOPTION_COUNT);
+        self.0.server_queue.store(Some(Arc::new(sender)));
+        receiver
+    }
+}

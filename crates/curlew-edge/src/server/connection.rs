@@ -1,0 +1,300 @@
+//! Accepts connections, and keeps those of readers off the writers' runtime.
+//!
+//! A connection starts on the reader threads, and moves to the writers' runtime at its first call
+//! outside the `Views` service. `Views` calls always run on the reader threads.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use http_body_util::{BodyStream, StreamBody};
+use hyper::body::{Frame, Incoming};
+use hyper::server::conn::http2;
+use hyper::{Request, Response};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+use tonic::Status;
+use tonic::body::Body;
+use tonic::service::Routes;
+use tower::ServiceExt;
+
+use super::metrics::{GaugePermit, ServerMetrics};
+
+const VIEWS_PATH_PREFIX: &str = "/curlew.v1.Views/";
+const SUBSCRIBE_PATH: &str = "/curlew.v1.Views/Subscribe";
+
+/// Most TLS handshakes in progress. Further connections wait in the listen backlog.
+const MAX_HANDSHAKE_COUNT: usize = 1024;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Pause after a failed `accept`, which would otherwise fail again at once.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// A silent peer is pinged after this long, and disconnected after as long again.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
+/// Most open calls on one connection.
+const MAX_STREAM_COUNT: u32 = 4096;
+/// HTTP/2 receive window of a call and of a connection. It fits the largest request.
+const RECEIVE_WINDOW_BYTES: u32 = 2 << 20;
+/// Unsent bytes at which HTTP/2 (per call) and the kernel (per connection) stop taking more. Data
+/// that waits there cannot be merged with later deltas.
+const MAX_UNSENT_BYTES: u32 = 64 << 10;
+/// Most `Views` calls that have not started their response, over all connections.
+const MAX_READ_COUNT: usize = 8192;
+/// Limit on a `Views` call until its response starts.
+const READ_TIMEOUT: Duration = Duration::from_secs(15);
+/// Most bytes of large read responses that their readers have not taken yet, over all connections.
+const MAX_UNSENT_RESPONSE_BYTES: usize = 96 << 20;
+/// Smaller responses do not count toward [`MAX_UNSENT_RESPONSE_BYTES`].
+const LARGE_RESPONSE_BYTES: usize = 16 << 10;
+
+pub(super) struct Acceptor {
+    tls: TlsAcceptor,
+    routes: Routes,
+    writer_runtime: Handle,
+    reader_runtime: Handle,
+    metrics: ServerMetrics,
+    shutdown: CancellationToken,
+    reads: Semaphore,
+    response_bytes: Arc<Semaphore>,
+}
+
+impl Acceptor {
+    /// The current runtime becomes the writers' runtime.
+    pub fn new(
+        tls_config: rustls::ServerConfig,
+        routes: Routes,
+        reader_runtime: Handle,
+        metrics: ServerMetrics,
+        shutdown: CancellationToken,
+    ) -> Self {
+        Self {
+            tls: Arc::new(tls_config).into(),
+            routes,
+            writer_runtime: Handle::current(),
+            reader_runtime,
+            metrics,
+            shutdown,
+            reads: Semaphore::new(MAX_READ_COUNT),
+            response_bytes: Arc::new(Semaphore::new(MAX_UNSENT_RESPONSE_BYTES)),
+        }
+    }
+
+    pub async fn accept_connections(
+        self: Arc<Self>,
+        listener: TcpListener,
+        max_connection_count: usize,
+    ) {
+        let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
+        while let Ok(handshake_permit) = Arc::clone(&handshakes).acquire_owned().await {
+            let (stream, peer_address) = match listener.accept().await {
+                Ok(accepted) => accepted,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    sleep(ACCEPT_RETRY_DELAY).await;
+                    continue;
+                }
+            };
+            let Some(permit) =
+                GaugePermit::try_acquire(&self.metrics.connections, max_connection_count)
+            else {
+                self.metrics.refusals.inc();
+                continue;
+            };
+            let acceptor = Arc::clone(&self);
+            self.reader_runtime.spawn(async move {
+                let _handshake_permit = handshake_permit;
+                match acceptor.run_handshake(stream).await {
+                    Ok(stream) => acceptor.spawn_connection(stream, permit),
+                    Err(error) => {
+                        acceptor.metrics.failed_handshakes.inc();
+                        tracing::debug!(%peer_address, %error, "TLS handshake failed");
+                    }
+                }
+            });
+        }
+    }
+
+    async fn run_handshake(&self, stream: TcpStream) -> io::Result<TlsStream<TcpStream>> {
+        stream.set_nodelay(true)?;
+        socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+        let handshake = async {
+            match self.tls.accept(stream).into_fallible().await {
+                Ok(stream) => Ok(stream),
+                Err((error, stream)) => {
+                    // Closing with unread input sends a reset, which can discard the alert that
+                    // tells a client why its credential is rejected.
+                    let mut input = tokio::io::AsyncReadExt::take(stream, MAX_UNSENT_BYTES.into());
+                    tokio::io::AsyncWriteExt::shutdown(input.get_mut())
+                        .await
+                        .ok();
+                    tokio::io::copy(&mut input, &mut tokio::io::sink())
+                        .await
+                        .ok();
+                    Err(error)
+                }
+            }
+        };
+        timeout(HANDSHAKE_TIMEOUT, handshake).await?
+    }
+
+    fn spawn_connection(self: Arc<Self>, stream: TlsStream<TcpStream>, permit: GaugePermit) {
+        let executor = Executor {
+            acceptor: Arc::clone(&self),
+            is_writer: CancellationToken::new(),
+        };
+        let service = hyper::service::service_fn({
+            let executor = executor.clone();
+            move |request| executor.dispatch_call(request)
+        });
+        let connection = http2::Builder::new(executor.clone())
+            .timer(TokioTimer::new())
+            .auto_date_header(false)
+            .keep_alive_interval(KEEPALIVE_INTERVAL)
+            .keep_alive_timeout(KEEPALIVE_INTERVAL)
+            .max_concurrent_streams(MAX_STREAM_COUNT)
+            // A client that fails over cancels all its calls at once.
+            .max_pending_accept_reset_streams(MAX_STREAM_COUNT as usize)
+            .initial_stream_window_size(RECEIVE_WINDOW_BYTES)
+            .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
+            .max_send_buf_size(MAX_UNSENT_BYTES as usize)
+            .serve_connection(TokioIo::new(stream), service);
+        let mut connection = Box::pin(
+            self.shutdown
+                .clone()
+                .run_until_cancelled_owned(Box::pin(connection)),
+        );
+        self.reader_runtime.spawn(async move {
+            if executor
+                .is_writer
+                .run_until_cancelled(&mut connection)
+                .await
+                .is_none()
+            {
+                executor.acceptor.writer_runtime.spawn(async move {
+                    let _permit = permit;
+                    connection.await
+                });
+            }
+        });
+    }
+
+    async fn serve_read(
+        self: Arc<Self>,
+        request: Request<Incoming>,
+    ) -> Result<Response<Body>, Status> {
+        let _permit = self
+            .reads
+            .try_acquire()
+            .map_err(|_| self.metrics.refuse_call("max_read_count", MAX_READ_COUNT))?;
+        let is_subscription = request.uri().path() == SUBSCRIBE_PATH;
+        let Ok(response) = timeout(READ_TIMEOUT, self.routes.clone().oneshot(request))
+            .await
+            .map_err(|_| {
+                Status::deadline_exceeded(format!("the read took more than {READ_TIMEOUT:?}"))
+            })?;
+        if is_subscription {
+            return Ok(response);
+        }
+        let acceptor = Arc::clone(&self);
+        Ok(response.map(|body| {
+            if hyper::body::Body::is_end_stream(&body) {
+                return body;
+            }
+            let frames = BodyStream::new(body)
+                .and_then(move |frame| std::future::ready(acceptor.charge_frame(frame)));
+            Body::new(StreamBody::new(frames))
+        }))
+    }
+
+    /// Counts a large `frame` toward [`MAX_UNSENT_RESPONSE_BYTES`] until HTTP/2 has sent it.
+    fn charge_frame(&self, frame: Frame<Bytes>) -> Result<Frame<Bytes>, Status> {
+        let byte_count = frame.data_ref().map_or(0, Bytes::len);
+        if byte_count < LARGE_RESPONSE_BYTES {
+            return Ok(frame);
+        }
+        let permit = Arc::clone(&self.response_bytes)
+            .try_acquire_many_owned(byte_count.try_into().unwrap_or(u32::MAX))
+            .map_err(|_| {
+                self.metrics
+                    .refuse_call("max_unsent_response_bytes", MAX_UNSENT_RESPONSE_BYTES)
+            })?;
+        Ok(frame.map_data(|bytes| {
+            Bytes::from_owner(ChargedBytes {
+                bytes,
+                _permit: permit,
+            })
+        }))
+    }
+}
+
+struct ChargedBytes {
+    bytes: Bytes,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for ChargedBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// Runs the calls of one connection.
+#[derive(Clone)]
+struct Executor {
+    acceptor: Arc<Acceptor>,
+    /// Cancelled at the first call outside the `Views` service.
+    is_writer: CancellationToken,
+}
+
+impl Executor {
+    fn dispatch_call(
+        &self,
+        request: Request<Incoming>,
+    ) -> impl Future<Output = Result<Response<Body>, Infallible>> + use<> {
+        let is_read = request.uri().path().starts_with(VIEWS_PATH_PREFIX);
+        if !is_read {
+            self.is_writer.cancel();
+        }
+        let is_writer = self.is_writer.is_cancelled();
+        let acceptor = Arc::clone(&self.acceptor);
+        async move {
+            if !is_read {
+                return acceptor.routes.clone().oneshot(request).await;
+            }
+            let read = Arc::clone(&acceptor).serve_read(request);
+            let result = if is_writer {
+                let task = AbortOnDropHandle::new(acceptor.reader_runtime.spawn(read));
+                task.await
+                    .unwrap_or_else(|error| Err(Status::internal(error.to_string())))
+            } else {
+                read.await
+            };
+            Ok(result.unwrap_or_else(Status::into_http))
+        }
+    }
+}
+
+impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Executor {
+    fn execute(&self, call: F) {
+        let Acceptor {
+            writer_runtime,
+            reader_runtime,
+            ..
+        } = &*self.acceptor;
+        let runtime = if self.is_writer.is_cancelled() {
+            writer_runtime
+        } else {
+            reader_runtime
+        };
+        runtime.spawn(call);
+    }
+}

@@ -1,0 +1,72 @@
+//! Measurements of the gRPC server. `docs/edge-relay.md` lists them.
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+
+/// Clones share their values. [`Self::register`] describes each field.
+#[derive(Clone, Debug, Default)]
+pub struct ServerMetrics {
+    pub connections: Gauge,
+    pub subscribers: Gauge,
+    pub transfers: Gauge,
+    pub cached_delta_bytes: Gauge,
+    pub failed_handshakes: Counter,
+    pub refusals: Counter,
+    pub reads: Counter,
+    pub encoded_deltas: Counter,
+    pub merged_deltas: Counter,
+    pub sent_delta_bytes: Counter,
+    pub sent_chunk_bytes: Counter,
+}
+
+impl ServerMetrics {
+    /// Adds every metric to `registry`, with the prefix `server`.
+    #[rustfmt::skip]
+    pub fn register(&self, registry: &mut Registry) {
+        let registry = registry.sub_registry_with_prefix("server");
+        for (name, help, gauge) in [
+            ("connections", "Open gRPC connections", &self.connections),
+            ("subscribers", "Open subscriptions", &self.subscribers),
+            ("transfers", "Admitted table transfers", &self.transfers),
+            ("cached_delta_bytes", "Size of the cache of encoded deltas", &self.cached_delta_bytes),
+        ] {
+            registry.register(name, help, gauge.clone());
+        }
+        for (name, help, counter) in [
+            ("failed_handshakes", "TLS handshakes that failed or timed out", &self.failed_handshakes),
+            ("refusals", "Connections, reads, subscriptions and transfers refused at a limit", &self.refusals),
+            ("reads", "Reads answered with a proof", &self.reads),
+            ("encoded_deltas", "Deltas encoded", &self.encoded_deltas),
+            ("merged_deltas", "Deltas encoded for lagging subscribers", &self.merged_deltas),
+            ("sent_delta_bytes", "Bytes of deltas and certificates sent to subscribers", &self.sent_delta_bytes),
+            ("sent_chunk_bytes", "Bytes of chunks sent in transfers", &self.sent_chunk_bytes),
+        ] {
+            registry.register(name, help, counter.clone());
+        }
+    }
+
+    /// Counts and builds the refusal of a call that exceeds the limit `name`.
+    pub(super) fn refuse_call(&self, name: &str, limit: usize) -> tonic::Status {
+        self.refusals.inc();
+        tonic::Status::resource_exhausted(format!("the server has reached {name} {limit}"))
+    }
+}
+
+/// One unit of a gauge, until it is dropped.
+pub(super) struct GaugePermit(Gauge);
+
+impl GaugePermit {
+    /// Returns `None` if `gauge` has reached `limit`.
+    pub fn try_acquire(gauge: &Gauge, limit: usize) -> Option<Self> {
+        let previous_count = gauge.inc();
+        let permit = Self(gauge.clone());
+        ((previous_count as usize) < limit).then_some(permit)
+    }
+}
+
+impl Drop for GaugePermit {
+    fn drop(&mut self) {
+        self.0.dec();
+    }
+}

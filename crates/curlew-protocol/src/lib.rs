@@ -1,4 +1,42 @@
-//! Byzantine lattice agreement as synchronous state machines.
+//! Byzantine generalized lattice agreement as a synchronous state machine: events in, actions out.
+//!
+//! The crate has no sockets, disk, clock or threads. A driver feeds a [`Replica`] with [`Event`]s and
+//! executes its [`Action`]s. `docs/protocol.md` is the specification.
+//!
+//! Safety rests on `acceptor`, `stream`, `outbox`, `fence` and `durable`. The other modules provide
+//! progress and speed, and `replica` connects them all.
 
+mod acceptor;
+mod aggregation;
 pub mod catch_up;
+mod certificates;
+mod durable;
+mod escalation;
+mod fence;
+mod ingress;
+mod interface;
+mod links;
+pub mod message;
+mod outbox;
+mod peer_quotas;
+mod placement;
+mod proposal_store;
+mod proposer;
+mod replica;
+mod stream;
+mod terms;
 mod token_bucket;
+
+pub use durable::{Checkpoint, Decided, DurableState, LogRecord, LoggedChange, Recovery, RecoveryError};
+pub use interface::{
+    Action, Counters, Event, MAX_MESSAGE_BYTES, Now, PeerStatus, Priority, Refusal, ReplicaConfig, Role, StateMachine, Status,
+};
+pub use replica::Replica;
+
+/// The deadlines that nodes hold each other to.
+pub mod timeouts {
+    pub use crate::escalation::OVERDUE_TIMEOUT;
+    pub use crate::ingress::{ESCALATION_TIMEOUT, REQUEST_TIMEOUT};
+    pub use crate::proposer::aggregators::VOTE_ALLOWANCE;
+    pub use crate::terms::{PROGRESS_TIMEOUT, SILENCE_TIMEOUT};
+}

@@ -1,0 +1,151 @@
+//! What a driver gives to the state machine, and what it gets back.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use curlew_types::{
+    Adoption, Cluster, Evidence, Height, NodeIndex, NodeSet, Request, RequestId, Signer, View,
+};
+
+use crate::catch_up::{Job, JobOutput, Progress};
+use crate::durable::LogRecord;
+
+/// Upper bound on one encoded message between nodes.
+pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
+
+/// The driver's clocks. Timers use `monotonic` only; `unix_us` labels and checks the age of views.
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    pub monotonic: Duration,
+    pub unix_us: u64,
+}
+
+/// The identity of one node in one epoch.
+#[derive(Clone)]
+pub struct ReplicaConfig {
+    pub cluster: Arc<Cluster>,
+    pub node: NodeIndex,
+    pub signer: Arc<dyn Signer>,
+    /// Must be unpredictable and differ at every start: the fence's nonces come from it.
+    pub seed: [u8; 32],
+}
+
+/// A node's protocol logic, as its driver sees it.
+pub trait StateMachine: Send {
+    /// Processes `event`. The driver executes the returned actions in order.
+    fn handle_event(&mut self, now: Now, event: Event) -> Vec<Action>;
+    /// Returns the monotonic time at which [`Event::Timer`] is due. It may be in the past.
+    fn get_deadline(&self) -> Duration;
+    fn get_status(&self, now: Now) -> Status;
+}
+
+#[derive(Debug)]
+pub enum Event {
+    Timer,
+    Connected(NodeIndex),
+    Disconnected(NodeIndex),
+    /// `bytes` arrived from the authenticated peer `from`.
+    Message { from: NodeIndex, bytes: Bytes },
+    /// A client's request. One [`Action::Reply`] answers all concurrent submissions of its id.
+    /// `escalate` says that the client has already tried another node.
+    Submit { request: Request, escalate: bool },
+    /// The first `record_count` records of [`Action::Persist`] since the start are on stable storage.
+    Synced { record_count: u64 },
+    /// Asks for a [`LogRecord::Checkpoint`], which follows once the node has published a view.
+    CheckpointRequested,
+    JobFinished(JobOutput),
+}
+
+#[derive(Debug)]
+pub enum Action {
+    /// Best effort and unordered. The driver drops the message for a peer that is not connected.
+    Send { to: NodeSet, priority: Priority, bytes: Bytes },
+    /// Append to the log, fsync, then report [`Event::Synced`].
+    Persist(LogRecord),
+    /// The adoption is durable: serve reads from its view.
+    Publish(Adoption),
+    /// On success, the view dominates the request.
+    Reply { request_id: RequestId, result: Result<View, Refusal> },
+    /// Call [`Job::run`] in the background, then report [`Event::JobFinished`].
+    RunJob(Job),
+    /// Close the connection to `peer` and refuse it for `duration`.
+    Disconnect { peer: NodeIndex, duration: Duration, reason: String },
+}
+
+/// Transmission priority; a greater value is sent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Priority {
+    Bulk,
+    Stream,
+    Control,
+}
+
+/// Why a request has no receipt. It may still be decided if its bytes have left this node.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("{0}")]
+    Unavailable(String),
+    #[error("{0}")]
+    Overloaded(String),
+    #[error("the request would raise the table's entry_count to {entry_count}, above max_entry_count {max_entry_count}")]
+    TableFull { entry_count: u64, max_entry_count: u64 },
+}
+
+/// Whether a node may vote (`docs/protocol.md` section 7).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// Started with an intact disk; waits for the fence or a cold start.
+    Fenced,
+    /// Started with a lost disk; waits for the fence.
+    Lost,
+    Voting,
+}
+
+#[derive(Clone, Debug)]
+pub struct Status {
+    pub role: Role,
+    /// Height of the decided table.
+    pub height: Height,
+    /// The decided view; `None` before the epoch's first certificate.
+    pub view: Option<View>,
+    pub signed_height: Height,
+    pub term: u64,
+    pub proposer: Option<NodeIndex>,
+    /// Why this node currently complains about the proposer.
+    pub complaint: Option<&'static str>,
+    /// Peers whose direct link is up.
+    pub peers: Vec<PeerStatus>,
+    /// Nodes with a direct or relayed path, this node included.
+    pub reachable: NodeSet,
+    /// This node's wall clock minus the median of its peers' clocks.
+    pub clock_offset_ms: i64,
+    pub catch_up: Option<Progress>,
+    pub pending_request_count: usize,
+    pub forwarded_request_count: usize,
+    pub evidence: Vec<Evidence>,
+    pub counters: Counters,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct PeerStatus {
+    pub node: NodeIndex,
+    pub round_trip: Option<Duration>,
+}
+
+/// Totals since the node started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counters {
+    pub proposal_count: u64,
+    pub vote_count: u64,
+    pub nack_count: u64,
+    pub adoption_count: u64,
+    pub term_change_count: u64,
+    pub escalated_request_count: u64,
+    pub relayed_message_count: u64,
+    pub disconnect_count: u64,
+    /// Verifications of certificates and partial certificates.
+    pub bls_verification_count: u64,
+    /// Verifications of requests, proposals and relayed messages from other nodes.
+    pub ed25519_verification_count: u64,
+}

@@ -1,0 +1,209 @@
+//! The state of this node's links: which are up, their round trips, and paths around cut ones.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_types::{Cluster, NodeIndex, NodeSet, RegionIndex};
+use rand::seq::IteratorRandom;
+use rand::{Rng, RngExt};
+
+use crate::interface::{Now, PeerStatus};
+use crate::message::LinkReport;
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// A link is down after this long without an acknowledging heartbeat.
+pub(crate) const LINK_TIMEOUT: Duration = Duration::from_millis(2300);
+/// On a link that is up, one heartbeat in this many asks for an immediate reply.
+const PROBE_PERIOD: u32 = 16;
+/// A link's round trip is the minimum of this many samples.
+const ROUND_TRIP_SAMPLE_COUNT: usize = 3;
+/// Assumed for a region that has not been measured.
+const DEFAULT_ROUND_TRIP: Duration = Duration::from_millis(200);
+/// A link that should carry steady traffic is bypassed after this much silence.
+const BYPASS_TIMEOUT: Duration = Duration::from_millis(250);
+/// Each relayed message takes this many random paths, since a carrier may be faulty.
+const CARRIER_COUNT: usize = 2;
+
+#[derive(Default)]
+struct Link {
+    received_at: Option<Duration>,
+    acknowledged_at: Duration,
+    next_heartbeat_at: Duration,
+    /// Until then the peer is expected to send steadily, so silence means a cut.
+    monitored_until: Duration,
+    /// Unanswered probes: nonce and send time.
+    probes: VecDeque<(u64, Duration)>,
+    round_trips: VecDeque<Duration>,
+    clock_offset_us: i64,
+    reported_peers: NodeSet,
+    reported_round_trips_ms: Vec<Option<u16>>,
+}
+
+impl Link {
+    fn get_round_trip(&self) -> Option<Duration> {
+        self.round_trips.iter().min().copied()
+    }
+
+    fn has_received_within(&self, interval: Duration, now: Duration) -> bool {
+        self.received_at.is_some_and(|time| now < time + interval)
+    }
+}
+
+pub(crate) struct Links {
+    cluster: Arc<Cluster>,
+    node: NodeIndex,
+    links: Vec<Link>,
+    /// Peers whose direct link is up.
+    peers: NodeSet,
+    /// Peers that have echoed a probe since this node started.
+    responders: NodeSet,
+}
+
+impl Links {
+    pub fn new(cluster: Arc<Cluster>, node: NodeIndex, now: Duration, rng: &mut impl Rng) -> Self {
+        let links = (0..cluster.get_node_count())
+            .map(|_| Link { next_heartbeat_at: now + HEARTBEAT_INTERVAL.mul_f64(rng.random()), ..Link::default() })
+            .collect();
+        Self { cluster, node, links, peers: NodeSet::default(), responders: NodeSet::default() }
+    }
+
+    fn get_link(&self, peer: NodeIndex) -> &Link {
+        &self.links[usize::from(peer)]
+    }
+
+    pub fn get_peers(&self) -> NodeSet {
+        self.peers
+    }
+
+    pub fn get_responders(&self) -> NodeSet {
+        self.responders
+    }
+
+    /// Returns this node, its peers, and the nodes that they claim to reach.
+    pub fn get_reachable(&self) -> NodeSet {
+        let direct = self.peers | NodeSet::from_node(self.node);
+        self.peers.iter().fold(direct, |set, peer| set | self.get_link(peer).reported_peers)
+    }
+
+    pub fn note_message(&mut self, peer: NodeIndex, now: Duration) {
+        self.links[usize::from(peer)].received_at = Some(now);
+    }
+
+    pub fn mark_down(&mut self, peer: NodeIndex) {
+        self.peers.remove(peer);
+    }
+
+    /// Declares that `peer` currently sends to this node several times per `BYPASS_TIMEOUT`.
+    pub fn monitor_peer(&mut self, peer: NodeIndex, now: Duration) {
+        self.links[usize::from(peer)].monitored_until = now + HEARTBEAT_INTERVAL;
+    }
+
+    /// Marks timed-out links as down, and returns the peers whose heartbeat is due.
+    pub fn poll(&mut self, now: Duration) -> NodeSet {
+        let mut due = NodeSet::default();
+        for (peer, link) in (0..).zip(&mut self.links) {
+            if now >= link.acknowledged_at + LINK_TIMEOUT {
+                self.peers.remove(peer);
+            }
+            // Whole intervals keep the peers' heartbeats spread out after a pause.
+            while now >= link.next_heartbeat_at {
+                link.next_heartbeat_at += HEARTBEAT_INTERVAL;
+                due.insert(peer);
+            }
+        }
+        due - NodeSet::from_node(self.node)
+    }
+
+    /// Builds the report for `peer`. `echo` is the probe that it answers, if any.
+    pub fn build_report(&mut self, peer: NodeIndex, echo: Option<u64>, round_trips_ms: Vec<Option<u16>>, now: Now, rng: &mut impl Rng) -> LinkReport {
+        let link = &mut self.links[usize::from(peer)];
+        let needs_sample = !self.peers.contains(peer) || link.round_trips.len() < ROUND_TRIP_SAMPLE_COUNT;
+        let probe = (echo.is_none() && (needs_sample || rng.random_ratio(1, PROBE_PERIOD))).then(|| rng.random());
+        if let Some(nonce) = probe {
+            push_sample(&mut link.probes, (nonce, now.monotonic));
+        }
+        LinkReport {
+            is_acknowledged: link.has_received_within(LINK_TIMEOUT, now.monotonic),
+            probe, echo, peers: self.peers, round_trips_ms, unix_us: now.unix_us,
+        }
+    }
+
+    pub fn handle_report(&mut self, peer: NodeIndex, report: &LinkReport, now: Now) {
+        let link = &mut self.links[usize::from(peer)];
+        if let Some(index) = link.probes.iter().position(|(nonce, _)| Some(*nonce) == report.echo)
+            && let Some((_, sent_at)) = link.probes.remove(index)
+        {
+            push_sample(&mut link.round_trips, now.monotonic - sent_at);
+            self.responders.insert(peer);
+        }
+        if report.is_acknowledged {
+            link.acknowledged_at = now.monotonic;
+            self.peers.insert(peer);
+        }
+        let one_way_us = link.get_round_trip().unwrap_or_default().as_micros() as u64 / 2;
+        link.clock_offset_us = now.unix_us.wrapping_sub(report.unix_us.wrapping_add(one_way_us)).cast_signed();
+        link.reported_peers = report.peers & self.cluster.get_all_nodes();
+        link.reported_round_trips_ms = report.round_trips_ms.iter().copied().take(self.cluster.get_region_count()).collect();
+    }
+
+    /// Returns whether messages for `peer` should also take a path through another node.
+    pub fn needs_bypass(&self, peer: NodeIndex, now: Duration) -> bool {
+        let link = self.get_link(peer);
+        !self.peers.contains(peer) || (now < link.monitored_until && !link.has_received_within(BYPASS_TIMEOUT, now))
+    }
+
+    /// Chooses random peers that claim a link to `destination`.
+    pub fn choose_carriers(&self, destination: NodeIndex, rng: &mut impl Rng) -> NodeSet {
+        let candidates: NodeSet = self.peers.iter()
+            .filter(|peer| *peer != destination && self.get_link(*peer).reported_peers.contains(destination))
+            .collect();
+        // A cut separates whole regions, and reports from before the cut do not show it yet.
+        let get_region_nodes = |node| self.cluster.get_region_nodes(self.cluster.get_region(node));
+        let in_third_region = candidates - get_region_nodes(self.node) - get_region_nodes(destination);
+        let candidates = if in_third_region.is_empty() { candidates } else { in_third_region };
+        candidates.iter().sample(rng, CARRIER_COUNT).into_iter().collect()
+    }
+
+    fn get_region_median<T: Ord + Copy>(&self, region: RegionIndex, get_value: impl Fn(&Link) -> Option<T>) -> Option<T> {
+        let peers = self.peers & self.cluster.get_region_nodes(region);
+        compute_median(peers.iter().filter_map(|peer| get_value(self.get_link(peer))).collect())
+    }
+
+    /// Returns the median round trip to the peers in `node`'s region, which `node` alone cannot inflate.
+    pub fn estimate_round_trip(&self, node: NodeIndex) -> Duration {
+        self.get_region_median(self.cluster.get_region(node), Link::get_round_trip).unwrap_or(DEFAULT_ROUND_TRIP)
+    }
+
+    /// Returns this node's median round trip to each region.
+    pub fn measure_round_trips_ms(&self) -> Vec<Option<u16>> {
+        (0..self.cluster.get_region_count())
+            .map(|region| self.get_region_median(region, Link::get_round_trip)?.as_millis().try_into().ok())
+            .collect()
+    }
+
+    /// Returns the median of the round trips to region `to` that the peers in region `from` report.
+    pub fn get_reported_round_trip_ms(&self, from: RegionIndex, to: RegionIndex) -> Option<u16> {
+        self.get_region_median(from, |link| *link.reported_round_trips_ms.get(to)?)
+    }
+
+    pub fn get_clock_offset_ms(&self) -> i64 {
+        compute_median(self.peers.iter().map(|peer| self.get_link(peer).clock_offset_us).collect()).unwrap_or(0) / 1000
+    }
+
+    pub fn list_peer_statuses(&self) -> Vec<PeerStatus> {
+        self.peers.iter().map(|node| PeerStatus { node, round_trip: self.get_link(node).get_round_trip() }).collect()
+    }
+}
+
+fn push_sample<T>(samples: &mut VecDeque<T>, sample: T) {
+    if samples.len() == ROUND_TRIP_SAMPLE_COUNT {
+        samples.pop_front();
+    }
+    samples.push_back(sample);
+}
+
+fn compute_median<T: Ord + Copy>(mut values: Vec<T>) -> Option<T> {
+    let index = values.len().checked_sub(1)? / 2;
+    Some(*values.select_nth_unstable(index).1)
+}

@@ -1,0 +1,176 @@
+//! Finds the region from which a proposer gives the lowest commit latency.
+//!
+//! A term's number fixes its proposer's region, so a quorum moves the role by skipping to a term.
+//! No node can claim the role: a distance is the larger of what its two ends report, the node within
+//! the region is drawn at random, and a region whose proposer failed is excluded for a while.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_types::{Cluster, NodeIndex, NodeSet, RegionIndex};
+
+use crate::links::Links;
+
+const EVALUATION_INTERVAL: Duration = Duration::from_millis(500);
+/// A move delays the requests in flight, so it must gain at least this much.
+const MIN_GAIN_MS: f64 = 5.0;
+/// How long a term must last before a move. Doubles with each recent move.
+const MIN_TERM_DURATION: Duration = Duration::from_secs(2);
+/// How long a region is excluded after its proposer failed. Doubles with each recent failure.
+const MIN_EXCLUSION: Duration = Duration::from_secs(60);
+/// Moves and failures stop counting as recent after this long without another.
+const BACKOFF_RESET_INTERVAL: Duration = Duration::from_secs(24 * 3600);
+const MAX_BACKOFF_EXPONENT: u32 = 8;
+
+#[derive(Clone, Copy, Default)]
+struct Backoff {
+    event_count: u32,
+    last_event_at: Duration,
+}
+
+impl Backoff {
+    fn record_event(&mut self, now: Duration) {
+        let is_recent = now < self.last_event_at + BACKOFF_RESET_INTERVAL;
+        self.event_count = if is_recent { (self.event_count + 1).min(MAX_BACKOFF_EXPONENT) } else { 1 };
+        self.last_event_at = now;
+    }
+}
+
+pub(crate) struct Placement {
+    cluster: Arc<Cluster>,
+    node: NodeIndex,
+    round_trips_ms: Vec<Option<u16>>,
+    preferred_term: Option<u64>,
+    next_evaluation_at: Duration,
+    moves: Backoff,
+    failures: Vec<Backoff>,
+}
+
+impl Placement {
+    pub fn new(cluster: Arc<Cluster>, node: NodeIndex) -> Self {
+        Self {
+            node, round_trips_ms: Vec::new(), preferred_term: None, next_evaluation_at: Duration::ZERO,
+            moves: Backoff::default(), failures: vec![Backoff::default(); cluster.get_region_count()], cluster,
+        }
+    }
+
+    pub fn get_round_trips_ms(&self) -> Vec<Option<u16>> {
+        self.round_trips_ms.clone()
+    }
+
+    pub fn get_preferred_term(&self) -> Option<u64> {
+        self.preferred_term
+    }
+
+    /// Records the entry into `term`. `failed_proposer` is the previous proposer, if it failed.
+    pub fn note_term_entry(&mut self, term: u64, failed_proposer: Option<NodeIndex>, now: Duration) {
+        if self.preferred_term.take() == Some(term) {
+            self.moves.record_event(now);
+        }
+        if let Some(proposer) = failed_proposer {
+            self.failures[self.cluster.get_region(proposer)].record_event(now);
+        }
+    }
+
+    /// Updates the measurements and the preferred term. The node entered `term` at `entered_at`.
+    pub fn poll(&mut self, links: &Links, term: u64, entered_at: Duration, now: Duration) {
+        if now < self.next_evaluation_at {
+            return;
+        }
+        self.next_evaluation_at = now + EVALUATION_INTERVAL;
+        self.round_trips_ms = links.measure_round_trips_ms();
+        let may_move = now >= entered_at + MIN_TERM_DURATION * (1 << self.moves.event_count);
+        self.preferred_term = may_move.then(|| self.find_better_term(links, term, now)).flatten();
+    }
+
+    fn find_better_term(&self, links: &Links, term: u64, now: Duration) -> Option<u64> {
+        let region_count = self.cluster.get_region_count();
+        let own_region = self.cluster.get_region(self.node);
+        let get_report = |from, to| {
+            links.get_reported_round_trip_ms(from, to).or(self.round_trips_ms[to].filter(|_| from == own_region))
+        };
+        let get_delay_ms = |from, to| match (get_report(from, to), get_report(to, from)) {
+            _ if from == to => 0.0,
+            (Some(forward), Some(backward)) => f64::from(forward.max(backward)) / 2.0,
+            _ => UNMEASURED_DELAY_MS,
+        };
+        let nodes = links.get_peers() | NodeSet::from_node(self.node);
+        let model = LatencyModel {
+            delays_ms: (0..region_count).map(|from| (0..region_count).map(|to| get_delay_ms(from, to)).collect()).collect(),
+            voter_counts: (0..region_count).map(|region| (nodes & self.cluster.get_region_nodes(region)).len()).collect(),
+            quorum: self.cluster.get_quorum(),
+        };
+
+        let get_region = |term: u64| (term % region_count as u64) as RegionIndex;
+        let is_eligible = |region: RegionIndex| {
+            let Backoff { event_count, last_event_at } = self.failures[region];
+            model.voter_counts[region] > 0 && (event_count == 0 || now >= last_event_at + MIN_EXCLUSION * (1 << (event_count - 1)))
+        };
+        let (best_term, best_ms) = (term + 1..term + region_count as u64)
+            .filter(|candidate| is_eligible(get_region(*candidate)))
+            .filter_map(|candidate| Some((candidate, model.score_region(get_region(candidate))?)))
+            .min_by(|left, right| left.1.total_cmp(&right.1))?;
+        (best_ms + MIN_GAIN_MS <= model.score_region(get_region(term))?).then_some(best_term)
+    }
+}
+
+/// One-way delay assumed between regions without a measured link: a path through a third region.
+const UNMEASURED_DELAY_MS: f64 = 250.0;
+
+struct LatencyModel {
+    /// One-way delays between regions.
+    delays_ms: Vec<Vec<f64>>,
+    voter_counts: Vec<usize>,
+    quorum: usize,
+}
+
+impl LatencyModel {
+    /// Returns the time from `ingress` to `proposer`, on to the voters, and back with a quorum.
+    fn predict_latency_ms(&self, proposer: RegionIndex, ingress: RegionIndex) -> Option<f64> {
+        let mut arrivals: Vec<(f64, usize)> = self.voter_counts.iter().enumerate()
+            .map(|(voter, count)| (self.delays_ms[proposer][voter] + self.delays_ms[voter][ingress], *count))
+            .collect();
+        arrivals.sort_by(|left, right| left.0.total_cmp(&right.0));
+        let mut vote_count = 0;
+        let (quorum_ms, _) = arrivals.into_iter().find(|(_, count)| {
+            vote_count += count;
+            vote_count >= self.quorum
+        })?;
+        Some(self.delays_ms[ingress][proposer] + quorum_ms)
+    }
+
+    /// Returns the worst ingress region's latency, which sets p99, plus a quarter of the mean.
+    fn score_region(&self, proposer: RegionIndex) -> Option<f64> {
+        let latencies: Vec<f64> = (0..self.voter_counts.len())
+            .filter(|ingress| self.voter_counts[*ingress] > 0)
+            .map(|ingress| self.predict_latency_ms(proposer, ingress))
+            .collect::<Option<_>>()?;
+        let mean = latencies.iter().sum::<f64>() / latencies.len() as f64;
+        Some(latencies.into_iter().reduce(f64::max)? + mean / 4.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Four regions on a line, 10 ms apart.
+    fn build_model(voter_counts: [usize; 4]) -> LatencyModel {
+        let delays_ms = (0..4_i32).map(|from| (0..4).map(|to| f64::from((from - to).abs() * 10)).collect()).collect();
+        LatencyModel { delays_ms, voter_counts: voter_counts.to_vec(), quorum: 3 }
+    }
+
+    #[test]
+    fn predict_time_to_quorum() {
+        assert_eq!(build_model([1; 4]).predict_latency_ms(0, 0), Some(40.0));
+        assert_eq!(build_model([1; 4]).predict_latency_ms(0, 3), Some(60.0));
+        assert_eq!(build_model([1, 0, 1, 1]).predict_latency_ms(0, 0), Some(60.0));
+        assert_eq!(build_model([1, 0, 0, 1]).predict_latency_ms(0, 0), None);
+    }
+
+    #[test]
+    fn prefer_central_region() {
+        let model = build_model([1; 4]);
+        assert!(model.score_region(1).unwrap() + MIN_GAIN_MS < model.score_region(0).unwrap());
+    }
+}

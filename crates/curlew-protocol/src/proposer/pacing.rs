@@ -1,0 +1,112 @@
+//! Decides when the proposer sends, and how much.
+//!
+//! The time from proposal to certificate, above the lowest recently seen, is queueing at the
+//! acceptors. It stretches the tick, which cuts the cost per proposal, and shrinks the window of
+//! uncertified work, which moves the queue back to the ingress, where it ends in `overloaded`.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use curlew_types::Height;
+
+/// Interval between proposals when there are no requests. They keep the certified age fresh.
+pub const IDLE_INTERVAL: Duration = Duration::from_millis(200);
+/// Queueing delay that does not stretch the tick.
+const TOLERATED_DELAY: Duration = Duration::from_millis(30);
+/// Queueing delay above which the window shrinks.
+const CONGESTION_DELAY: Duration = Duration::from_millis(150);
+/// The base latency is the minimum over one to two of these intervals, so it follows the network.
+const BASE_LATENCY_INTERVAL: Duration = Duration::from_secs(5);
+/// Upper bound on the base latency, so that lasting overload cannot raise it into the timeouts.
+const MAX_BASE_LATENCY: Duration = Duration::from_millis(300);
+/// Bounds of the window, in the unit of `get_request_cost`.
+const MIN_WINDOW: usize = 16_000;
+const INITIAL_WINDOW: usize = 64_000;
+const MAX_WINDOW: usize = 400_000;
+/// One batch takes at most this fraction of the window.
+const BATCHES_PER_WINDOW: usize = 16;
+
+/// Returns the shortest interval between proposals. Each one costs every node a signature and an fsync.
+pub fn get_min_tick(node_count: usize) -> Duration {
+    Duration::from_micros(125 * node_count as u64).max(Duration::from_millis(5))
+}
+
+struct Uncertified {
+    height: Height,
+    sent_at: Duration,
+    cost: usize,
+}
+
+pub(crate) struct Pacing {
+    min_tick: Duration,
+    tick: Duration,
+    proposed_at: Option<Duration>,
+    uncertified: VecDeque<Uncertified>,
+    uncertified_cost: usize,
+    window: usize,
+    shrunk_at: Duration,
+    /// Minimum latency in the previous and the current `BASE_LATENCY_INTERVAL`.
+    min_latencies: [Duration; 2],
+    next_rotation_at: Duration,
+}
+
+impl Pacing {
+    pub fn new(node_count: usize) -> Self {
+        let min_tick = get_min_tick(node_count);
+        Self {
+            min_tick, tick: min_tick, proposed_at: None, uncertified: VecDeque::new(), uncertified_cost: 0,
+            window: INITIAL_WINDOW, shrunk_at: Duration::ZERO, min_latencies: [MAX_BASE_LATENCY; 2], next_rotation_at: Duration::ZERO,
+        }
+    }
+
+    pub fn get_deadline(&self, has_requests: bool) -> Duration {
+        self.proposed_at.map_or(Duration::ZERO, |time| time + if has_requests { self.tick } else { IDLE_INTERVAL })
+    }
+
+    pub fn is_window_open(&self) -> bool {
+        self.uncertified_cost < self.window
+    }
+
+    pub fn get_max_batch_cost(&self) -> usize {
+        self.window / BATCHES_PER_WINDOW * self.tick.div_duration_f32(self.min_tick).clamp(1.0, 4.0) as usize
+    }
+
+    fn get_queueing_delay(&self, latency: Duration) -> Duration {
+        latency.saturating_sub(self.min_latencies[0].min(self.min_latencies[1]))
+    }
+
+    /// Records a tick at which nothing was proposed.
+    pub fn skip_tick(&mut self, now: Duration) {
+        self.proposed_at = Some(now);
+    }
+
+    pub fn note_proposal(&mut self, height: Height, cost: usize, now: Duration) {
+        self.proposed_at = Some(now);
+        self.uncertified.push_back(Uncertified { height, sent_at: now, cost });
+        self.uncertified_cost += cost;
+        let delay = self.get_queueing_delay(now - self.uncertified[0].sent_at);
+        self.tick = (self.min_tick + delay.saturating_sub(TOLERATED_DELAY) / 4).min(IDLE_INTERVAL / 2);
+    }
+
+    pub fn note_certificate(&mut self, height: Height, now: Duration) {
+        let was_limited = self.uncertified_cost >= self.window / 2;
+        while let Some(proposal) = self.uncertified.pop_front_if(|proposal| proposal.height <= height) {
+            self.uncertified_cost -= proposal.cost;
+            let latency = now - proposal.sent_at;
+            if now >= self.next_rotation_at {
+                self.next_rotation_at = now + BASE_LATENCY_INTERVAL;
+                self.min_latencies = [self.min_latencies[1], MAX_BASE_LATENCY];
+            }
+            self.min_latencies[1] = self.min_latencies[1].min(latency);
+
+            if self.get_queueing_delay(latency) <= CONGESTION_DELAY {
+                if was_limited {
+                    self.window = MAX_WINDOW.min(self.window + proposal.cost / 4);
+                }
+            } else if proposal.sent_at > self.shrunk_at {
+                self.shrunk_at = now;
+                self.window = MIN_WINDOW.max(self.window * 3 / 4);
+            }
+        }
+    }
+}

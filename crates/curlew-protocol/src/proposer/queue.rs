@@ -1,0 +1,90 @@
+//! The proposer's admission: one fair queue per peer, in two classes.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::time::Duration;
+
+use curlew_types::{NodeIndex, RequestId, WireRequest};
+
+use crate::ingress::REQUEST_TIMEOUT;
+
+/// Upper bounds on the queued bytes of one class. A peer below `MIN_PEER_BYTES` is always admitted.
+/// A sender repeats what does not fit: an ingress retransmits, and an acceptor nacks again.
+const MAX_PEER_BYTES: usize = 8 << 20;
+const MIN_PEER_BYTES: usize = 128 << 10;
+const MAX_CLASS_BYTES: usize = 32 << 20;
+/// Verifying a request's signature costs about as much as joining this many updates.
+const SIGNATURE_COST: usize = 10;
+
+/// Returns the work that `request` causes at each node, in updates.
+pub(crate) fn get_request_cost(request: &WireRequest) -> usize {
+    request.get_update_count() + SIGNATURE_COST
+}
+
+#[derive(Default)]
+struct PeerQueue {
+    requests: VecDeque<(WireRequest, Duration)>,
+    byte_count: usize,
+}
+
+/// Start-time fair queueing: the peer that has been served the least cost goes next.
+#[derive(Default)]
+pub(crate) struct FairQueue {
+    peers: BTreeMap<NodeIndex, PeerQueue>,
+    /// Cost served to each peer, on the scale of `virtual_time`.
+    served_costs: BTreeMap<NodeIndex, usize>,
+    virtual_time: usize,
+    senders: HashMap<RequestId, NodeIndex>,
+    byte_count: usize,
+}
+
+impl FairQueue {
+    pub fn is_empty(&self) -> bool {
+        self.peers.is_empty()
+    }
+
+    pub fn push(&mut self, sender: NodeIndex, request: WireRequest, now: Duration) {
+        let peer_bytes = self.peers.get(&sender).map_or(0, |queue| queue.byte_count);
+        let peer_limit = if self.byte_count < MAX_CLASS_BYTES { MAX_PEER_BYTES } else { MIN_PEER_BYTES };
+        if peer_bytes >= peer_limit {
+            return;
+        }
+        // A copy behind a long queue must not suppress this one, or its sender could delay any request.
+        let holder_bytes = self.senders.get(&request.get_id()).and_then(|holder| self.peers.get(holder)).map(|queue| queue.byte_count);
+        if holder_bytes.is_some_and(|byte_count| byte_count <= peer_bytes + MIN_PEER_BYTES) {
+            return;
+        }
+        self.senders.insert(request.get_id(), sender);
+        let served_cost = self.served_costs.entry(sender).or_default();
+        *served_cost = self.virtual_time.max(*served_cost);
+        let queue = self.peers.entry(sender).or_default();
+        queue.byte_count += request.get_bytes().len();
+        self.byte_count += request.get_bytes().len();
+        queue.requests.push_back((request, now));
+    }
+
+    /// Removes the next request. Skips those whose ingress has already refused them.
+    pub fn pop(&mut self, now: Duration) -> Option<(NodeIndex, WireRequest)> {
+        loop {
+            let (&sender, queue) = self.peers.iter_mut().min_by_key(|(peer, _)| self.served_costs[*peer])?;
+            let (request, queued_at) = queue.requests.pop_front()?;
+            queue.byte_count -= request.get_bytes().len();
+            self.byte_count -= request.get_bytes().len();
+            if queue.requests.is_empty() {
+                self.peers.remove(&sender);
+            }
+            self.senders.remove(&request.get_id());
+            if now < queued_at + REQUEST_TIMEOUT {
+                self.virtual_time = self.served_costs[&sender];
+                self.served_costs.insert(sender, self.virtual_time + get_request_cost(&request));
+                return Some((sender, request));
+            }
+        }
+    }
+
+    pub fn remove_peer(&mut self, peer: NodeIndex) {
+        if let Some(queue) = self.peers.remove(&peer) {
+            self.byte_count -= queue.byte_count;
+            self.senders.retain(|_, sender| *sender != peer);
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Builds and sends proposals while this node is the proposer.
+
+use curlew_types::{
+    Author, Header, NodeIndex, NodeSet, Request, SignedProposal, WireRequest, compute_batch_hash, verify_request,
+};
+
+use super::Replica;
+use super::misbehavior::Misbehavior;
+use super::peers::Source;
+use crate::interface::Role;
+use crate::message::{Message, count_request_bytes};
+use crate::proposer::{Class, Proposer};
+
+/// A batch up to this size fits in the header's packet, and goes to every node directly.
+const INLINE_BATCH_BYTES: usize = 400;
+/// Quota charged for a boot request, which limits a peer to about 100 per second.
+const BOOT_REQUEST_COST_BYTES: usize = 4 << 10;
+
+impl Replica {
+    pub(super) fn enqueue_requests(&mut self, source: Source, requests: Vec<WireRequest>, class: Class) -> Result<(), Misbehavior> {
+        let Some(proposer) = &mut self.proposer else {
+            self.charge_redundant_bytes(source, count_request_bytes(&requests));
+            return Ok(());
+        };
+        let (mut redundant_bytes, mut boot_authors) = (0, NodeSet::default());
+        for request in requests {
+            if request.is_dominated_by(self.stream.get_tip_table()) {
+                redundant_bytes += request.get_bytes().len();
+            } else if let Author::Node(author) = request.get_author() {
+                redundant_bytes += BOOT_REQUEST_COST_BYTES;
+                // Verified now, since a forged record must not displace the node's real one.
+                if !boot_authors.contains(author) && proposer.is_highest_boot_request(&request) {
+                    proposer.set_boot_request(verify_request(request, &self.cluster)?.to_wire());
+                    boot_authors.insert(author);
+                }
+            } else {
+                proposer.enqueue_request(source.origin, request, class, self.now.monotonic);
+            }
+        }
+        self.charge_redundant_bytes(source, redundant_bytes);
+        Ok(())
+    }
+
+    pub(super) fn may_propose(&self) -> bool {
+        self.fence.get_role() == Role::Voting && self.synced_term == self.terms.get_term()
+    }
+
+    pub(super) fn poll_proposer(&mut self) {
+        let now = self.now.monotonic;
+        let may_propose = self.may_propose();
+        let Some(mut proposer) = self.proposer.take_if(|_| may_propose) else { return };
+        self.terms.note_proposer_message(now);
+        if now >= proposer.get_proposal_deadline() {
+            let is_ready = self.can_reach_quorum() && !self.is_disk_behind() && !self.voting.has_backlog
+                && self.stream.get_tip_height() <= proposer.get_height();
+            if is_ready {
+                self.propose_batch(&mut proposer);
+            } else {
+                proposer.pacing.skip_tick(now);
+            }
+        }
+        if proposer.poll_keep_alive(now) {
+            self.outbox.multicast(self.get_other_nodes(), Message::KeepAlive { term: self.terms.get_term() });
+        }
+        self.proposer = Some(proposer);
+    }
+
+    fn propose_batch(&mut self, proposer: &mut Proposer) {
+        let now = self.now.monotonic;
+        // The stream restarts from the decided view at the start of a term, and after the adoption
+        // of a view that the proposed table does not dominate.
+        let is_continuation = self.stream.get_tip_height() == proposer.get_height()
+            && self.stream.get_tip().is_none_or(|tip| tip.table.get_root() == tip.header.root);
+        if !is_continuation {
+            let undecided = self.acceptor.get_pending().values().chain(self.stream.get_requests().values());
+            proposer.carry_over(undecided.map(Request::to_wire));
+            self.clear_stream();
+        }
+
+        let requests = self.take_verified_batch(proposer);
+        let batch: Vec<WireRequest> = requests.iter().map(Request::to_wire).collect();
+        let (parent, height) = (self.stream.get_tip_height(), proposer.allocate_height(&batch, now));
+        let (cluster_hash, timestamp_us) = (self.cluster.get_hash(), self.now.unix_us);
+        let header = self.stream.append_batch(&requests, |root| Header { cluster_hash, height, timestamp_us, root });
+        let aggregators = proposer.aggregators.assign_aggregators(height, &self.links, now, &mut self.rng);
+        let batch_hash = compute_batch_hash(batch.iter().map(WireRequest::get_id));
+        let signed = SignedProposal::sign(header, parent, batch_hash, aggregators, self.config.node, &*self.config.signer);
+
+        let others = self.get_other_nodes();
+        let is_inline = count_request_bytes(&batch) <= INLINE_BATCH_BYTES;
+        let batch_recipients = if is_inline { others } else { others & (aggregators | proposer.aggregators.get_direct_nodes(now)) };
+        self.send_proposal(batch_recipients, &signed, Some(batch.clone()));
+        self.send_proposal(others - batch_recipients, &signed, None);
+        self.counters.proposal_count += 1;
+
+        self.store_proposal(&signed, Some(batch));
+        self.finish_link(&signed, &requests);
+    }
+
+    /// Dequeues a batch and verifies it. After a failure, drops and bans the senders of invalid requests.
+    fn take_verified_batch(&mut self, proposer: &mut Proposer) -> Vec<Request> {
+        let mut batch: Vec<(NodeIndex, WireRequest)> = proposer.take_batch(self.stream.get_tip_table(), self.now.monotonic);
+        let list_requests = |entries: &[(NodeIndex, WireRequest)]| entries.iter().map(|(_, request)| request.clone()).collect();
+        if let Ok(requests) = self.verify_new_requests(list_requests(&batch)) {
+            return requests;
+        }
+        let mut requests = Vec::new();
+        batch.sort_by_key(|(sender, _)| *sender);
+        for entries in batch.chunk_by(|left, right| left.0 == right.0) {
+            match self.verify_new_requests(list_requests(entries)) {
+                Ok(verified) => requests.extend(verified),
+                Err(error) => {
+                    proposer.remove_peer(entries[0].0);
+                    self.ban_peer(entries[0].0, error.into());
+                }
+            }
+        }
+        requests
+    }
+}

@@ -1,0 +1,130 @@
+//! The tables that this node has built from proposals, on top of its own decided table.
+//!
+//! A node never builds on the proposer's base. Its own decided table is at least that base, so the
+//! roots are equal exactly if the proposed table dominates the decided one.
+
+use std::collections::VecDeque;
+
+use curlew_table::Table;
+use curlew_types::{Adoption, Certificate, Change, Hash, Header, Height, Request, RequestId, View};
+use indexmap::IndexMap;
+
+/// Upper bound on retained uncertified tables. A certificate for an older one needs a catch-up.
+const MAX_LINK_COUNT: usize = 256;
+
+/// `table` is the table with `base_root` joined with `requests`. Its root may differ from `header`'s.
+pub(crate) struct BuiltProposal<'a> {
+    pub header: Header,
+    pub base_root: Hash,
+    pub table: &'a Table,
+    pub requests: &'a IndexMap<RequestId, Request>,
+}
+
+struct Link {
+    header: Header,
+    table: Table,
+    /// How many entries of `Stream::requests` this link added to the previous one.
+    request_count: usize,
+}
+
+pub(crate) struct Stream {
+    base_height: Height,
+    base_table: Table,
+    links: VecDeque<Link>,
+    /// The requests of all links, in link order.
+    requests: IndexMap<RequestId, Request>,
+    byte_count: usize,
+}
+
+impl Stream {
+    pub fn new(base_height: Height, base_table: Table) -> Self {
+        Self { base_height, base_table, links: VecDeque::new(), requests: IndexMap::new(), byte_count: 0 }
+    }
+
+    pub fn get_tip_height(&self) -> Height {
+        self.links.back().map_or(self.base_height, |link| link.header.height)
+    }
+
+    pub fn get_tip_table(&self) -> &Table {
+        self.links.back().map_or(&self.base_table, |link| &link.table)
+    }
+
+    pub fn get_tip(&self) -> Option<BuiltProposal<'_>> {
+        self.links.back().map(|link| BuiltProposal {
+            header: link.header,
+            base_root: self.base_table.get_root(),
+            table: &link.table,
+            requests: &self.requests,
+        })
+    }
+
+    pub fn get_requests(&self) -> &IndexMap<RequestId, Request> {
+        &self.requests
+    }
+
+    /// Returns the size of the uncertified requests.
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    /// Returns whether a proposal with `parent` extends the tip or starts again from the base.
+    pub fn can_build_on(&self, parent: Height) -> bool {
+        parent == self.get_tip_height() || parent <= self.base_height
+    }
+
+    /// Drops all links.
+    pub fn clear(&mut self) {
+        self.links.clear();
+        self.requests.clear();
+        self.byte_count = 0;
+    }
+
+    /// Joins `batch` into the tip. `get_header` receives the resulting root.
+    pub fn append_batch(&mut self, batch: &[Request], get_header: impl FnOnce(Hash) -> Header) -> Header {
+        let table = self.get_tip_table().join_records(batch.iter().flat_map(|request| request.iter_records()));
+        let previous_count = self.requests.len();
+        for request in batch {
+            if self.requests.insert(request.get_id(), request.clone()).is_none() {
+                self.byte_count += request.get_bytes().len();
+            }
+        }
+        let header = get_header(table.get_root());
+        self.links.push_back(Link { header, table, request_count: self.requests.len() - previous_count });
+        if self.links.len() > MAX_LINK_COUNT && let Some(oldest) = self.links.pop_front() {
+            self.links[0].request_count += oldest.request_count;
+        }
+        header
+    }
+
+    /// Returns the adoption of `certificate`, if this node has built its table.
+    pub fn build_adoption(&self, certificate: &Certificate) -> Option<Adoption> {
+        let (index, request_count) = self.find_link(certificate.get_header())?;
+        Some(Adoption {
+            view: View::new(certificate.clone(), self.links[index].table.clone()).ok()?,
+            base: self.base_height,
+            change: Change::Requests(self.requests.values().take(request_count).cloned().collect()),
+        })
+    }
+
+    /// Makes `view` the base. Returns `false` if it is none of the links, which are then all dropped.
+    pub fn set_base(&mut self, view: &View) -> bool {
+        self.base_height = view.get_height();
+        self.base_table = view.get_table().clone();
+        let Some((index, request_count)) = self.find_link(view.get_certificate().get_header()) else {
+            self.clear();
+            return false;
+        };
+        self.links.drain(..=index);
+        for (_, request) in self.requests.drain(..request_count) {
+            self.byte_count -= request.get_bytes().len();
+        }
+        true
+    }
+
+    /// Returns the index of the link with `header`'s height and root, and the request count up to it.
+    fn find_link(&self, header: &Header) -> Option<(usize, usize)> {
+        let index = self.links.binary_search_by_key(&header.height, |link| link.header.height).ok()?;
+        (self.links[index].table.get_root() == header.root)
+            .then(|| (index, self.links.range(..=index).map(|link| link.request_count).sum()))
+    }
+}

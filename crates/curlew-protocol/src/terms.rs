@@ -1,0 +1,199 @@
+//! Changing the proposer (`docs/protocol.md` section 6): timers, complaints and term votes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use curlew_types::{NodeIndex, NodeSet, TermCertificate, TermVote, combine_term_votes};
+
+use crate::interface::ReplicaConfig;
+use crate::links::LINK_TIMEOUT;
+
+/// A node complains after this long without any message from the proposer.
+pub const SILENCE_TIMEOUT: Duration = Duration::from_millis(300);
+/// A node complains after this long without a new, fresh certificate.
+pub const PROGRESS_TIMEOUT: Duration = Duration::from_millis(600);
+/// A certificate is fresh if its timestamp is at most this old.
+pub const FRESH_CERTIFICATE_AGE: Duration = Duration::from_secs(2);
+const COMPLAINT_INTERVAL: Duration = Duration::from_millis(500);
+const COMPLAINT_LIFETIME: Duration = Duration::from_secs(1);
+/// Each consecutive term without a certificate adds an eighth to the timeouts, up to this count.
+const MAX_FAILED_TERM_COUNT: u32 = 64;
+
+/// The timers of one term. All restart at term entry.
+struct Timers {
+    entered_at: Duration,
+    heard_at: Option<Duration>,
+    progress_at: Option<Duration>,
+    next_complaint_at: Duration,
+}
+
+impl Timers {
+    fn new(now: Duration) -> Self {
+        Self { entered_at: now, heard_at: None, progress_at: None, next_complaint_at: now }
+    }
+}
+
+/// What is known about one term above the current one.
+#[derive(Default)]
+struct Election {
+    /// When each node's complaint or preference expires.
+    supporters: BTreeMap<NodeIndex, Duration>,
+    /// Authenticated by the link. The shares are verified only when they are combined.
+    votes: BTreeMap<NodeIndex, TermVote>,
+}
+
+pub(crate) struct Terms {
+    config: ReplicaConfig,
+    /// The current term's certificate and proposer. Term 0 has neither.
+    current: Option<(TermCertificate, NodeIndex)>,
+    timers: Timers,
+    failed_term_count: u32,
+    elections: BTreeMap<u64, Election>,
+}
+
+impl Terms {
+    pub fn new(config: ReplicaConfig, certificate: Option<TermCertificate>, now: Duration) -> Self {
+        let mut terms = Self { config, current: None, timers: Timers::new(now), failed_term_count: 0, elections: BTreeMap::new() };
+        if let Some(certificate) = certificate {
+            terms.enter_term(certificate, now);
+        }
+        terms
+    }
+
+    pub fn get_term(&self) -> u64 {
+        self.get_certificate().map_or(0, TermCertificate::get_term)
+    }
+
+    pub fn get_certificate(&self) -> Option<&TermCertificate> {
+        self.current.as_ref().map(|(certificate, _)| certificate)
+    }
+
+    pub fn get_proposer(&self) -> Option<NodeIndex> {
+        self.current.as_ref().map(|(_, proposer)| *proposer)
+    }
+
+    pub fn get_entry_time(&self) -> Duration {
+        self.timers.entered_at
+    }
+
+    pub fn enter_term(&mut self, certificate: TermCertificate, now: Duration) {
+        if self.timers.progress_at.is_none() && self.current.is_some() {
+            self.failed_term_count = (self.failed_term_count + 1).min(MAX_FAILED_TERM_COUNT);
+        }
+        self.timers = Timers::new(now);
+        self.elections.retain(|term, election| {
+            election.supporters.clear();
+            *term > certificate.get_term()
+        });
+        let proposer = certificate.get_proposer(&self.config.cluster);
+        self.current = Some((certificate, proposer));
+    }
+
+    pub fn note_proposer_message(&mut self, now: Duration) {
+        self.timers.heard_at = Some(now);
+    }
+
+    /// Records a new, fresh certificate of the current term.
+    pub fn note_progress(&mut self, now: Duration) {
+        if self.timers.progress_at.is_some_and(|previous| previous.as_secs() != now.as_secs()) {
+            self.failed_term_count /= 2;
+        }
+        self.timers.progress_at = Some(now);
+    }
+
+    /// Extends `timeout` according to the number of recent terms without a certificate.
+    pub fn scale_timeout(&self, timeout: Duration) -> Duration {
+        timeout + timeout * self.failed_term_count / 8
+    }
+
+    /// A term's first event gets half as long again, since nodes enter a term at different times.
+    fn has_expired(&self, last_event_at: Option<Duration>, timeout: Duration, now: Duration) -> bool {
+        let timeout = self.scale_timeout(timeout);
+        now >= last_event_at.unwrap_or(self.timers.entered_at + timeout / 2) + timeout
+    }
+
+    pub fn has_heard_proposer(&self) -> bool {
+        self.timers.heard_at.is_some()
+    }
+
+    pub fn has_progressed(&self) -> bool {
+        self.timers.progress_at.is_some()
+    }
+
+    pub fn is_proposer_silent(&self, now: Duration) -> bool {
+        self.has_expired(self.timers.heard_at, SILENCE_TIMEOUT, now)
+    }
+
+    pub fn is_stalled(&self, now: Duration) -> bool {
+        self.has_expired(self.timers.progress_at, PROGRESS_TIMEOUT, now)
+    }
+
+    /// Returns whether certificates of this term arrive at their normal rate.
+    pub fn is_progressing(&self, now: Duration) -> bool {
+        self.timers.progress_at.is_some_and(|time| now < time + PROGRESS_TIMEOUT / 2) && !self.is_proposer_silent(now)
+    }
+
+    /// Returns `true` if a standing complaint must be broadcast now.
+    pub fn poll_complaint_timer(&mut self, now: Duration) -> bool {
+        let is_due = now >= self.timers.next_complaint_at;
+        if is_due {
+            self.timers.next_complaint_at = now + COMPLAINT_INTERVAL;
+        }
+        is_due
+    }
+
+    /// One term per region is electable, which bounds the state that peers can create.
+    fn get_election(&mut self, term: u64) -> Option<&mut Election> {
+        let distance = term.checked_sub(self.get_term())?;
+        (1..=self.config.cluster.get_region_count() as u64).contains(&distance).then(|| self.elections.entry(term).or_default())
+    }
+
+    fn add_supporter(&mut self, node: NodeIndex, term: u64, expires_at: Duration) {
+        if let Some(election) = self.get_election(term) {
+            let expiry = election.supporters.entry(node).or_default();
+            *expiry = expires_at.max(*expiry);
+        }
+    }
+
+    pub fn add_complaint(&mut self, node: NodeIndex, term: u64, now: Duration) {
+        if term == self.get_term() {
+            self.add_supporter(node, term + 1, now + COMPLAINT_LIFETIME);
+        }
+    }
+
+    /// Records that `node`, which is in the current term, prefers the region of `preferred_term`.
+    pub fn add_preference(&mut self, node: NodeIndex, preferred_term: u64, now: Duration) {
+        self.add_supporter(node, preferred_term, now + LINK_TIMEOUT);
+    }
+
+    pub fn add_vote(&mut self, vote: TermVote) {
+        if let Some(election) = self.get_election(vote.term) {
+            election.votes.insert(vote.node, vote);
+        }
+    }
+
+    pub fn list_own_votes(&self) -> Vec<TermVote> {
+        self.elections.values().filter_map(|election| election.votes.get(&self.config.node)).cloned().collect()
+    }
+
+    /// Signs a term vote once a term has `q` current supporters or `f + 1` votes.
+    pub fn sign_due_vote(&mut self, now: Duration) -> Option<TermVote> {
+        let ReplicaConfig { cluster, node, signer, .. } = &self.config;
+        let (term, election) = self.elections.iter_mut().find(|(_, election)| {
+            let supporter_count = election.supporters.values().filter(|expiry| now < **expiry).count();
+            !election.votes.contains_key(node)
+                && (supporter_count >= cluster.get_quorum() || election.votes.len() > cluster.get_max_faulty_count())
+        })?;
+        let vote = TermVote::sign(cluster, *term, *node, &**signer);
+        election.votes.insert(*node, vote.clone());
+        Some(vote)
+    }
+
+    /// Combines `q` term votes. An error holds the senders of invalid shares, whose votes are dropped.
+    pub fn combine_votes(&mut self) -> Option<Result<TermCertificate, NodeSet>> {
+        let cluster = &self.config.cluster;
+        let election = self.elections.values_mut().rfind(|election| election.votes.len() >= cluster.get_quorum())?;
+        let votes: Vec<TermVote> = election.votes.values().cloned().collect();
+        Some(combine_term_votes(&votes, cluster).inspect_err(|invalid| election.votes.retain(|node, _| !invalid.contains(*node))))
+    }
+}

@@ -26,7 +26,10 @@ pub(crate) struct UnsyncedVote {
 impl UnsyncedVote {
     pub fn send_after_sync(self, to: NodeSet, outbox: &mut Outbox) {
         outbox.persist_record(self.record);
-        outbox.push_after_sync(Effect::Send { to, message: Message::Vote(self.vote) });
+        outbox.push_after_sync(Effect::Send {
+            to,
+            message: Message::Vote(self.vote),
+        });
     }
 }
 
@@ -39,8 +42,15 @@ pub(crate) enum Rejection {
 
 impl Acceptor {
     pub fn new(decided: Decided, pending: Vec<Request>, signed_height: Height) -> Self {
-        let pending = pending.into_iter().map(|request| (request.get_id(), request)).collect();
-        Self { decided, pending, signed_height }
+        let pending = pending
+            .into_iter()
+            .map(|request| (request.get_id(), request))
+            .collect();
+        Self {
+            decided,
+            pending,
+            signed_height,
+        }
     }
 
     pub fn get_decided(&self) -> &Decided {
@@ -56,13 +66,28 @@ impl Acceptor {
     }
 
     /// Rules 1 and 2. The caller checks the fence, the term and the timestamp.
-    pub fn handle_proposal(&mut self, proposal: &BuiltProposal, config: &ReplicaConfig) -> Result<UnsyncedVote, Rejection> {
-        let BuiltProposal { header, base_root, table, requests } = *proposal;
-        assert_eq!(base_root, self.decided.get_table().get_root(), "the stream must be built on the decided table");
+    pub fn handle_proposal(
+        &mut self,
+        proposal: &BuiltProposal,
+        config: &ReplicaConfig,
+    ) -> Result<UnsyncedVote, Rejection> {
+        let BuiltProposal {
+            header,
+            base_root,
+            table,
+            requests,
+        } = *proposal;
+        assert_eq!(
+            base_root,
+            self.decided.get_table().get_root(),
+            "the stream must be built on the decided table"
+        );
         if header.height <= self.signed_height.max(self.decided.get_height()) {
             return Err(Rejection::StaleHeight);
         }
-        let mut missing = self.pending.iter()
+        let mut missing = self
+            .pending
+            .iter()
             .filter(|(id, request)| !requests.contains_key(*id) && !request.is_dominated_by(table))
             .map(|(_, request)| request.to_wire());
         let missing = take_bundle(&mut missing);
@@ -81,14 +106,20 @@ impl Acceptor {
         self.signed_height = header.height;
         Ok(UnsyncedVote {
             vote: Vote::sign(header, config.node, &*config.signer),
-            record: LogRecord::Vote { height: header.height, requests: added },
+            record: LogRecord::Vote {
+                height: header.height,
+                requests: added,
+            },
         })
     }
 
     /// Rules 3 and 4. Returns the record to persist. The adoption must be above the decided height.
     pub fn adopt_view(&mut self, adoption: &Adoption) -> LogRecord {
         let view = &adoption.view;
-        assert!(view.get_height() > self.decided.get_height(), "an adoption must raise the decided height");
+        assert!(
+            view.get_height() > self.decided.get_height(),
+            "an adoption must raise the decided height"
+        );
         let change = match &adoption.change {
             Change::Delta(delta) => LoggedChange::Delta(delta.clone()),
             Change::Requests(joined) => {
@@ -99,15 +130,22 @@ impl Acceptor {
                         None => requests.push(request.to_wire()),
                     }
                 }
-                LoggedChange::Requests { pending_ids, requests }
+                LoggedChange::Requests {
+                    pending_ids,
+                    requests,
+                }
             }
         };
         if view.get_height() >= self.signed_height {
             self.pending.clear();
         } else {
-            self.pending.retain(|_, request| !request.is_dominated_by(view.get_table()));
+            self.pending
+                .retain(|_, request| !request.is_dominated_by(view.get_table()));
         }
         self.decided = Decided::Certified(view.clone());
-        LogRecord::Adoption { certificate: view.get_certificate().to_wire(), change }
+        LogRecord::Adoption {
+            certificate: view.get_certificate().to_wire(),
+            change,
+        }
     }
 }

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_types::{
-    Certificate, Cluster, Header, Height, NodeIndex, NodeSet, PartialCertificate, Vote, verify_certificate,
+    Certificate, Cluster, Header, Height, NodeIndex, NodeSet, PartialCertificate, Vote,
+    verify_certificate,
 };
 
 /// How long an aggregator waits for the rest of its region after an unpublished vote arrives.
@@ -21,7 +22,10 @@ const MAX_OPENED_ROUND_COUNT: usize = 128;
 
 pub(crate) enum Output {
     /// The verified votes of this node's region, for the other aggregators and the proposer.
-    Partial { to: NodeSet, partial: PartialCertificate },
+    Partial {
+        to: NodeSet,
+        partial: PartialCertificate,
+    },
     Certificate(Certificate),
     InvalidSignature(NodeIndex),
     /// Unverified votes of one node for two headers of one height.
@@ -55,19 +59,32 @@ impl Round {
                 *slot = Some((sender, partial));
             }
         }
-        let covered = largest.iter().flatten().fold(NodeSet::default(), |set, (_, partial)| set | partial.signers);
-        ((covered | self.voters).len() >= cluster.get_quorum())
-            .then(|| largest.into_iter().flatten().chain(self.select_votes(self.voters - covered)).collect())
+        let covered = largest
+            .iter()
+            .flatten()
+            .fold(NodeSet::default(), |set, (_, partial)| {
+                set | partial.signers
+            });
+        ((covered | self.voters).len() >= cluster.get_quorum()).then(|| {
+            largest
+                .into_iter()
+                .flatten()
+                .chain(self.select_votes(self.voters - covered))
+                .collect()
+        })
     }
 
     fn select_votes(&self, voters: NodeSet) -> Vec<Part<'_>> {
-        voters.iter().map(|node| (node, &self.votes[&node])).collect()
+        voters
+            .iter()
+            .map(|node| (node, &self.votes[&node]))
+            .collect()
     }
 
     fn remove_senders(&mut self, senders: NodeSet) {
         self.votes.retain(|node, _| !senders.contains(*node));
         self.partials.retain(|node, _| !senders.contains(*node));
-        self.voters = self.voters - senders;
+        self.voters -= senders;
     }
 }
 
@@ -122,8 +139,13 @@ impl Aggregation {
         let mut rounds = self.rounds.get(&header.height).into_iter().flatten();
         if let Some(held) = rounds.find_map(|round| round.votes.get(&node)) {
             if held.header != header {
-                let earlier = Vote { header: held.header, node, signature: held.signature };
-                self.outputs.push(Output::ConflictingVotes(Box::new((earlier, vote))));
+                let earlier = Vote {
+                    header: held.header,
+                    node,
+                    signature: held.signature,
+                };
+                self.outputs
+                    .push(Output::ConflictingVotes(Box::new((earlier, vote))));
             }
         } else if let Some(round) = self.open_round(header, node, now) {
             round.votes.insert(node, vote.to_partial());
@@ -136,7 +158,10 @@ impl Aggregation {
     pub fn add_partial(&mut self, sender: NodeIndex, partial: PartialCertificate, now: Duration) {
         let header = partial.header;
         if let Some(round) = self.open_round(header, sender, now)
-            && round.partials.get(&sender).is_none_or(|held| held.signers.len() < partial.signers.len())
+            && round
+                .partials
+                .get(&sender)
+                .is_none_or(|held| held.signers.len() < partial.signers.len())
         {
             round.partials.insert(sender, partial);
             self.advance_round(header, now);
@@ -144,11 +169,18 @@ impl Aggregation {
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
-        self.rounds.values().flatten().filter_map(|round| round.publish_at).min()
+        self.rounds
+            .values()
+            .flatten()
+            .filter_map(|round| round.publish_at)
+            .min()
     }
 
     pub fn publish_due_partials(&mut self, now: Duration) {
-        let due: Vec<Header> = self.rounds.values().flatten()
+        let due: Vec<Header> = self
+            .rounds
+            .values()
+            .flatten()
             .filter(|round| round.publish_at.is_some_and(|deadline| now >= deadline))
             .map(|round| round.header)
             .collect();
@@ -161,69 +193,115 @@ impl Aggregation {
     pub fn remove_finished(&mut self, certified_height: Height, now: Duration) {
         self.certified_height = certified_height;
         self.rounds.retain(|height, rounds| {
-            for round in rounds.extract_if(.., |round| *height <= certified_height || now >= round.opened_at + ROUND_TIMEOUT) {
+            for round in rounds.extract_if(.., |round| {
+                *height <= certified_height || now >= round.opened_at + ROUND_TIMEOUT
+            }) {
                 self.opened_counts[usize::from(round.opener)] -= 1;
             }
             !rounds.is_empty()
         });
     }
 
-    fn open_round(&mut self, header: Header, opener: NodeIndex, now: Duration) -> Option<&mut Round> {
-        if header.height <= self.certified_height || header.cluster_hash != self.cluster.get_hash() {
+    fn open_round(
+        &mut self,
+        header: Header,
+        opener: NodeIndex,
+        now: Duration,
+    ) -> Option<&mut Round> {
+        if header.height <= self.certified_height || header.cluster_hash != self.cluster.get_hash()
+        {
             return None;
         }
         let opened_count = &mut self.opened_counts[usize::from(opener)];
-        if find_round(&mut self.rounds, &header).is_none() && *opened_count < MAX_OPENED_ROUND_COUNT {
+        if find_round(&mut self.rounds, &header).is_none() && *opened_count < MAX_OPENED_ROUND_COUNT
+        {
             *opened_count += 1;
             self.rounds.entry(header.height).or_default().push(Round {
-                header, opener, opened_at: now, votes: BTreeMap::new(), voters: NodeSet::default(),
-                partials: BTreeMap::new(), recipients: None, publish_at: None,
+                header,
+                opener,
+                opened_at: now,
+                votes: BTreeMap::new(),
+                voters: NodeSet::default(),
+                partials: BTreeMap::new(),
+                recipients: None,
+                publish_at: None,
             });
         }
         find_round(&mut self.rounds, &header)
     }
 
     fn advance_round(&mut self, header: Header, now: Duration) {
-        while let Err(senders) = self.publish_partial(&header, now).and_then(|()| self.form_certificate(&header)) {
+        while let Err(senders) = self
+            .publish_partial(&header, now)
+            .and_then(|()| self.form_certificate(&header))
+        {
             // Valid signatures can only sum to an invalid aggregate if their keys sum to the identity.
             if senders.is_empty() {
                 return;
             }
-            self.rounds.values_mut().flatten().for_each(|round| round.remove_senders(senders));
-            self.outputs.extend(senders.iter().map(Output::InvalidSignature));
+            self.rounds
+                .values_mut()
+                .flatten()
+                .for_each(|round| round.remove_senders(senders));
+            self.outputs
+                .extend(senders.iter().map(Output::InvalidSignature));
         }
     }
 
     /// Publishes the region's votes once all expected ones are there, or `PUBLICATION_DELAY` after
     /// the first unpublished one. An error holds the senders of invalid signatures.
     fn publish_partial(&mut self, header: &Header, now: Duration) -> Result<(), NodeSet> {
-        let Some(round) = find_round(&mut self.rounds, header) else { return Ok(()) };
-        let Some(recipients) = round.recipients else { return Ok(()) };
+        let Some(round) = find_round(&mut self.rounds, header) else {
+            return Ok(());
+        };
+        let Some(recipients) = round.recipients else {
+            return Ok(());
+        };
         let publish_at = round.publish_at.take().unwrap_or(now + PUBLICATION_DELAY);
         let voters = round.voters & self.region_nodes;
-        let published = round.partials.get(&self.node).map(|partial| partial.signers).unwrap_or_default();
+        let published = round
+            .partials
+            .get(&self.node)
+            .map(|partial| partial.signers)
+            .unwrap_or_default();
         if (voters - published).is_empty() {
             return Ok(());
         }
-        let is_expected = |node: NodeIndex| self.voted_at[usize::from(node)].is_some_and(|time| now < time + VOTER_TIMEOUT);
+        let is_expected = |node: NodeIndex| {
+            self.voted_at[usize::from(node)].is_some_and(|time| now < time + VOTER_TIMEOUT)
+        };
         if now < publish_at && (self.region_nodes - voters).iter().any(is_expected) {
             round.publish_at = Some(publish_at);
             return Ok(());
         }
 
         let mut parts = round.select_votes(voters - published);
-        parts.extend(round.partials.get(&self.node).map(|partial| (self.node, partial)));
+        parts.extend(
+            round
+                .partials
+                .get(&self.node)
+                .map(|partial| (self.node, partial)),
+        );
         let partial = verify_parts(&parts, &self.cluster, &mut self.verification_count)
-            .ok_or_else(|| find_invalid_senders(&parts, &self.cluster, &mut self.verification_count))?;
+            .ok_or_else(|| {
+                find_invalid_senders(&parts, &self.cluster, &mut self.verification_count)
+            })?;
         round.partials.insert(self.node, partial.clone());
-        self.outputs.push(Output::Partial { to: recipients, partial });
+        self.outputs.push(Output::Partial {
+            to: recipients,
+            partial,
+        });
         Ok(())
     }
 
     fn form_certificate(&mut self, header: &Header) -> Result<(), NodeSet> {
         let cluster = &*self.cluster;
-        let Some(round) = find_round(&mut self.rounds, header) else { return Ok(()) };
-        let Some(parts) = round.select_quorum(cluster) else { return Ok(()) };
+        let Some(round) = find_round(&mut self.rounds, header) else {
+            return Ok(());
+        };
+        let Some(parts) = round.select_quorum(cluster) else {
+            return Ok(());
+        };
         self.verification_count += 1;
         let certificate = aggregate_parts(&parts, cluster)
             .and_then(|wire| verify_certificate(wire, cluster).ok())
@@ -233,8 +311,14 @@ impl Aggregation {
     }
 }
 
-fn find_round<'a>(rounds: &'a mut BTreeMap<Height, Vec<Round>>, header: &Header) -> Option<&'a mut Round> {
-    rounds.get_mut(&header.height)?.iter_mut().find(|round| round.header == *header)
+fn find_round<'a>(
+    rounds: &'a mut BTreeMap<Height, Vec<Round>>,
+    header: &Header,
+) -> Option<&'a mut Round> {
+    rounds
+        .get_mut(&header.height)?
+        .iter_mut()
+        .find(|round| round.header == *header)
 }
 
 fn aggregate_parts(parts: &[Part], cluster: &Cluster) -> Option<PartialCertificate> {
@@ -242,13 +326,21 @@ fn aggregate_parts(parts: &[Part], cluster: &Cluster) -> Option<PartialCertifica
     PartialCertificate::aggregate(&partials, cluster).ok()
 }
 
-fn verify_parts(parts: &[Part], cluster: &Cluster, verification_count: &mut u64) -> Option<PartialCertificate> {
+fn verify_parts(
+    parts: &[Part],
+    cluster: &Cluster,
+    verification_count: &mut u64,
+) -> Option<PartialCertificate> {
     *verification_count += 1;
     aggregate_parts(parts, cluster).filter(|aggregate| aggregate.verify(cluster).is_ok())
 }
 
 /// Bisects `parts`, whose aggregate is invalid.
-fn find_invalid_senders(parts: &[Part], cluster: &Cluster, verification_count: &mut u64) -> NodeSet {
+fn find_invalid_senders(
+    parts: &[Part],
+    cluster: &Cluster,
+    verification_count: &mut u64,
+) -> NodeSet {
     if let [(sender, _)] = parts {
         return NodeSet::from_node(*sender);
     }
@@ -256,7 +348,7 @@ fn find_invalid_senders(parts: &[Part], cluster: &Cluster, verification_count: &
     let mut senders = NodeSet::default();
     for half in [left, right] {
         if verify_parts(half, cluster, verification_count).is_none() {
-            senders = senders | find_invalid_senders(half, cluster, verification_count);
+            senders |= find_invalid_senders(half, cluster, verification_count);
         }
     }
     senders

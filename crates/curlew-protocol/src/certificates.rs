@@ -24,7 +24,12 @@ pub(crate) struct Certificates {
 
 impl Certificates {
     pub fn new(newest: Option<Certificate>) -> Self {
-        Self { unverified: BTreeMap::new(), unadopted: VecDeque::new(), newest, next_verification_at: Duration::ZERO }
+        Self {
+            unverified: BTreeMap::new(),
+            unadopted: VecDeque::new(),
+            newest,
+            next_verification_at: Duration::ZERO,
+        }
     }
 
     /// Returns the highest verified certificate.
@@ -33,7 +38,10 @@ impl Certificates {
     }
 
     pub fn get_newest_height(&self) -> Height {
-        self.newest.as_ref().map(Certificate::get_height).unwrap_or_default()
+        self.newest
+            .as_ref()
+            .map(Certificate::get_height)
+            .unwrap_or_default()
     }
 
     pub fn insert_unverified(&mut self, sender: NodeIndex, certificate: WireCertificate) {
@@ -49,8 +57,15 @@ impl Certificates {
     }
 
     /// Removes the highest unverified certificate, if it is due or reaches `awaited_height`.
-    pub fn pop_due(&mut self, awaited_height: Option<Height>, now: Duration) -> Option<(NodeIndex, WireCertificate)> {
-        let (&sender, highest) = self.unverified.iter().max_by_key(|(_, wire)| wire.header.height)?;
+    pub fn pop_due(
+        &mut self,
+        awaited_height: Option<Height>,
+        now: Duration,
+    ) -> Option<(NodeIndex, WireCertificate)> {
+        let (&sender, highest) = self
+            .unverified
+            .iter()
+            .max_by_key(|(_, wire)| wire.header.height)?;
         let is_awaited = awaited_height.is_some_and(|height| highest.header.height >= height);
         if !is_awaited && now < self.next_verification_at {
             return None;
@@ -65,7 +80,8 @@ impl Certificates {
             return false;
         }
         self.next_verification_at = now + VERIFICATION_INTERVAL;
-        self.unverified.retain(|_, wire| wire.header.height > height);
+        self.unverified
+            .retain(|_, wire| wire.header.height > height);
         if self.unadopted.len() == MAX_UNADOPTED_COUNT {
             // The first entry stays: its time says how long this node has been behind.
             self.unadopted.remove(1);
@@ -81,6 +97,7 @@ impl Certificates {
     }
 
     pub fn remove_adopted(&mut self, decided_height: Height) {
-        self.unadopted.retain(|(certificate, _)| certificate.get_height() > decided_height);
+        self.unadopted
+            .retain(|(certificate, _)| certificate.get_height() > decided_height);
     }
 }

@@ -19,9 +19,15 @@ pub enum LogRecord {
     /// All state except the table. Replay starts at a checkpoint.
     Checkpoint(Checkpoint),
     /// The node signed a header at `height`, which added `requests` to `pending`.
-    Vote { height: Height, requests: Vec<WireRequest> },
+    Vote {
+        height: Height,
+        requests: Vec<WireRequest>,
+    },
     /// The decided table joined with `change` is the table of `certificate`.
-    Adoption { certificate: WireCertificate, change: LoggedChange },
+    Adoption {
+        certificate: WireCertificate,
+        change: LoggedChange,
+    },
     Term(WireTermCertificate),
     /// The disk was found to be old (`true`), or the node has passed the fence since (`false`).
     Lost(bool),
@@ -31,7 +37,10 @@ pub enum LogRecord {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum LoggedChange {
     /// Requests that an earlier record holds are named in `pending_ids` and not written again.
-    Requests { pending_ids: Vec<RequestId>, requests: Vec<WireRequest> },
+    Requests {
+        pending_ids: Vec<RequestId>,
+        requests: Vec<WireRequest>,
+    },
     Delta(#[borsh(serialize_with = "write_delta", deserialize_with = "read_delta")] Arc<Delta>),
 }
 
@@ -41,7 +50,9 @@ fn write_delta<W: io::Write>(delta: &Arc<Delta>, writer: &mut W) -> io::Result<(
 
 fn read_delta<R: io::Read>(reader: &mut R) -> io::Result<Arc<Delta>> {
     let bytes = Vec::<u8>::deserialize_reader(reader)?;
-    Delta::decode(&bytes, u32::MAX as usize).map(Arc::new).map_err(io::Error::other)
+    Delta::decode(&bytes, u32::MAX as usize)
+        .map(Arc::new)
+        .map_err(io::Error::other)
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -71,14 +82,21 @@ pub struct DurableState {
 #[derive(Clone, Debug)]
 pub enum Decided {
     /// The table at height `(epoch, 0, 0)`, which has no certificate.
-    Starting { epoch: u64, table: Table },
+    Starting {
+        epoch: u64,
+        table: Table,
+    },
     Certified(View),
 }
 
 impl Decided {
     pub fn get_height(&self) -> Height {
         match self {
-            Self::Starting { epoch, .. } => Height { epoch: *epoch, term: 0, sequence: 0 },
+            Self::Starting { epoch, .. } => Height {
+                epoch: *epoch,
+                term: 0,
+                sequence: 0,
+            },
             Self::Certified(view) => view.get_height(),
         }
     }
@@ -107,7 +125,10 @@ impl DurableState {
     pub fn new_genesis(cluster: &Cluster) -> Self {
         Self {
             cluster_hash: cluster.get_hash(),
-            decided: Decided::Starting { epoch: cluster.get_epoch(), table: Table::default() },
+            decided: Decided::Starting {
+                epoch: cluster.get_epoch(),
+                table: Table::default(),
+            },
             pending: Vec::new(),
             signed_height: Height::default(),
             term_certificate: None,
@@ -118,7 +139,10 @@ impl DurableState {
 
     /// Returns the state of a node whose disk is empty or corrupt.
     pub fn new_lost(cluster: &Cluster) -> Self {
-        Self { is_lost: true, ..Self::new_genesis(cluster) }
+        Self {
+            is_lost: true,
+            ..Self::new_genesis(cluster)
+        }
     }
 
     pub fn to_checkpoint(&self) -> LogRecord {
@@ -142,7 +166,10 @@ pub enum RecoveryError {
     #[error("the log's cluster_hash is {actual}, expected {expected} from the cluster file")]
     OtherCluster { actual: Hash, expected: Hash },
     #[error("the adoption at height {height} names request_id {request_id}, which is not pending")]
-    MissingRequest { height: Height, request_id: RequestId },
+    MissingRequest {
+        height: Height,
+        request_id: RequestId,
+    },
     #[error("the snapshot's root is {actual}, expected starting_root {expected}")]
     WrongStartingRoot { actual: Hash, expected: Hash },
     #[error(transparent)]
@@ -161,7 +188,13 @@ pub struct Recovery {
 
 impl Recovery {
     pub fn new(cluster: Arc<Cluster>, snapshot: Table) -> Self {
-        Self { cluster, table: snapshot, unjoined_records: Vec::new(), pending: IndexMap::new(), state: None }
+        Self {
+            cluster,
+            table: snapshot,
+            unjoined_records: Vec::new(),
+            pending: IndexMap::new(),
+            state: None,
+        }
     }
 
     pub fn apply_record(&mut self, record: LogRecord) -> Result<(), RecoveryError> {
@@ -171,15 +204,29 @@ impl Recovery {
                 if actual != expected {
                     return Err(RecoveryError::OtherCluster { actual, expected });
                 }
-                self.pending = checkpoint.pending.drain(..).map(|request| (request.get_id(), request)).collect();
+                self.pending = checkpoint
+                    .pending
+                    .drain(..)
+                    .map(|request| (request.get_id(), request))
+                    .collect();
                 self.state = Some(checkpoint);
             }
             (_, None) => return Err(RecoveryError::MissingCheckpoint),
             (LogRecord::Vote { height, requests }, Some(state)) => {
                 state.signed_height = height;
-                self.pending.extend(requests.into_iter().map(|request| (request.get_id(), request)));
+                self.pending.extend(
+                    requests
+                        .into_iter()
+                        .map(|request| (request.get_id(), request)),
+                );
             }
-            (LogRecord::Adoption { certificate, change }, Some(state)) => {
+            (
+                LogRecord::Adoption {
+                    certificate,
+                    change,
+                },
+                Some(state),
+            ) => {
                 let height = certificate.header.height;
                 let is_reset = height >= state.signed_height;
                 state.certificate = Some(certificate);
@@ -188,7 +235,9 @@ impl Recovery {
                     self.pending.clear();
                 }
             }
-            (LogRecord::Term(certificate), Some(state)) => state.term_certificate = Some(certificate),
+            (LogRecord::Term(certificate), Some(state)) => {
+                state.term_certificate = Some(certificate)
+            }
             (LogRecord::Lost(is_lost), Some(state)) => state.is_lost = is_lost,
             (LogRecord::Evidence(evidence), Some(state)) => state.evidence.push(*evidence),
         }
@@ -197,12 +246,17 @@ impl Recovery {
 
     fn apply_change(&mut self, height: Height, change: LoggedChange) -> Result<(), RecoveryError> {
         match change {
-            LoggedChange::Requests { pending_ids, mut requests } => {
+            LoggedChange::Requests {
+                pending_ids,
+                mut requests,
+            } => {
                 for request_id in pending_ids {
                     let request = self.pending.swap_remove(&request_id);
-                    requests.push(request.ok_or(RecoveryError::MissingRequest { height, request_id })?);
+                    requests
+                        .push(request.ok_or(RecoveryError::MissingRequest { height, request_id })?);
                 }
-                self.unjoined_records.extend(requests.iter().flat_map(WireRequest::iter_records));
+                self.unjoined_records
+                    .extend(requests.iter().flat_map(WireRequest::iter_records));
                 if self.unjoined_records.len() >= RECOVERY_JOIN_RECORD_COUNT {
                     self.table = self.table.join_records(self.unjoined_records.drain(..));
                 }
@@ -217,7 +271,11 @@ impl Recovery {
         let cluster = &*self.cluster;
         let state = self.state.ok_or(RecoveryError::MissingCheckpoint)?;
         let table = self.table.join_records(self.unjoined_records);
-        let pending = self.pending.into_values().filter(|request| !request.is_dominated_by(&table)).collect();
+        let pending = self
+            .pending
+            .into_values()
+            .filter(|request| !request.is_dominated_by(&table))
+            .collect();
         let decided = match state.certificate {
             Some(wire) => Decided::Certified(View::new(verify_certificate(wire, cluster)?, table)?),
             None => {
@@ -225,7 +283,10 @@ impl Recovery {
                 if actual != expected && !state.is_lost {
                     return Err(RecoveryError::WrongStartingRoot { actual, expected });
                 }
-                Decided::Starting { epoch: cluster.get_epoch(), table }
+                Decided::Starting {
+                    epoch: cluster.get_epoch(),
+                    table,
+                }
             }
         };
         Ok(DurableState {
@@ -233,7 +294,10 @@ impl Recovery {
             decided,
             pending: verify_requests(pending, cluster)?,
             signed_height: state.signed_height,
-            term_certificate: state.term_certificate.map(|wire| verify_term_certificate(wire, cluster)).transpose()?,
+            term_certificate: state
+                .term_certificate
+                .map(|wire| verify_term_certificate(wire, cluster))
+                .transpose()?,
             is_lost: state.is_lost,
             evidence: state.evidence,
         })

@@ -40,7 +40,8 @@ impl EscalationQuota {
     }
 
     pub fn try_take(&mut self, request: &WireRequest, now: Duration) -> bool {
-        self.0.try_take(request.get_bytes().len().max(MIN_REQUEST_COST_BYTES), now)
+        self.0
+            .try_take(request.get_bytes().len().max(MIN_REQUEST_COST_BYTES), now)
     }
 }
 
@@ -59,7 +60,10 @@ pub(crate) struct EscalatedRequests {
 
 impl EscalatedRequests {
     pub fn new(node_count: usize) -> Self {
-        Self { entries: IndexMap::new(), quotas: vec![EscalationQuota::new_for_receiver(node_count); node_count] }
+        Self {
+            entries: IndexMap::new(),
+            quotas: vec![EscalationQuota::new_for_receiver(node_count); node_count],
+        }
     }
 
     pub fn get_request(&self, id: &RequestId) -> Option<&Request> {
@@ -68,17 +72,29 @@ impl EscalatedRequests {
 
     /// Returns whether another node has just escalated the request, so that a second escalation can wait.
     pub fn is_recent(&self, id: &RequestId, now: Duration) -> bool {
-        self.entries.get(id).is_some_and(|entry| now < entry.received_at + FORWARD_DELAY)
+        self.entries
+            .get(id)
+            .is_some_and(|entry| now < entry.received_at + FORWARD_DELAY)
     }
 
     /// Returns whether `request` is new and within `sender`'s quota.
-    pub fn admit_request(&mut self, sender: NodeIndex, request: &WireRequest, now: Duration) -> bool {
-        !self.entries.contains_key(&request.get_id()) && self.quotas[usize::from(sender)].try_take(request, now)
+    pub fn admit_request(
+        &mut self,
+        sender: NodeIndex,
+        request: &WireRequest,
+        now: Duration,
+    ) -> bool {
+        !self.entries.contains_key(&request.get_id())
+            && self.quotas[usize::from(sender)].try_take(request, now)
     }
 
     pub fn insert(&mut self, request: Request, now: Duration, rng: &mut impl Rng) {
         let forward_at = Some(choose_forward_time(self.quotas.len(), now, rng));
-        self.entries.entry(request.get_id()).or_insert(Entry { request, received_at: now, forward_at });
+        self.entries.entry(request.get_id()).or_insert(Entry {
+            request,
+            received_at: now,
+            forward_at,
+        });
     }
 
     /// Schedules every request for the proposer of a new term.
@@ -90,16 +106,24 @@ impl EscalatedRequests {
 
     /// Drops expired requests, and returns those to forward now because `tip_table` lacks them.
     pub fn poll(&mut self, tip_table: &Table, now: Duration) -> Vec<WireRequest> {
-        self.entries.retain(|_, entry| now < entry.received_at + LIFETIME);
-        self.entries.values_mut()
-            .filter_map(|entry| entry.forward_at.take_if(|time| now >= *time).map(|_| &entry.request))
+        self.entries
+            .retain(|_, entry| now < entry.received_at + LIFETIME);
+        self.entries
+            .values_mut()
+            .filter_map(|entry| {
+                entry
+                    .forward_at
+                    .take_if(|time| now >= *time)
+                    .map(|_| &entry.request)
+            })
             .filter(|request| !request.is_dominated_by(tip_table))
             .map(Request::to_wire)
             .collect()
     }
 
     pub fn remove_decided(&mut self, table: &Table) {
-        self.entries.retain(|_, entry| !entry.request.is_dominated_by(table));
+        self.entries
+            .retain(|_, entry| !entry.request.is_dominated_by(table));
     }
 
     pub fn get_oldest_arrival(&self) -> Option<Duration> {

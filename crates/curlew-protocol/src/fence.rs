@@ -16,7 +16,9 @@ const REQUIRED_PASS_COUNT: u8 = 2;
 pub(crate) enum Step {
     /// Submit this boot record in place of the previous one.
     Submit(BootRecord),
-    Passed { was_lost: bool },
+    Passed {
+        was_lost: bool,
+    },
 }
 
 pub(crate) struct Fence {
@@ -32,7 +34,14 @@ pub(crate) struct Fence {
 impl Fence {
     pub fn new(node: NodeIndex, is_lost: bool, disk_height: Height, now: Duration) -> Self {
         let role = if is_lost { Role::Lost } else { Role::Fenced };
-        Self { node, role, disk_height, record: None, pass_count: 0, cold_start_at: now + COLD_START_TIMEOUT }
+        Self {
+            node,
+            role,
+            disk_height,
+            record: None,
+            pass_count: 0,
+            cold_start_at: now + COLD_START_TIMEOUT,
+        }
     }
 
     pub fn get_role(&self) -> Role {
@@ -41,7 +50,12 @@ impl Fence {
 
     /// Compares the submitted record with `decided_record`, this node's record in its decided table.
     /// `newest_height` is the height of the newest certificate seen.
-    pub fn advance(&mut self, decided_record: Option<BootRecord>, newest_height: Height, rng: &mut impl Rng) -> Option<Step> {
+    pub fn advance(
+        &mut self,
+        decided_record: Option<BootRecord>,
+        newest_height: Height,
+        rng: &mut impl Rng,
+    ) -> Option<Step> {
         if self.pass_count == REQUIRED_PASS_COUNT || decided_record < self.record {
             return None;
         }
@@ -52,7 +66,10 @@ impl Fence {
             let was_lost = std::mem::replace(&mut self.role, Role::Voting) == Role::Lost;
             return Some(Step::Passed { was_lost });
         }
-        let record = BootRecord { height: newest_height, nonce: rng.random() };
+        let record = BootRecord {
+            height: newest_height,
+            nonce: rng.random(),
+        };
         self.record = Some(record);
         Some(Step::Submit(record))
     }
@@ -88,7 +105,11 @@ mod tests {
     use super::*;
 
     fn build_height(sequence: u64) -> Height {
-        Height { epoch: 1, term: 1, sequence }
+        Height {
+            epoch: 1,
+            term: 1,
+            sequence,
+        }
     }
 
     fn expect_record(step: Option<Step>) -> BootRecord {
@@ -105,14 +126,20 @@ mod tests {
         expect_record(fence.advance(None, build_height(1), rng));
         assert!(fence.advance(None, build_height(2), rng).is_none());
 
-        let from_previous_start = BootRecord { height: build_height(5), nonce: [0; 16] };
+        let from_previous_start = BootRecord {
+            height: build_height(5),
+            nonce: [0; 16],
+        };
         let first = expect_record(fence.advance(Some(from_previous_start), build_height(6), rng));
         let second = expect_record(fence.advance(Some(first), build_height(7), rng));
         assert!(fence.advance(Some(first), build_height(8), rng).is_none());
         assert_eq!(fence.get_role(), Role::Lost);
         assert!(!fence.is_cold_start_due(Duration::from_secs(3600)));
 
-        assert!(matches!(fence.advance(Some(second), build_height(9), rng), Some(Step::Passed { was_lost: true })));
+        assert!(matches!(
+            fence.advance(Some(second), build_height(9), rng),
+            Some(Step::Passed { was_lost: true })
+        ));
         assert_eq!(fence.get_role(), Role::Voting);
     }
 }

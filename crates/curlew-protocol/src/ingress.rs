@@ -54,9 +54,15 @@ pub(crate) struct Ingress {
 impl Ingress {
     pub fn new(node_count: usize) -> Self {
         Self {
-            entries: IndexMap::new(), unsent: Vec::new(), next_forward_at: Duration::ZERO, awaited_height: None,
-            byte_count: 0, update_count: 0, request_counts: BTreeMap::new(),
-            min_update_limit: MIN_CLUSTER_UPDATE_LIMIT / node_count, commits: VecDeque::new(),
+            entries: IndexMap::new(),
+            unsent: Vec::new(),
+            next_forward_at: Duration::ZERO,
+            awaited_height: None,
+            byte_count: 0,
+            update_count: 0,
+            request_counts: BTreeMap::new(),
+            min_update_limit: MIN_CLUSTER_UPDATE_LIMIT / node_count,
+            commits: VecDeque::new(),
             escalation_quota: EscalationQuota::new_for_sender(node_count),
         }
     }
@@ -77,7 +83,11 @@ impl Ingress {
     /// Refuses a request past the limits. An operator with nothing in flight here has twice the
     /// limits, so operators that fill the queue do not lock out the others.
     pub fn check_capacity(&self, author: Author) -> Result<(), Refusal> {
-        let factor = if self.request_counts.contains_key(&author) { 1 } else { 2 };
+        let factor = if self.request_counts.contains_key(&author) {
+            1
+        } else {
+            2
+        };
         let committed_count: usize = self.commits.iter().map(|(_, count)| count).sum();
         let update_limit = committed_count.max(self.min_update_limit) * factor;
         let byte_limit = MAX_FORWARDED_BYTES / 2 * factor;
@@ -99,13 +109,21 @@ impl Ingress {
         self.update_count += request.get_update_count();
         *self.request_counts.entry(request.get_author()).or_default() += 1;
         self.unsent.push(id);
-        self.entries.insert(id, Entry {
-            expires_at: matches!(request.get_author(), Author::Operator(_)).then_some(now + REQUEST_TIMEOUT),
-            request,
-            retransmit_at: now + RETRANSMISSION_INTERVAL,
-            escalate_at: Some(if escalate { now } else { now + ESCALATION_TIMEOUT }),
-            proposed_height: None,
-        });
+        self.entries.insert(
+            id,
+            Entry {
+                expires_at: matches!(request.get_author(), Author::Operator(_))
+                    .then_some(now + REQUEST_TIMEOUT),
+                request,
+                retransmit_at: now + RETRANSMISSION_INTERVAL,
+                escalate_at: Some(if escalate {
+                    now
+                } else {
+                    now + ESCALATION_TIMEOUT
+                }),
+                proposed_height: None,
+            },
+        );
     }
 
     pub fn get_forward_deadline(&self) -> Option<Duration> {
@@ -114,11 +132,17 @@ impl Ingress {
 
     /// Returns the requests to send to the proposer now.
     pub fn take_unsent(&mut self, now: Duration) -> Vec<WireRequest> {
-        if self.get_forward_deadline().is_none_or(|deadline| now < deadline) {
+        if self
+            .get_forward_deadline()
+            .is_none_or(|deadline| now < deadline)
+        {
             return Vec::new();
         }
         self.next_forward_at = now + FORWARD_INTERVAL;
-        self.unsent.drain(..).filter_map(|id| Some(self.entries.get(&id)?.request.to_wire())).collect()
+        self.unsent
+            .drain(..)
+            .filter_map(|id| Some(self.entries.get(&id)?.request.to_wire()))
+            .collect()
     }
 
     /// Forwards every request again and restarts its timers: the proposer or its connection is new.
@@ -148,14 +172,20 @@ impl Ingress {
 
     /// Forgets the proposed heights, since the stream has been cleared.
     pub fn clear_proposed_heights(&mut self) {
-        self.entries.values_mut().for_each(|entry| entry.proposed_height = None);
+        self.entries
+            .values_mut()
+            .for_each(|entry| entry.proposed_height = None);
         self.awaited_height = None;
     }
 
     /// Finds requests that the stream's tip dominates although no batch held them, since the
     /// proposer drops superseded requests. Schedules the others for retransmission.
     pub fn poll_unproposed(&mut self, tip_table: &Table, tip_height: Height, now: Duration) {
-        for (id, entry) in self.entries.iter_mut().filter(|(_, entry)| entry.proposed_height.is_none()) {
+        for (id, entry) in self
+            .entries
+            .iter_mut()
+            .filter(|(_, entry)| entry.proposed_height.is_none())
+        {
             if entry.request.is_dominated_by(tip_table) {
                 entry.proposed_height = Some(tip_height);
                 self.awaited_height.get_or_insert(tip_height);
@@ -167,7 +197,11 @@ impl Ingress {
     }
 
     /// Returns the requests to escalate now, oldest first, within the quota.
-    pub fn take_escalations(&mut self, escalated: &EscalatedRequests, now: Duration) -> Vec<WireRequest> {
+    pub fn take_escalations(
+        &mut self,
+        escalated: &EscalatedRequests,
+        now: Duration,
+    ) -> Vec<WireRequest> {
         let mut requests = Vec::new();
         for (id, entry) in &mut self.entries {
             if entry.escalate_at.is_some_and(|time| now >= time) && !escalated.is_recent(id, now) {
@@ -184,21 +218,31 @@ impl Ingress {
 
     /// Removes the requests that the decided `table` dominates, and returns the ids of clients'.
     /// With `Some(height)`, checks only requests that were proposed up to that height.
-    pub fn remove_decided(&mut self, table: &Table, height: Option<Height>, now: Duration) -> Vec<RequestId> {
+    pub fn remove_decided(
+        &mut self,
+        table: &Table,
+        height: Option<Height>,
+        now: Duration,
+    ) -> Vec<RequestId> {
         let previous_count = self.update_count;
         let ids = self.remove_entries(|entry| {
-            height.is_none_or(|height| entry.proposed_height.is_some_and(|proposed| proposed <= height))
-                && entry.request.is_dominated_by(table)
+            height.is_none_or(|height| {
+                entry
+                    .proposed_height
+                    .is_some_and(|proposed| proposed <= height)
+            }) && entry.request.is_dominated_by(table)
         });
         if !ids.is_empty() {
-            self.commits.push_back((now, previous_count - self.update_count));
+            self.commits
+                .push_back((now, previous_count - self.update_count));
         }
         ids
     }
 
     /// Removes the requests that have timed out, and returns their ids.
     pub fn remove_expired(&mut self, now: Duration) -> Vec<RequestId> {
-        self.commits.retain(|(time, _)| now < *time + THROUGHPUT_WINDOW);
+        self.commits
+            .retain(|(time, _)| now < *time + THROUGHPUT_WINDOW);
         self.remove_entries(|entry| entry.expires_at.is_some_and(|time| now >= time))
     }
 
@@ -207,11 +251,17 @@ impl Ingress {
         for (id, entry) in self.entries.extract_if(.., |_, entry| is_finished(entry)) {
             self.byte_count -= entry.request.get_bytes().len();
             self.update_count -= entry.request.get_update_count();
-            self.request_counts.entry(entry.request.get_author()).and_modify(|count| *count -= 1);
+            self.request_counts
+                .entry(entry.request.get_author())
+                .and_modify(|count| *count -= 1);
             client_request_ids.extend(entry.expires_at.map(|_| id));
         }
         self.request_counts.retain(|_, count| *count > 0);
-        self.awaited_height = self.entries.values().filter_map(|entry| entry.proposed_height).min();
+        self.awaited_height = self
+            .entries
+            .values()
+            .filter_map(|entry| entry.proposed_height)
+            .min();
         client_request_ids
     }
 }

@@ -46,12 +46,20 @@ pub enum Event {
     Connected(NodeIndex),
     Disconnected(NodeIndex),
     /// `bytes` arrived from the authenticated peer `from`.
-    Message { from: NodeIndex, bytes: Bytes },
+    Message {
+        from: NodeIndex,
+        bytes: Bytes,
+    },
     /// A client's request. One [`Action::Reply`] answers all concurrent submissions of its id.
     /// `escalate` says that the client has already tried another node.
-    Submit { request: Request, escalate: bool },
+    Submit {
+        request: Request,
+        escalate: bool,
+    },
     /// The first `record_count` records of [`Action::Persist`] since the start are on stable storage.
-    Synced { record_count: u64 },
+    Synced {
+        record_count: u64,
+    },
     /// Asks for a [`LogRecord::Checkpoint`], which follows once the node has published a view.
     CheckpointRequested,
     JobFinished(JobOutput),
@@ -60,17 +68,28 @@ pub enum Event {
 #[derive(Debug)]
 pub enum Action {
     /// Best effort and unordered. The driver drops the message for a peer that is not connected.
-    Send { to: NodeSet, priority: Priority, bytes: Bytes },
+    Send {
+        to: NodeSet,
+        priority: Priority,
+        bytes: Bytes,
+    },
     /// Append to the log, fsync, then report [`Event::Synced`].
     Persist(LogRecord),
     /// The adoption is durable: serve reads from its view.
     Publish(Adoption),
     /// On success, the view dominates the request.
-    Reply { request_id: RequestId, result: Result<View, Refusal> },
+    Reply {
+        request_id: RequestId,
+        result: Result<View, Refusal>,
+    },
     /// Call [`Job::run`] in the background, then report [`Event::JobFinished`].
     RunJob(Job),
     /// Close the connection to `peer` and refuse it for `duration`.
-    Disconnect { peer: NodeIndex, duration: Duration, reason: String },
+    Disconnect {
+        peer: NodeIndex,
+        duration: Duration,
+        reason: String,
+    },
 }
 
 /// Transmission priority; a greater value is sent first.
@@ -88,8 +107,13 @@ pub enum Refusal {
     Unavailable(String),
     #[error("{0}")]
     Overloaded(String),
-    #[error("the request would raise the table's entry_count to {entry_count}, above max_entry_count {max_entry_count}")]
-    TableFull { entry_count: u64, max_entry_count: u64 },
+    #[error(
+        "the request would raise the table's entry_count to {entry_count}, above max_entry_count {max_entry_count}"
+    )]
+    TableFull {
+        entry_count: u64,
+        max_entry_count: u64,
+    },
 }
 
 /// Whether a node may vote (`docs/protocol.md` section 7).

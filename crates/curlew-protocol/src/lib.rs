@@ -27,9 +27,12 @@ mod stream;
 mod terms;
 mod token_bucket;
 
-pub use durable::{Checkpoint, Decided, DurableState, LogRecord, LoggedChange, Recovery, RecoveryError};
+pub use durable::{
+    Checkpoint, Decided, DurableState, LogRecord, LoggedChange, Recovery, RecoveryError,
+};
 pub use interface::{
-    Action, Counters, Event, MAX_MESSAGE_BYTES, Now, PeerStatus, Priority, Refusal, ReplicaConfig, Role, StateMachine, Status,
+    Action, Counters, Event, MAX_MESSAGE_BYTES, Now, PeerStatus, Priority, Refusal, ReplicaConfig,
+    Role, StateMachine, Status,
 };
 pub use replica::Replica;
 

@@ -63,9 +63,18 @@ pub(crate) struct Links {
 impl Links {
     pub fn new(cluster: Arc<Cluster>, node: NodeIndex, now: Duration, rng: &mut impl Rng) -> Self {
         let links = (0..cluster.get_node_count())
-            .map(|_| Link { next_heartbeat_at: now + HEARTBEAT_INTERVAL.mul_f64(rng.random()), ..Link::default() })
+            .map(|_| Link {
+                next_heartbeat_at: now + HEARTBEAT_INTERVAL.mul_f64(rng.random()),
+                ..Link::default()
+            })
             .collect();
-        Self { cluster, node, links, peers: NodeSet::default(), responders: NodeSet::default() }
+        Self {
+            cluster,
+            node,
+            links,
+            peers: NodeSet::default(),
+            responders: NodeSet::default(),
+        }
     }
 
     fn get_link(&self, peer: NodeIndex) -> &Link {
@@ -83,7 +92,9 @@ impl Links {
     /// Returns this node, its peers, and the nodes that they claim to reach.
     pub fn get_reachable(&self) -> NodeSet {
         let direct = self.peers | NodeSet::from_node(self.node);
-        self.peers.iter().fold(direct, |set, peer| set | self.get_link(peer).reported_peers)
+        self.peers
+            .iter()
+            .fold(direct, |set, peer| set | self.get_link(peer).reported_peers)
     }
 
     pub fn note_message(&mut self, peer: NodeIndex, now: Duration) {
@@ -116,22 +127,38 @@ impl Links {
     }
 
     /// Builds the report for `peer`. `echo` is the probe that it answers, if any.
-    pub fn build_report(&mut self, peer: NodeIndex, echo: Option<u64>, round_trips_ms: Vec<Option<u16>>, now: Now, rng: &mut impl Rng) -> LinkReport {
+    pub fn build_report(
+        &mut self,
+        peer: NodeIndex,
+        echo: Option<u64>,
+        round_trips_ms: Vec<Option<u16>>,
+        now: Now,
+        rng: &mut impl Rng,
+    ) -> LinkReport {
         let link = &mut self.links[usize::from(peer)];
-        let needs_sample = !self.peers.contains(peer) || link.round_trips.len() < ROUND_TRIP_SAMPLE_COUNT;
-        let probe = (echo.is_none() && (needs_sample || rng.random_ratio(1, PROBE_PERIOD))).then(|| rng.random());
+        let needs_sample =
+            !self.peers.contains(peer) || link.round_trips.len() < ROUND_TRIP_SAMPLE_COUNT;
+        let probe = (echo.is_none() && (needs_sample || rng.random_ratio(1, PROBE_PERIOD)))
+            .then(|| rng.random());
         if let Some(nonce) = probe {
             push_sample(&mut link.probes, (nonce, now.monotonic));
         }
         LinkReport {
             is_acknowledged: link.has_received_within(LINK_TIMEOUT, now.monotonic),
-            probe, echo, peers: self.peers, round_trips_ms, unix_us: now.unix_us,
+            probe,
+            echo,
+            peers: self.peers,
+            round_trips_ms,
+            unix_us: now.unix_us,
         }
     }
 
     pub fn handle_report(&mut self, peer: NodeIndex, report: &LinkReport, now: Now) {
         let link = &mut self.links[usize::from(peer)];
-        if let Some(index) = link.probes.iter().position(|(nonce, _)| Some(*nonce) == report.echo)
+        if let Some(index) = link
+            .probes
+            .iter()
+            .position(|(nonce, _)| Some(*nonce) == report.echo)
             && let Some((_, sent_at)) = link.probes.remove(index)
         {
             push_sample(&mut link.round_trips, now.monotonic - sent_at);
@@ -142,43 +169,80 @@ impl Links {
             self.peers.insert(peer);
         }
         let one_way_us = link.get_round_trip().unwrap_or_default().as_micros() as u64 / 2;
-        link.clock_offset_us = now.unix_us.wrapping_sub(report.unix_us.wrapping_add(one_way_us)).cast_signed();
+        link.clock_offset_us = now
+            .unix_us
+            .wrapping_sub(report.unix_us.wrapping_add(one_way_us))
+            .cast_signed();
         link.reported_peers = report.peers & self.cluster.get_all_nodes();
-        link.reported_round_trips_ms = report.round_trips_ms.iter().copied().take(self.cluster.get_region_count()).collect();
+        link.reported_round_trips_ms = report
+            .round_trips_ms
+            .iter()
+            .copied()
+            .take(self.cluster.get_region_count())
+            .collect();
     }
 
     /// Returns whether messages for `peer` should also take a path through another node.
     pub fn needs_bypass(&self, peer: NodeIndex, now: Duration) -> bool {
         let link = self.get_link(peer);
-        !self.peers.contains(peer) || (now < link.monitored_until && !link.has_received_within(BYPASS_TIMEOUT, now))
+        !self.peers.contains(peer)
+            || (now < link.monitored_until && !link.has_received_within(BYPASS_TIMEOUT, now))
     }
 
     /// Chooses random peers that claim a link to `destination`.
     pub fn choose_carriers(&self, destination: NodeIndex, rng: &mut impl Rng) -> NodeSet {
-        let candidates: NodeSet = self.peers.iter()
-            .filter(|peer| *peer != destination && self.get_link(*peer).reported_peers.contains(destination))
+        let candidates: NodeSet = self
+            .peers
+            .iter()
+            .filter(|peer| {
+                *peer != destination && self.get_link(*peer).reported_peers.contains(destination)
+            })
             .collect();
         // A cut separates whole regions, and reports from before the cut do not show it yet.
         let get_region_nodes = |node| self.cluster.get_region_nodes(self.cluster.get_region(node));
-        let in_third_region = candidates - get_region_nodes(self.node) - get_region_nodes(destination);
-        let candidates = if in_third_region.is_empty() { candidates } else { in_third_region };
-        candidates.iter().sample(rng, CARRIER_COUNT).into_iter().collect()
+        let in_third_region =
+            candidates - get_region_nodes(self.node) - get_region_nodes(destination);
+        let candidates = if in_third_region.is_empty() {
+            candidates
+        } else {
+            in_third_region
+        };
+        candidates
+            .iter()
+            .sample(rng, CARRIER_COUNT)
+            .into_iter()
+            .collect()
     }
 
-    fn get_region_median<T: Ord + Copy>(&self, region: RegionIndex, get_value: impl Fn(&Link) -> Option<T>) -> Option<T> {
+    fn get_region_median<T: Ord + Copy>(
+        &self,
+        region: RegionIndex,
+        get_value: impl Fn(&Link) -> Option<T>,
+    ) -> Option<T> {
         let peers = self.peers & self.cluster.get_region_nodes(region);
-        compute_median(peers.iter().filter_map(|peer| get_value(self.get_link(peer))).collect())
+        compute_median(
+            peers
+                .iter()
+                .filter_map(|peer| get_value(self.get_link(peer)))
+                .collect(),
+        )
     }
 
     /// Returns the median round trip to the peers in `node`'s region, which `node` alone cannot inflate.
     pub fn estimate_round_trip(&self, node: NodeIndex) -> Duration {
-        self.get_region_median(self.cluster.get_region(node), Link::get_round_trip).unwrap_or(DEFAULT_ROUND_TRIP)
+        self.get_region_median(self.cluster.get_region(node), Link::get_round_trip)
+            .unwrap_or(DEFAULT_ROUND_TRIP)
     }
 
     /// Returns this node's median round trip to each region.
     pub fn measure_round_trips_ms(&self) -> Vec<Option<u16>> {
         (0..self.cluster.get_region_count())
-            .map(|region| self.get_region_median(region, Link::get_round_trip)?.as_millis().try_into().ok())
+            .map(|region| {
+                self.get_region_median(region, Link::get_round_trip)?
+                    .as_millis()
+                    .try_into()
+                    .ok()
+            })
             .collect()
     }
 
@@ -188,11 +252,24 @@ impl Links {
     }
 
     pub fn get_clock_offset_ms(&self) -> i64 {
-        compute_median(self.peers.iter().map(|peer| self.get_link(peer).clock_offset_us).collect()).unwrap_or(0) / 1000
+        compute_median(
+            self.peers
+                .iter()
+                .map(|peer| self.get_link(peer).clock_offset_us)
+                .collect(),
+        )
+        .unwrap_or(0)
+            / 1000
     }
 
     pub fn list_peer_statuses(&self) -> Vec<PeerStatus> {
-        self.peers.iter().map(|node| PeerStatus { node, round_trip: self.get_link(node).get_round_trip() }).collect()
+        self.peers
+            .iter()
+            .map(|node| PeerStatus {
+                node,
+                round_trip: self.get_link(node).get_round_trip(),
+            })
+            .collect()
     }
 }
 

@@ -17,22 +17,37 @@ pub const REQUEST_BUNDLE_BYTES: usize = 1 << 20;
 pub enum Message {
     Heartbeat(Box<Heartbeat>),
     /// Requests for the proposer of `term_certificate`, which may not have entered its term yet.
-    Forward { term_certificate: WireTermCertificate, requests: Vec<WireRequest>, is_escalated: bool },
+    Forward {
+        term_certificate: WireTermCertificate,
+        requests: Vec<WireRequest>,
+        is_escalated: bool,
+    },
     /// Requests that the proposer may be censoring, from their ingress to all nodes.
     Escalation(Vec<WireRequest>),
     Proposal(Box<Proposal>),
     /// From the proposer of `term`, when it has sent nothing else for a while.
-    KeepAlive { term: u64 },
+    KeepAlive {
+        term: u64,
+    },
     /// Asks for the proposals in `(after, until]`, with their batches, except those in `held`.
-    FetchProposals { after: Height, until: Height, held: Vec<Height> },
+    FetchProposals {
+        after: Height,
+        until: Height,
+        held: Vec<Height>,
+    },
     Vote(Vote),
     /// The sender's decided certificate, and pending requests that a proposed table lacks.
-    Nack { certificate: Option<WireCertificate>, requests: Vec<WireRequest> },
+    Nack {
+        certificate: Option<WireCertificate>,
+        requests: Vec<WireRequest>,
+    },
     /// The votes of the sender's region.
     Partial(PartialCertificate),
     Certificate(WireCertificate),
     /// The sender considers the proposer of `term` failed.
-    Complaint { term: u64 },
+    Complaint {
+        term: u64,
+    },
     TermVote(TermVote),
     TermCertificate(WireTermCertificate),
     Evidence(Box<Evidence>),
@@ -89,25 +104,51 @@ pub struct Envelope {
 }
 
 impl Envelope {
-    pub fn sign(cluster: &Cluster, origin: NodeIndex, destination: NodeIndex, payload: &[u8], signer: &dyn Signer) -> Self {
-        let signature = signer.sign_message(Domain::Relay, &Self::encode_signed_bytes(cluster, destination, payload));
-        Self { origin, destination, payload: payload.to_vec(), signature }
+    pub fn sign(
+        cluster: &Cluster,
+        origin: NodeIndex,
+        destination: NodeIndex,
+        payload: &[u8],
+        signer: &dyn Signer,
+    ) -> Self {
+        let signature = signer.sign_message(
+            Domain::Relay,
+            &Self::encode_signed_bytes(cluster, destination, payload),
+        );
+        Self {
+            origin,
+            destination,
+            payload: payload.to_vec(),
+            signature,
+        }
     }
 
     pub(crate) fn is_authentic(&self, cluster: &Cluster) -> bool {
         let signed_bytes = Self::encode_signed_bytes(cluster, self.destination, &self.payload);
         cluster.get_all_nodes().contains(self.origin)
-            && cluster.get_verifier().verify_message(self.origin, Domain::Relay, &signed_bytes, &self.signature)
+            && cluster.get_verifier().verify_message(
+                self.origin,
+                Domain::Relay,
+                &signed_bytes,
+                &self.signature,
+            )
     }
 
     fn encode_signed_bytes(cluster: &Cluster, destination: NodeIndex, payload: &[u8]) -> Vec<u8> {
-        [&cluster.get_hash().0[..], &destination.to_le_bytes(), &Hash::compute(payload).0].concat()
+        [
+            &cluster.get_hash().0[..],
+            &destination.to_le_bytes(),
+            &Hash::compute(payload).0,
+        ]
+        .concat()
     }
 }
 
 impl Message {
     pub fn encode(&self) -> Bytes {
-        borsh::to_vec(self).expect("writing to a Vec cannot fail").into()
+        borsh::to_vec(self)
+            .expect("writing to a Vec cannot fail")
+            .into()
     }
 
     pub fn decode(bytes: &[u8]) -> std::io::Result<Self> {
@@ -117,7 +158,11 @@ impl Message {
     pub fn get_priority(&self) -> Priority {
         match self {
             Self::Proposal(proposal) if proposal.batch.is_some() => Priority::Stream,
-            Self::Forward { .. } | Self::Escalation(_) | Self::Nack { .. } | Self::CatchUp(_) | Self::Relay(_) => Priority::Stream,
+            Self::Forward { .. }
+            | Self::Escalation(_)
+            | Self::Nack { .. }
+            | Self::CatchUp(_)
+            | Self::Relay(_) => Priority::Stream,
             _ => Priority::Control,
         }
     }
@@ -127,8 +172,13 @@ impl Message {
     pub fn is_relayable(&self) -> bool {
         matches!(
             self,
-            Self::Forward { .. } | Self::Proposal(_) | Self::KeepAlive { .. } | Self::FetchProposals { .. }
-                | Self::Vote(_) | Self::Nack { .. } | Self::Partial(_)
+            Self::Forward { .. }
+                | Self::Proposal(_)
+                | Self::KeepAlive { .. }
+                | Self::FetchProposals { .. }
+                | Self::Vote(_)
+                | Self::Nack { .. }
+                | Self::Partial(_)
         )
     }
 }
@@ -137,7 +187,9 @@ impl Message {
 pub(crate) fn take_bundle(requests: &mut impl Iterator<Item = WireRequest>) -> Vec<WireRequest> {
     let mut bundle = Vec::new();
     let mut byte_count = 0;
-    while byte_count < REQUEST_BUNDLE_BYTES && let Some(request) = requests.next() {
+    while byte_count < REQUEST_BUNDLE_BYTES
+        && let Some(request) = requests.next()
+    {
         byte_count += request.get_bytes().len();
         bundle.push(request);
     }
@@ -145,5 +197,8 @@ pub(crate) fn take_bundle(requests: &mut impl Iterator<Item = WireRequest>) -> V
 }
 
 pub(crate) fn count_request_bytes(requests: &[WireRequest]) -> usize {
-    requests.iter().map(|request| request.get_bytes().len()).sum()
+    requests
+        .iter()
+        .map(|request| request.get_bytes().len())
+        .sum()
 }

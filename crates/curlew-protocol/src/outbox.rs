@@ -10,7 +10,10 @@ use crate::message::Message;
 
 pub(crate) enum Effect {
     /// A message that has not been routed or encoded yet. `to` may include this node.
-    Send { to: NodeSet, message: Message },
+    Send {
+        to: NodeSet,
+        message: Message,
+    },
     Action(Action),
     /// This node's entry into the term is durable, so it may propose in it.
     TermSynced(u64),
@@ -51,7 +54,10 @@ impl Outbox {
 
     pub fn release_synced(&mut self, record_count: u64) {
         self.synced_count = record_count;
-        while let Some((_, effect)) = self.withheld.pop_front_if(|(required, _)| *required <= record_count) {
+        while let Some((_, effect)) = self
+            .withheld
+            .pop_front_if(|(required, _)| *required <= record_count)
+        {
             self.ready.push_back(effect);
         }
     }

@@ -36,7 +36,9 @@ impl PeerQuotas {
 
     /// Charges `byte_count` to `peer`. Returns `false` if its quota is exhausted.
     pub fn try_charge(&mut self, peer: NodeIndex, byte_count: usize, now: Duration) -> bool {
-        self.0[usize::from(peer)].redundant_bytes.try_take(byte_count, now)
+        self.0[usize::from(peer)]
+            .redundant_bytes
+            .try_take(byte_count, now)
     }
 
     pub fn is_banned(&self, peer: NodeIndex, now: Duration) -> bool {

@@ -31,7 +31,11 @@ struct Backoff {
 impl Backoff {
     fn record_event(&mut self, now: Duration) {
         let is_recent = now < self.last_event_at + BACKOFF_RESET_INTERVAL;
-        self.event_count = if is_recent { (self.event_count + 1).min(MAX_BACKOFF_EXPONENT) } else { 1 };
+        self.event_count = if is_recent {
+            (self.event_count + 1).min(MAX_BACKOFF_EXPONENT)
+        } else {
+            1
+        };
         self.last_event_at = now;
     }
 }
@@ -49,8 +53,13 @@ pub(crate) struct Placement {
 impl Placement {
     pub fn new(cluster: Arc<Cluster>, node: NodeIndex) -> Self {
         Self {
-            node, round_trips_ms: Vec::new(), preferred_term: None, next_evaluation_at: Duration::ZERO,
-            moves: Backoff::default(), failures: vec![Backoff::default(); cluster.get_region_count()], cluster,
+            node,
+            round_trips_ms: Vec::new(),
+            preferred_term: None,
+            next_evaluation_at: Duration::ZERO,
+            moves: Backoff::default(),
+            failures: vec![Backoff::default(); cluster.get_region_count()],
+            cluster,
         }
     }
 
@@ -63,7 +72,12 @@ impl Placement {
     }
 
     /// Records the entry into `term`. `failed_proposer` is the previous proposer, if it failed.
-    pub fn note_term_entry(&mut self, term: u64, failed_proposer: Option<NodeIndex>, now: Duration) {
+    pub fn note_term_entry(
+        &mut self,
+        term: u64,
+        failed_proposer: Option<NodeIndex>,
+        now: Duration,
+    ) {
         if self.preferred_term.take() == Some(term) {
             self.moves.record_event(now);
         }
@@ -80,14 +94,18 @@ impl Placement {
         self.next_evaluation_at = now + EVALUATION_INTERVAL;
         self.round_trips_ms = links.measure_round_trips_ms();
         let may_move = now >= entered_at + MIN_TERM_DURATION * (1 << self.moves.event_count);
-        self.preferred_term = may_move.then(|| self.find_better_term(links, term, now)).flatten();
+        self.preferred_term = may_move
+            .then(|| self.find_better_term(links, term, now))
+            .flatten();
     }
 
     fn find_better_term(&self, links: &Links, term: u64, now: Duration) -> Option<u64> {
         let region_count = self.cluster.get_region_count();
         let own_region = self.cluster.get_region(self.node);
         let get_report = |from, to| {
-            links.get_reported_round_trip_ms(from, to).or(self.round_trips_ms[to].filter(|_| from == own_region))
+            links
+                .get_reported_round_trip_ms(from, to)
+                .or(self.round_trips_ms[to].filter(|_| from == own_region))
         };
         let get_delay_ms = |from, to| match (get_report(from, to), get_report(to, from)) {
             _ if from == to => 0.0,
@@ -96,15 +114,24 @@ impl Placement {
         };
         let nodes = links.get_peers() | NodeSet::from_node(self.node);
         let model = LatencyModel {
-            delays_ms: (0..region_count).map(|from| (0..region_count).map(|to| get_delay_ms(from, to)).collect()).collect(),
-            voter_counts: (0..region_count).map(|region| (nodes & self.cluster.get_region_nodes(region)).len()).collect(),
+            delays_ms: (0..region_count)
+                .map(|from| (0..region_count).map(|to| get_delay_ms(from, to)).collect())
+                .collect(),
+            voter_counts: (0..region_count)
+                .map(|region| (nodes & self.cluster.get_region_nodes(region)).len())
+                .collect(),
             quorum: self.cluster.get_quorum(),
         };
 
         let get_region = |term: u64| (term % region_count as u64) as RegionIndex;
         let is_eligible = |region: RegionIndex| {
-            let Backoff { event_count, last_event_at } = self.failures[region];
-            model.voter_counts[region] > 0 && (event_count == 0 || now >= last_event_at + MIN_EXCLUSION * (1 << (event_count - 1)))
+            let Backoff {
+                event_count,
+                last_event_at,
+            } = self.failures[region];
+            model.voter_counts[region] > 0
+                && (event_count == 0
+                    || now >= last_event_at + MIN_EXCLUSION * (1 << (event_count - 1)))
         };
         let (best_term, best_ms) = (term + 1..term + region_count as u64)
             .filter(|candidate| is_eligible(get_region(*candidate)))
@@ -127,8 +154,16 @@ struct LatencyModel {
 impl LatencyModel {
     /// Returns the time from `ingress` to `proposer`, on to the voters, and back with a quorum.
     fn predict_latency_ms(&self, proposer: RegionIndex, ingress: RegionIndex) -> Option<f64> {
-        let mut arrivals: Vec<(f64, usize)> = self.voter_counts.iter().enumerate()
-            .map(|(voter, count)| (self.delays_ms[proposer][voter] + self.delays_ms[voter][ingress], *count))
+        let mut arrivals: Vec<(f64, usize)> = self
+            .voter_counts
+            .iter()
+            .enumerate()
+            .map(|(voter, count)| {
+                (
+                    self.delays_ms[proposer][voter] + self.delays_ms[voter][ingress],
+                    *count,
+                )
+            })
             .collect();
         arrivals.sort_by(|left, right| left.0.total_cmp(&right.0));
         let mut vote_count = 0;
@@ -156,15 +191,24 @@ mod tests {
 
     /// Four regions on a line, 10 ms apart.
     fn build_model(voter_counts: [usize; 4]) -> LatencyModel {
-        let delays_ms = (0..4_i32).map(|from| (0..4).map(|to| f64::from((from - to).abs() * 10)).collect()).collect();
-        LatencyModel { delays_ms, voter_counts: voter_counts.to_vec(), quorum: 3 }
+        let delays_ms = (0..4_i32)
+            .map(|from| (0..4).map(|to| f64::from((from - to).abs() * 10)).collect())
+            .collect();
+        LatencyModel {
+            delays_ms,
+            voter_counts: voter_counts.to_vec(),
+            quorum: 3,
+        }
     }
 
     #[test]
     fn predict_time_to_quorum() {
         assert_eq!(build_model([1; 4]).predict_latency_ms(0, 0), Some(40.0));
         assert_eq!(build_model([1; 4]).predict_latency_ms(0, 3), Some(60.0));
-        assert_eq!(build_model([1, 0, 1, 1]).predict_latency_ms(0, 0), Some(60.0));
+        assert_eq!(
+            build_model([1, 0, 1, 1]).predict_latency_ms(0, 0),
+            Some(60.0)
+        );
         assert_eq!(build_model([1, 0, 0, 1]).predict_latency_ms(0, 0), None);
     }
 

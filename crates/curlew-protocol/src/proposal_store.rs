@@ -37,9 +37,21 @@ impl ProposalStore {
     }
 
     /// Stores `signed`, which must not conflict with a stored proposal, and `batch` if it is new.
-    pub fn insert(&mut self, signed: SignedProposal, batch: Option<Vec<WireRequest>>, now: Duration) {
-        let stored = self.proposals.entry(signed.header.height)
-            .or_insert(StoredProposal { signed, batch: None, received_at: now, fetched_by: Vec::new() });
+    pub fn insert(
+        &mut self,
+        signed: SignedProposal,
+        batch: Option<Vec<WireRequest>>,
+        now: Duration,
+    ) {
+        let stored = self
+            .proposals
+            .entry(signed.header.height)
+            .or_insert(StoredProposal {
+                signed,
+                batch: None,
+                received_at: now,
+                fetched_by: Vec::new(),
+            });
         if stored.batch.is_none() {
             self.byte_count += batch.as_deref().map_or(0, count_request_bytes);
             stored.batch = batch;
@@ -50,8 +62,12 @@ impl ProposalStore {
     }
 
     pub fn remove_expired(&mut self, decided_height: Height, now: Duration) {
-        while self.proposals.first_key_value()
-            .is_some_and(|(height, stored)| *height <= decided_height && now >= stored.received_at + RETENTION)
+        while self
+            .proposals
+            .first_key_value()
+            .is_some_and(|(height, stored)| {
+                *height <= decided_height && now >= stored.received_at + RETENTION
+            })
         {
             self.remove_lowest();
         }
@@ -70,7 +86,9 @@ impl ProposalStore {
     }
 
     fn iter_after(&self, height: Height) -> impl DoubleEndedIterator<Item = &StoredProposal> {
-        self.proposals.range((Excluded(height), Unbounded)).map(|(_, stored)| stored)
+        self.proposals
+            .range((Excluded(height), Unbounded))
+            .map(|(_, stored)| stored)
     }
 
     /// Returns the lowest complete proposal that `stream` can build next.
@@ -81,8 +99,15 @@ impl ProposalStore {
     }
 
     /// Returns the highest proposal above `tip_height` that has been stored for at least `timeout`.
-    pub fn find_stalled_height(&self, tip_height: Height, timeout: Duration, now: Duration) -> Option<Height> {
-        self.iter_after(tip_height).rfind(|stored| now >= stored.received_at + timeout).map(|stored| stored.signed.header.height)
+    pub fn find_stalled_height(
+        &self,
+        tip_height: Height,
+        timeout: Duration,
+        now: Duration,
+    ) -> Option<Height> {
+        self.iter_after(tip_height)
+            .rfind(|stored| now >= stored.received_at + timeout)
+            .map(|stored| stored.signed.header.height)
     }
 
     /// Returns the heights in `(after, until]` whose batches are stored.
@@ -95,7 +120,13 @@ impl ProposalStore {
     }
 
     /// Returns complete proposals in `(after, until]` for `peer`, except those in the sorted list `held`.
-    pub fn serve_fetch(&mut self, peer: NodeIndex, after: Height, until: Height, held: &[Height]) -> Vec<(SignedProposal, Vec<WireRequest>)> {
+    pub fn serve_fetch(
+        &mut self,
+        peer: NodeIndex,
+        after: Height,
+        until: Height,
+        held: &[Height],
+    ) -> Vec<(SignedProposal, Vec<WireRequest>)> {
         let mut served = Vec::new();
         let mut byte_count = 0;
         for (height, stored) in self.proposals.range_mut((Excluded(after), Unbounded)) {
@@ -104,7 +135,12 @@ impl ProposalStore {
             }
             if let Some(batch) = &stored.batch
                 && held.binary_search(height).is_err()
-                && stored.fetched_by.iter().filter(|node| **node == peer).count() < MAX_FETCH_COUNT
+                && stored
+                    .fetched_by
+                    .iter()
+                    .filter(|node| **node == peer)
+                    .count()
+                    < MAX_FETCH_COUNT
             {
                 stored.fetched_by.push(peer);
                 byte_count += count_request_bytes(batch);

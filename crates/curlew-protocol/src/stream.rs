@@ -38,15 +38,25 @@ pub(crate) struct Stream {
 
 impl Stream {
     pub fn new(base_height: Height, base_table: Table) -> Self {
-        Self { base_height, base_table, links: VecDeque::new(), requests: IndexMap::new(), byte_count: 0 }
+        Self {
+            base_height,
+            base_table,
+            links: VecDeque::new(),
+            requests: IndexMap::new(),
+            byte_count: 0,
+        }
     }
 
     pub fn get_tip_height(&self) -> Height {
-        self.links.back().map_or(self.base_height, |link| link.header.height)
+        self.links
+            .back()
+            .map_or(self.base_height, |link| link.header.height)
     }
 
     pub fn get_tip_table(&self) -> &Table {
-        self.links.back().map_or(&self.base_table, |link| &link.table)
+        self.links
+            .back()
+            .map_or(&self.base_table, |link| &link.table)
     }
 
     pub fn get_tip(&self) -> Option<BuiltProposal<'_>> {
@@ -80,17 +90,33 @@ impl Stream {
     }
 
     /// Joins `batch` into the tip. `get_header` receives the resulting root.
-    pub fn append_batch(&mut self, batch: &[Request], get_header: impl FnOnce(Hash) -> Header) -> Header {
-        let table = self.get_tip_table().join_records(batch.iter().flat_map(|request| request.iter_records()));
+    pub fn append_batch(
+        &mut self,
+        batch: &[Request],
+        get_header: impl FnOnce(Hash) -> Header,
+    ) -> Header {
+        let table = self
+            .get_tip_table()
+            .join_records(batch.iter().flat_map(|request| request.iter_records()));
         let previous_count = self.requests.len();
         for request in batch {
-            if self.requests.insert(request.get_id(), request.clone()).is_none() {
+            if self
+                .requests
+                .insert(request.get_id(), request.clone())
+                .is_none()
+            {
                 self.byte_count += request.get_bytes().len();
             }
         }
         let header = get_header(table.get_root());
-        self.links.push_back(Link { header, table, request_count: self.requests.len() - previous_count });
-        if self.links.len() > MAX_LINK_COUNT && let Some(oldest) = self.links.pop_front() {
+        self.links.push_back(Link {
+            header,
+            table,
+            request_count: self.requests.len() - previous_count,
+        });
+        if self.links.len() > MAX_LINK_COUNT
+            && let Some(oldest) = self.links.pop_front()
+        {
             self.links[0].request_count += oldest.request_count;
         }
         header
@@ -102,7 +128,13 @@ impl Stream {
         Some(Adoption {
             view: View::new(certificate.clone(), self.links[index].table.clone()).ok()?,
             base: self.base_height,
-            change: Change::Requests(self.requests.values().take(request_count).cloned().collect()),
+            change: Change::Requests(
+                self.requests
+                    .values()
+                    .take(request_count)
+                    .cloned()
+                    .collect(),
+            ),
         })
     }
 
@@ -110,7 +142,8 @@ impl Stream {
     pub fn set_base(&mut self, view: &View) -> bool {
         self.base_height = view.get_height();
         self.base_table = view.get_table().clone();
-        let Some((index, request_count)) = self.find_link(view.get_certificate().get_header()) else {
+        let Some((index, request_count)) = self.find_link(view.get_certificate().get_header())
+        else {
             self.clear();
             return false;
         };
@@ -123,8 +156,18 @@ impl Stream {
 
     /// Returns the index of the link with `header`'s height and root, and the request count up to it.
     fn find_link(&self, header: &Header) -> Option<(usize, usize)> {
-        let index = self.links.binary_search_by_key(&header.height, |link| link.header.height).ok()?;
-        (self.links[index].table.get_root() == header.root)
-            .then(|| (index, self.links.range(..=index).map(|link| link.request_count).sum()))
+        let index = self
+            .links
+            .binary_search_by_key(&header.height, |link| link.header.height)
+            .ok()?;
+        (self.links[index].table.get_root() == header.root).then(|| {
+            (
+                index,
+                self.links
+                    .range(..=index)
+                    .map(|link| link.request_count)
+                    .sum(),
+            )
+        })
     }
 }

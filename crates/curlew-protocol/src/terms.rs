@@ -29,7 +29,12 @@ struct Timers {
 
 impl Timers {
     fn new(now: Duration) -> Self {
-        Self { entered_at: now, heard_at: None, progress_at: None, next_complaint_at: now }
+        Self {
+            entered_at: now,
+            heard_at: None,
+            progress_at: None,
+            next_complaint_at: now,
+        }
     }
 }
 
@@ -53,7 +58,13 @@ pub(crate) struct Terms {
 
 impl Terms {
     pub fn new(config: ReplicaConfig, certificate: Option<TermCertificate>, now: Duration) -> Self {
-        let mut terms = Self { config, current: None, timers: Timers::new(now), failed_term_count: 0, elections: BTreeMap::new() };
+        let mut terms = Self {
+            config,
+            current: None,
+            timers: Timers::new(now),
+            failed_term_count: 0,
+            elections: BTreeMap::new(),
+        };
         if let Some(certificate) = certificate {
             terms.enter_term(certificate, now);
         }
@@ -95,7 +106,11 @@ impl Terms {
 
     /// Records a new, fresh certificate of the current term.
     pub fn note_progress(&mut self, now: Duration) {
-        if self.timers.progress_at.is_some_and(|previous| previous.as_secs() != now.as_secs()) {
+        if self
+            .timers
+            .progress_at
+            .is_some_and(|previous| previous.as_secs() != now.as_secs())
+        {
             self.failed_term_count /= 2;
         }
         self.timers.progress_at = Some(now);
@@ -107,7 +122,12 @@ impl Terms {
     }
 
     /// A term's first event gets half as long again, since nodes enter a term at different times.
-    fn has_expired(&self, last_event_at: Option<Duration>, timeout: Duration, now: Duration) -> bool {
+    fn has_expired(
+        &self,
+        last_event_at: Option<Duration>,
+        timeout: Duration,
+        now: Duration,
+    ) -> bool {
         let timeout = self.scale_timeout(timeout);
         now >= last_event_at.unwrap_or(self.timers.entered_at + timeout / 2) + timeout
     }
@@ -130,7 +150,10 @@ impl Terms {
 
     /// Returns whether certificates of this term arrive at their normal rate.
     pub fn is_progressing(&self, now: Duration) -> bool {
-        self.timers.progress_at.is_some_and(|time| now < time + PROGRESS_TIMEOUT / 2) && !self.is_proposer_silent(now)
+        self.timers
+            .progress_at
+            .is_some_and(|time| now < time + PROGRESS_TIMEOUT / 2)
+            && !self.is_proposer_silent(now)
     }
 
     /// Returns `true` if a standing complaint must be broadcast now.
@@ -145,7 +168,9 @@ impl Terms {
     /// One term per region is electable, which bounds the state that peers can create.
     fn get_election(&mut self, term: u64) -> Option<&mut Election> {
         let distance = term.checked_sub(self.get_term())?;
-        (1..=self.config.cluster.get_region_count() as u64).contains(&distance).then(|| self.elections.entry(term).or_default())
+        (1..=self.config.cluster.get_region_count() as u64)
+            .contains(&distance)
+            .then(|| self.elections.entry(term).or_default())
     }
 
     fn add_supporter(&mut self, node: NodeIndex, term: u64, expires_at: Duration) {
@@ -173,16 +198,30 @@ impl Terms {
     }
 
     pub fn list_own_votes(&self) -> Vec<TermVote> {
-        self.elections.values().filter_map(|election| election.votes.get(&self.config.node)).cloned().collect()
+        self.elections
+            .values()
+            .filter_map(|election| election.votes.get(&self.config.node))
+            .cloned()
+            .collect()
     }
 
     /// Signs a term vote once a term has `q` current supporters or `f + 1` votes.
     pub fn sign_due_vote(&mut self, now: Duration) -> Option<TermVote> {
-        let ReplicaConfig { cluster, node, signer, .. } = &self.config;
+        let ReplicaConfig {
+            cluster,
+            node,
+            signer,
+            ..
+        } = &self.config;
         let (term, election) = self.elections.iter_mut().find(|(_, election)| {
-            let supporter_count = election.supporters.values().filter(|expiry| now < **expiry).count();
+            let supporter_count = election
+                .supporters
+                .values()
+                .filter(|expiry| now < **expiry)
+                .count();
             !election.votes.contains_key(node)
-                && (supporter_count >= cluster.get_quorum() || election.votes.len() > cluster.get_max_faulty_count())
+                && (supporter_count >= cluster.get_quorum()
+                    || election.votes.len() > cluster.get_max_faulty_count())
         })?;
         let vote = TermVote::sign(cluster, *term, *node, &**signer);
         election.votes.insert(*node, vote.clone());
@@ -192,8 +231,14 @@ impl Terms {
     /// Combines `q` term votes. An error holds the senders of invalid shares, whose votes are dropped.
     pub fn combine_votes(&mut self) -> Option<Result<TermCertificate, NodeSet>> {
         let cluster = &self.config.cluster;
-        let election = self.elections.values_mut().rfind(|election| election.votes.len() >= cluster.get_quorum())?;
+        let election = self
+            .elections
+            .values_mut()
+            .rfind(|election| election.votes.len() >= cluster.get_quorum())?;
         let votes: Vec<TermVote> = election.votes.values().cloned().collect();
-        Some(combine_term_votes(&votes, cluster).inspect_err(|invalid| election.votes.retain(|node, _| !invalid.contains(*node))))
+        Some(
+            combine_term_votes(&votes, cluster)
+                .inspect_err(|invalid| election.votes.retain(|node, _| !invalid.contains(*node))),
+        )
     }
 }

@@ -15,18 +15,31 @@ pub(crate) struct TokenBucket {
 impl TokenBucket {
     pub fn new(tokens_per_second: usize, capacity: usize) -> Self {
         let capacity = capacity as f64;
-        Self { tokens_per_second: tokens_per_second as f64, capacity, balance: capacity, updated_at: Duration::ZERO }
+        Self {
+            tokens_per_second: tokens_per_second as f64,
+            capacity,
+            balance: capacity,
+            updated_at: Duration::ZERO,
+        }
     }
 
     /// Subtracts `token_count` and returns `true`, unless the bucket is exhausted.
     pub fn try_take(&mut self, token_count: usize, now: Duration) -> bool {
         let elapsed = now.saturating_sub(self.updated_at);
         self.updated_at = now;
-        self.balance = self.capacity.min(self.balance + elapsed.as_secs_f64() * self.tokens_per_second);
+        self.balance = self
+            .capacity
+            .min(self.balance + elapsed.as_secs_f64() * self.tokens_per_second);
         let is_admitted = self.balance > 0.0;
         if is_admitted {
             self.balance -= token_count as f64;
         }
         is_admitted
+    }
+
+    /// Subtracts `token_count` even from an exhausted bucket, for work that is already done.
+    pub fn take_tokens(&mut self, token_count: usize, now: Duration) {
+        self.try_take(0, now);
+        self.balance -= token_count as f64;
     }
 }

@@ -66,23 +66,47 @@ impl Aggregators {
     }
 
     /// Returns the aggregators for the proposal at `height`, and starts measuring their response.
-    pub fn assign_aggregators(&mut self, height: Height, links: &Links, now: Duration, rng: &mut impl Rng) -> NodeSet {
+    pub fn assign_aggregators(
+        &mut self,
+        height: Height,
+        links: &Links,
+        now: Duration,
+        rng: &mut impl Rng,
+    ) -> NodeSet {
         let reachable = links.get_reachable();
         let mut aggregators = NodeSet::default();
         for region in 0..self.assignments.len() {
             let members = self.cluster.get_region_nodes(region);
             let direct = members & links.get_peers();
-            let candidates = if direct.is_empty() { members & reachable } else { direct | (members & NodeSet::from_node(self.proposer)) };
-            let mut current = self.assignments[region].take().filter(|assignment| candidates.contains(assignment.aggregator));
-            if current.as_mut().is_none_or(|assignment| self.evaluate_assignment(assignment, members, now)) {
+            let candidates = if direct.is_empty() {
+                members & reachable
+            } else {
+                direct | (members & NodeSet::from_node(self.proposer))
+            };
+            let mut current = self.assignments[region]
+                .take()
+                .filter(|assignment| candidates.contains(assignment.aggregator));
+            if current
+                .as_mut()
+                .is_none_or(|assignment| self.evaluate_assignment(assignment, members, now))
+            {
                 let best = self.choose_aggregator(candidates, now, rng);
                 if best != current.as_ref().map(|assignment| assignment.aggregator) {
-                    current = best.map(|aggregator| Assignment { aggregator, samples: VecDeque::new() });
+                    current = best.map(|aggregator| Assignment {
+                        aggregator,
+                        samples: VecDeque::new(),
+                    });
                 }
             }
             if let Some(assignment) = &mut current {
-                let deadline = now + links.estimate_round_trip(assignment.aggregator) + VOTE_ALLOWANCE;
-                assignment.samples.push_back(Sample { height, deadline, voters: NodeSet::default(), aggregated: NodeSet::default() });
+                let deadline =
+                    now + links.estimate_round_trip(assignment.aggregator) + VOTE_ALLOWANCE;
+                assignment.samples.push_back(Sample {
+                    height,
+                    deadline,
+                    voters: NodeSet::default(),
+                    aggregated: NodeSet::default(),
+                });
                 aggregators.insert(assignment.aggregator);
             }
             self.assignments[region] = current;
@@ -91,40 +115,78 @@ impl Aggregators {
     }
 
     fn is_voter(&self, node: NodeIndex, now: Duration) -> bool {
-        self.nodes[usize::from(node)].voted_at.is_some_and(|time| now < time + VOTER_TIMEOUT)
+        self.nodes[usize::from(node)]
+            .voted_at
+            .is_some_and(|time| now < time + VOTER_TIMEOUT)
     }
 
     /// Scores the aggregator once per `EVALUATION_INTERVAL`. Returns whether another could do better.
-    fn evaluate_assignment(&mut self, assignment: &mut Assignment, members: NodeSet, now: Duration) -> bool {
-        if assignment.samples.front().is_none_or(|sample| now < sample.deadline + EVALUATION_INTERVAL) {
+    fn evaluate_assignment(
+        &mut self,
+        assignment: &mut Assignment,
+        members: NodeSet,
+        now: Duration,
+    ) -> bool {
+        if assignment
+            .samples
+            .front()
+            .is_none_or(|sample| now < sample.deadline + EVALUATION_INTERVAL)
+        {
             return false;
         }
         let (mut sample_count, mut vote_count) = (0, 0);
-        while let Some(sample) = assignment.samples.pop_front_if(|sample| now >= sample.deadline) {
+        while let Some(sample) = assignment
+            .samples
+            .pop_front_if(|sample| now >= sample.deadline)
+        {
             sample_count += 1;
             // The bitmap of an unverified partial certificate counts only with the direct votes.
             vote_count += (sample.voters & sample.aggregated).len();
         }
         let score = vote_count as f32 / sample_count as f32;
         self.nodes[usize::from(assignment.aggregator)].score = Some((score, now));
-        let voter_count = members.iter().filter(|node| self.is_voter(*node, now)).count();
+        let voter_count = members
+            .iter()
+            .filter(|node| self.is_voter(*node, now))
+            .count();
         score + 0.5 < voter_count.max(1) as f32
     }
 
     /// Prefers voters, then untried nodes, then the best score. The proposer, which is busier than
     /// the others, loses ties.
-    fn choose_aggregator(&self, candidates: NodeSet, now: Duration, rng: &mut impl Rng) -> Option<NodeIndex> {
+    fn choose_aggregator(
+        &self,
+        candidates: NodeSet,
+        now: Duration,
+        rng: &mut impl Rng,
+    ) -> Option<NodeIndex> {
         let mut candidates: Vec<NodeIndex> = candidates.iter().collect();
         candidates.shuffle(rng);
         candidates.into_iter().max_by_key(|node| {
-            let score = self.nodes[usize::from(*node)].score.filter(|(_, time)| now < *time + SCORE_LIFETIME);
-            (self.is_voter(*node, now), score.map_or(u32::MAX, |(score, _)| score.round() as u32), *node != self.proposer)
+            let score = self.nodes[usize::from(*node)]
+                .score
+                .filter(|(_, time)| now < *time + SCORE_LIFETIME);
+            (
+                self.is_voter(*node, now),
+                score.map_or(u32::MAX, |(score, _)| score.round() as u32),
+                *node != self.proposer,
+            )
         })
     }
 
-    fn find_open_sample(&mut self, sender: NodeIndex, height: Height, now: Duration) -> Option<(NodeIndex, &mut Sample)> {
-        let Assignment { aggregator, samples } = self.assignments[self.cluster.get_region(sender)].as_mut()?;
-        let index = samples.binary_search_by_key(&height, |sample| sample.height).ok()?;
+    fn find_open_sample(
+        &mut self,
+        sender: NodeIndex,
+        height: Height,
+        now: Duration,
+    ) -> Option<(NodeIndex, &mut Sample)> {
+        let Assignment {
+            aggregator,
+            samples,
+        } = self.assignments[self.cluster.get_region(sender)].as_mut()?;
+        let index = samples
+            .binary_search_by_key(&height, |sample| sample.height)
+            .ok()?;
         (now <= samples[index].deadline).then(|| (*aggregator, &mut samples[index]))
     }
 
@@ -135,24 +197,42 @@ impl Aggregators {
         }
     }
 
-    pub fn note_partial(&mut self, sender: NodeIndex, height: Height, signers: NodeSet, now: Duration) {
-        if let Some((aggregator, sample)) = self.find_open_sample(sender, height, now) && aggregator == sender {
-            sample.aggregated = sample.aggregated | signers;
+    pub fn note_partial(
+        &mut self,
+        sender: NodeIndex,
+        height: Height,
+        signers: NodeSet,
+        now: Duration,
+    ) {
+        if let Some((aggregator, sample)) = self.find_open_sample(sender, height, now)
+            && aggregator == sender
+        {
+            sample.aggregated |= signers;
         }
     }
 
     /// Records that `node` had to fetch batches from the proposer.
     pub fn note_fetch(&mut self, node: NodeIndex, now: Duration) {
         let record = &mut self.nodes[usize::from(node)];
-        let previous = record.fetched_at.replace(now).map(|time| time.max(record.direct_until));
-        if now >= record.direct_until && previous.is_some_and(|time| now < time + REPEATED_FETCH_INTERVAL) {
-            record.direct_duration = (record.direct_duration * 2).clamp(MIN_DIRECT_DURATION, MAX_DIRECT_DURATION);
+        let previous = record
+            .fetched_at
+            .replace(now)
+            .map(|time| time.max(record.direct_until));
+        if now >= record.direct_until
+            && previous.is_some_and(|time| now < time + REPEATED_FETCH_INTERVAL)
+        {
+            record.direct_duration =
+                (record.direct_duration * 2).clamp(MIN_DIRECT_DURATION, MAX_DIRECT_DURATION);
             record.direct_until = now + record.direct_duration;
         }
     }
 
     /// Returns the nodes whose aggregator does not deliver batches to them.
     pub fn get_direct_nodes(&self, now: Duration) -> NodeSet {
-        (0..).zip(&self.nodes).filter(|(_, record)| now < record.direct_until).map(|(node, _)| node).collect()
+        (0..)
+            .zip(&self.nodes)
+            .filter(|(_, record)| now < record.direct_until)
+            .map(|(node, _)| node)
+            .collect()
     }
 }

@@ -51,9 +51,17 @@ impl Proposer {
     pub fn new(config: &ReplicaConfig, term: u64, now: Duration) -> Self {
         Self {
             node: config.node,
-            height: Height { epoch: config.cluster.get_epoch(), term, sequence: 0 },
-            carried_over: VecDeque::new(), urgent: FairQueue::default(), forwarded: FairQueue::default(),
-            boot_requests: BTreeMap::new(), next_boot_records_at: now, keep_alive_at: now,
+            height: Height {
+                epoch: config.cluster.get_epoch(),
+                term,
+                sequence: 0,
+            },
+            carried_over: VecDeque::new(),
+            urgent: FairQueue::default(),
+            forwarded: FairQueue::default(),
+            boot_requests: BTreeMap::new(),
+            next_boot_records_at: now,
+            keep_alive_at: now,
             pacing: Pacing::new(config.cluster.get_node_count()),
             aggregators: Aggregators::new(config.cluster.clone(), config.node),
         }
@@ -64,7 +72,13 @@ impl Proposer {
     }
 
     /// Queues an operator's request. Its signature is verified with the batch.
-    pub fn enqueue_request(&mut self, sender: NodeIndex, request: WireRequest, class: Class, now: Duration) {
+    pub fn enqueue_request(
+        &mut self,
+        sender: NodeIndex,
+        request: WireRequest,
+        class: Class,
+        now: Duration,
+    ) {
         match class {
             Class::Forwarded => self.forwarded.push(sender, request, now),
             Class::Urgent => self.urgent.push(sender, request, now),
@@ -72,7 +86,11 @@ impl Proposer {
     }
 
     pub fn is_highest_boot_request(&self, request: &WireRequest) -> bool {
-        request.get_boot_record() > self.boot_requests.get(&request.get_author()).and_then(WireRequest::get_boot_record)
+        request.get_boot_record()
+            > self
+                .boot_requests
+                .get(&request.get_author())
+                .and_then(WireRequest::get_boot_record)
     }
 
     /// Replaces the queued boot request of the same node. `request` must be verified.
@@ -90,13 +108,17 @@ impl Proposer {
     }
 
     pub fn get_proposal_deadline(&self) -> Duration {
-        let has_requests = !self.carried_over.is_empty() || !self.urgent.is_empty()
+        let has_requests = !self.carried_over.is_empty()
+            || !self.urgent.is_empty()
             || (!self.forwarded.is_empty() && self.pacing.is_window_open());
         let deadline = self.pacing.get_deadline(has_requests);
         if self.boot_requests.is_empty() {
             return deadline;
         }
-        deadline.min(self.next_boot_records_at.max(self.pacing.get_deadline(true)))
+        deadline.min(
+            self.next_boot_records_at
+                .max(self.pacing.get_deadline(true)),
+        )
     }
 
     pub fn get_deadline(&self) -> Duration {
@@ -113,14 +135,20 @@ impl Proposer {
     }
 
     /// Dequeues the next batch, each request with its sender. Drops requests that `tip_table` dominates.
-    pub fn take_batch(&mut self, tip_table: &Table, now: Duration) -> Vec<(NodeIndex, WireRequest)> {
+    pub fn take_batch(
+        &mut self,
+        tip_table: &Table,
+        now: Duration,
+    ) -> Vec<(NodeIndex, WireRequest)> {
         let mut batch: IndexMap<RequestId, (NodeIndex, WireRequest)> = IndexMap::new();
         if now >= self.next_boot_records_at && !self.boot_requests.is_empty() {
             self.next_boot_records_at = now + BOOT_RECORD_INTERVAL;
-            self.carried_over.extend(std::mem::take(&mut self.boot_requests).into_values());
+            self.carried_over
+                .extend(std::mem::take(&mut self.boot_requests).into_values());
         }
         let (mut cost, mut byte_count) = (0, 0);
-        while cost < self.pacing.get_max_batch_cost() && byte_count < REQUEST_BUNDLE_BYTES
+        while cost < self.pacing.get_max_batch_cost()
+            && byte_count < REQUEST_BUNDLE_BYTES
             && let Some((sender, request)) = self.pop_request(now)
         {
             if !batch.contains_key(&request.get_id()) && !request.is_dominated_by(tip_table) {
@@ -133,16 +161,23 @@ impl Proposer {
     }
 
     fn pop_request(&mut self, now: Duration) -> Option<(NodeIndex, WireRequest)> {
-        self.carried_over.pop_front().map(|request| (self.node, request))
+        self.carried_over
+            .pop_front()
+            .map(|request| (self.node, request))
             .or_else(|| self.urgent.pop(now))
-            .or_else(|| self.pacing.is_window_open().then(|| self.forwarded.pop(now))?)
+            .or_else(|| {
+                self.pacing
+                    .is_window_open()
+                    .then(|| self.forwarded.pop(now))?
+            })
     }
 
     /// Returns the height for a proposal of `batch`.
     pub fn allocate_height(&mut self, batch: &[WireRequest], now: Duration) -> Height {
         self.height.sequence += 1;
         self.keep_alive_at = now + KEEP_ALIVE_INTERVAL;
-        self.pacing.note_proposal(self.height, batch.iter().map(get_request_cost).sum(), now);
+        self.pacing
+            .note_proposal(self.height, batch.iter().map(get_request_cost).sum(), now);
         self.height
     }
 }

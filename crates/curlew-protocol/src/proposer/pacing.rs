@@ -54,13 +54,26 @@ impl Pacing {
     pub fn new(node_count: usize) -> Self {
         let min_tick = get_min_tick(node_count);
         Self {
-            min_tick, tick: min_tick, proposed_at: None, uncertified: VecDeque::new(), uncertified_cost: 0,
-            window: INITIAL_WINDOW, shrunk_at: Duration::ZERO, min_latencies: [MAX_BASE_LATENCY; 2], next_rotation_at: Duration::ZERO,
+            min_tick,
+            tick: min_tick,
+            proposed_at: None,
+            uncertified: VecDeque::new(),
+            uncertified_cost: 0,
+            window: INITIAL_WINDOW,
+            shrunk_at: Duration::ZERO,
+            min_latencies: [MAX_BASE_LATENCY; 2],
+            next_rotation_at: Duration::ZERO,
         }
     }
 
     pub fn get_deadline(&self, has_requests: bool) -> Duration {
-        self.proposed_at.map_or(Duration::ZERO, |time| time + if has_requests { self.tick } else { IDLE_INTERVAL })
+        self.proposed_at.map_or(Duration::ZERO, |time| {
+            time + if has_requests {
+                self.tick
+            } else {
+                IDLE_INTERVAL
+            }
+        })
     }
 
     pub fn is_window_open(&self) -> bool {
@@ -68,7 +81,8 @@ impl Pacing {
     }
 
     pub fn get_max_batch_cost(&self) -> usize {
-        self.window / BATCHES_PER_WINDOW * self.tick.div_duration_f32(self.min_tick).clamp(1.0, 4.0) as usize
+        self.window / BATCHES_PER_WINDOW
+            * self.tick.div_duration_f32(self.min_tick).clamp(1.0, 4.0) as usize
     }
 
     fn get_queueing_delay(&self, latency: Duration) -> Duration {
@@ -82,15 +96,23 @@ impl Pacing {
 
     pub fn note_proposal(&mut self, height: Height, cost: usize, now: Duration) {
         self.proposed_at = Some(now);
-        self.uncertified.push_back(Uncertified { height, sent_at: now, cost });
+        self.uncertified.push_back(Uncertified {
+            height,
+            sent_at: now,
+            cost,
+        });
         self.uncertified_cost += cost;
         let delay = self.get_queueing_delay(now - self.uncertified[0].sent_at);
-        self.tick = (self.min_tick + delay.saturating_sub(TOLERATED_DELAY) / 4).min(IDLE_INTERVAL / 2);
+        self.tick =
+            (self.min_tick + delay.saturating_sub(TOLERATED_DELAY) / 4).min(IDLE_INTERVAL / 2);
     }
 
     pub fn note_certificate(&mut self, height: Height, now: Duration) {
         let was_limited = self.uncertified_cost >= self.window / 2;
-        while let Some(proposal) = self.uncertified.pop_front_if(|proposal| proposal.height <= height) {
+        while let Some(proposal) = self
+            .uncertified
+            .pop_front_if(|proposal| proposal.height <= height)
+        {
             self.uncertified_cost -= proposal.cost;
             let latency = now - proposal.sent_at;
             if now >= self.next_rotation_at {

@@ -44,12 +44,20 @@ impl FairQueue {
 
     pub fn push(&mut self, sender: NodeIndex, request: WireRequest, now: Duration) {
         let peer_bytes = self.peers.get(&sender).map_or(0, |queue| queue.byte_count);
-        let peer_limit = if self.byte_count < MAX_CLASS_BYTES { MAX_PEER_BYTES } else { MIN_PEER_BYTES };
+        let peer_limit = if self.byte_count < MAX_CLASS_BYTES {
+            MAX_PEER_BYTES
+        } else {
+            MIN_PEER_BYTES
+        };
         if peer_bytes >= peer_limit {
             return;
         }
         // A copy behind a long queue must not suppress this one, or its sender could delay any request.
-        let holder_bytes = self.senders.get(&request.get_id()).and_then(|holder| self.peers.get(holder)).map(|queue| queue.byte_count);
+        let holder_bytes = self
+            .senders
+            .get(&request.get_id())
+            .and_then(|holder| self.peers.get(holder))
+            .map(|queue| queue.byte_count);
         if holder_bytes.is_some_and(|byte_count| byte_count <= peer_bytes + MIN_PEER_BYTES) {
             return;
         }
@@ -65,7 +73,10 @@ impl FairQueue {
     /// Removes the next request. Skips those whose ingress has already refused them.
     pub fn pop(&mut self, now: Duration) -> Option<(NodeIndex, WireRequest)> {
         loop {
-            let (&sender, queue) = self.peers.iter_mut().min_by_key(|(peer, _)| self.served_costs[*peer])?;
+            let (&sender, queue) = self
+                .peers
+                .iter_mut()
+                .min_by_key(|(peer, _)| self.served_costs[*peer])?;
             let (request, queued_at) = queue.requests.pop_front()?;
             queue.byte_count -= request.get_bytes().len();
             self.byte_count -= request.get_bytes().len();
@@ -75,7 +86,8 @@ impl FairQueue {
             self.senders.remove(&request.get_id());
             if now < queued_at + REQUEST_TIMEOUT {
                 self.virtual_time = self.served_costs[&sender];
-                self.served_costs.insert(sender, self.virtual_time + get_request_cost(&request));
+                self.served_costs
+                    .insert(sender, self.virtual_time + get_request_cost(&request));
                 return Some((sender, request));
             }
         }

@@ -3,17 +3,18 @@
 use std::time::Duration;
 
 use curlew_types::{
-    Adoption, Certificate, Evidence, Height, NodeIndex, NodeSet, PartialCertificate, Vote, WireCertificate, verify_certificate,
+    Adoption, Certificate, Evidence, Height, NodeIndex, NodeSet, PartialCertificate, Vote,
+    WireCertificate, verify_certificate,
 };
 
 use super::Replica;
 use super::misbehavior::{Misbehavior, check_author};
+use crate::aggregation;
 use crate::catch_up::{self, CatchUp};
 use crate::interface::{Action, Priority, Role};
 use crate::message::Message;
 use crate::outbox::Effect;
 use crate::terms::FRESH_CERTIFICATE_AGE;
-use crate::aggregation;
 
 /// A node asks for a certified table once its stream has built nothing for this long.
 const STREAM_TIMEOUT: Duration = Duration::from_millis(300);
@@ -25,7 +26,9 @@ impl Replica {
         let now = self.now.monotonic;
         check_author(vote.node, sender)?;
         if let Some(proposer) = &mut self.proposer {
-            proposer.aggregators.note_vote(sender, vote.header.height, now);
+            proposer
+                .aggregators
+                .note_vote(sender, vote.header.height, now);
         }
         if self.proposer.is_some() || self.get_region_members(self.config.node).contains(sender) {
             self.aggregation.add_vote(vote, now);
@@ -34,13 +37,23 @@ impl Replica {
         Ok(())
     }
 
-    pub(super) fn handle_partial(&mut self, sender: NodeIndex, partial: PartialCertificate) -> Result<(), Misbehavior> {
+    pub(super) fn handle_partial(
+        &mut self,
+        sender: NodeIndex,
+        partial: PartialCertificate,
+    ) -> Result<(), Misbehavior> {
         let now = self.now.monotonic;
-        if partial.signers.is_empty() || !(partial.signers - self.get_region_members(sender)).is_empty() {
-            return Err(Misbehavior::Malformed("a partial certificate has no signers, or signers outside its sender's region"));
+        if partial.signers.is_empty()
+            || !(partial.signers - self.get_region_members(sender)).is_empty()
+        {
+            return Err(Misbehavior::Malformed(
+                "a partial certificate has no signers, or signers outside its sender's region",
+            ));
         }
         if let Some(proposer) = &mut self.proposer {
-            proposer.aggregators.note_partial(sender, partial.header.height, partial.signers, now);
+            proposer
+                .aggregators
+                .note_partial(sender, partial.header.height, partial.signers, now);
         }
         self.aggregation.add_partial(sender, partial, now);
         self.handle_aggregation_outputs();
@@ -52,15 +65,26 @@ impl Replica {
             match output {
                 aggregation::Output::Partial { to, partial } => {
                     if let Some(proposer) = &mut self.proposer {
-                        proposer.aggregators.note_partial(self.config.node, partial.header.height, partial.signers, self.now.monotonic);
+                        proposer.aggregators.note_partial(
+                            self.config.node,
+                            partial.header.height,
+                            partial.signers,
+                            self.now.monotonic,
+                        );
                     }
                     self.outbox.multicast(to, Message::Partial(partial));
                 }
-                aggregation::Output::Certificate(certificate) => self.handle_verified_certificate(&certificate),
-                aggregation::Output::InvalidSignature(sender) => self.ban_peer(sender, Misbehavior::InvalidSignature),
+                aggregation::Output::Certificate(certificate) => {
+                    self.handle_verified_certificate(&certificate)
+                }
+                aggregation::Output::InvalidSignature(sender) => {
+                    self.ban_peer(sender, Misbehavior::InvalidSignature)
+                }
                 aggregation::Output::ConflictingVotes(votes) => {
                     let sender = votes.0.node;
-                    if let Err(misbehavior) = self.handle_evidence(Evidence::Votes(votes.0, votes.1), true) {
+                    if let Err(misbehavior) =
+                        self.handle_evidence(Evidence::Votes(votes.0, votes.1), true)
+                    {
                         self.ban_peer(sender, misbehavior);
                     }
                 }
@@ -71,13 +95,17 @@ impl Replica {
     /// Handles a certificate whose table `sender` is expected to hold.
     pub(super) fn handle_held_certificate(&mut self, sender: NodeIndex, wire: WireCertificate) {
         if sender != self.config.node {
-            self.catch_up.note_peer_height(sender, wire.header.height, self.now.monotonic);
+            self.catch_up
+                .note_peer_height(sender, wire.header.height, self.now.monotonic);
             self.handle_certificate(sender, wire);
         }
     }
 
     pub(super) fn handle_certificate(&mut self, sender: NodeIndex, wire: WireCertificate) {
-        if self.fence.is_forgotten_vote(wire.header.height, wire.signers) {
+        if self
+            .fence
+            .is_forgotten_vote(wire.header.height, wire.signers)
+        {
             self.verify_wire_certificate(sender, wire);
         } else {
             self.certificates.insert_unverified(sender, wire);
@@ -88,9 +116,19 @@ impl Replica {
     pub(super) fn verify_due_certificates(&mut self) {
         loop {
             // The conditions of a cold start depend on every certificate that peers have sent.
-            let is_fenced = self.fence.get_role() == Role::Fenced && !self.terms.is_progressing(self.now.monotonic);
-            let awaited_height = if is_fenced { Some(Height::default()) } else { self.ingress.get_awaited_height() };
-            let Some((sender, wire)) = self.certificates.pop_due(awaited_height, self.now.monotonic) else { return };
+            let is_fenced = self.fence.get_role() == Role::Fenced
+                && !self.terms.is_progressing(self.now.monotonic);
+            let awaited_height = if is_fenced {
+                Some(Height::default())
+            } else {
+                self.ingress.get_awaited_height()
+            };
+            let Some((sender, wire)) = self
+                .certificates
+                .pop_due(awaited_height, self.now.monotonic)
+            else {
+                return;
+            };
             self.verify_wire_certificate(sender, wire);
         }
     }
@@ -111,17 +149,26 @@ impl Replica {
             return;
         }
         if is_aggregator {
-            self.outbox.multicast(self.get_region_peers(), Message::Certificate(certificate.to_wire()));
+            self.outbox.multicast(
+                self.get_region_peers(),
+                Message::Certificate(certificate.to_wire()),
+            );
         }
         self.note_certificate(certificate);
         self.adopt_from_stream();
 
-        if self.acceptor.get_decided().get_height() < height && let Some(stored) = self.proposals.get(height) {
+        if self.acceptor.get_decided().get_height() < height
+            && let Some(stored) = self.proposals.get(height)
+        {
             if stored.signed.header != *certificate.get_header() {
                 // The signers hold the other half of the evidence against the proposer.
                 let signed = stored.signed.clone();
                 if !self.evidence.contains_key(&signed.proposer) {
-                    self.send_proposal(certificate.get_signers() & self.get_other_nodes(), &signed, None);
+                    self.send_proposal(
+                        certificate.get_signers() & self.get_other_nodes(),
+                        &signed,
+                        None,
+                    );
                 }
             } else if height < self.stream.get_tip_height() {
                 // A later term's stream has replaced this table. The stored proposals rebuild both.
@@ -148,7 +195,10 @@ impl Replica {
 
     /// Adopts the highest verified certificate whose table the stream holds.
     pub(super) fn adopt_from_stream(&mut self) {
-        let adoption = self.certificates.iter_unadopted().find_map(|(certificate, _)| self.stream.build_adoption(certificate));
+        let adoption = self
+            .certificates
+            .iter_unadopted()
+            .find_map(|(certificate, _)| self.stream.build_adoption(certificate));
         if let Some(adoption) = adoption {
             self.adopt_view(adoption);
         }
@@ -159,15 +209,21 @@ impl Replica {
         if view.get_height() <= self.acceptor.get_decided().get_height() {
             return;
         }
-        if self.certificates.insert_verified(view.get_certificate(), self.now.monotonic) {
+        if self
+            .certificates
+            .insert_verified(view.get_certificate(), self.now.monotonic)
+        {
             self.note_certificate(view.get_certificate());
         }
         self.detect_old_disk(view.get_certificate());
-        self.outbox.persist_record(self.acceptor.adopt_view(&adoption));
+        self.outbox
+            .persist_record(self.acceptor.adopt_view(&adoption));
+        self.counters.adoption_count += 1;
         self.certificates.remove_adopted(view.get_height());
         self.catch_up.record_adoption(&adoption);
         if self.is_publishing() {
-            self.outbox.push_after_sync(Effect::Action(Action::Publish(adoption)));
+            self.outbox
+                .push_after_sync(Effect::Action(Action::Publish(adoption)));
         }
 
         let is_from_stream = self.stream.set_base(&view);
@@ -186,7 +242,8 @@ impl Replica {
         self.aggregation.remove_finished(newest_height, now);
         if let Some(&(_, behind_since)) = self.certificates.iter_unadopted().last() {
             let is_outside_stream = !self.voting.has_backlog
-                && (newest_height <= self.stream.get_tip_height() || now >= self.voting.built_at + STREAM_TIMEOUT);
+                && (newest_height <= self.stream.get_tip_height()
+                    || now >= self.voting.built_at + STREAM_TIMEOUT);
             if is_outside_stream || now >= behind_since + MAX_STREAM_LAG {
                 self.catch_up.request_height(newest_height);
             }
@@ -196,22 +253,39 @@ impl Replica {
         }
     }
 
-    pub(super) fn run_catch_up(&mut self, step: impl FnOnce(&mut CatchUp, &catch_up::Context) -> Vec<catch_up::Output>) {
+    pub(super) fn run_catch_up(
+        &mut self,
+        step: impl FnOnce(&mut CatchUp, &catch_up::Context) -> Vec<catch_up::Output>,
+    ) {
         let (decided, now) = (self.acceptor.get_decided(), self.now.monotonic);
         let context = catch_up::Context {
-            now, height: decided.get_height(), table: decided.get_table(), view: decided.get_view(),
-            peers: self.links.get_peers(), is_urgent: self.terms.is_stalled(now) || !self.terms.has_progressed(),
+            now,
+            height: decided.get_height(),
+            table: decided.get_table(),
+            view: decided.get_view(),
+            peers: self.links.get_peers(),
+            is_urgent: self.terms.is_stalled(now) || !self.terms.has_progressed(),
         };
         for output in step(&mut self.catch_up, &context) {
             match output {
-                catch_up::Output::Send { to, message, is_bulk } => self.outbox.push_action(Action::Send {
+                catch_up::Output::Send {
+                    to,
+                    message,
+                    is_bulk,
+                } => self.outbox.push_action(Action::Send {
                     to: NodeSet::from_node(to),
-                    priority: if is_bulk { Priority::Bulk } else { Priority::Stream },
+                    priority: if is_bulk {
+                        Priority::Bulk
+                    } else {
+                        Priority::Stream
+                    },
                     bytes: Message::CatchUp(Box::new(message)).encode(),
                 }),
                 catch_up::Output::RunJob(job) => self.outbox.push_action(Action::RunJob(job)),
                 catch_up::Output::Adopt(adoption) => self.adopt_view(adoption),
-                catch_up::Output::Misbehaved { peer, reason } => self.ban_peer(peer, Misbehavior::CatchUp(reason)),
+                catch_up::Output::Misbehaved { peer, reason } => {
+                    self.ban_peer(peer, Misbehavior::CatchUp(reason))
+                }
             }
         }
     }

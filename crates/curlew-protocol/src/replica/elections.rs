@@ -1,6 +1,8 @@
 //! Complains about the proposer, and enters new terms (`docs/protocol.md` section 6).
 
-use curlew_types::{NodeIndex, NodeSet, TermCertificate, TermVote, WireTermCertificate, verify_term_certificate};
+use curlew_types::{
+    NodeIndex, NodeSet, TermCertificate, TermVote, WireTermCertificate, verify_term_certificate,
+};
 
 use super::Replica;
 use super::misbehavior::{Misbehavior, check_author};
@@ -17,12 +19,16 @@ impl Replica {
         let Some(proposer) = self.terms.get_proposer() else {
             return Some("no proposer has been elected");
         };
-        let is_overdue = |arrival| now >= self.terms.get_entry_time().max(arrival) + self.terms.scale_timeout(OVERDUE_TIMEOUT);
+        let is_overdue = |arrival| {
+            now >= self.terms.get_entry_time().max(arrival)
+                + self.terms.scale_timeout(OVERDUE_TIMEOUT)
+        };
         if self.evidence.contains_key(&proposer) || self.peer_quotas.is_banned(proposer, now) {
             Some("the proposer has sent conflicting or invalid messages")
         } else if self.terms.is_proposer_silent(now) {
             Some("the proposer is silent")
-        } else if !self.terms.has_heard_proposer() && !self.links.get_reachable().contains(proposer) {
+        } else if !self.terms.has_heard_proposer() && !self.links.get_reachable().contains(proposer)
+        {
             Some("the proposer is unreachable")
         } else if self.terms.is_stalled(now) {
             Some("no fresh certificate has arrived")
@@ -36,16 +42,25 @@ impl Replica {
     pub(super) fn poll_complaint(&mut self) {
         let now = self.now.monotonic;
         if let Some(preferred_term) = self.placement.get_preferred_term() {
-            self.terms.add_preference(self.config.node, preferred_term, now);
+            self.terms
+                .add_preference(self.config.node, preferred_term, now);
         }
-        if let Some(reason) = self.find_complaint() && self.can_reach_quorum() && self.terms.poll_complaint_timer(now) {
+        if let Some(reason) = self.find_complaint()
+            && self.can_reach_quorum()
+            && self.terms.poll_complaint_timer(now)
+        {
             let term = self.terms.get_term();
             tracing::debug!(term, reason, "complaining about the proposer");
-            self.outbox.multicast(self.cluster.get_all_nodes(), Message::Complaint { term });
+            self.outbox
+                .multicast(self.cluster.get_all_nodes(), Message::Complaint { term });
         }
     }
 
-    pub(super) fn handle_term_vote(&mut self, sender: NodeIndex, vote: TermVote) -> Result<(), Misbehavior> {
+    pub(super) fn handle_term_vote(
+        &mut self,
+        sender: NodeIndex,
+        vote: TermVote,
+    ) -> Result<(), Misbehavior> {
         check_author(vote.node, sender)?;
         self.terms.add_vote(vote);
         self.advance_election();
@@ -54,16 +69,22 @@ impl Replica {
 
     pub(super) fn advance_election(&mut self) {
         if let Some(vote) = self.terms.sign_due_vote(self.now.monotonic) {
-            self.outbox.multicast(self.get_other_nodes(), Message::TermVote(vote));
+            self.outbox
+                .multicast(self.get_other_nodes(), Message::TermVote(vote));
         }
         match self.terms.combine_votes() {
             Some(Ok(certificate)) => self.enter_term(certificate),
-            Some(Err(senders)) => senders.iter().for_each(|sender| self.ban_peer(sender, Misbehavior::InvalidSignature)),
+            Some(Err(senders)) => senders
+                .iter()
+                .for_each(|sender| self.ban_peer(sender, Misbehavior::InvalidSignature)),
             None => {}
         }
     }
 
-    pub(super) fn handle_term_certificate(&mut self, wire: WireTermCertificate) -> Result<(), Misbehavior> {
+    pub(super) fn handle_term_certificate(
+        &mut self,
+        wire: WireTermCertificate,
+    ) -> Result<(), Misbehavior> {
         if wire.term > self.terms.get_term() {
             self.enter_term(verify_term_certificate(wire, &self.cluster)?);
         }
@@ -72,25 +93,38 @@ impl Replica {
 
     fn enter_term(&mut self, certificate: TermCertificate) {
         let now = self.now.monotonic;
-        let (term, proposer) = (certificate.get_term(), certificate.get_proposer(&self.cluster));
+        let (term, proposer) = (
+            certificate.get_term(),
+            certificate.get_proposer(&self.cluster),
+        );
         let complaint = self.find_complaint();
         tracing::info!(term, proposer, complaint, "entering a new term");
         self.counters.term_change_count += 1;
 
         // A proposer that never proposed was only starting, and says nothing about its region.
-        let has_failed = complaint.is_some() && term == self.terms.get_term() + 1 && self.terms.has_progressed();
-        self.placement.note_term_entry(term, self.terms.get_proposer().filter(|_| has_failed), now);
+        let has_failed =
+            complaint.is_some() && term == self.terms.get_term() + 1 && self.terms.has_progressed();
+        self.placement
+            .note_term_entry(term, self.terms.get_proposer().filter(|_| has_failed), now);
 
         // Proposals and heartbeats carry the certificate to all other nodes.
         let to = (self.get_region_peers() | NodeSet::from_node(proposer)) & self.get_other_nodes();
-        self.outbox.persist_record(LogRecord::Term(certificate.to_wire()));
-        self.outbox.push_after_sync(Effect::Send { to, message: Message::TermCertificate(certificate.to_wire()) });
+        self.outbox
+            .persist_record(LogRecord::Term(certificate.to_wire()));
+        self.outbox.push_after_sync(Effect::Send {
+            to,
+            message: Message::TermCertificate(certificate.to_wire()),
+        });
         self.outbox.push_after_sync(Effect::TermSynced(term));
         self.terms.enter_term(certificate, now);
 
-        self.proposer = (proposer == self.config.node).then(|| Proposer::new(&self.config, term, now));
+        self.proposer =
+            (proposer == self.config.node).then(|| Proposer::new(&self.config, term, now));
         if let Some(evidence) = self.evidence.get(&proposer) {
-            self.outbox.multicast(self.get_region_peers(), Message::Evidence(Box::new(evidence.clone())));
+            self.outbox.multicast(
+                self.get_region_peers(),
+                Message::Evidence(Box::new(evidence.clone())),
+            );
         }
         self.ingress.restart_forwarding(now);
         self.ingress.restart_escalation(now);

@@ -18,7 +18,10 @@ pub(super) enum Misbehavior {
     #[error(transparent)]
     Verification(#[from] curlew_types::Error),
     #[error("a message names node {claimed}, expected node {expected}")]
-    WrongAuthor { claimed: NodeIndex, expected: NodeIndex },
+    WrongAuthor {
+        claimed: NodeIndex,
+        expected: NodeIndex,
+    },
     #[error("the proposal at height {height} is invalid: {cause}")]
     InvalidProposal { height: Height, cause: &'static str },
     #[error("invalid BLS signature in a vote, partial certificate or term vote")]
@@ -30,7 +33,11 @@ pub(super) enum Misbehavior {
 }
 
 pub(super) fn check_author(claimed: NodeIndex, expected: NodeIndex) -> Result<(), Misbehavior> {
-    if claimed == expected { Ok(()) } else { Err(Misbehavior::WrongAuthor { claimed, expected }) }
+    if claimed == expected {
+        Ok(())
+    } else {
+        Err(Misbehavior::WrongAuthor { claimed, expected })
+    }
 }
 
 impl Replica {
@@ -62,21 +69,33 @@ impl Replica {
             proposer.remove_peer(peer);
         }
         self.counters.disconnect_count += 1;
-        self.outbox.push_action(Action::Disconnect { peer, duration, reason: misbehavior.to_string() });
+        self.outbox.push_action(Action::Disconnect {
+            peer,
+            duration,
+            reason: misbehavior.to_string(),
+        });
     }
 
     /// Stores the first valid evidence against each node. Passes it on if this node found it, or if
     /// it concerns the proposer, whose removal needs every honest node's complaint.
-    pub(super) fn handle_evidence(&mut self, evidence: Evidence, is_found_here: bool) -> Result<(), Misbehavior> {
+    pub(super) fn handle_evidence(
+        &mut self,
+        evidence: Evidence,
+        is_found_here: bool,
+    ) -> Result<(), Misbehavior> {
         if self.evidence.contains_key(&evidence.get_node()) {
             return Ok(());
         }
         let node = evidence.verify(&self.cluster)?;
         tracing::warn!(node, "stored evidence of two conflicting signed messages");
         self.evidence.insert(node, evidence.clone());
-        self.outbox.persist_record(LogRecord::Evidence(Box::new(evidence.clone())));
+        self.outbox
+            .persist_record(LogRecord::Evidence(Box::new(evidence.clone())));
         if is_found_here || Some(node) == self.terms.get_proposer() {
-            self.outbox.multicast(self.get_other_nodes(), Message::Evidence(Box::new(evidence)));
+            self.outbox.multicast(
+                self.get_other_nodes(),
+                Message::Evidence(Box::new(evidence)),
+            );
         }
         Ok(())
     }

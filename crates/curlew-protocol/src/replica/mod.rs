@@ -87,13 +87,23 @@ impl Replica {
             next_poll_at: now.monotonic,
             outbox: Outbox::default(),
             counters: Counters::default(),
-            fence: Fence::new(node, state.is_lost, state.signed_height.max(decided_height), now.monotonic),
+            fence: Fence::new(
+                node,
+                state.is_lost,
+                state.signed_height.max(decided_height),
+                now.monotonic,
+            ),
             startup: Startup::new(now.monotonic),
             stream: Stream::new(decided_height, state.decided.get_table().clone()),
             proposals: ProposalStore::default(),
             voting: Voting::new(node_count),
             aggregation: Aggregation::new(cluster.clone(), node),
-            certificates: Certificates::new(state.decided.get_view().map(|view| view.get_certificate().clone())),
+            certificates: Certificates::new(
+                state
+                    .decided
+                    .get_view()
+                    .map(|view| view.get_certificate().clone()),
+            ),
             catch_up: CatchUp::new(cluster.clone(), node, rng.random()),
             is_checkpoint_requested: false,
             acceptor: Acceptor::new(state.decided, state.pending, state.signed_height),
@@ -105,7 +115,11 @@ impl Replica {
             placement: Placement::new(cluster.clone(), node),
             links: Links::new(cluster.clone(), node, now.monotonic, &mut rng),
             peer_quotas: PeerQuotas::new(node_count),
-            evidence: state.evidence.into_iter().map(|evidence| (evidence.get_node(), evidence)).collect(),
+            evidence: state
+                .evidence
+                .into_iter()
+                .map(|evidence| (evidence.get_node(), evidence))
+                .collect(),
             rng,
             config,
             cluster,
@@ -138,7 +152,9 @@ impl Replica {
             Event::Submit { request, escalate } => self.submit_request(request, escalate),
             Event::Synced { record_count } => self.outbox.release_synced(record_count),
             Event::CheckpointRequested => self.is_checkpoint_requested = true,
-            Event::JobFinished(output) => self.run_catch_up(|catch_up, context| catch_up.handle_job(context, output)),
+            Event::JobFinished(output) => {
+                self.run_catch_up(|catch_up, context| catch_up.handle_job(context, output))
+            }
         }
     }
 
@@ -208,9 +224,15 @@ impl StateMachine for Replica {
             self.voting.has_backlog.then_some(Duration::ZERO),
             self.aggregation.get_deadline(),
             self.ingress.get_forward_deadline(),
-            self.proposer.as_ref().filter(|_| self.may_propose()).map(Proposer::get_deadline),
+            self.proposer
+                .as_ref()
+                .filter(|_| self.may_propose())
+                .map(Proposer::get_deadline),
         ];
-        deadlines.into_iter().flatten().fold(self.next_poll_at, Duration::min)
+        deadlines
+            .into_iter()
+            .flatten()
+            .fold(self.next_poll_at, Duration::min)
     }
 
     fn get_status(&self, _now: Now) -> Status {
@@ -231,7 +253,8 @@ impl StateMachine for Replica {
             forwarded_request_count: self.ingress.get_request_count(),
             evidence: self.evidence.values().cloned().collect(),
             counters: Counters {
-                bls_verification_count: self.counters.bls_verification_count + self.aggregation.get_verification_count(),
+                bls_verification_count: self.counters.bls_verification_count
+                    + self.aggregation.get_verification_count(),
                 ..self.counters
             },
         }

@@ -38,8 +38,13 @@ impl Replica {
 
     fn decode_message(&mut self, source: Source, bytes: &[u8]) {
         match Message::decode(bytes) {
-            Ok(message) if source.origin == source.peer || message.is_relayable() => self.handle_message(source, message),
-            Ok(_) => self.ban_peer(source.origin, Misbehavior::Malformed("an envelope holds a message that is not relayable")),
+            Ok(message) if source.origin == source.peer || message.is_relayable() => {
+                self.handle_message(source, message)
+            }
+            Ok(_) => self.ban_peer(
+                source.origin,
+                Misbehavior::Malformed("an envelope holds a message that is not relayable"),
+            ),
             Err(error) => self.ban_peer(source.origin, error.into()),
         }
     }
@@ -54,9 +59,17 @@ impl Replica {
         let (sender, now) = (source.origin, self.now.monotonic);
         match message {
             Message::Heartbeat(heartbeat) => self.handle_heartbeat(sender, *heartbeat)?,
-            Message::Forward { term_certificate, requests, is_escalated } => {
+            Message::Forward {
+                term_certificate,
+                requests,
+                is_escalated,
+            } => {
                 self.handle_term_certificate(term_certificate)?;
-                let class = if is_escalated { Class::Urgent } else { Class::Forwarded };
+                let class = if is_escalated {
+                    Class::Urgent
+                } else {
+                    Class::Forwarded
+                };
                 self.enqueue_requests(source, requests, class)?;
             }
             Message::Escalation(requests) => self.handle_escalation(sender, requests)?,
@@ -66,11 +79,18 @@ impl Replica {
                     self.terms.note_proposer_message(now);
                 }
             }
-            Message::FetchProposals { after, until, held } => self.serve_proposals(source, after, until, &held)?,
+            Message::FetchProposals { after, until, held } => {
+                self.serve_proposals(source, after, until, &held)?
+            }
             Message::Vote(vote) => self.handle_vote(sender, vote)?,
-            Message::Nack { certificate, requests } => {
+            Message::Nack {
+                certificate,
+                requests,
+            } => {
                 self.enqueue_requests(source, requests, Class::Urgent)?;
-                certificate.into_iter().for_each(|certificate| self.handle_held_certificate(sender, certificate));
+                certificate
+                    .into_iter()
+                    .for_each(|certificate| self.handle_held_certificate(sender, certificate));
             }
             Message::Partial(partial) => self.handle_partial(sender, partial)?,
             Message::Certificate(certificate) => self.handle_held_certificate(sender, certificate),
@@ -81,21 +101,32 @@ impl Replica {
             Message::TermVote(vote) => self.handle_term_vote(sender, vote)?,
             Message::TermCertificate(certificate) => self.handle_term_certificate(certificate)?,
             Message::Evidence(evidence) => self.handle_evidence(*evidence, false)?,
-            Message::CatchUp(message) => self.run_catch_up(|catch_up, context| catch_up.handle_message(context, sender, *message)),
+            Message::CatchUp(message) => self.run_catch_up(|catch_up, context| {
+                catch_up.handle_message(context, sender, *message)
+            }),
             Message::Relay(envelope) => self.handle_envelope(sender, envelope)?,
         }
         Ok(())
     }
 
     fn handle_envelope(&mut self, peer: NodeIndex, envelope: Envelope) -> Result<(), Misbehavior> {
-        let Envelope { origin, destination, .. } = envelope;
+        let Envelope {
+            origin,
+            destination,
+            ..
+        } = envelope;
         self.charge_peer(peer, envelope.payload.len() / RELAY_COST_DIVISOR);
         if origin == peer && self.get_other_nodes().contains(destination) {
             self.outbox.send(destination, Message::Relay(envelope));
             return Ok(());
         }
-        if destination != self.config.node || origin == peer || !self.cluster.get_all_nodes().contains(origin) {
-            return Err(Misbehavior::Malformed("an envelope's origin and destination do not fit its path"));
+        if destination != self.config.node
+            || origin == peer
+            || !self.cluster.get_all_nodes().contains(origin)
+        {
+            return Err(Misbehavior::Malformed(
+                "an envelope's origin and destination do not fit its path",
+            ));
         }
         if origin == destination || self.peer_quotas.is_banned(origin, self.now.monotonic) {
             return Ok(());
@@ -110,21 +141,42 @@ impl Replica {
     }
 
     /// Appends the actions that send `message` to `peers`: directly, and around cut links.
-    pub(super) fn route_message(&mut self, peers: NodeSet, message: &Message, actions: &mut Vec<Action>) {
+    pub(super) fn route_message(
+        &mut self,
+        peers: NodeSet,
+        message: &Message,
+        actions: &mut Vec<Action>,
+    ) {
         if peers.is_empty() {
             return;
         }
         let (bytes, priority, now) = (message.encode(), message.get_priority(), self.now.monotonic);
-        actions.push(Action::Send { to: peers, priority, bytes: bytes.clone() });
+        actions.push(Action::Send {
+            to: peers,
+            priority,
+            bytes: bytes.clone(),
+        });
         if !message.is_relayable() {
             return;
         }
-        for peer in peers.iter().filter(|peer| self.links.needs_bypass(*peer, now) && !self.peer_quotas.is_banned(*peer, now)) {
+        for peer in peers.iter().filter(|peer| {
+            self.links.needs_bypass(*peer, now) && !self.peer_quotas.is_banned(*peer, now)
+        }) {
             let carriers = self.links.choose_carriers(peer, &mut self.rng);
             if !carriers.is_empty() {
                 self.counters.relayed_message_count += 1;
-                let envelope = Envelope::sign(&self.cluster, self.config.node, peer, &bytes, &*self.config.signer);
-                actions.push(Action::Send { to: carriers, priority, bytes: Message::Relay(envelope).encode() });
+                let envelope = Envelope::sign(
+                    &self.cluster,
+                    self.config.node,
+                    peer,
+                    &bytes,
+                    &*self.config.signer,
+                );
+                actions.push(Action::Send {
+                    to: carriers,
+                    priority,
+                    bytes: Message::Relay(envelope).encode(),
+                });
             }
         }
     }
@@ -138,7 +190,12 @@ impl Replica {
 
     pub(super) fn poll_links(&mut self) {
         let now = self.now.monotonic;
-        self.placement.poll(&self.links, self.terms.get_term(), self.terms.get_entry_time(), now);
+        self.placement.poll(
+            &self.links,
+            self.terms.get_term(),
+            self.terms.get_entry_time(),
+            now,
+        );
         for peer in self.links.poll(now).iter() {
             self.send_heartbeat(peer, None);
         }
@@ -146,7 +203,13 @@ impl Replica {
 
     fn send_heartbeat(&mut self, peer: NodeIndex, echo: Option<u64>) {
         let heartbeat = Heartbeat {
-            link: self.links.build_report(peer, echo, self.placement.get_round_trips_ms(), self.now, &mut self.rng),
+            link: self.links.build_report(
+                peer,
+                echo,
+                self.placement.get_round_trips_ms(),
+                self.now,
+                &mut self.rng,
+            ),
             height: self.acceptor.get_decided().get_height(),
             certificate: self.certificates.get_newest().map(Certificate::to_wire),
             term_certificate: self.terms.get_certificate().map(TermCertificate::to_wire),
@@ -154,14 +217,26 @@ impl Replica {
             is_complaining: self.find_complaint().is_some(),
             preferred_term: self.placement.get_preferred_term(),
         };
-        self.outbox.send(peer, Message::Heartbeat(Box::new(heartbeat)));
+        self.outbox
+            .send(peer, Message::Heartbeat(Box::new(heartbeat)));
     }
 
-    fn handle_heartbeat(&mut self, peer: NodeIndex, heartbeat: Heartbeat) -> Result<(), Misbehavior> {
+    fn handle_heartbeat(
+        &mut self,
+        peer: NodeIndex,
+        heartbeat: Heartbeat,
+    ) -> Result<(), Misbehavior> {
         let now = self.now.monotonic;
         self.charge_peer(peer, HEARTBEAT_COST_BYTES);
-        if heartbeat.term_votes.len().max(heartbeat.link.round_trips_ms.len()) > self.cluster.get_region_count() {
-            return Err(Misbehavior::Malformed("a heartbeat has more term_votes or round_trips_ms than region_count"));
+        if heartbeat
+            .term_votes
+            .len()
+            .max(heartbeat.link.round_trips_ms.len())
+            > self.cluster.get_region_count()
+        {
+            return Err(Misbehavior::Malformed(
+                "a heartbeat has more term_votes or round_trips_ms than region_count",
+            ));
         }
         self.links.handle_report(peer, &heartbeat.link, self.now);
         if heartbeat.link.probe.is_some() {
@@ -172,17 +247,26 @@ impl Replica {
             self.handle_certificate(peer, certificate);
         }
 
-        let peer_term = heartbeat.term_certificate.as_ref().map_or(0, |certificate| certificate.term);
+        let peer_term = heartbeat
+            .term_certificate
+            .as_ref()
+            .map_or(0, |certificate| certificate.term);
         if let Some(certificate) = heartbeat.term_certificate {
             self.handle_term_certificate(certificate)?;
         }
         if heartbeat.is_complaining {
             self.terms.add_complaint(peer, peer_term, now);
         }
-        if let Some(preferred_term) = heartbeat.preferred_term.filter(|_| peer_term == self.terms.get_term()) {
+        if let Some(preferred_term) = heartbeat
+            .preferred_term
+            .filter(|_| peer_term == self.terms.get_term())
+        {
             self.terms.add_preference(peer, preferred_term, now);
         }
         self.advance_election();
-        heartbeat.term_votes.into_iter().try_for_each(|vote| self.handle_term_vote(peer, vote))
+        heartbeat
+            .term_votes
+            .into_iter()
+            .try_for_each(|vote| self.handle_term_vote(peer, vote))
     }
 }

@@ -1,7 +1,8 @@
 //! Builds and sends proposals while this node is the proposer.
 
 use curlew_types::{
-    Author, Header, NodeIndex, NodeSet, Request, SignedProposal, WireRequest, compute_batch_hash, verify_request,
+    Author, Header, NodeIndex, NodeSet, Request, SignedProposal, WireRequest, compute_batch_hash,
+    verify_request,
 };
 
 use super::Replica;
@@ -17,7 +18,12 @@ const INLINE_BATCH_BYTES: usize = 400;
 const BOOT_REQUEST_COST_BYTES: usize = 4 << 10;
 
 impl Replica {
-    pub(super) fn enqueue_requests(&mut self, source: Source, requests: Vec<WireRequest>, class: Class) -> Result<(), Misbehavior> {
+    pub(super) fn enqueue_requests(
+        &mut self,
+        source: Source,
+        requests: Vec<WireRequest>,
+        class: Class,
+    ) -> Result<(), Misbehavior> {
         let Some(proposer) = &mut self.proposer else {
             self.charge_redundant_bytes(source, count_request_bytes(&requests));
             return Ok(());
@@ -48,10 +54,14 @@ impl Replica {
     pub(super) fn poll_proposer(&mut self) {
         let now = self.now.monotonic;
         let may_propose = self.may_propose();
-        let Some(mut proposer) = self.proposer.take_if(|_| may_propose) else { return };
+        let Some(mut proposer) = self.proposer.take_if(|_| may_propose) else {
+            return;
+        };
         self.terms.note_proposer_message(now);
         if now >= proposer.get_proposal_deadline() {
-            let is_ready = self.can_reach_quorum() && !self.is_disk_behind() && !self.voting.has_backlog
+            let is_ready = self.can_reach_quorum()
+                && !self.is_disk_behind()
+                && !self.voting.has_backlog
                 && self.stream.get_tip_height() <= proposer.get_height();
             if is_ready {
                 self.propose_batch(&mut proposer);
@@ -60,7 +70,12 @@ impl Replica {
             }
         }
         if proposer.poll_keep_alive(now) {
-            self.outbox.multicast(self.get_other_nodes(), Message::KeepAlive { term: self.terms.get_term() });
+            self.outbox.multicast(
+                self.get_other_nodes(),
+                Message::KeepAlive {
+                    term: self.terms.get_term(),
+                },
+            );
         }
         self.proposer = Some(proposer);
     }
@@ -70,25 +85,54 @@ impl Replica {
         // The stream restarts from the decided view at the start of a term, and after the adoption
         // of a view that the proposed table does not dominate.
         let is_continuation = self.stream.get_tip_height() == proposer.get_height()
-            && self.stream.get_tip().is_none_or(|tip| tip.table.get_root() == tip.header.root);
+            && self
+                .stream
+                .get_tip()
+                .is_none_or(|tip| tip.table.get_root() == tip.header.root);
         if !is_continuation {
-            let undecided = self.acceptor.get_pending().values().chain(self.stream.get_requests().values());
+            let undecided = self
+                .acceptor
+                .get_pending()
+                .values()
+                .chain(self.stream.get_requests().values());
             proposer.carry_over(undecided.map(Request::to_wire));
             self.clear_stream();
         }
 
         let requests = self.take_verified_batch(proposer);
         let batch: Vec<WireRequest> = requests.iter().map(Request::to_wire).collect();
-        let (parent, height) = (self.stream.get_tip_height(), proposer.allocate_height(&batch, now));
+        let (parent, height) = (
+            self.stream.get_tip_height(),
+            proposer.allocate_height(&batch, now),
+        );
         let (cluster_hash, timestamp_us) = (self.cluster.get_hash(), self.now.unix_us);
-        let header = self.stream.append_batch(&requests, |root| Header { cluster_hash, height, timestamp_us, root });
-        let aggregators = proposer.aggregators.assign_aggregators(height, &self.links, now, &mut self.rng);
+        let header = self.stream.append_batch(&requests, |root| Header {
+            cluster_hash,
+            height,
+            timestamp_us,
+            root,
+        });
+        let aggregators =
+            proposer
+                .aggregators
+                .assign_aggregators(height, &self.links, now, &mut self.rng);
         let batch_hash = compute_batch_hash(batch.iter().map(WireRequest::get_id));
-        let signed = SignedProposal::sign(header, parent, batch_hash, aggregators, self.config.node, &*self.config.signer);
+        let signed = SignedProposal::sign(
+            header,
+            parent,
+            batch_hash,
+            aggregators,
+            self.config.node,
+            &*self.config.signer,
+        );
 
         let others = self.get_other_nodes();
         let is_inline = count_request_bytes(&batch) <= INLINE_BATCH_BYTES;
-        let batch_recipients = if is_inline { others } else { others & (aggregators | proposer.aggregators.get_direct_nodes(now)) };
+        let batch_recipients = if is_inline {
+            others
+        } else {
+            others & (aggregators | proposer.aggregators.get_direct_nodes(now))
+        };
         self.send_proposal(batch_recipients, &signed, Some(batch.clone()));
         self.send_proposal(others - batch_recipients, &signed, None);
         self.counters.proposal_count += 1;
@@ -99,8 +143,11 @@ impl Replica {
 
     /// Dequeues a batch and verifies it. After a failure, drops and bans the senders of invalid requests.
     fn take_verified_batch(&mut self, proposer: &mut Proposer) -> Vec<Request> {
-        let mut batch: Vec<(NodeIndex, WireRequest)> = proposer.take_batch(self.stream.get_tip_table(), self.now.monotonic);
-        let list_requests = |entries: &[(NodeIndex, WireRequest)]| entries.iter().map(|(_, request)| request.clone()).collect();
+        let mut batch: Vec<(NodeIndex, WireRequest)> =
+            proposer.take_batch(self.stream.get_tip_table(), self.now.monotonic);
+        let list_requests = |entries: &[(NodeIndex, WireRequest)]| {
+            entries.iter().map(|(_, request)| request.clone()).collect()
+        };
         if let Ok(requests) = self.verify_new_requests(list_requests(&batch)) {
             return requests;
         }

@@ -13,19 +13,28 @@ use crate::outbox::Effect;
 impl Replica {
     pub(super) fn submit_request(&mut self, request: Request, escalate: bool) {
         let request_id = request.get_id();
-        if let Some(view) = self.acceptor.get_decided().get_view() && request.is_dominated_by(view.get_table()) {
+        if let Some(view) = self.acceptor.get_decided().get_view()
+            && request.is_dominated_by(view.get_table())
+        {
             self.send_receipt(request_id, view.clone());
         } else if let Err(refusal) = self.check_admission(&request) {
-            self.outbox.push_action(Action::Reply { request_id, result: Err(refusal) });
+            self.outbox.push_action(Action::Reply {
+                request_id,
+                result: Err(refusal),
+            });
         } else {
             let is_proposed = self.stream.get_requests().contains_key(&request_id);
-            self.ingress.insert(request, escalate && !is_proposed, self.now.monotonic);
+            self.ingress
+                .insert(request, escalate && !is_proposed, self.now.monotonic);
             self.forward_unsent_requests();
         }
     }
 
     pub(super) fn send_receipt(&mut self, request_id: RequestId, view: View) {
-        self.outbox.push_after_sync(Effect::Action(Action::Reply { request_id, result: Ok(view) }));
+        self.outbox.push_after_sync(Effect::Action(Action::Reply {
+            request_id,
+            result: Ok(view),
+        }));
     }
 
     fn check_admission(&self, request: &Request) -> Result<(), Refusal> {
@@ -33,11 +42,21 @@ impl Replica {
             return Ok(());
         }
         if !self.can_reach_quorum() {
-            let (reachable_count, quorum) = (self.links.get_reachable().len(), self.cluster.get_quorum());
-            return Err(Refusal::Unavailable(format!("this node reaches {reachable_count} nodes, fewer than the quorum of {quorum}")));
+            let (reachable_count, quorum) =
+                (self.links.get_reachable().len(), self.cluster.get_quorum());
+            return Err(Refusal::Unavailable(format!(
+                "this node reaches {reachable_count} nodes, fewer than the quorum of {quorum}"
+            )));
         }
-        if let Some(progress) = self.catch_up.get_progress().filter(|progress| progress.is_bulk) {
-            return Err(Refusal::Unavailable(format!("this node is catching up to height {}", progress.target)));
+        if let Some(progress) = self
+            .catch_up
+            .get_progress()
+            .filter(|progress| progress.is_bulk)
+        {
+            return Err(Refusal::Unavailable(format!(
+                "this node is catching up to height {}",
+                progress.target
+            )));
         }
         self.ingress.check_capacity(request.get_author())?;
 
@@ -48,7 +67,10 @@ impl Replica {
             let new_count = request.iter_records().filter(is_new).count();
             let entry_count = (table.get_entry_count() + new_count) as u64;
             if new_count > 0 && entry_count > max_entry_count {
-                return Err(Refusal::TableFull { entry_count, max_entry_count });
+                return Err(Refusal::TableFull {
+                    entry_count,
+                    max_entry_count,
+                });
             }
         }
         Ok(())
@@ -60,23 +82,46 @@ impl Replica {
     }
 
     fn forward_requests(&mut self, requests: Vec<WireRequest>, is_escalated: bool) {
-        let Some((certificate, proposer)) = self.terms.get_certificate().zip(self.terms.get_proposer()) else { return };
+        let Some((certificate, proposer)) =
+            self.terms.get_certificate().zip(self.terms.get_proposer())
+        else {
+            return;
+        };
         let mut requests = requests.into_iter();
         while requests.len() > 0 {
             let requests = take_bundle(&mut requests);
-            self.outbox.send(proposer, Message::Forward { term_certificate: certificate.to_wire(), requests, is_escalated });
+            self.outbox.send(
+                proposer,
+                Message::Forward {
+                    term_certificate: certificate.to_wire(),
+                    requests,
+                    is_escalated,
+                },
+            );
         }
     }
 
     pub(super) fn poll_requests(&mut self) {
         let now = self.now.monotonic;
         for request_id in self.ingress.remove_expired(now) {
-            let refusal = Refusal::Unavailable(format!("the request is undecided after the timeout of {REQUEST_TIMEOUT:?}"));
-            self.outbox.push_action(Action::Reply { request_id, result: Err(refusal) });
+            let refusal = Refusal::Unavailable(format!(
+                "the request is undecided after the timeout of {REQUEST_TIMEOUT:?}"
+            ));
+            self.outbox.push_action(Action::Reply {
+                request_id,
+                result: Err(refusal),
+            });
         }
-        self.ingress.poll_unproposed(self.stream.get_tip_table(), self.stream.get_tip_height(), now);
+        self.ingress.poll_unproposed(
+            self.stream.get_tip_table(),
+            self.stream.get_tip_height(),
+            now,
+        );
         if let Some(view) = self.acceptor.get_decided().get_view()
-            && self.ingress.get_awaited_height().is_some_and(|height| height <= view.get_height())
+            && self
+                .ingress
+                .get_awaited_height()
+                .is_some_and(|height| height <= view.get_height())
         {
             self.complete_requests(&view.clone(), true);
         }
@@ -86,7 +131,8 @@ impl Replica {
             let requests = self.ingress.take_escalations(&self.escalated, now);
             if !requests.is_empty() {
                 self.counters.escalated_request_count += requests.len() as u64;
-                self.outbox.multicast(self.cluster.get_all_nodes(), Message::Escalation(requests));
+                self.outbox
+                    .multicast(self.cluster.get_all_nodes(), Message::Escalation(requests));
             }
         }
         let requests = self.escalated.poll(self.stream.get_tip_table(), now);
@@ -96,16 +142,24 @@ impl Replica {
     /// Answers the requests that `view` dominates. If it is from the stream, their heights are known.
     pub(super) fn complete_requests(&mut self, view: &View, is_from_stream: bool) {
         let height = is_from_stream.then(|| view.get_height());
-        for request_id in self.ingress.remove_decided(view.get_table(), height, self.now.monotonic) {
+        for request_id in self
+            .ingress
+            .remove_decided(view.get_table(), height, self.now.monotonic)
+        {
             self.send_receipt(request_id, view.clone());
         }
     }
 
-    pub(super) fn handle_escalation(&mut self, sender: NodeIndex, requests: Vec<WireRequest>) -> Result<(), Misbehavior> {
+    pub(super) fn handle_escalation(
+        &mut self,
+        sender: NodeIndex,
+        requests: Vec<WireRequest>,
+    ) -> Result<(), Misbehavior> {
         let now = self.now.monotonic;
         let table = self.acceptor.get_decided().get_table();
-        let (admitted, redundant): (Vec<_>, Vec<_>) = requests.into_iter()
-            .partition(|request| self.escalated.admit_request(sender, request, now) && !request.is_dominated_by(table));
+        let (admitted, redundant): (Vec<_>, Vec<_>) = requests.into_iter().partition(|request| {
+            self.escalated.admit_request(sender, request, now) && !request.is_dominated_by(table)
+        });
         self.charge_peer(sender, count_request_bytes(&redundant));
         for request in self.verify_new_requests(admitted)? {
             self.escalated.insert(request, now, &mut self.rng);
@@ -114,11 +168,18 @@ impl Replica {
     }
 
     /// Verifies the requests that this node does not hold yet, as one batch. The order is not kept.
-    pub(super) fn verify_new_requests(&mut self, requests: Vec<WireRequest>) -> Result<Vec<Request>, curlew_types::Error> {
+    pub(super) fn verify_new_requests(
+        &mut self,
+        requests: Vec<WireRequest>,
+    ) -> Result<Vec<Request>, curlew_types::Error> {
         let (mut verified, mut unverified) = (Vec::new(), Vec::new());
         for request in requests {
             let id = request.get_id();
-            let held = self.ingress.get_request(&id).or_else(|| self.acceptor.get_pending().get(&id)).or_else(|| self.escalated.get_request(&id));
+            let held = self
+                .ingress
+                .get_request(&id)
+                .or_else(|| self.acceptor.get_pending().get(&id))
+                .or_else(|| self.escalated.get_request(&id));
             match held {
                 Some(held) => verified.push(held.clone()),
                 None => unverified.push(request),

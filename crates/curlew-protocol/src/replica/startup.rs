@@ -24,7 +24,11 @@ pub(super) struct Startup {
 
 impl Startup {
     pub fn new(now: Duration) -> Self {
-        Self { started_at: now, has_published: false, received_bytes: 0 }
+        Self {
+            started_at: now,
+            has_published: false,
+            received_bytes: 0,
+        }
     }
 }
 
@@ -35,10 +39,15 @@ impl Replica {
 
     /// Marks the disk as lost if `certificate` holds a vote that it has forgotten.
     pub(super) fn detect_old_disk(&mut self, certificate: &Certificate) {
-        if !self.fence.is_forgotten_vote(certificate.get_height(), certificate.get_signers()) {
+        if !self
+            .fence
+            .is_forgotten_vote(certificate.get_height(), certificate.get_signers())
+        {
             return;
         }
-        tracing::warn!("a certificate holds a vote above signed_height: the disk is old, waiting for the fence");
+        tracing::warn!(
+            "a certificate holds a vote above signed_height: the disk is old, waiting for the fence"
+        );
         self.fence.mark_lost();
         self.startup.has_published = false;
         self.outbox.persist_record(LogRecord::Lost(true));
@@ -46,40 +55,70 @@ impl Replica {
 
     pub(super) fn poll_startup(&mut self) {
         let now = self.now.monotonic;
-        let has_quorum_answered = self.links.get_responders().len() + 1 >= self.cluster.get_quorum();
+        let has_quorum_answered =
+            self.links.get_responders().len() + 1 >= self.cluster.get_quorum();
         // Before the first answer the height is stale, and the boot record would only be superseded.
         if !self.links.get_responders().is_empty() {
             self.advance_fence();
         }
 
-        let received_bytes = self.catch_up.get_progress().map_or(0, |progress| progress.received_bytes);
+        let received_bytes = self
+            .catch_up
+            .get_progress()
+            .map_or(0, |progress| progress.received_bytes);
         if std::mem::replace(&mut self.startup.received_bytes, received_bytes) < received_bytes {
             self.fence.postpone_cold_start(now);
         }
-        let awaited_since = self.certificates.iter_unadopted().next().map(|(_, verified_at)| *verified_at);
-        if has_quorum_answered && self.fence.is_cold_start_due(now) && awaited_since.is_none_or(|time| now >= time + DELIVERY_TIMEOUT) {
+        let awaited_since = self
+            .certificates
+            .iter_unadopted()
+            .next()
+            .map(|(_, verified_at)| *verified_at);
+        if has_quorum_answered
+            && self.fence.is_cold_start_due(now)
+            && awaited_since.is_none_or(|time| now >= time + DELIVERY_TIMEOUT)
+        {
             tracing::info!("cold start: no fresh certificate has arrived, voting from the disk");
             self.fence.start_cold();
         }
 
         let may_publish = match self.fence.get_role() {
             Role::Lost => false,
-            Role::Fenced => (has_quorum_answered && awaited_since.is_none()) || now >= self.startup.started_at + READ_TIMEOUT,
+            Role::Fenced => {
+                (has_quorum_answered && awaited_since.is_none())
+                    || now >= self.startup.started_at + READ_TIMEOUT
+            }
             Role::Voting => true,
         };
-        if may_publish && !self.startup.has_published && let Some(view) = self.acceptor.get_decided().get_view() {
+        if may_publish
+            && !self.startup.has_published
+            && let Some(view) = self.acceptor.get_decided().get_view()
+        {
             self.startup.has_published = true;
-            let adoption = Adoption { view: view.clone(), base: view.get_height(), change: Change::Requests(Vec::new()) };
-            self.outbox.push_after_sync(Effect::Action(Action::Publish(adoption)));
+            let adoption = Adoption {
+                view: view.clone(),
+                base: view.get_height(),
+                change: Change::Requests(Vec::new()),
+            };
+            self.outbox
+                .push_after_sync(Effect::Action(Action::Publish(adoption)));
         }
     }
 
     fn advance_fence(&mut self) {
         let node = self.config.node;
         let decided = self.acceptor.get_decided();
-        let decided_record = decided.get_table().get_boot_record(&self.cluster.get_node(node).identity_key);
-        let newest_height = self.certificates.get_newest_height().max(decided.get_height());
-        match self.fence.advance(decided_record, newest_height, &mut self.rng) {
+        let decided_record = decided
+            .get_table()
+            .get_boot_record(&self.cluster.get_node(node).identity_key);
+        let newest_height = self
+            .certificates
+            .get_newest_height()
+            .max(decided.get_height());
+        match self
+            .fence
+            .advance(decided_record, newest_height, &mut self.rng)
+        {
             Some(Step::Submit(record)) if Some(record) > decided_record => {
                 let request = sign_boot_request(&self.cluster, node, &*self.config.signer, record);
                 self.ingress.insert(request, false, self.now.monotonic);

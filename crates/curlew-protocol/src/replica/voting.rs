@@ -53,13 +53,17 @@ pub(super) struct Voting {
 
 impl Voting {
     pub fn new(node_count: usize) -> Self {
-        let proposals_per_second = Duration::from_secs(2).div_duration_f32(get_min_tick(node_count)) as usize;
+        let proposals_per_second =
+            Duration::from_secs(2).div_duration_f32(get_min_tick(node_count)) as usize;
         Self {
             has_backlog: false,
             aggregated_height: Height::default(),
             built_at: Duration::ZERO,
             proposal_rate: TokenBucket::new(proposals_per_second, MAX_PROPOSAL_COUNT),
-            uncertified_rate: TokenBucket::new(UNCERTIFIED_BYTES_PER_SECOND, UNCERTIFIED_BYTES_PER_SECOND),
+            uncertified_rate: TokenBucket::new(
+                UNCERTIFIED_BYTES_PER_SECOND,
+                UNCERTIFIED_BYTES_PER_SECOND,
+            ),
             last_nack: (0, Duration::ZERO),
             next_region_fetch_at: Duration::ZERO,
             next_proposer_fetch_at: Duration::ZERO,
@@ -68,11 +72,22 @@ impl Voting {
 }
 
 impl Replica {
-    pub(super) fn handle_proposal(&mut self, source: Source, proposal: Proposal) -> Result<(), Misbehavior> {
-        let Proposal { signed, term_certificate, certificate, batch } = proposal;
+    pub(super) fn handle_proposal(
+        &mut self,
+        source: Source,
+        proposal: Proposal,
+    ) -> Result<(), Misbehavior> {
+        let Proposal {
+            signed,
+            term_certificate,
+            certificate,
+            batch,
+        } = proposal;
         self.handle_term_certificate(term_certificate)?;
         if let Some(certificate) = certificate {
-            if !self.stream.can_build_on(signed.parent) && certificate.header.height >= signed.parent {
+            if !self.stream.can_build_on(signed.parent)
+                && certificate.header.height >= signed.parent
+            {
                 self.certificates.expedite_verification();
             }
             self.handle_held_certificate(source.origin, certificate);
@@ -83,17 +98,32 @@ impl Replica {
             self.voting.has_backlog = true;
         } else {
             // A second copy from the proposer or the aggregator is normal where both send batches.
-            let is_expected = self.proposals.get(signed.header.height).is_some_and(|stored| {
-                source.origin == stored.signed.proposer || stored.signed.aggregators.contains(source.origin)
-            });
+            let is_expected = self
+                .proposals
+                .get(signed.header.height)
+                .is_some_and(|stored| {
+                    source.origin == stored.signed.proposer
+                        || stored.signed.aggregators.contains(source.origin)
+                });
             let byte_count = batch.as_deref().map_or(0, count_request_bytes);
-            self.charge_redundant_bytes(source, if is_expected { byte_count / 64 } else { byte_count });
+            self.charge_redundant_bytes(
+                source,
+                if is_expected {
+                    byte_count / 64
+                } else {
+                    byte_count
+                },
+            );
         }
         Ok(())
     }
 
     /// Verifies a proposal. Returns whether it, or its batch, is new and belongs in the store.
-    fn check_proposal(&mut self, signed: &SignedProposal, batch: Option<&[WireRequest]>) -> Result<bool, Misbehavior> {
+    fn check_proposal(
+        &mut self,
+        signed: &SignedProposal,
+        batch: Option<&[WireRequest]>,
+    ) -> Result<bool, Misbehavior> {
         let (height, now) = (signed.header.height, self.now.monotonic);
         let reject = |cause| Err(Misbehavior::InvalidProposal { height, cause });
         let mut rate_cost = 0;
@@ -113,15 +143,26 @@ impl Replica {
             Some(stored) if stored.batch.is_some() || batch.is_none() => return Ok(false),
             Some(_) => {}
             None => {
-                let is_current = (height.epoch, height.term) == (self.cluster.get_epoch(), self.terms.get_term())
+                let is_current = (height.epoch, height.term)
+                    == (self.cluster.get_epoch(), self.terms.get_term())
                     && height > self.acceptor.get_decided().get_height();
-                let Some(proposer) = self.terms.get_proposer().filter(|proposer| is_current && !self.peer_quotas.is_banned(*proposer, now)) else {
+                let Some(proposer) = self
+                    .terms
+                    .get_proposer()
+                    .filter(|proposer| is_current && !self.peer_quotas.is_banned(*proposer, now))
+                else {
                     return Ok(false);
                 };
                 check_author(signed.proposer, proposer)?;
-                let has_extra_aggregator = !(signed.aggregators - self.cluster.get_all_nodes()).is_empty()
-                    || signed.aggregators.iter().any(|node| (signed.aggregators & self.get_region_members(node)).len() > 1);
-                if has_extra_aggregator || signed.parent >= height || signed.header.cluster_hash != self.cluster.get_hash() {
+                let has_extra_aggregator =
+                    !(signed.aggregators - self.cluster.get_all_nodes()).is_empty()
+                        || signed.aggregators.iter().any(|node| {
+                            (signed.aggregators & self.get_region_members(node)).len() > 1
+                        });
+                if has_extra_aggregator
+                    || signed.parent >= height
+                    || signed.header.cluster_hash != self.cluster.get_hash()
+                {
                     return reject("wrong aggregators, parent or cluster_hash");
                 }
                 self.counters.ed25519_verification_count += 1;
@@ -131,33 +172,66 @@ impl Replica {
             }
         }
         if let Some(batch) = batch {
-            if count_request_bytes(batch) > MAX_BATCH_BYTES || compute_batch_hash(batch.iter().map(WireRequest::get_id)) != signed.batch_hash {
+            if count_request_bytes(batch) > MAX_BATCH_BYTES
+                || compute_batch_hash(batch.iter().map(WireRequest::get_id)) != signed.batch_hash
+            {
                 return reject("the batch is oversized or does not match batch_hash");
             }
-            rate_cost += batch.iter().filter(|request| matches!(request.get_author(), Author::Node(_))).count() / BOOT_REQUESTS_PER_PROPOSAL;
+            rate_cost += batch
+                .iter()
+                .filter(|request| matches!(request.get_author(), Author::Node(_)))
+                .count()
+                / BOOT_REQUESTS_PER_PROPOSAL;
         }
         Ok(self.voting.proposal_rate.try_take(rate_cost, now))
     }
 
     /// Stores a verified proposal. As its aggregator, passes the batch on and starts collecting votes.
-    pub(super) fn store_proposal(&mut self, signed: &SignedProposal, batch: Option<Vec<WireRequest>>) {
+    pub(super) fn store_proposal(
+        &mut self,
+        signed: &SignedProposal,
+        batch: Option<Vec<WireRequest>>,
+    ) {
         let now = self.now.monotonic;
         if signed.aggregators.contains(self.config.node) {
             if batch.is_some() {
-                self.send_proposal(self.get_region_peers() - NodeSet::from_node(signed.proposer), signed, batch.clone());
+                self.send_proposal(
+                    self.get_region_peers() - NodeSet::from_node(signed.proposer),
+                    signed,
+                    batch.clone(),
+                );
             }
             self.voting.aggregated_height = self.voting.aggregated_height.max(signed.header.height);
-            let recipients = (signed.aggregators | NodeSet::from_node(signed.proposer)) & self.get_other_nodes();
-            self.aggregation.start_aggregating(signed.header, recipients, now);
+            let recipients =
+                (signed.aggregators | NodeSet::from_node(signed.proposer)) & self.get_other_nodes();
+            self.aggregation
+                .start_aggregating(signed.header, recipients, now);
         }
         self.proposals.insert(signed.clone(), batch, now);
     }
 
-    pub(super) fn send_proposal(&mut self, to: NodeSet, signed: &SignedProposal, batch: Option<Vec<WireRequest>>) {
-        let Some(term_certificate) = self.terms.get_certificate().map(|certificate| certificate.to_wire()) else { return };
+    pub(super) fn send_proposal(
+        &mut self,
+        to: NodeSet,
+        signed: &SignedProposal,
+        batch: Option<Vec<WireRequest>>,
+    ) {
+        let Some(term_certificate) = self
+            .terms
+            .get_certificate()
+            .map(|certificate| certificate.to_wire())
+        else {
+            return;
+        };
         let certificate = self.acceptor.get_decided().get_wire_certificate();
-        let proposal = Proposal { signed: signed.clone(), term_certificate, certificate, batch };
-        self.outbox.multicast(to, Message::Proposal(Box::new(proposal)));
+        let proposal = Proposal {
+            signed: signed.clone(),
+            term_certificate,
+            certificate,
+            batch,
+        };
+        self.outbox
+            .multicast(to, Message::Proposal(Box::new(proposal)));
     }
 
     pub(super) fn is_disk_behind(&self) -> bool {
@@ -171,13 +245,23 @@ impl Replica {
 
     /// Builds the next stored proposal: one per event, so that its vote leaves before the next build.
     pub(super) fn advance_stream(&mut self) {
-        self.voting.has_backlog = self.build_next_link() && self.proposals.find_next(&self.stream).is_some();
+        self.voting.has_backlog =
+            self.build_next_link() && self.proposals.find_next(&self.stream).is_some();
     }
 
     fn build_next_link(&mut self) -> bool {
-        let Some((signed, batch)) = self.proposals.find_next(&self.stream).filter(|_| !self.is_disk_behind()) else { return false };
+        let Some((signed, batch)) = self
+            .proposals
+            .find_next(&self.stream)
+            .filter(|_| !self.is_disk_behind())
+        else {
+            return false;
+        };
         if self.stream.get_byte_count() > UNMETERED_UNCERTIFIED_BYTES
-            && !self.voting.uncertified_rate.try_take(count_request_bytes(batch), self.now.monotonic)
+            && !self
+                .voting
+                .uncertified_rate
+                .try_take(count_request_bytes(batch), self.now.monotonic)
         {
             return false;
         }
@@ -215,19 +299,36 @@ impl Replica {
     }
 
     fn vote_for_tip(&mut self, signed: &SignedProposal) {
-        let Some(tip) = self.stream.get_tip() else { return };
+        let Some(tip) = self.stream.get_tip() else {
+            return;
+        };
         let (term, now) = (signed.header.height.term, self.now.monotonic);
         match self.acceptor.handle_proposal(&tip, &self.config) {
             Ok(vote) => {
                 self.counters.vote_count += 1;
                 let aggregator = signed.aggregators & self.get_region_members(self.config.node);
-                vote.send_after_sync(aggregator | NodeSet::from_node(signed.proposer), &mut self.outbox);
+                vote.send_after_sync(
+                    aggregator | NodeSet::from_node(signed.proposer),
+                    &mut self.outbox,
+                );
             }
-            Err(Rejection::NotSuperset(requests)) if (term, now) >= (self.voting.last_nack.0, self.voting.last_nack.1 + NACK_INTERVAL) => {
+            Err(Rejection::NotSuperset(requests))
+                if (term, now)
+                    >= (
+                        self.voting.last_nack.0,
+                        self.voting.last_nack.1 + NACK_INTERVAL,
+                    ) =>
+            {
                 self.counters.nack_count += 1;
                 self.voting.last_nack = (term, now);
                 let certificate = self.acceptor.get_decided().get_wire_certificate();
-                self.outbox.send(signed.proposer, Message::Nack { certificate, requests });
+                self.outbox.send(
+                    signed.proposer,
+                    Message::Nack {
+                        certificate,
+                        requests,
+                    },
+                );
             }
             Err(Rejection::NotSuperset(_) | Rejection::StaleHeight) => {}
         }
@@ -236,44 +337,86 @@ impl Replica {
     /// Fetches the proposals and batches that the stream lacks: from the region, then from the proposer.
     pub(super) fn poll_stream(&mut self) {
         let now = self.now.monotonic;
-        self.proposals.remove_expired(self.acceptor.get_decided().get_height(), now);
-        let Some(proposer) = self.terms.get_proposer().filter(|proposer| *proposer != self.config.node) else { return };
+        self.proposals
+            .remove_expired(self.acceptor.get_decided().get_height(), now);
+        let Some(proposer) = self
+            .terms
+            .get_proposer()
+            .filter(|proposer| *proposer != self.config.node)
+        else {
+            return;
+        };
         self.links.monitor_peer(proposer, now);
-        if self.proposals.find_next(&self.stream).is_some() || self.catch_up.get_progress().is_some_and(|progress| progress.is_bulk) {
+        if self.proposals.find_next(&self.stream).is_some()
+            || self
+                .catch_up
+                .get_progress()
+                .is_some_and(|progress| progress.is_bulk)
+        {
             return;
         }
         let after = self.stream.get_tip_height();
-        let build_fetch = |until| Message::FetchProposals { after, until, held: self.proposals.list_complete_heights(after, until) };
+        let build_fetch = |until| Message::FetchProposals {
+            after,
+            until,
+            held: self.proposals.list_complete_heights(after, until),
+        };
 
         if now >= self.voting.next_region_fetch_at
-            && let Some(until) = self.proposals.find_stalled_height(after, REGION_FETCH_TIMEOUT, now)
-            && let Some(peer) = (self.get_region_peers() & self.links.get_peers()).iter().choose(&mut self.rng)
+            && let Some(until) =
+                self.proposals
+                    .find_stalled_height(after, REGION_FETCH_TIMEOUT, now)
+            && let Some(peer) = (self.get_region_peers() & self.links.get_peers())
+                .iter()
+                .choose(&mut self.rng)
         {
             self.voting.next_region_fetch_at = now + REGION_FETCH_TIMEOUT;
             self.outbox.send(peer, build_fetch(until));
         }
 
         let is_bypassed = self.links.needs_bypass(proposer, now);
-        let is_stalled = self.proposals.find_stalled_height(after, REGION_FETCH_TIMEOUT, now).is_some();
+        let is_stalled = self
+            .proposals
+            .find_stalled_height(after, REGION_FETCH_TIMEOUT, now)
+            .is_some();
         if now >= self.voting.next_proposer_fetch_at && (is_stalled || is_bypassed) {
             // The transport repairs a lost packet in little more than one round trip.
             let timeout = self.links.estimate_round_trip(proposer) * 5 / 4 + REGION_FETCH_TIMEOUT;
             // An empty fetch around a cut link tells the proposer to answer on such a path.
-            if let Some(until) = self.proposals.find_stalled_height(after, timeout, now).or(is_bypassed.then_some(after)) {
+            if let Some(until) = self
+                .proposals
+                .find_stalled_height(after, timeout, now)
+                .or(is_bypassed.then_some(after))
+            {
                 self.voting.next_proposer_fetch_at = now + timeout;
                 self.outbox.send(proposer, build_fetch(until));
             }
         }
     }
 
-    pub(super) fn serve_proposals(&mut self, source: Source, after: Height, until: Height, held: &[Height]) -> Result<(), Misbehavior> {
+    pub(super) fn serve_proposals(
+        &mut self,
+        source: Source,
+        after: Height,
+        until: Height,
+        held: &[Height],
+    ) -> Result<(), Misbehavior> {
         if held.len() > MAX_PROPOSAL_COUNT {
-            return Err(Misbehavior::Malformed("a fetch lists more held proposals than a node stores"));
+            return Err(Misbehavior::Malformed(
+                "a fetch lists more held proposals than a node stores",
+            ));
         }
         self.charge_redundant_bytes(source, FETCH_COST_BYTES);
-        let served = self.proposals.serve_fetch(source.origin, after, until, held);
-        if let Some(proposer) = &mut self.proposer && !served.is_empty() && source.origin == source.peer {
-            proposer.aggregators.note_fetch(source.origin, self.now.monotonic);
+        let served = self
+            .proposals
+            .serve_fetch(source.origin, after, until, held);
+        if let Some(proposer) = &mut self.proposer
+            && !served.is_empty()
+            && source.origin == source.peer
+        {
+            proposer
+                .aggregators
+                .note_fetch(source.origin, self.now.monotonic);
         }
         for (signed, batch) in served {
             self.send_proposal(NodeSet::from_node(source.origin), &signed, Some(batch));

@@ -2,6 +2,7 @@
 
 mod config;
 mod error;
+pub mod storage;
 
 pub use config::NodeConfig;
 pub use error::Error;

@@ -2,8 +2,12 @@
 //!
 //! Nodes reuse [`ViewPublisher`] and [`GrpcServer`] to serve reads and subscriptions.
 
+mod error;
 mod publisher;
+mod relay;
 mod server;
 
+pub use error::{Error, Result};
 pub use publisher::ViewPublisher;
+pub use relay::{ForwardingTable, KernelConfig, Relay, RelayConfig, RouteMatch, run_edge};
 pub use server::{GrpcServer, ServerMetrics, ServerOptions};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arc_swap::ArcSwapOption;
-use curlew_types::{Adoption, View};
+use curlew_types::{Adoption, Change, View};
 use tokio::sync::mpsc;
 
 use crate::ServerMetrics;
@@ -60,5 +60,14 @@ impl ViewPublisher {
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_ADOPTION_COUNT);
         self.0.server_queue.store(Some(Arc::new(sender)));
         receiver
+    }
+}
+
+/// Builds an adoption that no earlier view leads to.
+pub(crate) fn build_initial_adoption(view: View) -> Adoption {
+    Adoption {
+        base: view.get_height(),
+        view,
+        change: Change::Requests(Vec::new()),
     }
 }

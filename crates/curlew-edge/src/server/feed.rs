@@ -15,7 +15,7 @@ use tonic::Status;
 use super::delta_cache::{DeltaCache, IDLE_TIMEOUT, SharedDelta};
 use super::transfers::Transfers;
 use super::{ServerMetrics, ServerOptions};
-use crate::ViewPublisher;
+use crate::publisher::{ViewPublisher, build_initial_adoption};
 
 /// How long a read waits for its `minimum_height`.
 const HEIGHT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -90,11 +90,7 @@ impl Feed {
         }
         // This view is new only if the queue did not exist yet or was full.
         if let Some(view) = published {
-            self.add_adoption(Adoption {
-                base: view.get_height(),
-                view,
-                change: Change::Requests(Vec::new()),
-            });
+            self.add_adoption(build_initial_adoption(view));
         }
     }
 

@@ -1,15 +1,22 @@
 //! One module per subcommand.
 
+mod edge;
+
 use clap::Subcommand;
 
 use crate::GlobalOptions;
 
 #[derive(Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Run an edge relay: a verified replica of the table that answers lookups
+    Edge(edge::EdgeArguments),
+}
 
 /// Runs `command`. No async runtime exists yet: a command that needs one calls [`block_on`].
 pub fn run_command(command: Command, options: &GlobalOptions) -> anyhow::Result<()> {
-    match command {}
+    match command {
+        Command::Edge(arguments) => edge::run_edge(arguments, options),
+    }
 }
 
 /// Runs `future` on a new runtime, and abandons the tasks that it leaves behind.

@@ -1,0 +1,43 @@
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("data_directory {} cannot be used: {reason}", directory.display())]
+    DataDirectory { directory: PathBuf, reason: String },
+    #[error("cannot listen on {address} for {protocol}: {cause}")]
+    Listen {
+        protocol: &'static str,
+        address: SocketAddr,
+        cause: io::Error,
+    },
+    #[error("cannot change kernel routing table {table_id}, which needs CAP_NET_ADMIN: {cause}")]
+    Kernel { table_id: u32, cause: io::Error },
+    #[error("{parameter} is {value}, expected {expected}")]
+    InvalidValue {
+        parameter: &'static str,
+        value: String,
+        expected: String,
+    },
+    #[error(transparent)]
+    Tls(#[from] curlew_client::tls::Error),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+impl Error {
+    pub(crate) fn from_invalid_value(
+        parameter: &'static str,
+        value: impl ToString,
+        expected: impl ToString,
+    ) -> Self {
+        Self::InvalidValue {
+            parameter,
+            value: value.to_string(),
+            expected: expected.to_string(),
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! Local next-hop health. A region that is cut off cannot commit reroutes, so it uses backups.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::ops::Deref;
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_table::Route;
+use parking_lot::Mutex;
+use tokio::net::TcpStream;
+use tokio::sync::watch;
+use tokio::time::{MissedTickBehavior, interval, timeout};
+
+use crate::{Error, Result};
+
+/// Most next hops that external checkers may hold down.
+const MAX_DOWN_REPORT_COUNT: usize = 65_536;
+/// With these values a next hop that stops answering is down within 800 ms.
+const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(300);
+const FAILURES_UNTIL_DOWN: u32 = 2;
+const SUCCESSES_UNTIL_UP: u32 = 5;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Checker {
+    External,
+    /// The built-in probe of this port.
+    Probe(u16),
+}
+
+/// The next hops that at least one checker reports as down.
+#[derive(Clone, Default)]
+pub(super) struct DownNextHops(Arc<BTreeSet<IpAddr>>);
+
+impl DownNextHops {
+    /// Lists the healthy next hops of `route` in their order, then the others.
+    pub fn order_next_hops(&self, route: &Route) -> impl Iterator<Item = IpAddr> {
+        let select = move |is_down| {
+            route
+                .get_next_hops()
+                .iter()
+                .copied()
+                .filter(move |next_hop| self.contains(next_hop) == is_down)
+        };
+        select(false).chain(select(true))
+    }
+}
+
+impl Deref for DownNextHops {
+    type Target = BTreeSet<IpAddr>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Health {
+    down_reports: Mutex<BTreeSet<(IpAddr, Checker)>>,
+    down_next_hops: watch::Sender<DownNextHops>,
+}
+
+impl Health {
+    pub fn get_down_next_hops(&self) -> DownNextHops {
+        self.down_next_hops.borrow().clone()
+    }
+
+    pub fn watch_down_next_hops(&self) -> watch::Receiver<DownNextHops> {
+        self.down_next_hops.subscribe()
+    }
+
+    pub fn report_next_hop(
+        &self,
+        next_hop: IpAddr,
+        checker: Checker,
+        is_healthy: bool,
+    ) -> Result<()> {
+        let mut reports = self.down_reports.lock();
+        let report = (next_hop, checker);
+        if reports.contains(&report) != is_healthy {
+            return Ok(());
+        }
+        if is_healthy {
+            reports.remove(&report);
+        } else if checker == Checker::External && reports.len() >= MAX_DOWN_REPORT_COUNT {
+            return Err(Error::from_invalid_value(
+                "the number of down next hops",
+                reports.len() + 1,
+                format!("at most {MAX_DOWN_REPORT_COUNT}"),
+            ));
+        } else {
+            reports.insert(report);
+        }
+        let is_down = reports
+            .range((next_hop, Checker::External)..)
+            .next()
+            .is_some_and(|(address, _)| *address == next_hop);
+        let has_changed = self
+            .down_next_hops
+            .send_if_modified(|DownNextHops(next_hops)| {
+                let next_hops = Arc::make_mut(next_hops);
+                if is_down {
+                    next_hops.insert(next_hop)
+                } else {
+                    next_hops.remove(&next_hop)
+                }
+            });
+        if has_changed {
+            tracing::info!(%next_hop, is_healthy, "next-hop health changed");
+        }
+        Ok(())
+    }
+
+    /// Checks, until it is cancelled, that `target` accepts TCP connections.
+    pub async fn probe_next_hop(&self, target: SocketAddr) -> io::Result<()> {
+        let mut ticks = interval(PROBE_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut is_healthy, mut contrary_result_count) = (true, 0);
+        loop {
+            ticks.tick().await;
+            let is_success = matches!(
+                timeout(PROBE_TIMEOUT, TcpStream::connect(target)).await,
+                Ok(Ok(_))
+            );
+            contrary_result_count = if is_success == is_healthy {
+                0
+            } else {
+                contrary_result_count + 1
+            };
+            if contrary_result_count
+                == if is_healthy {
+                    FAILURES_UNTIL_DOWN
+                } else {
+                    SUCCESSES_UNTIL_UP
+                }
+            {
+                (is_healthy, contrary_result_count) = (is_success, 0);
+                self.report_next_hop(target.ip(), Checker::Probe(target.port()), is_healthy)
+                    .map_err(io::Error::other)?;
+            }
+        }
+    }
+}

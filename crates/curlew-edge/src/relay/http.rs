@@ -1,0 +1,183 @@
+//! The relay's unauthenticated HTTP server.
+
+use std::io;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::rejection::JsonRejection;
+use axum::extract::{DefaultBodyLimit, Path};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::IntoResponse;
+use axum::routing::{get, put};
+use axum::{Extension, Json, Router};
+use curlew_types::View;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+use tower::Layer;
+
+use super::health::Checker;
+use super::metrics::encode_metrics;
+use super::{State, get_view_age};
+
+/// Further connections are closed at once.
+const MAX_CONNECTION_COUNT: usize = 512;
+/// A connection is closed after this long without a complete request header.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_BODY_BYTES: usize = 1024;
+const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+type SharedState = axum::extract::State<Arc<State>>;
+type Reply = (StatusCode, Json<Value>);
+
+/// Serves until it is cancelled.
+pub(super) async fn serve_http(mut listener: TcpListener, state: Arc<State>) -> io::Result<()> {
+    let router = Router::new()
+        .route("/v1/lookup/{address}", get(lookup_address))
+        .route("/v1/status", get(get_status))
+        .route("/v1/next-hops/{address}", put(report_next_hop))
+        .route("/ready", get(check_readiness))
+        .route("/metrics", get(get_metrics))
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .with_state(state);
+    let mut connections = JoinSet::new();
+    loop {
+        let (stream, peer_address) = axum::serve::Listener::accept(&mut listener).await;
+        while connections.try_join_next().is_some() {}
+        if connections.len() < MAX_CONNECTION_COUNT && stream.set_nodelay(true).is_ok() {
+            let service = TowerToHyperService::new(
+                Extension(peer_address.ip().to_canonical()).layer(router.clone()),
+            );
+            let mut builder = http1::Builder::new();
+            builder
+                .timer(TokioTimer::new())
+                .header_read_timeout(HEADER_TIMEOUT);
+            connections.spawn(builder.serve_connection(TokioIo::new(stream), service));
+        }
+    }
+}
+
+fn build_error(status: StatusCode, name: &str, message: impl ToString) -> Reply {
+    (
+        status,
+        Json(json!({ "error": name, "message": message.to_string() })),
+    )
+}
+
+/// Adds `height`, `age_ms` and `certificate`, which are null without a view.
+fn add_view((status, Json(mut fields)): Reply, view: Option<&View>) -> Reply {
+    fields["height"] = json!(view.map(View::get_height));
+    fields["age_ms"] = json!(view.map(|view| get_view_age(view).as_millis() as u64));
+    fields["certificate"] = json!(view.map(|view| view.get_certificate().as_wire()));
+    (status, Json(fields))
+}
+
+fn parse_address(text: &str) -> Result<IpAddr, Reply> {
+    text.parse().map_err(|_| {
+        build_error(
+            StatusCode::BAD_REQUEST,
+            "invalid_input",
+            format!("address is \"{text:.64}\", expected an IPv4 or IPv6 address"),
+        )
+    })
+}
+
+async fn lookup_address(state: SharedState, Path(text): Path<String>) -> Result<Reply, Reply> {
+    let address = parse_address(&text)?;
+    let table = state.get_forwarding_table().ok_or_else(|| {
+        build_error(
+            StatusCode::SERVICE_UNAVAILABLE,
+            "unavailable",
+            "the relay holds no view yet",
+        )
+    })?;
+    let reply = match table.lookup_address(address) {
+        Some(found) => {
+            let fields = json!({
+                "prefix": found.prefix,
+                "next_hops": found.route.get_next_hops(),
+                "metric": found.route.get_metric(),
+                "next_hop": found.next_hop,
+                "healthy": found.is_healthy,
+            });
+            (StatusCode::OK, Json(fields))
+        }
+        None => build_error(
+            StatusCode::NOT_FOUND,
+            "not_found",
+            format!("no route matches address {address}"),
+        ),
+    };
+    Ok(add_view(reply, Some(table.get_view())))
+}
+
+async fn get_status(state: SharedState) -> Reply {
+    let (view, follower) = (
+        state.publisher.get_view(),
+        state.follower_status.borrow().clone(),
+    );
+    let fields = json!({
+        "ready": state.check_readiness().is_ok(),
+        "route_count": view.as_ref().map(|view| view.get_table().get_route_count()),
+        "source": follower.source.map(|source| source.to_string()),
+        "last_error": follower.last_error,
+        "down_next_hops": *state.health.get_down_next_hops(),
+        "subscriber_count": state.publisher.get_metrics().subscribers.get(),
+        "kernel_route_count": state.metrics.kernel_routes.get(),
+        "kernel_pending_count": state.metrics.kernel_pending_routes.get(),
+    });
+    add_view((StatusCode::OK, Json(fields)), view.as_ref())
+}
+
+async fn check_readiness(state: SharedState) -> Reply {
+    let reply = match state.check_readiness() {
+        Ok(()) => (StatusCode::OK, Json(json!({}))),
+        Err(message) => build_error(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message),
+    };
+    add_view(reply, state.publisher.get_view().as_ref())
+}
+
+async fn get_metrics(state: SharedState) -> impl IntoResponse {
+    (
+        [(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)],
+        encode_metrics(&state),
+    )
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct HealthReport {
+    healthy: bool,
+}
+
+/// A report redirects traffic, so only local programs may send one. A browser sends `Origin`.
+async fn report_next_hop(
+    state: SharedState,
+    Extension(peer_address): Extension<IpAddr>,
+    Path(text): Path<String>,
+    headers: HeaderMap,
+    report: Result<Json<HealthReport>, JsonRejection>,
+) -> Result<Json<Value>, Reply> {
+    if !peer_address.is_loopback() || headers.contains_key(header::ORIGIN) {
+        let message = format!(
+            "the report is from {peer_address}, expected a loopback address and no Origin header"
+        );
+        return Err(build_error(StatusCode::FORBIDDEN, "unauthorized", message));
+    }
+    let next_hop = parse_address(&text)?;
+    let report = report.map_err(|rejection| {
+        build_error(rejection.status(), "invalid_input", rejection.body_text())
+    })?;
+    state
+        .health
+        .report_next_hop(next_hop, Checker::External, report.healthy)
+        .map_err(|error| build_error(StatusCode::TOO_MANY_REQUESTS, "overloaded", error))?;
+    Ok(Json(
+        json!({ "next_hop": next_hop, "healthy": !state.health.get_down_next_hops().contains(&next_hop) }),
+    ))
+}

@@ -1,0 +1,379 @@
+//! Keeps a Linux routing table equal to the view, with each route's first usable next hop.
+
+mod netlink;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::net::{IpAddr, Ipv4Addr};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_table::{Prefix, Record, Route, Table};
+use futures::StreamExt;
+use futures::future::{OptionFuture, join_all};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep_until};
+use tokio_util::sync::CancellationToken;
+
+use self::netlink::{Gateways, Netlink, watch_interfaces};
+use super::State;
+use super::health::DownNextHops;
+use crate::{Error, Result};
+
+/// Most netlink requests in flight. Their acknowledgements must fit the socket's receive buffer.
+const BATCH_SIZE: usize = 64;
+/// Interval of audits, which retry rejected routes and undo other programs' changes to the relay's.
+const AUDIT_INTERVAL: Duration = Duration::from_secs(60);
+/// Delay of an audit after an interface change, which comes as a burst, or after a failed audit.
+const AUDIT_DELAY: Duration = Duration::from_millis(100);
+/// Shortest time between two logged netlink errors.
+const ERROR_LOG_INTERVAL: Duration = Duration::from_secs(10);
+/// Lower protocol numbers mark the routes of the kernel and of administrators.
+const MIN_PROTOCOL: u8 = 5;
+
+/// The relay owns exactly the kernel routes that have all three values.
+#[derive(Clone, Copy, Debug)]
+pub struct KernelConfig {
+    /// 254 is the main table.
+    pub table_id: u32,
+    pub protocol: u8,
+    /// The metric of `ip route`. Another program's route with a lower one takes precedence.
+    pub priority: u32,
+}
+
+impl KernelConfig {
+    /// Not assigned in `rt_protos`.
+    pub const DEFAULT_PROTOCOL: u8 = 203;
+    /// Above the defaults of DHCP clients and router advertisements.
+    pub const DEFAULT_PRIORITY: u32 = 2030;
+
+    pub fn new(table_id: u32) -> Self {
+        Self {
+            table_id,
+            protocol: Self::DEFAULT_PROTOCOL,
+            priority: Self::DEFAULT_PRIORITY,
+        }
+    }
+
+    /// The kernel reads 0 as a default or a wildcard.
+    fn check_values(&self) -> Result<()> {
+        for (parameter, value, minimum) in [
+            ("kernel table", self.table_id, 1),
+            ("kernel protocol", self.protocol.into(), MIN_PROTOCOL.into()),
+            ("kernel metric", self.priority, 1),
+        ] {
+            if value < minimum {
+                return Err(Error::from_invalid_value(
+                    parameter,
+                    value,
+                    format!("at least {minimum}"),
+                ));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Checks the permission to change routes, and returns the completion of the synchronizing thread.
+pub(super) async fn start_synchronizer(
+    config: KernelConfig,
+    state: Arc<State>,
+    shutdown: CancellationToken,
+) -> Result<impl Future<Output = io::Result<()>>> {
+    config.check_values()?;
+    let unroutable_prefix = Prefix::from(IpAddr::V4(Ipv4Addr::UNSPECIFIED));
+    let permission = Netlink::open(config)?.delete_route(unroutable_prefix).await;
+    permission.map_err(|cause| Error::Kernel {
+        table_id: config.table_id,
+        cause,
+    })?;
+    let thread = spawn_thread("kernel", async move || {
+        let synchronizer = Synchronizer::new(config, state)?;
+        shutdown
+            .run_until_cancelled(synchronizer.synchronize_routes())
+            .await
+            .unwrap_or(Ok(()))
+    })?;
+    Ok(async { thread.await.map_err(io::Error::other)? })
+}
+
+/// Runs `body` on its own thread and runtime: the kernel does a request's work inside `sendmsg`.
+fn spawn_thread<T: Send + 'static>(
+    name: &str,
+    body: impl AsyncFnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<oneshot::Receiver<io::Result<T>>> {
+    let (sender, receiver) = oneshot::channel();
+    std::thread::Builder::new()
+        .name(name.into())
+        .spawn(move || {
+            let runtime = tokio::runtime::Builder::new_current_thread()
+                .enable_all()
+                .build();
+            sender
+                .send(runtime.and_then(|runtime| runtime.block_on(body())))
+                .ok();
+        })?;
+    Ok(receiver)
+}
+
+/// What the kernel should hold.
+#[derive(Clone, Default)]
+struct Target {
+    table: Table,
+    down_next_hops: DownNextHops,
+}
+
+impl Target {
+    /// In order of preference. Linux has no IPv6 route through an IPv4 gateway.
+    fn list_gateways(&self, prefix: Prefix, route: &Route) -> impl Iterator<Item = IpAddr> {
+        self.down_next_hops
+            .order_next_hops(route)
+            .filter(move |gateway| gateway.is_ipv6() || prefix.get_address().is_ipv4())
+    }
+
+    fn find_differences(&self, installed: &Gateways) -> BTreeSet<Prefix> {
+        let mut installed = installed.iter().peekable();
+        let mut differences = Vec::new();
+        for (prefix, route) in self.table.iter_routes() {
+            while let Some((extra_prefix, _)) = installed.next_if(|(other, _)| **other < prefix) {
+                differences.push(*extra_prefix);
+            }
+            let gateway = installed
+                .next_if(|(other, _)| **other == prefix)
+                .map(|(_, gateway)| *gateway);
+            if gateway != self.list_gateways(prefix, &route).next() {
+                differences.push(prefix);
+            }
+        }
+        differences
+            .into_iter()
+            .chain(installed.map(|(prefix, _)| *prefix))
+            .collect()
+    }
+}
+
+/// The relay's routes as the kernel lists them, and the prefixes in which they differ from a target.
+type Audit = (Gateways, BTreeSet<Prefix>);
+
+/// Why a prefix waits, in order of urgency.
+enum Reason {
+    NextHopDown,
+    ViewChanged,
+    Repair,
+}
+
+struct Synchronizer {
+    config: KernelConfig,
+    state: Arc<State>,
+    netlink: Netlink,
+    target: Target,
+    /// `None` until the first audit has ended.
+    installed: Option<Gateways>,
+    /// By [`Reason`]. A set holds a prefix once however often it changes.
+    pending: [BTreeSet<Prefix>; 3],
+    audit: Option<oneshot::Receiver<io::Result<Audit>>>,
+    /// Prefixes written since the running audit started. Its result is outdated for them.
+    written_during_audit: BTreeSet<Prefix>,
+    audit_at: Instant,
+    error_log_at: Instant,
+}
+
+impl Synchronizer {
+    fn new(config: KernelConfig, state: Arc<State>) -> io::Result<Self> {
+        Ok(Self {
+            config,
+            state,
+            netlink: Netlink::open(config)?,
+            target: Target::default(),
+            installed: None,
+            pending: Default::default(),
+            audit: None,
+            written_during_audit: BTreeSet::new(),
+            audit_at: Instant::now(),
+            error_log_at: Instant::now(),
+        })
+    }
+
+    async fn synchronize_routes(mut self) -> io::Result<()> {
+        // Without a view, the routes of the previous run keep forwarding.
+        let mut views = self.state.views.subscribe();
+        let first_view = views
+            .wait_for(Option::is_some)
+            .await
+            .map_err(io::Error::other)?
+            .clone();
+        let mut health = self.state.health.watch_down_next_hops();
+        self.target = Target {
+            table: first_view
+                .map(|view| view.get_table().clone())
+                .unwrap_or_default(),
+            down_next_hops: health.borrow_and_update().clone(),
+        };
+        let mut interface_changes = pin!(watch_interfaces()?);
+        loop {
+            let pending_count: usize = self.pending.iter().map(BTreeSet::len).sum();
+            self.state
+                .metrics
+                .kernel_pending_routes
+                .set(pending_count as i64);
+            self.state
+                .metrics
+                .kernel_routes
+                .set(self.installed.as_ref().map_or(0, Gateways::len) as i64);
+            tokio::select! {
+                biased;
+                Ok(()) = health.changed() => {
+                    let down_next_hops = health.borrow_and_update().clone();
+                    self.change_health(down_next_hops);
+                }
+                Ok(()) = views.changed() => {
+                    let view = views.borrow_and_update().clone();
+                    view.into_iter().for_each(|view| self.change_table(view.get_table()));
+                }
+                Some(result) = OptionFuture::from(self.audit.as_mut()) => self.finish_audit(result.map_err(io::Error::other)?),
+                () = sleep_until(self.audit_at), if self.audit.is_none() => self.start_audit()?,
+                Some(()) = interface_changes.next() => self.schedule_audit(),
+                () = async {}, if pending_count > 0 && self.installed.is_some() => self.write_batch().await,
+            }
+        }
+    }
+
+    fn change_health(&mut self, down_next_hops: DownNextHops) {
+        let previous = std::mem::replace(&mut self.target.down_next_hops, down_next_hops.clone());
+        if !down_next_hops.is_subset(&previous) {
+            let routes = self
+                .installed
+                .iter()
+                .flatten()
+                .filter(|(_, gateway)| down_next_hops.contains(gateway));
+            self.pending[Reason::NextHopDown as usize]
+                .append(&mut routes.map(|(prefix, _)| *prefix).collect());
+        }
+        // Only a scan of the view finds the routes that prefer a recovered next hop.
+        if !previous.is_subset(&down_next_hops) || self.installed.is_none() {
+            self.schedule_audit();
+        }
+    }
+
+    fn change_table(&mut self, table: &Table) {
+        for record in table.diff(&self.target.table).iter() {
+            if let Record::Route(prefix, _) = record {
+                self.pending[Reason::ViewChanged as usize].insert(prefix);
+            }
+        }
+        self.target.table = table.clone();
+    }
+
+    fn schedule_audit(&mut self) {
+        self.audit_at = self.audit_at.min(Instant::now() + AUDIT_DELAY);
+    }
+
+    fn start_audit(&mut self) -> io::Result<()> {
+        let (config, target) = (self.config, self.target.clone());
+        self.audit_at = Instant::now() + AUDIT_INTERVAL;
+        self.audit = Some(spawn_thread("kernel-audit", async move || {
+            let gateways = Netlink::open(config)?.list_gateways().await?;
+            let differences = target.find_differences(&gateways);
+            Ok((gateways, differences))
+        })?);
+        Ok(())
+    }
+
+    fn finish_audit(&mut self, result: io::Result<Audit>) {
+        self.audit = None;
+        let written_prefixes = std::mem::take(&mut self.written_during_audit);
+        match result {
+            Ok((mut gateways, differences)) => {
+                for prefix in written_prefixes {
+                    set_gateway(&mut gateways, prefix, self.get_gateway(prefix));
+                }
+                self.installed = Some(gateways);
+                self.pending[Reason::Repair as usize] = differences;
+            }
+            Err(error) => {
+                self.report_error(format!("cannot list the routes: {error}"));
+                self.schedule_audit();
+            }
+        }
+    }
+
+    async fn write_batch(&mut self) {
+        let prefixes: BTreeSet<Prefix> =
+            std::iter::from_fn(|| self.pending.iter_mut().find_map(BTreeSet::pop_first))
+                .take(BATCH_SIZE)
+                .collect();
+        let results = join_all(prefixes.iter().map(|prefix| self.write_prefix(*prefix))).await;
+        for (prefix, (gateway, error)) in prefixes.into_iter().zip(results) {
+            if set_gateway(self.installed.get_or_insert_default(), prefix, gateway) != gateway
+                && self.audit.is_some()
+            {
+                self.written_during_audit.insert(prefix);
+            }
+            if let Some(error) = error {
+                self.report_error(error);
+            }
+        }
+    }
+
+    /// Installs the first gateway that the kernel accepts, or else deletes the route: an outdated
+    /// one misdelivers traffic. Returns the gateway that `prefix` has afterward, and the last error.
+    async fn write_prefix(&self, prefix: Prefix) -> (Option<IpAddr>, Option<String>) {
+        let installed = self.get_gateway(prefix);
+        let route = self
+            .target
+            .table
+            .get_entry(&prefix)
+            .and_then(|entry| entry.route);
+        let mut last_error = None;
+        for gateway in route
+            .iter()
+            .flat_map(|route| self.target.list_gateways(prefix, route))
+        {
+            if installed == Some(gateway) {
+                return (installed, last_error);
+            }
+            match self
+                .netlink
+                .write_route(prefix, gateway, installed.is_some())
+                .await
+            {
+                Ok(()) => return (Some(gateway), last_error),
+                Err(error) => {
+                    last_error = Some(format!("cannot route {prefix} via {gateway}: {error}"))
+                }
+            }
+        }
+        if installed.is_some()
+            && let Err(error) = self.netlink.delete_route(prefix).await
+        {
+            return (installed, Some(format!("cannot delete {prefix}: {error}")));
+        }
+        (None, last_error)
+    }
+
+    fn get_gateway(&self, prefix: Prefix) -> Option<IpAddr> {
+        self.installed.as_ref()?.get(&prefix).copied()
+    }
+
+    fn report_error(&mut self, error: String) {
+        let error_count = self.state.metrics.kernel_errors.inc() + 1;
+        if Instant::now() >= self.error_log_at {
+            self.error_log_at = Instant::now() + ERROR_LOG_INTERVAL;
+            tracing::warn!(
+                table_id = self.config.table_id,
+                error,
+                error_count,
+                "a netlink request failed"
+            );
+        }
+    }
+}
+
+/// Returns the previous gateway.
+fn set_gateway(gateways: &mut Gateways, prefix: Prefix, gateway: Option<IpAddr>) -> Option<IpAddr> {
+    match gateway {
+        Some(gateway) => gateways.insert(prefix, gateway),
+        None => gateways.remove(&prefix),
+    }
+}

@@ -1,0 +1,133 @@
+//! Netlink requests for the relay's own routes: those with its table, protocol and priority.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
+use curlew_table::Prefix;
+use futures::{Stream, StreamExt, TryStreamExt};
+use rtnetlink::packet_route::AddressFamily;
+use rtnetlink::packet_route::route::{RouteAddress, RouteAttribute, RouteMessage, RouteVia};
+use rtnetlink::{Handle, MulticastGroup, RouteMessageBuilder};
+use rustix::io::Errno;
+
+use super::KernelConfig;
+
+/// The gateway of each of the relay's kernel routes.
+pub(super) type Gateways = BTreeMap<Prefix, IpAddr>;
+
+pub(super) struct Netlink {
+    handle: Handle,
+    config: KernelConfig,
+}
+
+impl Netlink {
+    pub fn open(config: KernelConfig) -> io::Result<Self> {
+        let (connection, handle, _) = rtnetlink::new_connection()?;
+        tokio::spawn(connection);
+        Ok(Self { handle, config })
+    }
+
+    /// Without `is_replacement`, fails if another program has a route with this prefix and priority.
+    pub async fn write_route(
+        &self,
+        prefix: Prefix,
+        gateway: IpAddr,
+        is_replacement: bool,
+    ) -> io::Result<()> {
+        let (routes, message) = (
+            self.handle.route(),
+            self.build_route(prefix).gateway(gateway).build(),
+        );
+        let request = if is_replacement {
+            routes.replace(message)
+        } else {
+            routes.add(message)
+        };
+        request.execute().await.map_err(convert_error)
+    }
+
+    /// Succeeds if the relay has no route to `prefix`.
+    pub async fn delete_route(&self, prefix: Prefix) -> io::Result<()> {
+        let request = self.handle.route().del(self.build_route(prefix).build());
+        match request.execute().await.map_err(convert_error) {
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::SRCH) => Ok(()),
+            result => result,
+        }
+    }
+
+    pub async fn list_gateways(&self) -> io::Result<Gateways> {
+        let mut gateways = Vec::new();
+        for (family, unspecified) in [
+            (AddressFamily::Inet, IpAddr::V4(Ipv4Addr::UNSPECIFIED)),
+            (AddressFamily::Inet6, IpAddr::V6(Ipv6Addr::UNSPECIFIED)),
+        ] {
+            let dump = self
+                .handle
+                .route()
+                .dump()
+                .match_family(family)
+                .match_table(self.config.table_id)
+                .match_protocol(self.config.protocol.into());
+            let mut messages = std::pin::pin!(dump.execute());
+            while let Some(message) = messages.try_next().await.map_err(convert_error)? {
+                gateways.extend(self.parse_route(&message, unspecified));
+            }
+        }
+        Ok(gateways.into_iter().collect())
+    }
+
+    fn build_route(&self, prefix: Prefix) -> RouteMessageBuilder<IpAddr> {
+        RouteMessageBuilder::<IpAddr>::new_static()
+            .table_id(self.config.table_id)
+            .protocol(self.config.protocol.into())
+            .priority(self.config.priority)
+            .destination_prefix(prefix.get_address(), prefix.get_length())
+    }
+
+    /// A default route has no destination attribute, and keeps `destination`.
+    fn parse_route(
+        &self,
+        message: &RouteMessage,
+        mut destination: IpAddr,
+    ) -> Option<(Prefix, IpAddr)> {
+        let (mut gateway, mut priority) = (destination, 0);
+        for attribute in &message.attributes {
+            match *attribute {
+                RouteAttribute::Destination(RouteAddress::Inet(address)) => {
+                    destination = address.into()
+                }
+                RouteAttribute::Destination(RouteAddress::Inet6(address)) => {
+                    destination = address.into()
+                }
+                RouteAttribute::Gateway(RouteAddress::Inet(address)) => gateway = address.into(),
+                RouteAttribute::Gateway(RouteAddress::Inet6(address))
+                | RouteAttribute::Via(RouteVia::Inet6(address)) => gateway = address.into(),
+                RouteAttribute::Priority(value) => priority = value,
+                _ => {}
+            }
+        }
+        let prefix = Prefix::new(destination, message.header.destination_prefix_length).ok()?;
+        (priority == self.config.priority).then_some((prefix, gateway))
+    }
+}
+
+/// Yields at each change of a link or an address. Such a change can remove routes without any route
+/// notification, or make a gateway reachable.
+pub(super) fn watch_interfaces() -> io::Result<impl Stream<Item = ()>> {
+    let groups = [
+        MulticastGroup::Link,
+        MulticastGroup::Ipv4Ifaddr,
+        MulticastGroup::Ipv6Ifaddr,
+    ];
+    let (connection, _, messages) = rtnetlink::new_multicast_connection(&groups)?;
+    tokio::spawn(connection);
+    Ok(messages.map(drop))
+}
+
+fn convert_error(error: rtnetlink::Error) -> io::Error {
+    match error {
+        rtnetlink::Error::NetlinkError(message) => message.to_io(),
+        error => io::Error::other(error),
+    }
+}

@@ -1,0 +1,301 @@
+//! Starts and stops an edge relay.
+
+mod forwarding;
+mod health;
+mod http;
+mod installer;
+mod kernel;
+mod metrics;
+mod store;
+
+use std::io::{self, Write};
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_client::follower::{Follower, FollowerConfig, FollowerStatus};
+use curlew_client::{Connector, get_unix_time_us, tls};
+use curlew_types::View;
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio_util::sync::CancellationToken;
+use tonic::service::Routes;
+
+pub use self::forwarding::{ForwardingTable, RouteMatch};
+use self::health::{Checker, Health};
+use self::installer::Installer;
+pub use self::kernel::KernelConfig;
+use self::metrics::RelayMetrics;
+use self::store::Store;
+use crate::{Error, GrpcServer, Result, ServerOptions, ViewPublisher};
+
+#[derive(Clone)]
+pub struct RelayConfig {
+    pub follower: FollowerConfig,
+    /// Holds the view across restarts. It is created if needed, and locked.
+    pub data_directory: PathBuf,
+    /// Address of the unauthenticated HTTP server.
+    pub http_listen: Option<SocketAddr>,
+    /// Address at which other relays can follow this one.
+    pub grpc_listen: Option<SocketAddr>,
+    /// With an older view the readiness check fails. Lookups go on.
+    pub max_age: Duration,
+    /// Each address is a next hop, which is healthy while its TCP port accepts connections.
+    pub probes: Vec<SocketAddr>,
+    /// Keeps a Linux routing table equal to the view.
+    pub kernel: Option<KernelConfig>,
+}
+
+impl RelayConfig {
+    /// Longer than a proposer change followed by a change of source.
+    pub const DEFAULT_MAX_AGE: Duration = Duration::from_secs(5);
+
+    /// A relay with no listener, probe or kernel table.
+    pub fn new(connector: Connector, data_directory: impl Into<PathBuf>) -> Self {
+        Self {
+            follower: FollowerConfig::new(connector),
+            data_directory: data_directory.into(),
+            http_listen: None,
+            grpc_listen: None,
+            max_age: Self::DEFAULT_MAX_AGE,
+            probes: Vec::new(),
+            kernel: None,
+        }
+    }
+}
+
+/// What the tasks of one relay share.
+struct State {
+    views: watch::Sender<Option<View>>,
+    publisher: ViewPublisher,
+    health: Health,
+    follower_status: watch::Receiver<FollowerStatus>,
+    metrics: RelayMetrics,
+    max_age: Duration,
+}
+
+impl State {
+    fn get_forwarding_table(&self) -> Option<ForwardingTable> {
+        Some(ForwardingTable::new(
+            self.publisher.get_view()?,
+            self.health.get_down_next_hops(),
+        ))
+    }
+
+    fn check_readiness(&self) -> Result<(), String> {
+        let age = get_view_age(
+            &self
+                .publisher
+                .get_view()
+                .ok_or("the relay holds no view yet")?,
+        );
+        if age > self.max_age {
+            return Err(format!(
+                "view age is {} ms, expected at most max_age {} ms",
+                age.as_millis(),
+                self.max_age.as_millis()
+            ));
+        }
+        Ok(())
+    }
+}
+
+fn get_view_age(view: &View) -> Duration {
+    view.get_certificate().get_age(get_unix_time_us())
+}
+
+/// A running relay. Dropping it stops its tasks without waiting for them. Kernel routes stay.
+pub struct Relay {
+    state: Arc<State>,
+    http_address: Option<SocketAddr>,
+    grpc_server: Option<(GrpcServer, SocketAddr)>,
+    tasks: JoinSet<io::Result<()>>,
+    shutdown: CancellationToken,
+}
+
+impl Relay {
+    /// Returns once the stored view, if any, is served. It does not wait for a node.
+    pub async fn start(config: RelayConfig) -> Result<Self> {
+        let connector = config.follower.get_connector().clone();
+        let http_listener = bind_listener("HTTP", config.http_listen).await?;
+        let grpc_listener = bind_listener("gRPC", config.grpc_listen).await?;
+        let cluster = Arc::clone(connector.get_cluster());
+        let store = spawn_blocking(move || Store::open(&config.data_directory, &cluster))
+            .await
+            .map_err(io::Error::from)??;
+
+        let follower = Follower::start(config.follower, store.get_view().cloned());
+        let state = Arc::new(State {
+            views: watch::Sender::new(None),
+            publisher: ViewPublisher::new(),
+            health: Health::default(),
+            follower_status: follower.watch_status(),
+            metrics: RelayMetrics::default(),
+            max_age: config.max_age,
+        });
+        let mut relay = Self {
+            state: Arc::clone(&state),
+            http_address: None,
+            grpc_server: None,
+            tasks: JoinSet::new(),
+            shutdown: CancellationToken::new(),
+        };
+
+        if let Some(kernel) = config.kernel {
+            let synchronizer =
+                kernel::start_synchronizer(kernel, Arc::clone(&state), relay.shutdown.clone());
+            relay.tasks.spawn(synchronizer.await?);
+        }
+        if let Some((listener, address)) = grpc_listener {
+            let tls_config =
+                tls::build_server_config(connector.get_cluster(), connector.get_credential())?;
+            let server = GrpcServer::start(
+                listener.into_std()?,
+                tls_config,
+                &state.publisher,
+                Routes::default(),
+                ServerOptions::default(),
+            )?;
+            relay.grpc_server = Some((server, address));
+        }
+        let installer = Installer::new(Arc::clone(&state), store).await?;
+        relay
+            .tasks
+            .spawn(installer.install_views(follower, relay.shutdown.clone()));
+        relay.spawn_task(log_source_changes(state.follower_status.clone()));
+        for target in config.probes {
+            let state = Arc::clone(&state);
+            relay.spawn_task(async move { state.health.probe_next_hop(target).await });
+        }
+        if let Some((listener, address)) = http_listener {
+            relay.spawn_task(http::serve_http(listener, state));
+            relay.http_address = Some(address);
+        }
+        Ok(relay)
+    }
+
+    /// The installed view, which is on disk.
+    pub fn get_view(&self) -> Option<View> {
+        self.state.publisher.get_view()
+    }
+
+    /// Changes at each install.
+    pub fn watch_views(&self) -> watch::Receiver<Option<View>> {
+        self.state.views.subscribe()
+    }
+
+    /// The installed view with the current next-hop health. Get a new one for each batch of lookups.
+    pub fn get_forwarding_table(&self) -> Option<ForwardingTable> {
+        self.state.get_forwarding_table()
+    }
+
+    /// Reports the result of an external health check. It holds until the next report or a restart.
+    pub fn report_next_hop(&self, next_hop: IpAddr, is_healthy: bool) -> Result<()> {
+        self.state
+            .health
+            .report_next_hop(next_hop, Checker::External, is_healthy)
+    }
+
+    pub fn get_follower_status(&self) -> FollowerStatus {
+        self.state.follower_status.borrow().clone()
+    }
+
+    pub fn get_http_address(&self) -> Option<SocketAddr> {
+        self.http_address
+    }
+
+    pub fn get_grpc_address(&self) -> Option<SocketAddr> {
+        self.grpc_server.as_ref().map(|(_, address)| *address)
+    }
+
+    /// Returns once the data directory is unlocked.
+    pub async fn stop(mut self) {
+        self.shutdown.cancel();
+        while self.tasks.join_next().await.is_some() {}
+    }
+
+    fn spawn_task(&mut self, task: impl Future<Output = io::Result<()>> + Send + 'static) {
+        let task = self.shutdown.clone().run_until_cancelled_owned(task);
+        self.tasks.spawn(async { task.await.unwrap_or(Ok(())) });
+    }
+}
+
+impl Drop for Relay {
+    fn drop(&mut self) {
+        self.shutdown.cancel();
+    }
+}
+
+/// Runs a relay until SIGTERM or SIGINT, or until one of its tasks fails.
+///
+/// Once all ports are bound, one line that starts with `listening` goes to standard output.
+pub async fn run_edge(config: RelayConfig) -> Result<()> {
+    let (mut terminate, mut interrupt) = (
+        signal(SignalKind::terminate())?,
+        signal(SignalKind::interrupt())?,
+    );
+    let mut relay = Relay::start(config).await?;
+    let addresses = [
+        ("http", relay.get_http_address()),
+        ("grpc", relay.get_grpc_address()),
+    ];
+    let addresses: String = addresses
+        .into_iter()
+        .filter_map(|(name, address)| Some(format!(" {name}={}", address?)))
+        .collect();
+    writeln!(io::stdout(), "listening{addresses}").ok();
+    tokio::select! {
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+        Some(result) = relay.tasks.join_next() => result.map_err(io::Error::from)??,
+    }
+    relay.stop().await;
+    Ok(())
+}
+
+async fn bind_listener(
+    protocol: &'static str,
+    address: Option<SocketAddr>,
+) -> Result<Option<(TcpListener, SocketAddr)>> {
+    let Some(address) = address else {
+        return Ok(None);
+    };
+    let listener = TcpListener::bind(address)
+        .await
+        .map_err(|cause| Error::Listen {
+            protocol,
+            address,
+            cause,
+        })?;
+    let bound_address = listener.local_addr()?;
+    Ok(Some((listener, bound_address)))
+}
+
+/// Fails only if the follower's task has ended.
+async fn log_source_changes(mut statuses: watch::Receiver<FollowerStatus>) -> io::Result<()> {
+    let mut logged = FollowerStatus::default();
+    loop {
+        let has_changed = |status: &FollowerStatus| {
+            status.source != logged.source || status.last_error != logged.last_error
+        };
+        let status = statuses
+            .wait_for(has_changed)
+            .await
+            .map_err(|_| io::Error::other("the follower's task has stopped"))?
+            .clone();
+        if let Some(reason) = status
+            .last_error
+            .as_ref()
+            .filter(|_| status.last_error != logged.last_error)
+        {
+            tracing::warn!(reason, "searching for a source");
+        }
+        if let Some(source) = &status.source {
+            tracing::info!(%source, "following");
+        }
+        logged = status;
+    }
+}

@@ -1,0 +1,365 @@
+//! The relay's view on disk: a snapshot, and log segments with one delta per later view.
+//!
+//! Every file is a header and checksummed frames, of which the first holds the cluster id. The
+//! snapshot is replaced only once the log is larger, so the bytes written follow the changes.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::thread::JoinHandle;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use curlew_client::files::{add_path, create_directory, sync_directory};
+use curlew_table::{Delta, KeyRange, Table};
+use curlew_types::frame::{FileFormat, Framing, HeaderError, Tail};
+use curlew_types::{
+    Adoption, Change, Cluster, Hash, View, WireCertificate, encode_borsh, verify_certificate,
+};
+
+use crate::{Error, Result};
+
+const FORMAT: FileFormat = FileFormat {
+    name: "edge relay view",
+    magic: *b"CURLEWEV",
+    version: 1,
+};
+const SNAPSHOT_NAME: &str = "snapshot";
+const SEGMENT_PREFIX: &str = "log-";
+/// Most records in one frame of a snapshot.
+const SNAPSHOT_FRAME_RECORD_COUNT: usize = 65_536;
+/// A new snapshot is written once the log exceeds both the old snapshot and this size.
+const MIN_COMPACTED_LOG_BYTES: u64 = 1 << 20;
+/// A new snapshot is also written past this many segments. Each start adds one.
+const MAX_SEGMENT_COUNT: usize = 16;
+
+/// The payload of a frame. In a snapshot, only the last has a certificate.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Step {
+    delta: Vec<u8>,
+    certificate: Option<WireCertificate>,
+}
+
+enum LoadError {
+    /// The files are valid, but not for this program or cluster, or cannot be read.
+    Refused(String),
+    Damaged(String),
+}
+
+impl LoadError {
+    fn from_damage(reason: impl ToString) -> Self {
+        Self::Damaged(reason.to_string())
+    }
+}
+
+pub(super) struct Store {
+    directory: Directory,
+    view: Option<View>,
+    is_damaged: bool,
+    /// Numbers of the segments that the newest snapshot does not replace.
+    segments: Vec<u64>,
+    next_segment: u64,
+    /// The last segment, if this process created it. Older ones may end in a torn frame.
+    open_segment: Option<File>,
+    log_bytes: u64,
+    /// `None` while there is no snapshot that a log can extend.
+    snapshot_bytes: Option<u64>,
+    snapshot_thread: Option<JoinHandle<io::Result<u64>>>,
+    _lock: File,
+}
+
+impl Store {
+    /// Locks `path`, and loads and verifies its view. Damaged files stay until a write replaces them.
+    pub fn open(path: &Path, cluster: &Cluster) -> Result<Self> {
+        let build_error = |reason| Error::DataDirectory {
+            directory: path.to_owned(),
+            reason,
+        };
+        create_directory(path)?;
+        let lock = File::open(path).map_err(|error| add_path(error, "open", path))?;
+        lock.try_lock()
+            .map_err(|error| build_error(format!("another process holds its lock ({error})")))?;
+
+        let directory = Directory {
+            path: path.to_owned(),
+            cluster_id: cluster.get_file().cluster_id,
+        };
+        let segments = directory.list_segments()?;
+        let (view, is_damaged) = match directory.load_view(&segments, cluster) {
+            Ok(view) => (view, false),
+            Err(LoadError::Refused(reason)) => return Err(build_error(reason)),
+            Err(LoadError::Damaged(reason)) => {
+                tracing::error!(directory = %path.display(), reason, "the stored view is damaged; waiting for a newly certified view");
+                (None, true)
+            }
+        };
+        let get_size = |path: PathBuf| fs::metadata(path).map(|metadata| metadata.len());
+        Ok(Self {
+            log_bytes: segments
+                .iter()
+                .map(|segment| get_size(directory.get_segment_path(*segment)))
+                .sum::<io::Result<_>>()?,
+            snapshot_bytes: view
+                .as_ref()
+                .map(|_| get_size(path.join(SNAPSHOT_NAME)))
+                .transpose()?,
+            next_segment: segments
+                .last()
+                .map_or(0, |segment| segment.saturating_add(1)),
+            directory,
+            view,
+            is_damaged,
+            segments,
+            open_segment: None,
+            snapshot_thread: None,
+            _lock: lock,
+        })
+    }
+
+    pub fn get_view(&self) -> Option<&View> {
+        self.view.as_ref()
+    }
+
+    /// Whether [`Self::open`] found files but no valid view.
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged
+    }
+
+    /// Makes the view of `adoption`, which must be above the stored one, durable.
+    pub fn write_view(&mut self, adoption: &Adoption) -> io::Result<()> {
+        let result = self.write_delta_or_snapshot(adoption);
+        if result.is_ok() {
+            self.view = Some(adoption.view.clone());
+        } else {
+            // A retried fsync can succeed after data loss, so no existing file is used again.
+            self.join_snapshot_thread().ok();
+            (self.snapshot_bytes, self.open_segment) = (None, None);
+        }
+        result
+    }
+
+    fn write_delta_or_snapshot(&mut self, adoption: &Adoption) -> io::Result<()> {
+        let view = &adoption.view;
+        if self
+            .snapshot_thread
+            .as_ref()
+            .is_some_and(JoinHandle::is_finished)
+        {
+            self.join_snapshot_thread()?;
+        }
+        let (Some(stored), Some(snapshot_bytes)) = (&self.view, self.snapshot_bytes) else {
+            self.start_snapshot_thread(view)?;
+            return self.join_snapshot_thread();
+        };
+        let frame = match &adoption.change {
+            Change::Delta(delta) if adoption.base <= stored.get_height() => {
+                encode_step(delta, Some(view))
+            }
+            _ => encode_step(&view.get_table().diff(stored.get_table()), Some(view)),
+        };
+        self.append_frame(frame)?;
+        let is_log_large = self.log_bytes > snapshot_bytes.max(MIN_COMPACTED_LOG_BYTES)
+            || self.segments.len() > MAX_SEGMENT_COUNT;
+        if is_log_large && self.snapshot_thread.is_none() {
+            self.start_snapshot_thread(view)?;
+        }
+        Ok(())
+    }
+
+    fn append_frame(&mut self, frame: Vec<u8>) -> io::Result<()> {
+        self.log_bytes += frame.len() as u64;
+        if let Some(file) = &mut self.open_segment {
+            let result = file.write_all(&frame).and_then(|()| file.sync_data());
+            return result
+                .map_err(|error| add_path(error, "append to the log in", &self.directory.path));
+        }
+        let path = self.directory.get_segment_path(self.next_segment);
+        self.segments.push(self.next_segment);
+        self.next_segment += 1;
+        self.open_segment = Some(self.directory.create_file(&path, "log.partial", [frame])?);
+        Ok(())
+    }
+
+    fn start_snapshot_thread(&mut self, view: &View) -> io::Result<()> {
+        let (directory, view, next_segment) =
+            (self.directory.clone(), view.clone(), self.next_segment);
+        (self.segments, self.open_segment, self.log_bytes) = (Vec::new(), None, 0);
+        let thread = std::thread::Builder::new().name("snapshot".into());
+        self.snapshot_thread =
+            Some(thread.spawn(move || directory.write_snapshot(&view, next_segment))?);
+        Ok(())
+    }
+
+    fn join_snapshot_thread(&mut self) -> io::Result<()> {
+        if let Some(thread) = self.snapshot_thread.take() {
+            self.snapshot_bytes = Some(
+                thread
+                    .join()
+                    .map_err(|_| io::Error::other("the snapshot thread panicked"))??,
+            );
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        self.join_snapshot_thread().ok();
+    }
+}
+
+fn encode_step(delta: &Delta, view: Option<&View>) -> Vec<u8> {
+    let step = Step {
+        delta: delta.encode(),
+        certificate: view.map(|view| view.get_certificate().to_wire()),
+    };
+    Framing::PACKED.encode(&encode_borsh(&step))
+}
+
+#[derive(Clone)]
+struct Directory {
+    path: PathBuf,
+    cluster_id: Hash,
+}
+
+impl Directory {
+    fn get_segment_path(&self, segment: u64) -> PathBuf {
+        self.path.join(format!("{SEGMENT_PREFIX}{segment}"))
+    }
+
+    fn list_segments(&self) -> io::Result<Vec<u64>> {
+        let mut segments = Vec::new();
+        for entry in
+            fs::read_dir(&self.path).map_err(|error| add_path(error, "list", &self.path))?
+        {
+            let name = entry?.file_name();
+            segments.extend(
+                name.to_str()
+                    .and_then(|name| name.strip_prefix(SEGMENT_PREFIX)?.parse::<u64>().ok()),
+            );
+        }
+        segments.sort_unstable();
+        Ok(segments)
+    }
+
+    /// Creates `path` atomically and durably. The fixed `partial_name` bounds what crashes leave behind.
+    fn create_file(
+        &self,
+        path: &Path,
+        partial_name: &str,
+        frames: impl IntoIterator<Item = Vec<u8>>,
+    ) -> io::Result<File> {
+        let partial_path = self.path.join(partial_name);
+        let header = [
+            FORMAT.encode_header(),
+            Framing::PACKED.encode(&self.cluster_id.0),
+        ];
+        let write_file = || {
+            let mut file = File::create(&partial_path)?;
+            header
+                .into_iter()
+                .chain(frames)
+                .try_for_each(|bytes| file.write_all(&bytes))?;
+            file.sync_all()?;
+            fs::rename(&partial_path, path)?;
+            Ok(file)
+        };
+        let file = write_file().map_err(|error| add_path(error, "write", path))?;
+        sync_directory(&self.path)?;
+        Ok(file)
+    }
+
+    /// Replaces the snapshot and the segments below `next_segment`. Returns the snapshot's size.
+    fn write_snapshot(&self, view: &View, next_segment: u64) -> io::Result<u64> {
+        let mut remainder = Some(KeyRange::FULL);
+        let frames = std::iter::from_fn(|| {
+            let delta;
+            (delta, remainder) = view
+                .get_table()
+                .read_range(remainder?, SNAPSHOT_FRAME_RECORD_COUNT);
+            Some(encode_step(&delta, remainder.is_none().then_some(view)))
+        });
+        let file = self.create_file(&self.path.join(SNAPSHOT_NAME), "snapshot.partial", frames)?;
+        for segment in self
+            .list_segments()?
+            .into_iter()
+            .filter(|segment| *segment < next_segment)
+        {
+            let path = self.get_segment_path(segment);
+            fs::remove_file(&path).map_err(|error| add_path(error, "remove", &path))?;
+        }
+        sync_directory(&self.path)?;
+        Ok(file.metadata()?.len())
+    }
+
+    fn load_view(&self, segments: &[u64], cluster: &Cluster) -> Result<Option<View>, LoadError> {
+        let snapshot_path = self.path.join(SNAPSHOT_NAME);
+        if !snapshot_path.exists() {
+            return if segments.is_empty() {
+                Ok(None)
+            } else {
+                Err(LoadError::from_damage("the snapshot is missing"))
+            };
+        }
+        let (mut table, mut certificate) = (Table::default(), None::<WireCertificate>);
+        let get_height = |certificate: &Option<WireCertificate>| {
+            certificate
+                .as_ref()
+                .map(|certificate| certificate.header.height)
+        };
+        for path in std::iter::once(snapshot_path).chain(
+            segments
+                .iter()
+                .map(|segment| self.get_segment_path(*segment)),
+        ) {
+            for step in self.read_steps(&path)? {
+                // A crash can leave segments that the snapshot has replaced.
+                if certificate.is_none() || get_height(&step.certificate) > get_height(&certificate)
+                {
+                    table = table.join_delta(
+                        &Delta::decode(&step.delta, u32::MAX as usize)
+                            .map_err(LoadError::from_damage)?,
+                    );
+                    certificate = step.certificate;
+                }
+            }
+        }
+        let certificate =
+            certificate.ok_or_else(|| LoadError::from_damage("the snapshot is incomplete"))?;
+        let view = verify_certificate(certificate, cluster)
+            .and_then(|certificate| View::new(certificate, table));
+        view.map(Some).map_err(LoadError::from_damage)
+    }
+
+    /// An invalid last frame is omitted: it cannot be told from a torn write, whose view was never served.
+    fn read_steps(&self, path: &Path) -> Result<Vec<Step>, LoadError> {
+        let bytes = fs::read(path)
+            .map_err(|error| LoadError::Refused(add_path(error, "read", path).to_string()))?;
+        let frames = FORMAT.strip_header(&bytes).map_err(|error| match error {
+            HeaderError::UnknownVersion { .. } => LoadError::Refused(error.to_string()),
+            HeaderError::Damaged { .. } => LoadError::from_damage(error),
+        })?;
+        let scan = Framing::PACKED.scan(frames);
+        let Some((cluster_id, steps)) = scan
+            .payloads
+            .split_first()
+            .filter(|_| scan.tail != Tail::LaterFrame)
+        else {
+            return Err(LoadError::Damaged(format!(
+                "frame {} of {} is invalid",
+                scan.payloads.len(),
+                path.display()
+            )));
+        };
+        let cluster_id: Hash = borsh::from_slice(cluster_id).map_err(LoadError::from_damage)?;
+        if cluster_id != self.cluster_id {
+            return Err(LoadError::Refused(format!(
+                "its cluster_id is {cluster_id}, expected {}",
+                self.cluster_id
+            )));
+        }
+        steps
+            .iter()
+            .map(|payload| borsh::from_slice(payload).map_err(LoadError::from_damage))
+            .collect()
+    }
+}

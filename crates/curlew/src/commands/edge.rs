@@ -1,0 +1,91 @@
+//! `curlew edge`.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::Args;
+use curlew_client::{ClientConfig, Connector};
+use curlew_edge::{Error, KernelConfig, RelayConfig};
+
+use crate::exit::Failure;
+use crate::{GlobalOptions, output};
+
+#[derive(Args)]
+pub struct EdgeArguments {
+    /// Directory that holds the view across restarts
+    #[arg(long, value_name = "DIRECTORY")]
+    data_directory: PathBuf,
+    /// Address of the unauthenticated HTTP server: lookups, status, readiness and metrics
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7480", value_parser = resolve_address)]
+    listen: SocketAddr,
+    /// Serve other relays at this address, over gRPC with TLS
+    #[arg(long, value_name = "HOST:PORT", value_parser = resolve_address)]
+    grpc_listen: Option<SocketAddr>,
+    /// Follow these relays' --grpc-listen addresses, and nodes only while they fail
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = check_address)]
+    upstream: Vec<String>,
+    /// Fail the readiness check while the view is older than this; lookups go on
+    #[arg(long, value_name = "N", default_value_t = RelayConfig::DEFAULT_MAX_AGE.as_millis() as u64)]
+    max_age_ms: u64,
+    /// Treat next hop IP as down while its TCP port accepts no connections
+    #[arg(long, value_name = "IP:PORT", value_delimiter = ',')]
+    probe: Vec<SocketAddr>,
+    /// Install the routes in this Linux routing table (254 is the main table); needs CAP_NET_ADMIN
+    #[arg(long, value_name = "ID")]
+    kernel_table: Option<u32>,
+    /// Protocol number that marks the relay's kernel routes
+    #[arg(long, value_name = "N", requires = "kernel_table", default_value_t = KernelConfig::DEFAULT_PROTOCOL)]
+    kernel_protocol: u8,
+    /// Metric of all the relay's kernel routes
+    #[arg(long, value_name = "N", requires = "kernel_table", default_value_t = KernelConfig::DEFAULT_PRIORITY)]
+    kernel_metric: u32,
+}
+
+fn resolve_address(text: &str) -> Result<SocketAddr, String> {
+    let mut addresses = text
+        .to_socket_addrs()
+        .map_err(|error| format!("{error}, expected HOST:PORT"))?;
+    addresses
+        .next()
+        .ok_or_else(|| "the host has no address".into())
+}
+
+/// Checks only the syntax: the name is resolved at each connection.
+fn check_address(text: &str) -> Result<String, &'static str> {
+    let is_valid = text.rsplit_once(':').is_some_and(|(host, port)| {
+        !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok()
+    });
+    is_valid
+        .then(|| text.to_owned())
+        .ok_or("expected HOST:PORT")
+}
+
+pub fn run_edge(arguments: EdgeArguments, options: &GlobalOptions) -> anyhow::Result<()> {
+    output::start_logging(options.json);
+    let connector = Connector::from_config(
+        &ClientConfig::load(options.get_config_path()?)?,
+        options.node,
+    )?;
+    let mut config = RelayConfig {
+        http_listen: Some(arguments.listen),
+        grpc_listen: arguments.grpc_listen,
+        max_age: Duration::from_millis(arguments.max_age_ms),
+        probes: arguments.probe,
+        kernel: arguments.kernel_table.map(|table_id| KernelConfig {
+            table_id,
+            protocol: arguments.kernel_protocol,
+            priority: arguments.kernel_metric,
+        }),
+        ..RelayConfig::new(connector, arguments.data_directory)
+    };
+    config.follower.upstream_relays = arguments.upstream;
+    super::block_on(async {
+        curlew_edge::run_edge(config)
+            .await
+            .map_err(|error| match error {
+                Error::InvalidValue { .. } => Failure::InvalidInput.with_message(error),
+                _ => error.into(),
+            })
+    })
+}

@@ -1,9 +1,9 @@
 //! The node's configuration file.
 
-use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
+use curlew_client::files::parse_file;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -51,21 +51,6 @@ impl NodeConfig {
     }
 }
 
-/// Reads and parses the text file at `path`. Errors name `parameter` and `path`.
-pub(crate) fn parse_file<T, E: std::fmt::Display>(
-    parameter: &'static str,
-    path: &Path,
-    parse: impl FnOnce(&str) -> Result<T, E>,
-) -> Result<T, Error> {
-    let build_error = |reason: String| Error::InvalidFile {
-        parameter,
-        path: path.to_owned(),
-        reason,
-    };
-    let text = fs::read_to_string(path).map_err(|error| build_error(error.to_string()))?;
-    parse(&text).map_err(|error| build_error(error.to_string()))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -80,7 +65,7 @@ mod tests {
 
     fn load_text(directory: &Path, text: &str) -> Result<NodeConfig, Error> {
         let path = directory.join("node.toml");
-        fs::write(&path, text).unwrap();
+        std::fs::write(&path, text).unwrap();
         NodeConfig::load(path)
     }
 

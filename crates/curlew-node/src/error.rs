@@ -1,14 +1,39 @@
 //! Errors that stop a node or prevent its start.
 
+use std::io;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 
 /// An error that stops a node or prevents its start.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error("cannot load {parameter} {}: {reason}", path.display())]
-    InvalidFile {
+    /// The configuration file, the cluster file or the key file is unreadable or invalid.
+    #[error(transparent)]
+    InvalidFile(#[from] curlew_client::Error),
+    #[error("cannot bind {parameter} {address}: port {}: {cause}", address.port())]
+    Bind {
         parameter: &'static str,
-        path: PathBuf,
-        reason: String,
+        address: SocketAddr,
+        cause: io::Error,
     },
+    #[error("data_directory {}: {cause}", directory.display())]
+    Storage {
+        directory: PathBuf,
+        cause: crate::storage::Error,
+    },
+    #[error("the peer_listen socket failed: {0}")]
+    PeerSocket(io::Error),
+    #[error("cannot start the api_listen server: {0}")]
+    ApiServer(io::Error),
+    #[error("cannot start thread {name}: {cause}")]
+    Thread {
+        name: &'static str,
+        cause: io::Error,
+    },
+    #[error("cannot install a signal handler: {0}")]
+    Signal(io::Error),
+    #[error(transparent)]
+    Tls(#[from] curlew_client::tls::Error),
+    #[error(transparent)]
+    CipherSuite(#[from] quinn_proto::crypto::rustls::NoInitialCipherSuite),
 }

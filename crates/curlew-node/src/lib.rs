@@ -1,8 +1,21 @@
 //! The voting node: drives the protocol with QUIC, disk and timers, and serves the API.
 
+mod api;
+mod clock;
 mod config;
+mod driver;
 mod error;
+mod http;
+mod inbox;
+mod jobs;
+mod mesh;
+mod metrics;
+mod node;
+mod shared;
+mod status_log;
 pub mod storage;
+mod threads;
 
 pub use config::NodeConfig;
 pub use error::Error;
+pub use node::{Hooks, create_genesis_directory, run_node, run_node_with};

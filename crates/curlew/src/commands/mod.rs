@@ -1,6 +1,7 @@
 //! One module per subcommand.
 
 mod edge;
+mod node;
 
 use clap::Subcommand;
 
@@ -10,12 +11,15 @@ use crate::GlobalOptions;
 pub enum Command {
     /// Run an edge relay: a verified replica of the table that answers lookups
     Edge(edge::EdgeArguments),
+    /// Run a voting node; --config names its configuration file, and --json makes its logs JSON
+    Node,
 }
 
 /// Runs `command`. No async runtime exists yet: a command that needs one calls [`block_on`].
 pub fn run_command(command: Command, options: &GlobalOptions) -> anyhow::Result<()> {
     match command {
         Command::Edge(arguments) => edge::run_edge(arguments, options),
+        Command::Node => node::run_node(options),
     }
 }
 

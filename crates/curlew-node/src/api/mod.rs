@@ -1,0 +1,71 @@
+//! The gRPC API. `curlew_edge` adds the `Views` service, which runs on threads of lower priority.
+
+mod monitor;
+mod pending_replies;
+mod rate_limits;
+mod updates;
+
+use std::net::TcpListener;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use curlew_client::proto::monitor_server::MonitorServer;
+use curlew_client::proto::updates_server::UpdatesServer;
+use curlew_client::tls::{Credential, build_server_config};
+use curlew_edge::{GrpcServer, ServerOptions};
+use curlew_types::{MAX_REQUEST_BYTES, NodeKeys};
+use tokio::runtime::Runtime;
+use tonic::service::Routes;
+
+use self::monitor::MonitorService;
+pub(crate) use self::monitor::build_node_status;
+pub(crate) use self::pending_replies::PendingReplies;
+use self::updates::UpdatesService;
+use crate::Error;
+use crate::shared::Shared;
+use crate::threads::build_runtime;
+
+/// Threads that verify requests and build receipts.
+const MAX_API_THREAD_COUNT: usize = 2;
+
+/// The largest request with its protobuf framing.
+const MAX_SUBMIT_BYTES: usize = MAX_REQUEST_BYTES + 64;
+
+/// Dropping this value stops the server.
+pub(crate) struct ApiServer {
+    _server: GrpcServer,
+    _runtime: Runtime,
+}
+
+impl ApiServer {
+    pub fn start(
+        listener: TcpListener,
+        shared: &Arc<Shared>,
+        keys: &NodeKeys,
+    ) -> Result<Self, Error> {
+        let tls_config = build_server_config(&shared.cluster, &Credential::from_node_keys(keys)?)?;
+        let updates = UpdatesServer::new(UpdatesService::new(shared.clone()));
+        let routes = Routes::new(updates.max_decoding_message_size(MAX_SUBMIT_BYTES))
+            .add_service(MonitorServer::new(MonitorService(shared.clone())));
+        let runtime = build_runtime("api", MAX_API_THREAD_COUNT, 0)?;
+        let _context = runtime.enter();
+        let server = GrpcServer::start(
+            listener,
+            tls_config,
+            &shared.publisher,
+            routes,
+            ServerOptions::default(),
+        );
+        Ok(Self {
+            _server: server.map_err(Error::ApiServer)?,
+            _runtime: runtime,
+        })
+    }
+}
+
+/// Returns the canonical bytes of `value`.
+fn encode_field(value: &impl borsh::BorshSerialize) -> Bytes {
+    borsh::to_vec(value)
+        .expect("writing to a Vec cannot fail")
+        .into()
+}

@@ -1,0 +1,87 @@
+//! The `Monitor` service.
+
+use std::sync::Arc;
+
+use curlew_client::proto::monitor_server::Monitor;
+use curlew_client::proto::node_status::{CatchUp, Peer, State};
+use curlew_client::proto::{GetStatusRequest, NodeStatus};
+use curlew_protocol::{Role, Status};
+use curlew_types::{Height, NodeSet};
+use tonic::{Request, Response};
+
+use super::encode_field;
+use crate::shared::Shared;
+
+pub(super) struct MonitorService(pub Arc<Shared>);
+
+fn encode_height(height: Height) -> Vec<u64> {
+    vec![height.epoch, height.term, height.sequence]
+}
+
+fn get_state(status: &Status) -> State {
+    match status.role {
+        Role::Lost => State::Lost,
+        _ if status.catch_up.is_some() => State::CatchingUp,
+        Role::Fenced => State::Fenced,
+        Role::Voting => State::Voting,
+    }
+}
+
+/// Builds the status that gRPC and HTTP report. Its view is the one that this node serves.
+pub(crate) fn build_node_status(shared: &Shared, status: &Status) -> NodeStatus {
+    let cluster = &shared.cluster;
+    let peers = (status.reachable - NodeSet::from_node(shared.node))
+        .iter()
+        .map(|node| {
+            let round_trip = status
+                .peers
+                .iter()
+                .find(|peer| peer.node == node)
+                .and_then(|peer| peer.round_trip);
+            Peer {
+                node: node.into(),
+                round_trip_us: round_trip.map(|time| time.as_micros() as u64),
+            }
+        })
+        .collect();
+    let mut node_status = NodeStatus {
+        node: shared.node.into(),
+        region: cluster.get_file().regions[cluster.get_region(shared.node)].clone(),
+        state: get_state(status).into(),
+        term: status.term,
+        proposer: status.proposer.map(u32::from),
+        reachable_peers: peers,
+        quorum: cluster.get_quorum() as u32,
+        has_quorum: shared.get_quorum_margin(status) >= 0,
+        clock_offset_us: status.clock_offset_ms.saturating_mul(1000),
+        catch_up: status.catch_up.as_ref().map(|progress| CatchUp {
+            target_height: encode_height(progress.target),
+            received_bytes: progress.received_bytes,
+            completed_fraction: progress.fraction,
+        }),
+        evidence: status.evidence.iter().map(encode_field).collect(),
+        version: env!("CARGO_PKG_VERSION").to_owned(),
+        ..NodeStatus::default()
+    };
+    if let Some(view) = shared.publisher.get_view() {
+        node_status.height = encode_height(view.get_height());
+        node_status.certificate = encode_field(&view.get_certificate().to_wire());
+        node_status.age_ms = Some(shared.get_view_age(&view).as_millis() as u64);
+        node_status.route_count = view.get_table().get_route_count() as u64;
+        node_status.entry_count = view.get_table().get_entry_count() as u64;
+    }
+    node_status
+}
+
+#[tonic::async_trait]
+impl Monitor for MonitorService {
+    async fn get_status(
+        &self,
+        _: Request<GetStatusRequest>,
+    ) -> Result<Response<NodeStatus>, tonic::Status> {
+        Ok(Response::new(build_node_status(
+            &self.0,
+            &self.0.get_status().protocol,
+        )))
+    }
+}

@@ -1,0 +1,130 @@
+//! The protocol thread: feeds events to the state machine and executes its actions.
+//!
+//! Every action only hands data to another thread, so this one never waits for I/O.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::Sender;
+use curlew_protocol::catch_up::Job;
+use curlew_protocol::{Action, Event, StateMachine};
+
+use crate::mesh::Mesh;
+use crate::shared::{Shared, StatusSnapshot};
+use crate::status_log::log_status_changes;
+use crate::storage::StorageThread;
+
+const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+
+/// After a timer event, queued events get as much time as it took, up to this, before the next
+/// one. So a timer that is always due cannot starve them.
+const MAX_TIMER_YIELD: Duration = Duration::from_millis(2);
+
+pub(crate) struct Driver {
+    pub machine: Box<dyn StateMachine>,
+    pub mesh: Mesh,
+    pub storage: StorageThread,
+    pub jobs: Sender<Job>,
+    pub shared: Arc<Shared>,
+}
+
+impl Driver {
+    /// Runs until the inbox is closed.
+    pub fn run(mut self) {
+        let mut next_status_at = Instant::now();
+        let mut yield_until = Instant::now();
+        loop {
+            let now = Instant::now();
+            if now >= next_status_at {
+                next_status_at = now + STATUS_INTERVAL;
+                self.publish_status();
+            }
+            let timer_at = self.shared.clock.to_instant(self.machine.get_deadline());
+            let is_timer_due = timer_at.is_some_and(|time| time <= now);
+            if is_timer_due && (now >= yield_until || self.shared.inbox.is_empty()) {
+                let duration = self.process_event(Event::Timer);
+                yield_until = now + duration + duration.min(MAX_TIMER_YIELD);
+            }
+            // If the timer was due, this does not block.
+            let deadline = timer_at.map_or(next_status_at, |time| time.min(next_status_at));
+            let Ok(event) = self.shared.inbox.pop_event(deadline) else {
+                return;
+            };
+            if let Some(event) = event {
+                self.process_event(event);
+            }
+        }
+    }
+
+    /// Returns the time that `event` took.
+    fn process_event(&mut self, event: Event) -> Duration {
+        let sender = match event {
+            Event::Message { from, .. } => Some(from),
+            _ => None,
+        };
+        let started_at = Instant::now();
+        let actions = self
+            .machine
+            .handle_event(self.shared.clock.get_now(), event);
+        // A message that completes a vote, an adoption or a term does the whole cluster's work,
+        // whichever peer delivered it, and a faulty peer cannot produce such messages at will.
+        let has_made_progress = actions
+            .iter()
+            .any(|action| matches!(action, Action::Persist(_)));
+        for action in actions {
+            self.execute_action(action);
+        }
+        self.mesh.flush_commands();
+        let duration = started_at.elapsed();
+        if let Some(peer) = sender.filter(|_| !has_made_progress) {
+            self.shared.inbox.charge_peer(peer, duration);
+        }
+        self.shared
+            .metrics
+            .event_duration
+            .observe(duration.as_secs_f64());
+        duration
+    }
+
+    fn execute_action(&mut self, action: Action) {
+        match action {
+            Action::Send {
+                to,
+                priority,
+                bytes,
+            } => self.mesh.send_message(to, priority, bytes),
+            Action::Persist(record) => self.storage.persist(record),
+            Action::Publish(adoption) => {
+                self.shared
+                    .metrics
+                    .view_latency
+                    .observe(self.shared.get_view_age(&adoption.view));
+                self.storage.publish(&adoption.view);
+                self.shared.publisher.publish(adoption);
+            }
+            Action::Reply { request_id, result } => {
+                self.shared.pending_replies.send_reply(request_id, &result)
+            }
+            Action::RunJob(job) => self
+                .jobs
+                .send(job)
+                .expect("job threads outlive their sender"),
+            Action::Disconnect {
+                peer,
+                duration,
+                reason,
+            } => {
+                tracing::warn!(peer, duration_s = duration.as_secs(), reason, "banned peer");
+                self.mesh.ban_peer(peer, duration);
+            }
+        }
+    }
+
+    fn publish_status(&self) {
+        let protocol = self.machine.get_status(self.shared.clock.get_now());
+        self.shared.inbox.set_proposer(protocol.proposer);
+        log_status_changes(&self.shared, &self.shared.get_status().protocol, &protocol);
+        let storage = self.storage.get_statistics();
+        *self.shared.status.lock() = Arc::new(StatusSnapshot { protocol, storage });
+    }
+}

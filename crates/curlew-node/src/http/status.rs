@@ -1,0 +1,125 @@
+//! The JSON endpoints behind the status page.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use curlew_types::{Evidence, NodeIndex};
+use serde_json::{Value, json};
+
+use super::readiness::{check_reads, check_writes};
+use crate::api::build_node_status;
+use crate::shared::Shared;
+
+type ErrorResponse = (StatusCode, Json<Value>);
+
+fn build_error(code: StatusCode, message: String) -> ErrorResponse {
+    (code, Json(json!({ "error": message })))
+}
+
+pub(super) async fn report_status(State(shared): State<Arc<Shared>>) -> Json<Value> {
+    let protocol = &shared.get_status().protocol;
+    let status = build_node_status(&shared, protocol);
+    let file = shared.cluster.get_file();
+    let nodes = (0..).zip(&file.nodes).map(|(index, info)| {
+        let peer = protocol.peers.iter().find(|peer| peer.node == index);
+        let link = match peer {
+            _ if index == shared.node => "local",
+            Some(_) => "direct",
+            None if protocol.reachable.contains(index) => "relayed",
+            None => "down",
+        };
+        let round_trip_ms = peer.and_then(|peer| peer.round_trip).map(|time| time.as_micros() as f64 / 1000.0);
+        json!({ "node": index, "name": info.name, "region": info.region, "link": link, "round_trip_ms": round_trip_ms })
+    });
+    Json(json!({
+        "node": status.node,
+        "version": status.version,
+        "state": status.state().as_str_name().trim_start_matches("STATE_").to_lowercase(),
+        "read_error": check_reads(&shared, None).err(),
+        "write_error": check_writes(&shared, protocol).err(),
+        "quorum": status.quorum,
+        "quorum_margin": shared.get_quorum_margin(protocol),
+        "term": status.term,
+        "proposer": status.proposer,
+        "complaint": protocol.complaint,
+        "height": status.height,
+        "age_ms": status.age_ms,
+        "route_count": status.route_count,
+        "entry_count": status.entry_count,
+        "max_entry_count": file.max_entry_count,
+        "clock_offset_ms": protocol.clock_offset_ms,
+        "catch_up": status.catch_up.as_ref().map(|progress| json!({
+            "target_height": progress.target_height,
+            "received_bytes": progress.received_bytes,
+            "completed_fraction": progress.completed_fraction,
+        })),
+        "evidence": protocol.evidence.iter().map(Evidence::get_node).collect::<Vec<_>>(),
+        "regions": file.regions,
+        "nodes": nodes.collect::<Vec<_>>(),
+        "commit_latency_ms": shared.metrics.commit_latency.list_samples_ms(),
+        "view_latency_ms": shared.metrics.view_latency.list_samples_ms(),
+    }))
+}
+
+/// Returns the longest match without a proof: the caller trusts this node.
+pub(super) async fn look_up_address(
+    State(shared): State<Arc<Shared>>,
+    Path(text): Path<String>,
+) -> Result<Json<Value>, ErrorResponse> {
+    let address: IpAddr = text.parse().map_err(|_| {
+        build_error(
+            StatusCode::BAD_REQUEST,
+            format!("address is {text:?}, expected an IPv4 or IPv6 address"),
+        )
+    })?;
+    let view = shared.publisher.get_view().ok_or_else(|| {
+        build_error(
+            StatusCode::SERVICE_UNAVAILABLE,
+            "the node serves no view yet".to_owned(),
+        )
+    })?;
+    let found = view
+        .get_table()
+        .find_longest_match(address)
+        .and_then(|(prefix, entry)| Some((prefix, entry.operator_id, entry.route?)));
+    let (prefix, operator_id, route) = found.ok_or_else(|| {
+        build_error(
+            StatusCode::NOT_FOUND,
+            format!("no route matches address {address}"),
+        )
+    })?;
+    Ok(Json(json!({
+        "prefix": prefix,
+        "next_hops": route.get_next_hops(),
+        "metric": route.get_metric(),
+        "operator_id": operator_id,
+        "height": view.get_height(),
+        "age_ms": shared.get_view_age(&view).as_millis() as u64,
+    })))
+}
+
+pub(super) async fn export_evidence(
+    State(shared): State<Arc<Shared>>,
+    Path(node): Path<NodeIndex>,
+) -> Result<impl IntoResponse, ErrorResponse> {
+    let status = shared.get_status();
+    let evidence = status
+        .protocol
+        .evidence
+        .iter()
+        .find(|evidence| evidence.get_node() == node);
+    let evidence = evidence.ok_or_else(|| {
+        build_error(
+            StatusCode::NOT_FOUND,
+            format!("there is no evidence against node {node}"),
+        )
+    })?;
+    Ok((
+        [(header::CONTENT_TYPE, "application/json")],
+        evidence.to_json(),
+    ))
+}

@@ -1,0 +1,285 @@
+//! The queue of events for the protocol thread, with fair scheduling between peers.
+//!
+//! Local events go first. Among peers, the one that has been charged the least processing time
+//! goes next (start-time fair queueing), and within one peer the highest priority.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use curlew_protocol::Event;
+use curlew_types::NodeIndex;
+use parking_lot::{Condvar, Mutex};
+
+use crate::mesh::{CLASS_COUNT, Class};
+
+/// Processing time that a peer accumulates while it uses less than its share. A burst within it
+/// is served before any backlogged peer.
+const BURST_CREDIT: Duration = Duration::from_millis(20);
+
+/// Memory charged for a message in addition to its length.
+pub(crate) const MESSAGE_OVERHEAD_BYTES: usize = 128;
+
+#[derive(Default)]
+struct PeerQueue {
+    messages: [VecDeque<Bytes>; CLASS_COUNT],
+    queued_bytes: usize,
+    virtual_time: Duration,
+}
+
+struct State {
+    /// Bounded by its producers: in-flight submissions, running jobs and unsynced writes.
+    local_events: VecDeque<Event>,
+    peers: Vec<PeerQueue>,
+    /// Exactly the peers with queued messages, ordered by virtual time.
+    backlogged_peers: BTreeSet<(Duration, NodeIndex)>,
+    /// The highest virtual time that has been served.
+    virtual_time: Duration,
+    queued_bytes: usize,
+    proposer: Option<NodeIndex>,
+    is_closed: bool,
+}
+
+/// Returned by [`Inbox::pop_event`] after [`Inbox::close`].
+#[derive(Debug)]
+pub(crate) struct Closed;
+
+/// Multi-producer, single-consumer event queue. The mesh bounds the memory of queued messages.
+pub(crate) struct Inbox {
+    state: Mutex<State>,
+    event_ready: Condvar,
+}
+
+impl State {
+    /// Applies `change` to the queue of `peer`, and keeps the totals and the schedule consistent.
+    fn update_peer<T>(&mut self, peer: NodeIndex, change: impl FnOnce(&mut PeerQueue) -> T) -> T {
+        let queue = &mut self.peers[usize::from(peer)];
+        self.backlogged_peers.remove(&(queue.virtual_time, peer));
+        self.queued_bytes -= queue.queued_bytes;
+        queue.virtual_time = queue.virtual_time.max(self.virtual_time - BURST_CREDIT);
+        let result = change(queue);
+        self.queued_bytes += queue.queued_bytes;
+        if queue.queued_bytes > 0 {
+            self.backlogged_peers.insert((queue.virtual_time, peer));
+        }
+        result
+    }
+
+    fn pop_message(&mut self) -> Option<Event> {
+        let &(virtual_time, from) = self.backlogged_peers.first()?;
+        self.virtual_time = self.virtual_time.max(virtual_time);
+        self.update_peer(from, |queue| {
+            let bytes = queue.messages.iter_mut().find_map(VecDeque::pop_front)?;
+            queue.queued_bytes -= bytes.len() + MESSAGE_OVERHEAD_BYTES;
+            Some(Event::Message { from, bytes })
+        })
+    }
+}
+
+impl Inbox {
+    pub fn new(node_count: usize) -> Self {
+        Self {
+            state: Mutex::new(State {
+                local_events: VecDeque::new(),
+                peers: (0..node_count).map(|_| PeerQueue::default()).collect(),
+                backlogged_peers: BTreeSet::new(),
+                virtual_time: BURST_CREDIT,
+                queued_bytes: 0,
+                proposer: None,
+                is_closed: false,
+            }),
+            event_ready: Condvar::new(),
+        }
+    }
+
+    /// Queues a local event. `Synced` releases votes, so it passes all other events.
+    pub fn push_event(&self, event: Event) {
+        let mut state = self.state.lock();
+        match (&event, state.local_events.front_mut()) {
+            // `record_count` is cumulative, so the newer event subsumes the older.
+            (Event::Synced { .. }, Some(first @ Event::Synced { .. })) => *first = event,
+            (Event::Synced { .. }, _) => state.local_events.push_front(event),
+            _ => state.local_events.push_back(event),
+        }
+        drop(state);
+        self.event_ready.notify_one();
+    }
+
+    /// Queues a message without waking the consumer. Call [`Self::wake_consumer`] after a batch.
+    pub fn push_message(&self, from: NodeIndex, class: Class, bytes: Bytes) {
+        self.state.lock().update_peer(from, |queue| {
+            queue.queued_bytes += bytes.len() + MESSAGE_OVERHEAD_BYTES;
+            queue.messages[class.get_index()].push_back(bytes);
+        });
+    }
+
+    /// Wakes the consumer if a message is queued.
+    pub fn wake_consumer(&self) {
+        if self.get_total_queued_bytes() > 0 {
+            self.event_ready.notify_one();
+        }
+    }
+
+    /// Returns the next event, or `None` if there is none until `deadline`.
+    pub fn pop_event(&self, deadline: Instant) -> Result<Option<Event>, Closed> {
+        let mut state = self.state.lock();
+        loop {
+            if state.is_closed {
+                return Err(Closed);
+            }
+            let event = state
+                .local_events
+                .pop_front()
+                .or_else(|| state.pop_message());
+            if event.is_some()
+                || self
+                    .event_ready
+                    .wait_until(&mut state, deadline)
+                    .timed_out()
+            {
+                return Ok(event);
+            }
+        }
+    }
+
+    /// Charges `peer` for the processing time of one of its messages.
+    pub fn charge_peer(&self, peer: NodeIndex, processing_time: Duration) {
+        let mut state = self.state.lock();
+        // The proposer's share equals that of all other nodes together.
+        let weight = if state.proposer == Some(peer) {
+            state.peers.len() as u32
+        } else {
+            1
+        };
+        state.update_peer(peer, |queue| queue.virtual_time += processing_time / weight);
+    }
+
+    /// Drops the newest messages of `peer`, lowest priority first, until at most `max_bytes`
+    /// remain. Returns the number of dropped messages.
+    pub fn truncate_queue(&self, peer: NodeIndex, max_bytes: usize) -> u64 {
+        self.state.lock().update_peer(peer, |queue| {
+            let mut dropped_count = 0;
+            for messages in queue.messages.iter_mut().rev() {
+                while queue.queued_bytes > max_bytes
+                    && let Some(bytes) = messages.pop_back()
+                {
+                    queue.queued_bytes -= bytes.len() + MESSAGE_OVERHEAD_BYTES;
+                    dropped_count += 1;
+                }
+                messages.shrink_to_fit();
+            }
+            dropped_count
+        })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        let state = self.state.lock();
+        state.local_events.is_empty() && state.queued_bytes == 0
+    }
+
+    pub fn get_queued_bytes(&self, peer: NodeIndex) -> usize {
+        self.state.lock().peers[usize::from(peer)].queued_bytes
+    }
+
+    pub fn get_total_queued_bytes(&self) -> usize {
+        self.state.lock().queued_bytes
+    }
+
+    pub fn get_proposer(&self) -> Option<NodeIndex> {
+        self.state.lock().proposer
+    }
+
+    pub fn set_proposer(&self, proposer: Option<NodeIndex>) {
+        self.state.lock().proposer = proposer;
+    }
+
+    /// Makes the consumer stop.
+    pub fn close(&self) {
+        self.state.lock().is_closed = true;
+        self.event_ready.notify_one();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use curlew_protocol::Priority;
+
+    use super::*;
+
+    const MESSAGE_COST: Duration = Duration::from_millis(1);
+
+    fn push_messages(inbox: &Inbox, peer: NodeIndex, message_count: usize) {
+        for _ in 0..message_count {
+            inbox.push_message(peer, Priority::Stream.into(), Bytes::from_static(b"stream"));
+        }
+    }
+
+    fn pop_message(inbox: &Inbox) -> (NodeIndex, Bytes) {
+        match inbox.pop_event(Instant::now()) {
+            Ok(Some(Event::Message { from, bytes })) => (from, bytes),
+            _ => panic!("expected a message"),
+        }
+    }
+
+    /// Returns the senders of the next `message_count` messages, each charged `MESSAGE_COST`.
+    fn process_messages(inbox: &Inbox, message_count: usize) -> Vec<NodeIndex> {
+        (0..message_count)
+            .map(|_| pop_message(inbox).0)
+            .inspect(|&peer| inbox.charge_peer(peer, MESSAGE_COST))
+            .collect()
+    }
+
+    fn build_flooded_inbox() -> Inbox {
+        let inbox = Inbox::new(120);
+        (0..39).for_each(|peer| push_messages(&inbox, peer, 200));
+        process_messages(&inbox, 39 * 50);
+        inbox
+    }
+
+    #[test]
+    fn serve_honest_burst_before_flooding_peers() {
+        let inbox = build_flooded_inbox();
+        push_messages(&inbox, 100, 10);
+        assert_eq!(process_messages(&inbox, 10), [100; 10]);
+    }
+
+    #[test]
+    fn give_proposer_most_processing_time_without_starving_others() {
+        let inbox = build_flooded_inbox();
+        inbox.set_proposer(Some(100));
+        push_messages(&inbox, 100, 10_000);
+        process_messages(&inbox, 3_000);
+        let senders = process_messages(&inbox, 1_590);
+        let proposer_count = senders.iter().filter(|&&peer| peer == 100).count();
+        assert!((1_150..1_250).contains(&proposer_count), "{proposer_count}");
+    }
+
+    #[test]
+    fn serve_synced_then_local_events_then_messages_by_priority() {
+        let inbox = Inbox::new(4);
+        push_messages(&inbox, 1, 1);
+        inbox.push_message(1, Priority::Control.into(), Bytes::from_static(b"vote"));
+        inbox.push_event(Event::Connected(2));
+        inbox.push_event(Event::Synced { record_count: 1 });
+        inbox.push_event(Event::Synced { record_count: 2 });
+        let pop_event = || inbox.pop_event(Instant::now()).unwrap();
+        assert!(matches!(
+            pop_event(),
+            Some(Event::Synced { record_count: 2 })
+        ));
+        assert!(matches!(pop_event(), Some(Event::Connected(2))));
+        assert_eq!(pop_message(&inbox).1, "vote");
+        assert_eq!(pop_message(&inbox).1, "stream");
+        assert!(pop_event().is_none());
+    }
+
+    #[test]
+    fn truncate_lowest_priority_first() {
+        let inbox = Inbox::new(4);
+        push_messages(&inbox, 1, 5);
+        inbox.push_message(1, Priority::Control.into(), Bytes::from_static(b"vote"));
+        assert_eq!(inbox.truncate_queue(1, MESSAGE_OVERHEAD_BYTES + 4), 5);
+        assert_eq!(pop_message(&inbox).1, "vote");
+        assert_eq!(inbox.get_total_queued_bytes(), 0);
+    }
+}

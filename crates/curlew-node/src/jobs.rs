@@ -1,0 +1,31 @@
+//! Runs the protocol's background jobs below the priority of votes.
+
+use std::sync::Arc;
+
+use crossbeam_channel::Sender;
+use curlew_protocol::Event;
+use curlew_protocol::catch_up::Job;
+
+use crate::Error;
+use crate::inbox::Inbox;
+use crate::threads::{lower_thread_priority, spawn_thread};
+
+const JOB_THREAD_COUNT: usize = 3;
+const JOB_NICE_INCREMENT: i32 = 5;
+
+/// Starts the job threads, which end when the returned sender is dropped. The protocol bounds the
+/// number of outstanding jobs, and thereby the queue.
+pub(crate) fn start_job_threads(inbox: &Arc<Inbox>) -> Result<Sender<Job>, Error> {
+    let (sender, jobs) = crossbeam_channel::unbounded::<Job>();
+    for _ in 0..JOB_THREAD_COUNT {
+        let (jobs, inbox) = (jobs.clone(), inbox.clone());
+        spawn_thread("job", move || {
+            lower_thread_priority(JOB_NICE_INCREMENT);
+            for job in jobs {
+                inbox.push_event(Event::JobFinished(job.run()));
+            }
+            Ok(())
+        })?;
+    }
+    Ok(sender)
+}

@@ -1,0 +1,70 @@
+//! Connects `quinn-proto`'s endpoint and connections to the socket.
+
+use std::time::Instant;
+
+use bytes::Bytes;
+use quinn_proto::{Connection, ConnectionHandle, EndpointEvent, Transmit, VarInt};
+
+use super::socket::Socket;
+
+/// A connection that is registered with the [`Endpoint`] until [`Endpoint::close_connection`].
+pub(super) struct QuicConnection {
+    pub handle: ConnectionHandle,
+    pub connection: Box<Connection>,
+}
+
+impl From<(ConnectionHandle, Connection)> for QuicConnection {
+    fn from((handle, connection): (ConnectionHandle, Connection)) -> Self {
+        Self {
+            handle,
+            connection: Box::new(connection),
+        }
+    }
+}
+
+pub(super) struct Endpoint {
+    pub quic: quinn_proto::Endpoint,
+    pub socket: Socket,
+    /// Receives the packets of one [`Transmit`].
+    pub buffer: Vec<u8>,
+}
+
+impl Endpoint {
+    pub fn send_packets(&mut self, transmit: &Transmit) {
+        self.socket.send_packets(transmit, &mut self.buffer);
+    }
+
+    /// Sends everything that the connection has ready. Returns the time of its next timer.
+    pub fn flush_connection(&mut self, quic: &mut QuicConnection, now: Instant) -> Option<Instant> {
+        let QuicConnection { handle, connection } = quic;
+        while let Some(event) = connection.poll_endpoint_events() {
+            // `close_connection` releases the handle, so it is not reused while its owner lives.
+            if !event.is_drained()
+                && let Some(response) = self.quic.handle_event(*handle, event)
+            {
+                connection.handle_event(response);
+            }
+        }
+        let max_segment_count = self.socket.get_max_segment_count();
+        while let Some(transmit) =
+            connection.poll_transmit(now, max_segment_count, &mut self.buffer)
+        {
+            self.send_packets(&transmit);
+        }
+        connection.poll_timeout()
+    }
+
+    /// Notifies the peer once and frees the connection. If that packet is lost, probes reveal it.
+    pub fn close_connection(
+        &mut self,
+        mut quic: QuicConnection,
+        reason: &'static str,
+        now: Instant,
+    ) {
+        quic.connection
+            .close(now, VarInt::from_u32(0), Bytes::from(reason));
+        self.flush_connection(&mut quic, now);
+        self.quic
+            .handle_event(quic.handle, EndpointEvent::drained());
+    }
+}

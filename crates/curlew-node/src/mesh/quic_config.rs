@@ -1,0 +1,153 @@
+//! QUIC and TLS settings of the mesh.
+
+use std::any::Any;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use curlew_client::tls::{self, Credential, PeerVerifier};
+use curlew_types::{Cluster, NodeIndex, NodeKeys};
+use quinn_proto::congestion::{Controller, ControllerFactory};
+use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn_proto::{
+    AckFrequencyConfig, ClientConfig, Connection, Endpoint, EndpointConfig, ServerConfig,
+    TransportConfig,
+};
+use rustls::pki_types::CertificateDer;
+
+use crate::Error;
+
+/// Names the version of the protocol between nodes. A peer with another version is refused.
+pub(super) const ALPN_PROTOCOL: &str = "curlew-peer/1";
+
+/// Messages in flight to one peer. Stream credit is returned once per eighth of this.
+pub(super) const MAX_STREAM_COUNT: usize = 384;
+
+/// Flow-control window of a peer that is not throttled. It exceeds the largest send window by more
+/// than the eighth that QUIC leaves unannounced.
+pub(super) const RECEIVE_WINDOW_BYTES: u32 = 3 << 20;
+
+/// Exceeds the largest send window, so that a ping is never blocked.
+const CONGESTION_WINDOW_BYTES: u64 = 3 << 20;
+
+/// Packets received in order before an acknowledgment is sent ahead of its 25 ms timer.
+const ACK_ELICITING_THRESHOLD: u32 = 32;
+
+/// A congestion window that stays at its floor. Loss-based control cannot carry the load at 1%
+/// loss (journal/005-transport.md). The send windows bound the data in flight, QUIC paces it over
+/// the round trip, and the protocol limits the rate of bulk transfer.
+#[derive(Clone)]
+struct FixedWindow;
+
+impl Controller for FixedWindow {
+    fn on_congestion_event(
+        &mut self,
+        _now: Instant,
+        _sent: Instant,
+        _is_persistent: bool,
+        _lost_bytes: u64,
+    ) {
+    }
+
+    fn on_mtu_update(&mut self, _new_mtu: u16) {}
+
+    fn window(&self) -> u64 {
+        CONGESTION_WINDOW_BYTES
+    }
+
+    fn initial_window(&self) -> u64 {
+        CONGESTION_WINDOW_BYTES
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(Self)
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}
+
+impl ControllerFactory for FixedWindow {
+    fn build(self: Arc<Self>, _now: Instant, _current_mtu: u16) -> Box<dyn Controller> {
+        Box::new(Self)
+    }
+}
+
+pub(super) struct QuicConfig {
+    cluster: Arc<Cluster>,
+    credential: Credential,
+    transport: Arc<TransportConfig>,
+}
+
+fn build_transport_config() -> TransportConfig {
+    let mut ack_frequency = AckFrequencyConfig::default();
+    // A gap is reported at once, so that sparse acknowledgments do not delay retransmission.
+    ack_frequency
+        .ack_eliciting_threshold(ACK_ELICITING_THRESHOLD.into())
+        .reordering_threshold(1_u32.into());
+    let mut transport = TransportConfig::default();
+    transport
+        .max_concurrent_bidi_streams(0_u32.into())
+        .max_concurrent_uni_streams((MAX_STREAM_COUNT as u32).into())
+        .datagram_receive_buffer_size(None)
+        .receive_window(RECEIVE_WINDOW_BYTES.into())
+        .stream_receive_window(RECEIVE_WINDOW_BYTES.into())
+        // Messages of one class complete in order instead of all at the end.
+        .send_fairness(false)
+        // `Link` detects failures itself, and keeps the connection through a cut.
+        .max_idle_timeout(None)
+        .mtu_discovery_config(None)
+        .initial_rtt(Duration::from_millis(120))
+        .ack_frequency_config(Some(ack_frequency))
+        .congestion_controller_factory(Arc::new(FixedWindow));
+    transport
+}
+
+impl QuicConfig {
+    pub fn new(cluster: Arc<Cluster>, keys: &NodeKeys) -> Result<Self, Error> {
+        Ok(Self {
+            cluster,
+            credential: Credential::from_node_keys(keys)?,
+            transport: Arc::new(build_transport_config()),
+        })
+    }
+
+    /// Builds an endpoint that accepts every node of the cluster.
+    pub fn build_endpoint(&self) -> Result<Endpoint, Error> {
+        let nodes = &self.cluster.get_file().nodes;
+        let verifier = PeerVerifier::for_nodes(nodes.iter().map(|node| node.identity_key));
+        let tls =
+            tls::build_server_config_with(verifier, &self.credential, ALPN_PROTOCOL.as_bytes())?;
+        let mut server = ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(tls)?));
+        server
+            .transport_config(self.transport.clone())
+            .migration(false);
+        let mut endpoint = EndpointConfig::default();
+        // The fixed bit distinguishes QUIC packets from probes.
+        endpoint.grease_quic_bit(false);
+        Ok(Endpoint::new(
+            Arc::new(endpoint),
+            Some(Arc::new(server)),
+            false,
+            None,
+        ))
+    }
+
+    /// Builds a configuration that accepts only `peer`.
+    pub fn build_client_config(&self, peer: NodeIndex) -> Result<ClientConfig, Error> {
+        let verifier = PeerVerifier::for_nodes([self.cluster.get_node(peer).identity_key]);
+        let tls =
+            tls::build_client_config_with(verifier, &self.credential, ALPN_PROTOCOL.as_bytes())?;
+        let mut client = ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls)?));
+        client.transport_config(self.transport.clone());
+        Ok(client)
+    }
+
+    /// Returns the node whose identity key authenticated `connection`.
+    pub fn identify_peer(&self, connection: &Connection) -> Option<NodeIndex> {
+        let identity = connection.crypto_session().peer_identity()?;
+        let certificates = identity.downcast::<Vec<CertificateDer<'static>>>().ok()?;
+        self.cluster
+            .find_node(&tls::get_identity_key(certificates.first()?)?)
+    }
+}

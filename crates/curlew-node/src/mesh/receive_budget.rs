@@ -1,0 +1,135 @@
+//! Receive memory policy.
+//!
+//! Every peer has a flow-control window large enough for full speed, and the windows are
+//! overcommitted: what is bounded is the memory that incomplete and unprocessed messages really
+//! hold. Above the bound, the peer that has recently held the most memory for the longest time
+//! loses its backlog and is throttled to a small window.
+
+use std::time::{Duration, Instant};
+
+use curlew_types::NodeIndex;
+
+use super::quic_config::RECEIVE_WINDOW_BYTES;
+
+/// Memory of each peer that is never evicted.
+pub(super) const RESERVED_BYTES: usize = 64 << 10;
+
+/// Memory of the current proposer that is never evicted.
+const PROPOSER_RESERVED_BYTES: usize = 8 << 20;
+
+/// Memory that all peers together may hold above their reservations.
+pub(super) const SHARED_BYTES: usize = 8 << 20;
+
+/// Window of a throttled peer. A window closes when as much is queued, so that up to twice as
+/// much is held.
+const THROTTLED_WINDOW_BYTES: u32 = RESERVED_BYTES as u32 / 2;
+
+/// A peer stays throttled until it has not filled its window for this long.
+const THROTTLE_DURATION: Duration = Duration::from_secs(5);
+
+/// Fraction of the average usage that each sample replaces: about 8 s of history.
+const USAGE_DECAY: f64 = 1.0 / 64.0;
+
+/// One peer's record. It outlives connections, so that reconnecting clears nothing.
+#[derive(Default)]
+pub(super) struct ReceiveBudget {
+    average_usage_bytes: f64,
+    throttled_until: Option<Instant>,
+    is_window_closed: bool,
+}
+
+impl ReceiveBudget {
+    /// Called at a fixed interval with the memory that the peer holds.
+    pub fn sample_usage(&mut self, usage_bytes: usize) {
+        self.average_usage_bytes += (usage_bytes as f64 - self.average_usage_bytes) * USAGE_DECAY;
+    }
+
+    pub fn throttle_peer(&mut self, now: Instant) {
+        self.throttled_until = Some(now + THROTTLE_DURATION);
+    }
+
+    /// Returns the flow-control window for a peer with `queued_bytes` of unprocessed messages.
+    ///
+    /// Each reopening grants a whole window of credit, so it waits until the queue is empty.
+    pub fn update_window(&mut self, queued_bytes: usize, now: Instant) -> u32 {
+        let is_throttled = self.throttled_until.is_some_and(|time| now < time);
+        let window_bytes = if is_throttled {
+            THROTTLED_WINDOW_BYTES
+        } else {
+            RECEIVE_WINDOW_BYTES
+        };
+        self.is_window_closed =
+            queued_bytes >= window_bytes as usize || self.is_window_closed && queued_bytes > 0;
+        if !self.is_window_closed {
+            return window_bytes;
+        }
+        if is_throttled {
+            self.throttle_peer(now);
+        }
+        0
+    }
+
+    pub fn is_window_closed(&self) -> bool {
+        self.is_window_closed
+    }
+}
+
+/// Returns the peer to evict if `peers`, given as (index, usage in bytes, record), together
+/// exceed [`SHARED_BYTES`].
+pub(super) fn select_eviction<'a>(
+    peers: impl Iterator<Item = (NodeIndex, usize, &'a ReceiveBudget)>,
+    proposer: Option<NodeIndex>,
+) -> Option<NodeIndex> {
+    let mut shared_bytes = 0;
+    let mut selected = (0.0, None);
+    for (peer, usage_bytes, budget) in peers {
+        let reserved_bytes = if proposer == Some(peer) {
+            PROPOSER_RESERVED_BYTES
+        } else {
+            RESERVED_BYTES
+        };
+        shared_bytes += usage_bytes.saturating_sub(reserved_bytes);
+        let score = budget.average_usage_bytes + usage_bytes as f64 * USAGE_DECAY;
+        if usage_bytes > reserved_bytes && score > selected.0 {
+            selected = (score, Some(peer));
+        }
+    }
+    selected.1.filter(|_| shared_bytes > SHARED_BYTES)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn evict_persistent_holder_before_larger_burst() {
+        let mut flooding = ReceiveBudget::default();
+        (0..100).for_each(|_| flooding.sample_usage(256 << 10));
+        let honest = ReceiveBudget::default();
+        let select_with_burst = |burst_bytes, proposer| {
+            let peers = (0..39).map(|peer| (peer, 256 << 10, &flooding));
+            select_eviction(peers.chain([(100, burst_bytes, &honest)]), proposer)
+        };
+        assert_eq!(select_with_burst(0, None), None);
+        assert_eq!(select_with_burst(4 << 20, None), Some(0));
+        assert_eq!(select_with_burst(4 << 20, Some(100)), None);
+    }
+
+    #[test]
+    fn keep_throttle_while_peer_fills_its_window() {
+        let start = Instant::now();
+        let mut budget = ReceiveBudget::default();
+        budget.throttle_peer(start);
+        let now = start + THROTTLE_DURATION / 2;
+        assert_eq!(budget.update_window(RESERVED_BYTES, now), 0);
+        assert_eq!(budget.update_window(1, now), 0);
+        assert_eq!(
+            budget.update_window(0, start + THROTTLE_DURATION),
+            THROTTLED_WINDOW_BYTES
+        );
+        assert_eq!(
+            budget.update_window(0, now + THROTTLE_DURATION),
+            RECEIVE_WINDOW_BYTES
+        );
+    }
+}

@@ -1,0 +1,313 @@
+//! Two real meshes, connected through a UDP forwarder that can cut each direction.
+
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::thread;
+use std::time::Instant;
+
+use curlew_protocol::{Event, MAX_MESSAGE_BYTES};
+use curlew_types::genesis::{Spec, generate_cluster};
+
+use super::receive_budget::{RESERVED_BYTES, SHARED_BYTES};
+use super::*;
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+fn bind_socket() -> UdpSocket {
+    UdpSocket::bind("127.0.0.1:0").unwrap()
+}
+
+#[track_caller]
+fn wait_until(mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !condition() {
+        assert!(
+            Instant::now() < deadline,
+            "condition is false after {TIMEOUT:?}"
+        );
+        thread::sleep(Duration::from_millis(5));
+    }
+}
+
+/// Nodes 0 and 1 of a cluster of four.
+struct Network {
+    cluster: Arc<Cluster>,
+    keys: Vec<NodeKeys>,
+    node_sockets: [UdpSocket; 2],
+    forwarder: Arc<Forwarder>,
+}
+
+struct Forwarder {
+    /// Bound to the `peer_address` of each node.
+    sockets: [UdpSocket; 4],
+    /// By destination.
+    loss_percent: [AtomicU32; 2],
+    is_stopped: AtomicBool,
+}
+
+struct TestNode {
+    mesh: Mesh,
+    peer: NodeIndex,
+    inbox: Arc<Inbox>,
+    metrics: Arc<Metrics>,
+}
+
+impl Network {
+    fn new() -> Self {
+        let forwarder = Arc::new(Forwarder {
+            sockets: std::array::from_fn(|_| bind_socket()),
+            loss_percent: Default::default(),
+            is_stopped: AtomicBool::new(false),
+        });
+        let peer_addresses = forwarder
+            .sockets
+            .iter()
+            .map(|socket| socket.local_addr().unwrap())
+            .collect();
+        let generated = generate_cluster(
+            &Spec {
+                peer_addresses,
+                ..Spec::new(4)
+            },
+            &mut rand::rng(),
+        )
+        .unwrap();
+        let node_sockets = [bind_socket(), bind_socket()];
+        for (index, socket) in node_sockets.iter().enumerate() {
+            let (forwarder, destination) = (forwarder.clone(), socket.local_addr().unwrap());
+            thread::spawn(move || {
+                let input = &forwarder.sockets[index];
+                input
+                    .set_read_timeout(Some(Duration::from_millis(100)))
+                    .unwrap();
+                socket2::SockRef::from(input)
+                    .set_recv_buffer_size(4 << 20)
+                    .unwrap();
+                let mut buffer = [0; 2048];
+                while !forwarder.is_stopped.load(Relaxed) {
+                    if let Ok(length) = input.recv(&mut buffer)
+                        && !rand::random_ratio(forwarder.loss_percent[index].load(Relaxed), 100)
+                    {
+                        forwarder.sockets[1 - index]
+                            .send_to(&buffer[..length], destination)
+                            .unwrap();
+                    }
+                }
+            });
+        }
+        Self {
+            cluster: Arc::new(generated.cluster),
+            keys: generated.node_keys,
+            node_sockets,
+            forwarder,
+        }
+    }
+
+    fn start_node_with_keys(&self, node: NodeIndex, keys: &NodeKeys) -> TestNode {
+        let (inbox, metrics) = (Arc::new(Inbox::new(4)), Arc::new(Metrics::new()));
+        let mesh = Mesh::start(MeshConfig {
+            cluster: self.cluster.clone(),
+            node,
+            keys,
+            socket: self.node_sockets[usize::from(node)].try_clone().unwrap(),
+            inbox: inbox.clone(),
+            metrics: metrics.clone(),
+        });
+        TestNode {
+            mesh: mesh.unwrap(),
+            peer: 1 - node,
+            inbox,
+            metrics,
+        }
+    }
+
+    fn start_node(&self, node: NodeIndex) -> TestNode {
+        self.start_node_with_keys(node, &self.keys[usize::from(node)])
+    }
+
+    fn connect_nodes(&self) -> [TestNode; 2] {
+        let nodes = [self.start_node(0), self.start_node(1)];
+        nodes.iter().for_each(|node| node.wait_for_link(true));
+        nodes
+    }
+
+    fn set_loss_percent(&self, by_destination: [u32; 2]) {
+        for (slot, percent) in self.forwarder.loss_percent.iter().zip(by_destination) {
+            slot.store(percent, Relaxed);
+        }
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        self.forwarder.is_stopped.store(true, Relaxed);
+    }
+}
+
+impl TestNode {
+    fn send_message(&mut self, priority: Priority, bytes: impl Into<Bytes>) {
+        self.mesh
+            .send_message(NodeSet::from_node(self.peer), priority, bytes.into());
+        self.mesh.flush_commands();
+    }
+
+    /// Consumes queued events up to the first that matches.
+    fn find_event(&self, is_expected: impl FnMut(Event) -> bool) -> bool {
+        std::iter::from_fn(|| self.inbox.pop_event(Instant::now()).unwrap()).any(is_expected)
+    }
+
+    fn find_message(&self, expected: &[u8]) -> bool {
+        self.find_event(|event| matches!(event, Event::Message { from, bytes } if from == self.peer && bytes == expected))
+    }
+
+    #[track_caller]
+    fn wait_for_link(&self, is_up: bool) {
+        wait_until(|| {
+            self.find_event(|event| match event {
+                Event::Connected(peer) => is_up && peer == self.peer,
+                Event::Disconnected(peer) => !is_up && peer == self.peer,
+                _ => false,
+            })
+        });
+    }
+}
+
+/// Repeats a new message in each direction until it arrives.
+#[track_caller]
+fn exchange_messages(nodes: &mut [TestNode; 2]) {
+    let message = rand::random::<u64>().to_le_bytes();
+    for sender in 0..2 {
+        wait_until(|| {
+            nodes[sender].send_message(Priority::Control, message.to_vec());
+            nodes[1 - sender].find_message(&message)
+        });
+    }
+}
+
+#[test]
+fn deliver_messages_of_all_sizes_despite_loss() {
+    let network = Network::new();
+    let [mut sender, receiver] = network.connect_nodes();
+    network.set_loss_percent([3, 3]);
+    for length in [0, 1, 1_199, 70_000, MAX_MESSAGE_BYTES] {
+        let message: Vec<u8> = (0..length).map(|index| (index % 251) as u8).collect();
+        sender.send_message(Priority::Bulk, message.clone());
+        wait_until(|| receiver.find_message(&message));
+    }
+}
+
+#[test]
+fn send_control_message_ahead_of_bulk_message() {
+    let network = Network::new();
+    let [mut sender, receiver] = network.connect_nodes();
+    let bulk = Bytes::from(vec![7; MAX_MESSAGE_BYTES]);
+    sender
+        .mesh
+        .send_message(NodeSet::from_node(1), Priority::Bulk, bulk.clone());
+    sender.send_message(Priority::Control, "vote");
+    wait_until(|| receiver.find_message(b"vote"));
+    wait_until(|| receiver.find_message(&bulk));
+}
+
+#[test]
+fn resume_after_full_and_one_way_cuts_without_handshake() {
+    let network = Network::new();
+    let mut nodes = network.connect_nodes();
+    exchange_messages(&mut nodes);
+    let handshake_count = nodes[0].metrics.handshakes.get();
+    for cut in [[100, 100], [0, 100], [100, 0]] {
+        network.set_loss_percent(cut);
+        nodes.iter().for_each(|node| node.wait_for_link(false));
+        network.set_loss_percent([0, 0]);
+        nodes.iter().for_each(|node| node.wait_for_link(true));
+        exchange_messages(&mut nodes);
+    }
+    assert_eq!(nodes[0].metrics.handshakes.get(), handshake_count);
+}
+
+#[test]
+fn replace_connection_of_crashed_peer() {
+    let network = Network::new();
+    let mut nodes = Vec::from(network.connect_nodes());
+    for index in [0, 1] {
+        // The cut hides the connection close, as in a crash.
+        network.set_loss_percent([100, 100]);
+        nodes.remove(index.into());
+        thread::sleep(Duration::from_millis(50));
+        network.set_loss_percent([0, 0]);
+        nodes.insert(index.into(), network.start_node(index));
+        let survivor = &nodes[usize::from(1 - index)];
+        survivor.wait_for_link(false);
+        survivor.wait_for_link(true);
+        exchange_messages(nodes.as_mut_slice().try_into().unwrap());
+    }
+}
+
+#[test]
+fn refuse_unlisted_key_on_either_side() {
+    for index in [0, 1] {
+        let network = Network::new();
+        let unlisted = network.start_node_with_keys(index, &NodeKeys::generate(&mut rand::rng()));
+        let listed = network.start_node(unlisted.peer);
+        wait_until(|| listed.metrics.handshakes.get() >= 3);
+        assert!(listed.inbox.is_empty());
+    }
+}
+
+#[test]
+fn refuse_banned_peer_until_ban_ends() {
+    let network = Network::new();
+    let mut nodes = network.connect_nodes();
+    let duration = Duration::from_secs(2);
+    for index in [0, 1] {
+        let started_at = Instant::now();
+        let node = &mut nodes[index];
+        node.mesh.ban_peer(node.peer, duration);
+        node.mesh.flush_commands();
+        node.wait_for_link(false);
+        exchange_messages(&mut nodes);
+        assert!(started_at.elapsed() >= duration);
+    }
+}
+
+#[test]
+fn ban_sender_of_oversized_message() {
+    let network = Network::new();
+    let [mut sender, receiver] = network.connect_nodes();
+    sender.send_message(Priority::Stream, vec![0; MAX_MESSAGE_BYTES + 1]);
+    wait_until(|| receiver.metrics.bans.get() == 1);
+    assert_eq!(receiver.metrics.received.messages.get(), 0);
+}
+
+#[test]
+fn bound_memory_on_both_sides_when_receiver_stops_reading() {
+    let network = Network::new();
+    let mut nodes = network.connect_nodes();
+    let [sender, receiver] = &mut nodes;
+    let message = Bytes::from(vec![0; 100_000]);
+    let mut max_backlog_bytes = 0;
+    // Flow control blocks the sender, whose backlog grows, times out and then stays small.
+    wait_until(|| {
+        sender.send_message(Priority::Stream, message.clone());
+        assert!(receiver.inbox.get_total_queued_bytes() <= SHARED_BYTES + RESERVED_BYTES);
+        let backlog_bytes = sender.metrics.sent.queued_bytes.get();
+        max_backlog_bytes = backlog_bytes.max(max_backlog_bytes);
+        sender.metrics.sent.dropped_messages.get() > 200 && backlog_bytes < 200_000
+    });
+    assert!(max_backlog_bytes < 7 << 20, "{max_backlog_bytes}");
+    assert_eq!(receiver.metrics.received.dropped_messages.get(), 0);
+    exchange_messages(&mut nodes);
+}
+
+#[test]
+fn evict_flood_of_empty_messages() {
+    let network = Network::new();
+    let mut nodes = network.connect_nodes();
+    let [sender, receiver] = &mut nodes;
+    // These use almost no flow-control credit, so only eviction bounds them.
+    wait_until(|| {
+        (0..1_000).for_each(|_| sender.send_message(Priority::Stream, ""));
+        assert!(receiver.inbox.get_total_queued_bytes() <= SHARED_BYTES + 2 * RESERVED_BYTES);
+        receiver.metrics.received.dropped_messages.get() > 0
+    });
+    exchange_messages(&mut nodes);
+}

@@ -1,0 +1,415 @@
+//! The mesh thread's event loop.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use crossbeam_channel::Receiver;
+use curlew_protocol::Event;
+use curlew_types::{NodeIndex, NodeSet};
+use quinn_proto::{ConnectionHandle, DatagramEvent};
+use quinn_udp::RecvMeta;
+
+use super::endpoint::{Endpoint, QuicConnection};
+use super::handshakes::Handshakes;
+use super::link::{Link, LinkError};
+use super::outbox::CONGESTED_BACKLOG_BYTES;
+use super::peer::Peer;
+use super::probe::Probe;
+use super::quic_config::QuicConfig;
+use super::receive_budget::{RESERVED_BYTES, SHARED_BYTES, select_eviction};
+use super::socket::{ReceiveBatch, Socket};
+use super::{Class, Command, MeshConfig};
+use crate::Error;
+use crate::inbox::Inbox;
+use crate::metrics::Metrics;
+
+/// Interval of liveness checks and probes.
+const TICK_INTERVAL: Duration = Duration::from_millis(125);
+
+/// How often a peer with a closed flow-control window is checked for an empty queue.
+const CLOSED_WINDOW_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Above this many unacknowledged bulk bytes in total, a peer that has a backlog gets no more.
+const MAX_TOTAL_BULK_BYTES: usize = 8 << 20;
+
+/// Ban for a peer that violates the stream format.
+const VIOLATION_BAN_DURATION: Duration = Duration::from_secs(10);
+
+pub(super) struct Worker {
+    config: QuicConfig,
+    endpoint: Endpoint,
+    handshakes: Handshakes,
+    other_nodes: NodeSet,
+    peers: Vec<Peer>,
+    peers_by_handle: BTreeMap<ConnectionHandle, NodeIndex>,
+    /// Each peer's next timer.
+    deadlines: Vec<Option<Instant>>,
+    /// Each peer's memory in incomplete messages.
+    buffered_bytes: Vec<usize>,
+    /// Peers whose link has unprocessed input or unsent output.
+    dirty_peers: NodeSet,
+    commands: Receiver<Command>,
+    inbox: Arc<Inbox>,
+    metrics: Arc<Metrics>,
+}
+
+impl Worker {
+    pub fn new(
+        mesh: MeshConfig<'_>,
+        commands: Receiver<Command>,
+    ) -> Result<(Self, mio::Waker), Error> {
+        let MeshConfig {
+            cluster,
+            node,
+            keys,
+            socket,
+            inbox,
+            metrics,
+        } = mesh;
+        let now = Instant::now();
+        let (socket, waker) = Socket::new(socket, metrics.clone()).map_err(Error::PeerSocket)?;
+        let config = QuicConfig::new(cluster.clone(), keys)?;
+        let nodes = &cluster.get_file().nodes;
+        let worker = Self {
+            endpoint: Endpoint {
+                quic: config.build_endpoint()?,
+                socket,
+                buffer: Vec::new(),
+            },
+            config,
+            handshakes: Handshakes::default(),
+            other_nodes: cluster.get_all_nodes() - NodeSet::from_node(node),
+            peers: (0..)
+                .zip(nodes)
+                .map(|(peer, info)| Peer::new(node, peer, info.peer_address, now))
+                .collect(),
+            peers_by_handle: BTreeMap::new(),
+            deadlines: vec![None; nodes.len()],
+            buffered_bytes: vec![0; nodes.len()],
+            dirty_peers: NodeSet::default(),
+            commands,
+            inbox,
+            metrics,
+        };
+        Ok((worker, waker))
+    }
+
+    pub fn run(mut self) -> Result<(), Error> {
+        let mut batch = ReceiveBatch::new();
+        let mut next_tick_at = Instant::now();
+        loop {
+            let timers = self
+                .deadlines
+                .iter()
+                .flatten()
+                .copied()
+                .chain(self.handshakes.get_deadline());
+            let deadline = timers.fold(next_tick_at, Instant::min);
+            // Readiness is edge-triggered, so the socket must be drained before the next wait.
+            let is_readable = batch.is_full()
+                || self
+                    .endpoint
+                    .socket
+                    .wait_until(deadline)
+                    .map_err(Error::PeerSocket)?;
+            let now = Instant::now();
+            if is_readable {
+                self.endpoint
+                    .socket
+                    .receive_batch(&mut batch)
+                    .map_err(Error::PeerSocket)?;
+                for (metadata, datagram) in batch.iter_datagrams() {
+                    self.handle_datagram(metadata, datagram, now)?;
+                }
+            }
+            if self.execute_commands(now).is_break() {
+                return Ok(());
+            }
+            for quic in self.handshakes.poll_handshakes(&mut self.endpoint, now) {
+                self.install_link(quic, now);
+            }
+            self.poll_links(now);
+            if now >= next_tick_at {
+                next_tick_at = now + TICK_INTERVAL;
+                self.handle_tick(now);
+                self.poll_links(now);
+            }
+            self.inbox.wake_consumer();
+            self.enforce_receive_budget(now);
+        }
+    }
+
+    fn handle_datagram(
+        &mut self,
+        metadata: &RecvMeta,
+        datagram: &[u8],
+        now: Instant,
+    ) -> Result<(), Error> {
+        if let Some(probe) = Probe::decode(datagram) {
+            return self.handle_probe(probe, now);
+        }
+        let Endpoint { quic, buffer, .. } = &mut self.endpoint;
+        match quic.handle(
+            now,
+            metadata.addr,
+            metadata.dst_ip,
+            None,
+            datagram.into(),
+            buffer,
+        ) {
+            Some(DatagramEvent::ConnectionEvent(handle, event)) => {
+                if let Some(&index) = self.peers_by_handle.get(&handle)
+                    && let Some(link) = &mut self.peers[usize::from(index)].link
+                {
+                    link.quic.connection.handle_event(event);
+                    self.dirty_peers.insert(index);
+                } else {
+                    self.handshakes.handle_event(handle, event, now);
+                }
+            }
+            Some(DatagramEvent::NewConnection(incoming)) => {
+                let is_peer_address = self.peers.iter().any(|peer| peer.address == metadata.addr);
+                if self.handshakes.handle_incoming(
+                    &mut self.endpoint,
+                    incoming,
+                    is_peer_address,
+                    now,
+                ) {
+                    self.metrics.handshakes.inc();
+                }
+            }
+            Some(DatagramEvent::Response(transmit)) => self.endpoint.send_packets(&transmit),
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn handle_probe(&mut self, probe: Probe, now: Instant) -> Result<(), Error> {
+        let index = probe.sender;
+        if !self.other_nodes.contains(index) {
+            return Ok(());
+        }
+        let peer = &mut self.peers[usize::from(index)];
+        let outcome = peer.handle_probe(probe, now);
+        if let Some(response) = outcome.response {
+            self.endpoint
+                .socket
+                .send_datagram(peer.address, &response.encode());
+        }
+        if outcome.should_dial {
+            let config = self.config.build_client_config(index)?;
+            self.handshakes
+                .dial_peer(&mut self.endpoint, index, peer.address, config, now);
+            self.metrics.handshakes.inc();
+        }
+        self.dirty_peers.insert(index);
+        Ok(())
+    }
+
+    fn execute_commands(&mut self, now: Instant) -> ControlFlow<()> {
+        // Commands that arrive meanwhile come with their own wake-up.
+        for _ in 0..self.commands.len() {
+            match self.commands.recv() {
+                Ok(Command::Send { to, class, bytes }) => {
+                    for index in (to & self.other_nodes).iter() {
+                        self.send_message(index, class, &bytes, now);
+                    }
+                }
+                Ok(Command::Ban { peer, duration }) => self.ban_peer(peer, duration, now),
+                Ok(Command::Stop) | Err(_) => {
+                    for index in self.other_nodes.iter() {
+                        self.close_link(index, "node stopped", now);
+                    }
+                    return ControlFlow::Break(());
+                }
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn send_message(&mut self, index: NodeIndex, class: Class, bytes: &Bytes, now: Instant) {
+        let is_over_budget =
+            class == Class::Bulk && self.sum_backlog_bytes(class) > MAX_TOTAL_BULK_BYTES;
+        let Some(link) = &mut self.peers[usize::from(index)].link else {
+            return;
+        };
+        let is_refused =
+            is_over_budget && link.outbox.get_backlog_bytes(class) >= CONGESTED_BACKLOG_BYTES;
+        if !is_refused && link.push_message(class, bytes, now) {
+            self.dirty_peers.insert(index);
+            self.metrics.sent.messages.inc();
+        } else if link.is_up() {
+            self.metrics.sent.dropped_messages.inc();
+        }
+    }
+
+    fn sum_backlog_bytes(&self, class: Class) -> usize {
+        let links = self.peers.iter().filter_map(|peer| peer.link.as_ref());
+        links.map(|link| link.outbox.get_backlog_bytes(class)).sum()
+    }
+
+    /// Makes an established connection its peer's link, in place of any earlier one.
+    fn install_link(&mut self, quic: QuicConnection, now: Instant) {
+        let Some(index) = self
+            .config
+            .identify_peer(&quic.connection)
+            .filter(|&index| {
+                self.other_nodes.contains(index)
+                    && now >= self.peers[usize::from(index)].banned_until
+            })
+        else {
+            return self.endpoint.close_connection(quic, "banned", now);
+        };
+        self.close_link(index, "replaced", now);
+        self.peers_by_handle.insert(quic.handle, index);
+        self.peers[usize::from(index)].install_link(Link::new(quic, now));
+        self.report_link_state(index);
+        self.dirty_peers.insert(index);
+    }
+
+    fn close_link(&mut self, index: NodeIndex, reason: &'static str, now: Instant) {
+        if let Some(link) = self.peers[usize::from(index)].link.take() {
+            self.peers_by_handle.remove(&link.quic.handle);
+            self.deadlines[usize::from(index)] = None;
+            self.buffered_bytes[usize::from(index)] = 0;
+            self.endpoint.close_connection(link.quic, reason, now);
+            self.report_link_state(index);
+        }
+    }
+
+    fn ban_peer(&mut self, index: NodeIndex, duration: Duration, now: Instant) {
+        self.peers[usize::from(index)].banned_until = now + duration;
+        self.metrics
+            .received
+            .dropped_messages
+            .inc_by(self.inbox.truncate_queue(index, 0));
+        self.metrics.bans.inc();
+        self.close_link(index, "banned", now);
+    }
+
+    fn report_link_state(&mut self, index: NodeIndex) {
+        let peer = &mut self.peers[usize::from(index)];
+        let is_up = peer.is_up();
+        if std::mem::replace(&mut peer.is_reported_connected, is_up) != is_up {
+            tracing::debug!(peer = index, is_up, "link state changed");
+            self.inbox.push_event(if is_up {
+                Event::Connected(index)
+            } else {
+                Event::Disconnected(index)
+            });
+        }
+    }
+
+    fn poll_links(&mut self, now: Instant) {
+        let mut due_peers = std::mem::take(&mut self.dirty_peers);
+        for (index, deadline) in (0..).zip(&self.deadlines) {
+            if deadline.is_some_and(|time| time <= now) {
+                due_peers.insert(index);
+            }
+        }
+        for index in due_peers.iter() {
+            match self.poll_link(index, now) {
+                Ok(()) => {}
+                Err(error @ (LinkError::Lost(_) | LinkError::Unresponsive)) => {
+                    tracing::debug!(peer = index, %error, "connection lost");
+                    self.close_link(index, "lost", now);
+                }
+                Err(LinkError::Violation(reason)) => {
+                    tracing::warn!(peer = index, duration_s = VIOLATION_BAN_DURATION.as_secs(), %reason, "banned peer");
+                    self.ban_peer(index, VIOLATION_BAN_DURATION, now);
+                }
+            }
+        }
+    }
+
+    fn poll_link(&mut self, index: NodeIndex, now: Instant) -> Result<(), LinkError> {
+        self.report_link_state(index);
+        let Peer {
+            link: Some(link),
+            budget,
+            ..
+        } = &mut self.peers[usize::from(index)]
+        else {
+            return Ok(());
+        };
+        link.quic.connection.handle_timeout(now);
+        link.process_events(now, |class, bytes| {
+            self.metrics.received.messages.inc();
+            self.inbox.push_message(index, class, bytes);
+        })?;
+        self.buffered_bytes[usize::from(index)] = link.reassembly.get_buffered_bytes();
+        let window_bytes = budget.update_window(self.inbox.get_queued_bytes(index), now);
+        link.quic.connection.set_receive_window(window_bytes.into());
+        let timer = self.endpoint.flush_connection(&mut link.quic, now);
+        let window_check = budget
+            .is_window_closed()
+            .then(|| now + CLOSED_WINDOW_POLL_INTERVAL);
+        self.deadlines[usize::from(index)] = timer.into_iter().chain(window_check).min();
+        Ok(())
+    }
+
+    fn handle_tick(&mut self, now: Instant) {
+        self.handshakes.expire_rate_limits(now);
+        let mut total_usage_bytes = 0;
+        for index in self.other_nodes.iter() {
+            let usage_bytes = self.get_usage_bytes(index);
+            total_usage_bytes += usage_bytes;
+            let peer = &mut self.peers[usize::from(index)];
+            peer.budget.sample_usage(usage_bytes);
+            if let Some(link) = &mut peer.link
+                && link.check_liveness(now, &self.metrics.sent.dropped_messages)
+            {
+                self.dirty_peers.insert(index);
+            }
+            if let Some(probe) = peer.poll_probe(now) {
+                self.endpoint
+                    .socket
+                    .send_datagram(peer.address, &probe.encode());
+            }
+        }
+        let backlog_bytes: usize = Class::ALL
+            .map(|class| self.sum_backlog_bytes(class))
+            .iter()
+            .sum();
+        self.metrics.sent.queued_bytes.set(backlog_bytes as i64);
+        self.metrics
+            .received
+            .queued_bytes
+            .set(total_usage_bytes as i64);
+    }
+
+    /// Returns the memory in the peer's incomplete and unprocessed messages.
+    fn get_usage_bytes(&self, index: NodeIndex) -> usize {
+        self.buffered_bytes[usize::from(index)] + self.inbox.get_queued_bytes(index)
+    }
+
+    fn enforce_receive_budget(&mut self, now: Instant) {
+        while self.buffered_bytes.iter().sum::<usize>() + self.inbox.get_total_queued_bytes()
+            > SHARED_BYTES
+        {
+            let usages = (0..)
+                .zip(&self.peers)
+                .map(|(index, peer)| (index, self.get_usage_bytes(index), &peer.budget));
+            let Some(index) = select_eviction(usages, self.inbox.get_proposer()) else {
+                return;
+            };
+            let peer = &mut self.peers[usize::from(index)];
+            let mut dropped_count = self.inbox.truncate_queue(index, RESERVED_BYTES);
+            if let Some(link) = &mut peer.link {
+                dropped_count += link.reassembly.discard_messages(&mut link.quic.connection);
+                self.buffered_bytes[usize::from(index)] = 0;
+                self.deadlines[usize::from(index)] = Some(now);
+            }
+            peer.budget.throttle_peer(now);
+            self.metrics.received.dropped_messages.inc_by(dropped_count);
+            tracing::debug!(
+                peer = index,
+                dropped_count,
+                "receive memory is full: throttled peer"
+            );
+        }
+    }
+}

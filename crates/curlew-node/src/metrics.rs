@@ -1,0 +1,101 @@
+//! Measurements that the node's threads record. `http::prometheus` names and exports them.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+
+/// Bucket bounds in seconds for wide-area latencies. 2 s is the bound of the latency promise.
+const LATENCY_BUCKETS: [f64; 13] = [
+    0.05, 0.1, 0.15, 0.2, 0.25, 0.3, 0.4, 0.5, 0.75, 1.0, 1.5, 2.0, 3.0,
+];
+
+/// Seconds of history in the status page's latency plot.
+const MAX_SAMPLE_COUNT: usize = 300;
+
+/// Traffic between nodes, in one direction.
+#[derive(Default)]
+pub(crate) struct TrafficMetrics {
+    pub messages: Counter,
+    pub dropped_messages: Counter,
+    pub datagrams: Counter,
+    pub bytes: Counter,
+    pub queued_bytes: Gauge,
+}
+
+/// A histogram, and the maximum of each recent second that had an observation.
+pub(crate) struct LatencyMetric {
+    pub histogram: Histogram,
+    maximums: Mutex<VecDeque<(Instant, Duration)>>,
+}
+
+impl LatencyMetric {
+    fn new() -> Self {
+        Self {
+            histogram: Histogram::new(LATENCY_BUCKETS),
+            maximums: Mutex::default(),
+        }
+    }
+
+    pub fn observe(&self, latency: Duration) {
+        self.histogram.observe(latency.as_secs_f64());
+        let mut maximums = self.maximums.lock();
+        match maximums.back_mut() {
+            Some((time, maximum)) if time.elapsed().as_secs() == 0 => {
+                *maximum = latency.max(*maximum)
+            }
+            _ => maximums.push_back((Instant::now(), latency)),
+        }
+        if maximums.len() > MAX_SAMPLE_COUNT {
+            maximums.pop_front();
+        }
+    }
+
+    /// Returns pairs of sample age and maximum latency, both in milliseconds, oldest first.
+    pub fn list_samples_ms(&self) -> Vec<[u64; 2]> {
+        let maximums = self.maximums.lock().clone();
+        let samples = maximums
+            .into_iter()
+            .map(|(time, latency)| [time.elapsed(), latency]);
+        samples
+            .map(|sample| sample.map(|duration| duration.as_millis() as u64))
+            .collect()
+    }
+}
+
+pub(crate) struct Metrics {
+    pub sent: TrafficMetrics,
+    pub received: TrafficMetrics,
+    pub handshakes: Counter,
+    pub bans: Counter,
+    /// Labeled by `result`.
+    pub requests: Family<[(&'static str, &'static str); 1], Counter>,
+    pub committed_updates: Counter,
+    /// From a request's arrival at this node to its receipt.
+    pub commit_latency: LatencyMetric,
+    /// From a view's proposal until this node serves it.
+    pub view_latency: LatencyMetric,
+    pub sync_duration: Histogram,
+    pub event_duration: Histogram,
+}
+
+impl Metrics {
+    pub fn new() -> Self {
+        Self {
+            sent: TrafficMetrics::default(),
+            received: TrafficMetrics::default(),
+            handshakes: Counter::default(),
+            bans: Counter::default(),
+            requests: Family::default(),
+            committed_updates: Counter::default(),
+            commit_latency: LatencyMetric::new(),
+            view_latency: LatencyMetric::new(),
+            sync_duration: Histogram::new(exponential_buckets(0.000_25, 2.0, 13)),
+            event_duration: Histogram::new(exponential_buckets(0.000_062_5, 4.0, 8)),
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! State that the protocol thread shares with the gRPC and HTTP servers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_edge::ViewPublisher;
+use curlew_protocol::Status;
+use curlew_types::{Cluster, NodeIndex, View};
+use parking_lot::Mutex;
+
+use crate::api::PendingReplies;
+use crate::clock::Clock;
+use crate::inbox::Inbox;
+use crate::metrics::Metrics;
+use crate::storage::StorageStatistics;
+
+/// What the protocol thread last reported. Readers never wait for that thread.
+pub(crate) struct StatusSnapshot {
+    pub protocol: Status,
+    pub storage: StorageStatistics,
+}
+
+pub(crate) struct Shared {
+    pub cluster: Arc<Cluster>,
+    pub node: NodeIndex,
+    pub clock: Clock,
+    pub inbox: Arc<Inbox>,
+    pub metrics: Arc<Metrics>,
+    /// Holds the newest durable view.
+    pub publisher: ViewPublisher,
+    pub pending_replies: PendingReplies,
+    pub status: Mutex<Arc<StatusSnapshot>>,
+}
+
+impl Shared {
+    pub fn get_status(&self) -> Arc<StatusSnapshot> {
+        self.status.lock().clone()
+    }
+
+    pub fn get_view_age(&self, view: &View) -> Duration {
+        view.get_certificate().get_age(self.clock.get_now().unix_us)
+    }
+
+    /// Returns how many reachable nodes may fail before the quorum is lost; negative without one.
+    pub fn get_quorum_margin(&self, status: &Status) -> i64 {
+        status.reachable.len() as i64 - self.cluster.get_quorum() as i64
+    }
+}

@@ -1,0 +1,17 @@
+//! `curlew node`.
+
+use curlew_node::{Error, NodeConfig};
+
+use crate::GlobalOptions;
+use crate::exit::Failure;
+use crate::output::start_logging;
+
+pub fn run_node(options: &GlobalOptions) -> anyhow::Result<()> {
+    start_logging(options.json);
+    NodeConfig::load(options.get_config_path()?)
+        .and_then(curlew_node::run_node)
+        .map_err(|error| match error {
+            Error::InvalidFile(_) => Failure::InvalidInput.with_message(error),
+            _ => error.into(),
+        })
+}

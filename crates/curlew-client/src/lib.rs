@@ -9,7 +9,7 @@ pub mod follower;
 pub mod proto;
 pub mod tls;
 
-pub use client::{Client, Commit, Read, RouteChange, SUBMIT_TIMEOUT, get_unix_time_us};
+pub use client::{Client, Commit, Read, RouteChange, SUBMIT_TIMEOUT, ViewWatch, get_unix_time_us};
 pub use config::ClientConfig;
 pub use connection::Connector;
 pub use error::{Error, Result};

@@ -1,7 +1,7 @@
 //! Maps errors to exit codes.
 
 use std::fmt::{self, Display};
-use std::io::{self, Write};
+use std::io;
 use std::process::ExitCode;
 
 use serde_json::json;
@@ -76,9 +76,19 @@ impl Display for ClassifiedError {
 impl std::error::Error for ClassifiedError {}
 
 fn classify_cause(cause: &(dyn std::error::Error + 'static)) -> Option<Failure> {
-    cause
-        .downcast_ref::<ClassifiedError>()
-        .map(|error| error.failure)
+    if let Some(error) = cause.downcast_ref::<ClassifiedError>() {
+        return Some(error.failure);
+    }
+    use curlew_client::Error;
+    Some(match cause.downcast_ref()? {
+        Error::InvalidConfig { .. } | Error::InvalidRequest(_) => Failure::InvalidInput,
+        Error::Unavailable(_) => Failure::Unavailable,
+        Error::Overloaded(_) => Failure::Overloaded,
+        Error::Unauthorized(_) => Failure::Unauthorized,
+        Error::VerificationFailed(_) => Failure::VerificationFailed,
+        Error::Behind { .. } => Failure::Behind,
+        Error::Refused(_) | Error::Tls(_) | Error::Io(_) => Failure::Other,
+    })
 }
 
 /// Prints `error` to standard error, with `json` also to standard output, and returns its exit code.
@@ -93,8 +103,7 @@ pub fn report_error(error: &anyhow::Error, json: bool) -> ExitCode {
         .downcast_ref::<io::Error>()
         .is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe);
     if !is_broken_pipe {
-        // A failure to print cannot be reported anywhere, and the exit code still is.
-        let _ = writeln!(io::stderr(), "error: {message}");
+        output::print_notice(format!("error: {message}"));
         if json && !output::has_printed_json() {
             let _ = output::print_json(&json!({ "error": failure.get_name(), "message": message }));
         }

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use clap::{Args, Parser};
+use curlew_client::{Client, ClientConfig};
 
 use crate::exit::Failure;
 
@@ -38,6 +39,12 @@ pub struct GlobalOptions {
 }
 
 impl GlobalOptions {
+    /// Loads `--config` and builds its client, which has not connected yet.
+    pub fn open_client(&self) -> anyhow::Result<(Client, ClientConfig)> {
+        let config = ClientConfig::load(self.get_config_path()?)?;
+        Ok((Client::from_config(&config, self.node)?, config))
+    }
+
     /// Returns `--config`, or a usage error if neither it nor `CURLEW_CONFIG` is set.
     pub fn get_config_path(&self) -> anyhow::Result<&Path> {
         self.config.as_deref().ok_or_else(|| {

@@ -3,7 +3,12 @@
 use std::fmt::Display;
 use std::io::{self, IsTerminal, Write};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
+use curlew_client::get_unix_time_us;
+use curlew_types::Certificate;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde_json::{Value, json};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 
@@ -15,9 +20,113 @@ pub fn print_line(text: impl Display) -> io::Result<()> {
 }
 
 /// Prints `value` on one line.
-pub fn print_json(value: &serde_json::Value) -> io::Result<()> {
+pub fn print_json(value: &Value) -> io::Result<()> {
     HAS_PRINTED_JSON.store(true, Ordering::Relaxed);
     print_line(value)
+}
+
+/// Prints the non-empty object `fields` with one more field, `list_name`, whose `items` are streamed.
+pub fn print_json_with_list(
+    fields: &Value,
+    list_name: &str,
+    items: impl Iterator<Item = Value>,
+) -> io::Result<()> {
+    HAS_PRINTED_JSON.store(true, Ordering::Relaxed);
+    let mut writer = io::BufWriter::new(io::stdout());
+    let mut open_object = fields.to_string();
+    open_object.pop();
+    write!(writer, "{open_object},{}:[", json!(list_name))?;
+    for (index, item) in items.enumerate() {
+        write!(writer, "{}{item}", if index == 0 { "" } else { "," })?;
+    }
+    writeln!(writer, "]}}")?;
+    writer.flush()
+}
+
+/// Prints a result with its certificate: `fields` if `json`, otherwise `text`.
+pub fn print_certified(
+    text: String,
+    fields: Value,
+    certificate: &Certificate,
+    json: bool,
+) -> io::Result<()> {
+    if json {
+        print_json(&add_certificate(fields, certificate))
+    } else {
+        print_line(format!("{text}\n{}", format_certificate(certificate)))
+    }
+}
+
+/// Prints `text` to standard error. A failure to do so cannot be reported anywhere.
+pub fn print_notice(text: impl Display) {
+    let _ = writeln!(io::stderr(), "{text}");
+}
+
+/// Adds `height`, `age_ms` and `certificate` to the object `fields`.
+pub fn add_certificate(mut fields: Value, certificate: &Certificate) -> Value {
+    fields["height"] = json!(certificate.get_height());
+    fields["age_ms"] = json!(get_age_ms(certificate));
+    fields["certificate"] = json!(certificate.as_wire());
+    fields
+}
+
+/// Moves the fields of the object `source` into the object `target`.
+pub fn merge_fields(target: &mut Value, source: Value) {
+    if let (Value::Object(target), Value::Object(source)) = (target, source) {
+        target.extend(source);
+    }
+}
+
+pub fn get_age_ms(certificate: &Certificate) -> u64 {
+    certificate.get_age(get_unix_time_us()).as_millis() as u64
+}
+
+pub fn format_certificate(certificate: &Certificate) -> String {
+    format!(
+        "certificate: height {}, age {} ms, {} signers, root {:.16}",
+        certificate.get_height(),
+        get_age_ms(certificate),
+        certificate.get_signers().len(),
+        certificate.get_header().root.to_string(),
+    )
+}
+
+pub fn join_items(items: &[impl ToString], separator: &str) -> String {
+    items
+        .iter()
+        .map(ToString::to_string)
+        .collect::<Vec<_>>()
+        .join(separator)
+}
+
+/// Aligns `rows` in columns.
+pub fn format_table(rows: &[Vec<String>]) -> String {
+    let measure_column = |index| {
+        rows.iter()
+            .filter_map(|row| row.get(index))
+            .map(|cell: &String| cell.chars().count())
+            .max()
+    };
+    let widths: Vec<_> = (0..).map_while(measure_column).collect();
+    let format_row = |row: &Vec<String>| {
+        let cells: Vec<_> = row
+            .iter()
+            .zip(&widths)
+            .map(|(cell, width)| format!("{cell:width$}"))
+            .collect();
+        cells.join("  ").trim_end().to_owned()
+    };
+    rows.iter().map(format_row).collect::<Vec<_>>().join("\n")
+}
+
+/// Shows a progress bar on standard error, if that is a terminal, until the result is dropped.
+pub fn start_progress_bar(template: &'static str) -> ProgressBar {
+    let style = ProgressStyle::with_template(template).expect("template is a valid literal");
+    let progress_bar = ProgressBar::no_length()
+        .with_style(style)
+        .with_finish(ProgressFinish::AndClear);
+    progress_bar.enable_steady_tick(Duration::from_millis(100));
+    progress_bar
 }
 
 /// Whether the command has printed its one JSON object already.

@@ -9,6 +9,7 @@ mod read;
 mod selector;
 mod submit;
 mod versions;
+mod watch;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -32,6 +33,7 @@ use submit::SubmitState;
 pub use submit::{Commit, SUBMIT_TIMEOUT};
 use tokio::time::Instant;
 use versions::VersionTracker;
+pub use watch::ViewWatch;
 
 use crate::proto::monitor_client::MonitorClient;
 use crate::proto::{GetStatusRequest, NodeStatus};

@@ -2,6 +2,9 @@
 
 mod edge;
 mod node;
+mod route;
+mod status;
+mod verify;
 
 use clap::Subcommand;
 
@@ -9,6 +12,13 @@ use crate::GlobalOptions;
 
 #[derive(Subcommand)]
 pub enum Command {
+    /// Change, read, import and export routes
+    #[command(subcommand)]
+    Route(route::RouteCommand),
+    /// Check a receipt or an evidence file, offline
+    Verify(verify::VerifyArguments),
+    /// Show the state of every node
+    Status(status::StatusArguments),
     /// Run an edge relay: a verified replica of the table that answers lookups
     Edge(edge::EdgeArguments),
     /// Run a voting node; --config names its configuration file, and --json makes its logs JSON
@@ -18,6 +28,9 @@ pub enum Command {
 /// Runs `command`. No async runtime exists yet: a command that needs one calls [`block_on`].
 pub fn run_command(command: Command, options: &GlobalOptions) -> anyhow::Result<()> {
     match command {
+        Command::Route(command) => route::run_route(command, options),
+        Command::Verify(arguments) => verify::run_verify(arguments, options),
+        Command::Status(arguments) => status::run_status(arguments, options),
         Command::Edge(arguments) => edge::run_edge(arguments, options),
         Command::Node => node::run_node(options),
     }

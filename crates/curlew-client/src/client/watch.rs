@@ -1,0 +1,59 @@
+//! Whole tables: a [`Follower`] that obeys and raises the client's minimum height.
+
+use curlew_types::View;
+
+use super::Client;
+use super::floor::Durability;
+use crate::Result;
+use crate::follower::{Follower, FollowerConfig};
+
+/// A verified copy of the table that follows the cluster until it is dropped.
+pub struct ViewWatch {
+    client: Client,
+    follower: Follower,
+    view: View,
+}
+
+impl Client {
+    /// Downloads and verifies a recent view.
+    pub async fn read_view(&self) -> Result<View> {
+        Ok(self.watch_views().await?.view)
+    }
+
+    /// Like [`Self::read_view`], but keeps following later views.
+    pub async fn watch_views(&self) -> Result<ViewWatch> {
+        let start = self.read_certificate().await?;
+        let mut config = FollowerConfig::new(self.0.connector.clone());
+        config.minimum_height = start.certificate.get_height();
+        config.first_node = Some(start.node);
+        let mut follower = Follower::start(config, None);
+        let view = self.receive_view(&mut follower).await?;
+        Ok(ViewWatch {
+            client: self.clone(),
+            follower,
+            view,
+        })
+    }
+
+    async fn receive_view(&self, follower: &mut Follower) -> Result<View> {
+        let view = follower.receive_adoption().await?.view;
+        self.0
+            .floor
+            .raise_height(view.get_height(), Durability::Synced)
+            .await?;
+        Ok(view)
+    }
+}
+
+impl ViewWatch {
+    pub fn get_view(&self) -> &View {
+        &self.view
+    }
+
+    /// Waits until [`Self::get_view`] has a greater height. After [`crate::Error::Unavailable`] the
+    /// watch keeps looking for a node, so the caller may wait again.
+    pub async fn wait_for_view(&mut self) -> Result<()> {
+        self.view = self.client.receive_view(&mut self.follower).await?;
+        Ok(())
+    }
+}

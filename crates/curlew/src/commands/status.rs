@@ -1,0 +1,316 @@
+//! `curlew status`: asks every node for its state. Only certificates and evidence are verified.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use clap::Args;
+use curlew_client::proto::NodeStatus;
+use curlew_client::proto::node_status::State;
+use curlew_client::{Client, files, get_unix_time_us};
+use curlew_types::{Certificate, Cluster, Evidence, NodeIndex};
+use futures::future::join_all;
+use serde_json::{Value, json};
+
+use super::block_on;
+use super::verify::format_evidence;
+use crate::{GlobalOptions, output};
+
+#[derive(Args)]
+pub struct StatusArguments {
+    /// Save the evidence against each faulty node there, for `curlew verify`
+    #[arg(long, value_name = "DIRECTORY")]
+    evidence_directory: Option<PathBuf>,
+}
+
+struct NodeReport {
+    status: NodeStatus,
+    certificate: Option<Certificate>,
+}
+
+struct ClusterReport<'a> {
+    cluster: &'a Cluster,
+    nodes: BTreeMap<NodeIndex, curlew_client::Result<NodeReport>>,
+    evidence: BTreeMap<NodeIndex, Evidence>,
+}
+
+pub fn run_status(arguments: StatusArguments, options: &GlobalOptions) -> anyhow::Result<()> {
+    let (client, _) = options.open_client()?;
+    let indexes = client.get_connector().get_nodes();
+    let mut reports = block_on(async {
+        Ok(join_all(indexes.iter().map(|node| fetch_report(&client, node))).await)
+    })?;
+    if reports.iter().all(Result::is_err) {
+        reports.swap_remove(0)?;
+    }
+    let cluster = client.get_cluster();
+    let evidence = collect_evidence(reports.iter().flatten(), cluster);
+    let report = ClusterReport {
+        cluster,
+        evidence,
+        nodes: indexes.iter().zip(reports).collect(),
+    };
+    if let Some(directory) = &arguments.evidence_directory {
+        report.save_evidence(directory)?;
+    }
+    if options.json {
+        output::print_json(&report.describe_cluster())?;
+    } else {
+        output::print_line(report.format_cluster())?;
+    }
+    Ok(())
+}
+
+async fn fetch_report(client: &Client, node: NodeIndex) -> curlew_client::Result<NodeReport> {
+    let status = client.get_status(node).await?;
+    let certificate = match &status.certificate[..] {
+        [] => None,
+        bytes => Some(client.verify_certificate(bytes).await?),
+    };
+    Ok(NodeReport {
+        status,
+        certificate,
+    })
+}
+
+/// Keeps one verified item per accused node. A report is read up to its first invalid item.
+fn collect_evidence<'a>(
+    reports: impl Iterator<Item = &'a NodeReport>,
+    cluster: &Cluster,
+) -> BTreeMap<NodeIndex, Evidence> {
+    let mut verified = BTreeMap::new();
+    for report in reports {
+        for evidence in report
+            .status
+            .evidence
+            .iter()
+            .map_while(|bytes| borsh::from_slice::<Evidence>(bytes).ok())
+        {
+            if !verified.contains_key(&evidence.get_node()) {
+                let Ok(node) = evidence.verify(cluster) else {
+                    break;
+                };
+                verified.insert(node, evidence);
+            }
+        }
+    }
+    verified
+}
+
+impl ClusterReport<'_> {
+    fn iter_reports(&self) -> impl Iterator<Item = &NodeReport> {
+        self.nodes.values().flatten()
+    }
+
+    fn find_newest_certificate(&self) -> Option<&Certificate> {
+        self.iter_reports()
+            .filter_map(|report| report.certificate.as_ref())
+            .max_by_key(|certificate| certificate.get_height())
+    }
+
+    /// The median of the nodes' claims, which a lying minority cannot move outside the honest range.
+    fn find_median<T: Ord>(&self, get_claim: impl Fn(&NodeStatus) -> T) -> T {
+        let mut claims: Vec<_> = self
+            .iter_reports()
+            .map(|report| get_claim(&report.status))
+            .collect();
+        claims.sort();
+        claims.swap_remove(claims.len() / 2)
+    }
+
+    fn save_evidence(&self, directory: &Path) -> std::io::Result<()> {
+        files::create_directory(directory)?;
+        (self.evidence.iter()).try_for_each(|(node, evidence)| {
+            files::write_atomically(
+                &directory.join(format!("node-{node}.json")),
+                evidence.to_json(),
+            )
+        })
+    }
+
+    fn describe_cluster(&self) -> Value {
+        let nodes: Vec<_> = self
+            .nodes
+            .keys()
+            .map(|&node| self.describe_node(node))
+            .collect();
+        // With `--node`, that node's fields are also at the top level.
+        let mut fields = if let [node] = &nodes[..] {
+            node.clone()
+        } else {
+            json!({})
+        };
+        let (term, proposer) = self.find_median(|status| (status.term, status.proposer));
+        let evidence: Vec<_> = self
+            .evidence
+            .iter()
+            .map(|(node, evidence)| json!({ "node": node, "height": evidence.get_height() }))
+            .collect();
+        output::merge_fields(
+            &mut fields,
+            json!({
+                "epoch": self.cluster.get_epoch(),
+                "node_count": self.cluster.get_node_count(),
+                "answer_count": self.iter_reports().count(),
+                "quorum": self.cluster.get_quorum(),
+                "has_quorum": self.find_median(|status| status.has_quorum),
+                "term": term,
+                "proposer": proposer,
+                "route_count": self.find_median(|status| status.route_count),
+                "evidence": evidence,
+                "nodes": nodes,
+            }),
+        );
+        match self.find_newest_certificate() {
+            Some(certificate) => output::add_certificate(fields, certificate),
+            None => fields,
+        }
+    }
+
+    fn describe_node(&self, node: NodeIndex) -> Value {
+        let mut fields = json!({
+            "node": node,
+            "name": self.cluster.get_node(node).name,
+            "region": self.get_region_name(node),
+            "state": get_state_name(&self.nodes[&node]),
+        });
+        let details = match &self.nodes[&node] {
+            Err(error) => json!({ "error": error.to_string() }),
+            Ok(NodeReport {
+                status,
+                certificate,
+            }) => {
+                let peers: Vec<_> = (status.reachable_peers.iter())
+                    .map(|peer| json!({ "node": peer.node, "round_trip_ms": peer.round_trip_us.map(|time_us| time_us as f64 / 1e3) }))
+                    .collect();
+                json!({
+                    "height": certificate.as_ref().map(Certificate::get_height),
+                    "age_ms": certificate.as_ref().map(output::get_age_ms),
+                    "term": status.term,
+                    "proposer": status.proposer,
+                    "has_quorum": status.has_quorum,
+                    "reachable_peers": peers,
+                    "route_count": status.route_count,
+                    "entry_count": status.entry_count,
+                    "clock_offset_ms": status.clock_offset_us as f64 / 1e3,
+                    "catch_up": status.catch_up.as_ref().map(|progress| json!({
+                        "target_height": progress.target_height,
+                        "received_record_count": progress.received_record_count,
+                        "received_bytes": progress.received_bytes,
+                        "completed_fraction": progress.completed_fraction,
+                    })),
+                    "version": status.version,
+                })
+            }
+        };
+        output::merge_fields(&mut fields, details);
+        fields
+    }
+
+    fn get_region_name(&self, node: NodeIndex) -> &str {
+        &self.cluster.get_file().regions[self.cluster.get_region(node)]
+    }
+
+    fn format_cluster(&self) -> String {
+        let header = [
+            "NODE", "REGION", "STATE", "HEIGHT", "AGE", "PROPOSER", "PEERS", "ROUTES", "CLOCK",
+            "NOTE",
+        ];
+        let mut rows = vec![header.map(String::from).to_vec()];
+        rows.extend(self.nodes.keys().map(|&node| self.format_node(node)));
+        let mut sections = vec![output::format_table(&rows)];
+        if self.nodes.len() == 1 {
+            let mut rows = vec![vec!["PEER".into(), "ROUND TRIP".into()]];
+            for peer in self
+                .iter_reports()
+                .flat_map(|report| &report.status.reachable_peers)
+            {
+                let round_trip = peer
+                    .round_trip_us
+                    .map(|time_us| format!("{:.1}ms", time_us as f64 / 1e3));
+                rows.push(vec![
+                    peer.node.to_string(),
+                    round_trip.unwrap_or("indirect".into()),
+                ]);
+            }
+            sections.push(output::format_table(&rows));
+        }
+
+        let (term, proposer) = self.find_median(|status| (status.term, status.proposer));
+        let mut lines = vec![format!(
+            "{} of {} nodes answered, quorum {} {}, term {term}, proposer {}, {} routes",
+            self.iter_reports().count(),
+            self.nodes.len(),
+            self.cluster.get_quorum(),
+            if self.find_median(|status| status.has_quorum) {
+                "reachable"
+            } else {
+                "NOT reachable"
+            },
+            format_optional(proposer),
+            self.find_median(|status| status.route_count),
+        )];
+        lines.extend(
+            self.find_newest_certificate()
+                .map(output::format_certificate),
+        );
+        lines.extend(self.evidence.values().map(format_evidence));
+        sections.push(lines.join("\n"));
+        sections.join("\n\n")
+    }
+
+    fn format_node(&self, node: NodeIndex) -> Vec<String> {
+        let report = &self.nodes[&node];
+        let mut row = vec![
+            node.to_string(),
+            self.get_region_name(node).escape_debug().to_string(),
+            get_state_name(report).into(),
+        ];
+        if let Ok(NodeReport {
+            status,
+            certificate,
+        }) = report
+        {
+            let note = match &status.catch_up {
+                _ if !status.has_quorum => "no quorum".into(),
+                Some(progress) => format!(
+                    "{:.0}% fetched",
+                    progress.completed_fraction.clamp(0.0, 1.0) * 100.0
+                ),
+                None => String::new(),
+            };
+            let age = certificate
+                .as_ref()
+                .map(|certificate| format!("{:.0?}", certificate.get_age(get_unix_time_us())));
+            row.extend([
+                format_optional(certificate.as_ref().map(Certificate::get_height)),
+                format_optional(age),
+                format_optional(status.proposer),
+                format!(
+                    "{}/{}",
+                    status.reachable_peers.len(),
+                    self.cluster.get_node_count() - 1
+                ),
+                status.route_count.to_string(),
+                format!("{:+}ms", status.clock_offset_us / 1000),
+                note,
+            ]);
+        }
+        row
+    }
+}
+
+fn format_optional(value: Option<impl ToString>) -> String {
+    value.map_or("-".into(), |value| value.to_string())
+}
+
+fn get_state_name(report: &curlew_client::Result<NodeReport>) -> &'static str {
+    match report.as_ref().map(|report| report.status.state()) {
+        Ok(State::Unspecified) => "unknown",
+        Ok(State::Fenced) => "fenced",
+        Ok(State::Voting) => "voting",
+        Ok(State::Lost) => "lost",
+        Ok(State::CatchingUp) => "catching_up",
+        Err(curlew_client::Error::VerificationFailed(_)) => "invalid",
+        Err(_) => "unreachable",
+    }
+}

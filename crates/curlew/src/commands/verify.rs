@@ -1,0 +1,130 @@
+//! `curlew verify`: checks a receipt or an evidence file without a network.
+
+use std::fs::File;
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
+use clap::Args;
+use curlew_client::{ClientConfig, files};
+use curlew_types::{Author, Cluster, Evidence, Outcome, Receipt};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde_json::json;
+
+use super::route::{describe_route, format_route};
+use crate::exit::Failure;
+use crate::{GlobalOptions, output};
+
+/// Largest file that is read. It fits the receipt of any request.
+const MAX_FILE_BYTES: u64 = 160 << 20;
+
+#[derive(Args)]
+pub struct VerifyArguments {
+    /// A receipt from `route add --receipt`, or evidence from `status --evidence-directory`
+    file: PathBuf,
+    /// The cluster file to trust, instead of the one that --config names
+    #[arg(long, value_name = "FILE")]
+    cluster_file: Option<PathBuf>,
+}
+
+/// The field that tells the two kinds of file apart.
+#[derive(Deserialize)]
+struct FileKind {
+    evidence: Option<IgnoredAny>,
+}
+
+pub fn run_verify(arguments: VerifyArguments, options: &GlobalOptions) -> anyhow::Result<()> {
+    let cluster = match &arguments.cluster_file {
+        Some(path) => files::parse_file("--cluster-file", path, Cluster::from_toml)?,
+        None => ClientConfig::load(options.get_config_path()?)?.load_cluster()?,
+    };
+    let bytes = read_limited(&arguments.file).map_err(|error| {
+        Failure::InvalidInput.with_message(files::add_path(error, "read", &arguments.file))
+    })?;
+    let text = str::from_utf8(&bytes)
+        .map_err(build_failure)?
+        .trim_start_matches('\u{feff}');
+    if serde_json::from_str(text).is_ok_and(|kind: FileKind| kind.evidence.is_some()) {
+        verify_evidence(text, &cluster, options.json)
+    } else {
+        verify_receipt(text, &cluster, options.json)
+    }
+}
+
+fn read_limited(path: &Path) -> std::io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    File::open(path)?
+        .take(MAX_FILE_BYTES + 1)
+        .read_to_end(&mut bytes)?;
+    if bytes.len() as u64 > MAX_FILE_BYTES {
+        return Err(std::io::Error::other(format!(
+            "size exceeds {MAX_FILE_BYTES} bytes"
+        )));
+    }
+    Ok(bytes)
+}
+
+fn build_failure(error: impl std::fmt::Display) -> anyhow::Error {
+    Failure::VerificationFailed.with_message(format!("verification failed: {error}"))
+}
+
+fn verify_receipt(text: &str, cluster: &Cluster, json: bool) -> anyhow::Result<()> {
+    let receipt = Receipt::from_json(text).map_err(build_failure)?;
+    let verified = receipt.verify(cluster).map_err(build_failure)?;
+    let author = receipt.request.get_author();
+    let mut lines = vec![format!("valid receipt for a request of {author}")];
+    let mut updates = Vec::new();
+    for (update, outcome) in receipt.request.iter_updates().zip(&verified.outcomes) {
+        lines.push(format!(
+            "{outcome}: {}",
+            format_route(update.prefix, update.route.as_ref())
+        ));
+        let mut fields = describe_route(Some(update.prefix), update.route.as_ref());
+        fields["outcome"] = json!(outcome);
+        updates.push(fields);
+    }
+    let outcome = if verified.outcomes.contains(&Outcome::Superseded) {
+        Outcome::Superseded
+    } else {
+        Outcome::Applied
+    };
+    let mut fields =
+        json!({ "valid": true, "kind": "receipt", "outcome": outcome, "updates": updates });
+    if let Author::Operator(operator_id) = author {
+        fields["operator_id"] = json!(operator_id);
+    }
+    Ok(output::print_certified(
+        lines.join("\n"),
+        fields,
+        &verified.certificate,
+        json,
+    )?)
+}
+
+fn verify_evidence(text: &str, cluster: &Cluster, json: bool) -> anyhow::Result<()> {
+    let evidence = Evidence::from_json(text).map_err(build_failure)?;
+    let (node, height) = (
+        evidence.verify(cluster).map_err(build_failure)?,
+        evidence.get_height(),
+    );
+    if json {
+        output::print_json(
+            &json!({ "valid": true, "kind": "evidence", "node": node, "height": height }),
+        )?;
+    } else {
+        output::print_line(format!("valid {}", format_evidence(&evidence)))?;
+    }
+    Ok(())
+}
+
+pub fn format_evidence(evidence: &Evidence) -> String {
+    let kind = match evidence {
+        Evidence::Votes(..) => "votes",
+        Evidence::Proposals(..) => "proposals",
+    };
+    format!(
+        "evidence: node {} signed two conflicting {kind} for height {}",
+        evidence.get_node(),
+        evidence.get_height()
+    )
+}

@@ -194,7 +194,6 @@ impl ClusterReport<'_> {
                     "clock_offset_ms": status.clock_offset_us as f64 / 1e3,
                     "catch_up": status.catch_up.as_ref().map(|progress| json!({
                         "target_height": progress.target_height,
-                        "received_record_count": progress.received_record_count,
                         "received_bytes": progress.received_bytes,
                         "completed_fraction": progress.completed_fraction,
                     })),

@@ -1,0 +1,164 @@
+//! A node that sends valid certificates with invalid data, or withholds data.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use curlew_client::proto::views_server::{Views, ViewsServer};
+use curlew_client::proto::*;
+use curlew_table::{ChunkQuery, Table};
+use curlew_types::{View, encode_borsh};
+use futures::stream::{self, BoxStream, StreamExt};
+use tokio::sync::Semaphore;
+use tokio_util::task::AbortOnDropHandle;
+use tonic::{Request, Response, Status};
+
+use crate::fixture::Fixture;
+use crate::support::parse_routes;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    ForgedDelta,
+    MalformedDelta,
+    WrongDeltaOffset,
+    ForgedCertificate,
+    ForgedChunk,
+    IncompleteRanges,
+    /// Adds a record that loses the join, and so leaves the root unchanged.
+    DominatedRecord,
+    /// Answers only this many chunk requests.
+    InterruptedTransfer(usize),
+    Silence,
+}
+
+struct FaultyServer {
+    fault: Fault,
+    view: View,
+    forged_table: Table,
+    chunk_budget: Semaphore,
+}
+
+/// Serves `view` as node 0.
+pub fn start_faulty_server(fixture: &Fixture, view: &View, fault: Fault) -> AbortOnDropHandle<()> {
+    let (listener, tls_config) = fixture.listen_as_node(0);
+    listener.set_nonblocking(true).unwrap();
+    let state = (
+        tokio::net::TcpListener::from_std(listener).unwrap(),
+        tokio_rustls::TlsAcceptor::from(Arc::new(tls_config)),
+    );
+    let connections = stream::unfold(state, |(listener, acceptor)| async {
+        let connection = acceptor.accept(listener.accept().await.unwrap().0).await;
+        Some((connection, (listener, acceptor)))
+    });
+    let service = ViewsServer::new(FaultyServer {
+        fault,
+        view: view.clone(),
+        forged_table: view
+            .get_table()
+            .join_delta(&parse_routes(9, &["0.0.0.0/0 192.0.2.66"])),
+        chunk_budget: Semaphore::new(if let Fault::InterruptedTransfer(count) = fault {
+            count
+        } else {
+            Semaphore::MAX_PERMITS
+        }),
+    });
+    let server = tonic::transport::Server::builder().add_service(service);
+    AbortOnDropHandle::new(tokio::spawn(async {
+        server.serve_with_incoming(connections).await.unwrap()
+    }))
+}
+
+impl FaultyServer {
+    fn encode_certificate(&self) -> Bytes {
+        encode_borsh(self.view.get_certificate()).into()
+    }
+}
+
+type Reply<T> = Result<Response<T>, Status>;
+
+#[tonic::async_trait]
+impl Views for FaultyServer {
+    type SubscribeStream = BoxStream<'static, Result<ViewUpdate, Status>>;
+
+    async fn get_certificate(
+        &self,
+        _: Request<GetCertificateRequest>,
+    ) -> Reply<GetCertificateResponse> {
+        Ok(Response::new(GetCertificateResponse {
+            certificate: self.encode_certificate(),
+        }))
+    }
+
+    async fn subscribe(&self, _: Request<SubscribeRequest>) -> Reply<Self::SubscribeStream> {
+        let mut update = ViewUpdate {
+            certificate: self.encode_certificate(),
+            ..Default::default()
+        };
+        let forged_delta = self.forged_table.diff(&Table::default()).encode().into();
+        match self.fault {
+            Fault::Silence => return Ok(Response::new(stream::pending().boxed())),
+            Fault::ForgedDelta => update.delta_part = forged_delta,
+            Fault::MalformedDelta => update.delta_part = "\x01not zstd".into(),
+            Fault::WrongDeltaOffset => update.delta_offset = u64::MAX,
+            Fault::ForgedCertificate => {
+                let mut certificate = self.view.get_certificate().to_wire();
+                certificate.header.root = self.forged_table.get_root();
+                certificate.header.height.term = u64::MAX;
+                (update.certificate, update.delta_part) =
+                    (encode_borsh(&certificate).into(), forged_delta);
+            }
+            Fault::DominatedRecord => {
+                update.delta_part = parse_routes(0, &["10.0.0.0/32 192.0.2.66"]).encode().into()
+            }
+            Fault::ForgedChunk | Fault::IncompleteRanges | Fault::InterruptedTransfer(_) => {
+                update.transfer_id = 1
+            }
+        }
+        Ok(Response::new(
+            stream::iter([Ok(update)]).chain(stream::pending()).boxed(),
+        ))
+    }
+
+    async fn split_key_space(
+        &self,
+        _: Request<SplitKeySpaceRequest>,
+    ) -> Reply<SplitKeySpaceResponse> {
+        let part_count = if self.fault == Fault::IncompleteRanges {
+            2
+        } else {
+            1
+        };
+        let range = self.view.get_table().split_key_space(part_count)[0];
+        Ok(Response::new(SplitKeySpaceResponse {
+            ranges: vec![encode_borsh(&range).into()],
+        }))
+    }
+
+    async fn get_chunk(&self, request: Request<GetChunkRequest>) -> Reply<GetChunkResponse> {
+        self.chunk_budget
+            .try_acquire()
+            .map_err(|_| Status::unavailable("interrupted"))?
+            .forget();
+        let query: ChunkQuery = borsh::from_slice(&request.get_ref().query).unwrap();
+        let table = if self.fault == Fault::ForgedChunk {
+            &self.forged_table
+        } else {
+            self.view.get_table()
+        };
+        Ok(Response::new(GetChunkResponse {
+            certificate: self.encode_certificate(),
+            chunk: encode_borsh(&table.build_chunk(&query)).into(),
+        }))
+    }
+
+    async fn end_transfer(&self, _: Request<EndTransferRequest>) -> Reply<EndTransferResponse> {
+        Ok(Response::new(EndTransferResponse {}))
+    }
+
+    async fn get_entries(&self, _: Request<GetEntriesRequest>) -> Reply<ProofResponse> {
+        Err(Status::unimplemented("followers do not read entries"))
+    }
+
+    async fn lookup_address(&self, _: Request<LookupAddressRequest>) -> Reply<ProofResponse> {
+        Err(Status::unimplemented("followers do not look up addresses"))
+    }
+}

@@ -1,0 +1,125 @@
+//! A cluster whose keys are all in this process, so that it certifies views without running nodes.
+
+use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
+
+use curlew_client::tls::{self, ClientAuthority, Credential};
+use curlew_client::{Connector, get_unix_time_us};
+use curlew_edge::{GrpcServer, ServerOptions, ViewPublisher};
+use curlew_table::{Delta, Table};
+use curlew_types::genesis::{Spec, generate_cluster};
+use curlew_types::{
+    Adoption, Change, Header, Height, NodeKeys, PartialCertificate, View, Vote, verify_certificate,
+};
+use socket2::{Domain, Socket, Type};
+use tonic::service::Routes;
+
+/// One node in each of as many regions. Followers are in the region of node 0.
+const NODE_COUNT: usize = 4;
+
+pub struct Fixture {
+    pub connector: Connector,
+    /// Subtracted from the timestamp of each new view.
+    pub view_age_us: u64,
+    node_keys: Vec<NodeKeys>,
+    /// Bound and not listening: each holds a node's port, and refuses connections while it is stopped.
+    ports: Vec<Socket>,
+    table: Table,
+    sequence: u64,
+}
+
+pub struct Server {
+    pub publisher: ViewPublisher,
+    _server: GrpcServer,
+}
+
+/// Binds a socket whose port other sockets of this function can share.
+pub fn bind_port(address: SocketAddr) -> Socket {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None).unwrap();
+    // Set before `bind` only for a known port, so that port 0 never selects a port in use.
+    socket.set_reuse_port(address.port() != 0).unwrap();
+    socket.bind(&address.into()).unwrap();
+    socket.set_reuse_port(true).unwrap();
+    socket
+}
+
+pub fn get_address(port: &Socket) -> SocketAddr {
+    port.local_addr().unwrap().as_socket().unwrap()
+}
+
+pub fn open_listener(port: &Socket) -> TcpListener {
+    let socket = bind_port(get_address(port));
+    socket.listen(1024).unwrap();
+    socket.into()
+}
+
+impl Fixture {
+    pub fn new() -> Self {
+        let ports: Vec<_> = (0..NODE_COUNT)
+            .map(|_| bind_port(([127, 0, 0, 1], 0).into()))
+            .collect();
+        let authority = ClientAuthority::generate().unwrap();
+        let spec = Spec {
+            api_addresses: ports.iter().map(get_address).collect(),
+            client_ca_certificates: vec![authority.get_certificate_der()],
+            ..Spec::new(NODE_COUNT)
+        };
+        let generated = generate_cluster(&spec, &mut rand::rng()).unwrap();
+        let credential = authority.issue_credential("relay").unwrap();
+        Self {
+            connector: Connector::new(Arc::new(generated.cluster), credential, None).unwrap(),
+            view_age_us: 0,
+            node_keys: generated.node_keys,
+            ports,
+            table: Table::default(),
+            sequence: 0,
+        }
+    }
+
+    /// Certifies the previous table joined with `delta`.
+    pub fn certify_view(&mut self, delta: Delta) -> Adoption {
+        let cluster = self.connector.get_cluster();
+        let base = Height::new(1, 0, self.sequence);
+        self.sequence += 1;
+        self.table = self.table.join_delta(&delta);
+        let header = Header {
+            cluster_hash: cluster.get_hash(),
+            height: Height::new(1, 0, self.sequence),
+            timestamp_us: get_unix_time_us() - self.view_age_us,
+            root: self.table.get_root(),
+        };
+        let signers = (0..).zip(&self.node_keys[..cluster.get_quorum()]);
+        let votes: Vec<_> = signers
+            .map(|(node, keys)| Vote::sign(header, node, keys).to_partial())
+            .collect();
+        let wire = PartialCertificate::aggregate(&Vec::from_iter(&votes), cluster).unwrap();
+        let view = View::new(
+            verify_certificate(wire, cluster).unwrap(),
+            self.table.clone(),
+        )
+        .unwrap();
+        Adoption {
+            view,
+            base,
+            change: Change::Delta(Arc::new(delta)),
+        }
+    }
+
+    pub fn listen_as_node(&self, node: usize) -> (TcpListener, rustls::ServerConfig) {
+        let credential = Credential::from_node_keys(&self.node_keys[node]).unwrap();
+        let tls_config =
+            tls::build_server_config(self.connector.get_cluster(), &credential).unwrap();
+        (open_listener(&self.ports[node]), tls_config)
+    }
+
+    pub fn start_server(&self, node: usize, options: ServerOptions) -> Server {
+        let (listener, tls_config) = self.listen_as_node(node);
+        let publisher = ViewPublisher::new();
+        let server =
+            GrpcServer::start(listener, tls_config, &publisher, Routes::default(), options);
+        Server {
+            publisher,
+            _server: server.unwrap(),
+        }
+    }
+}

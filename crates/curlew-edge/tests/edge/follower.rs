@@ -1,0 +1,199 @@
+use curlew_client::Error;
+use curlew_client::follower::{
+    CertificateFollower, Follower, FollowerConfig, FollowerStatus, Source,
+};
+use curlew_edge::ServerOptions;
+use curlew_table::Delta;
+use futures::FutureExt;
+
+use crate::faulty_server::{Fault, start_faulty_server};
+use crate::fixture::Fixture;
+use crate::support::*;
+
+fn get_status<T: Send + 'static>(follower: &Follower<T>) -> FollowerStatus {
+    follower.watch_status().borrow().clone()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn load_table_while_it_changes() {
+    let (mut fixture, server) = start_cluster();
+    let mut view = fixture.publish_view(&[&server], generate_routes(1, 0..300_000));
+    let mut follower = fixture.start_follower(None);
+    let mut version = 1;
+    wait_until(async || {
+        version += 1;
+        let start = rand::random_range(0..300_000);
+        view = fixture.publish_view(&[&server], generate_routes(version, start..start + 500));
+        matches!(follower.receive_adoption().now_or_never(), Some(Ok(_)))
+    })
+    .await;
+    view = fixture.publish_view(&[&server], Delta::default());
+    follow_to_view(&mut follower, &view).await;
+
+    let delta = parse_routes(u64::MAX, &["10.0.0.1/32"]);
+    let adoption = follow_to_view(
+        &mut follower,
+        &fixture.publish_view(&[&server], delta.clone()),
+    )
+    .await;
+    assert_eq!(adoption.base, view.get_height());
+    assert!(adoption.change.iter_records().eq(delta.iter()));
+    assert_eq!(get_status(&follower).invalid_source_count, 0);
+    wait_until(async || server.publisher.get_metrics().transfers.get() == 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fetch_only_differences_past_retention() {
+    let (mut fixture, server) = start_cluster();
+    let old_view = fixture.publish_view(&[], generate_routes(1, 0..100_000));
+    fixture.publish_view(&[], generate_routes(2, 50_000..50_100));
+    let view = fixture.publish_view(&[&server], Delta::default());
+    let mut follower = fixture.start_follower(Some(old_view));
+    follow_to_view(&mut follower, &view).await;
+    let chunk_bytes = get_status(&follower).chunk_bytes;
+    assert!(
+        (1..160_000).contains(&chunk_bytes),
+        "chunk_bytes is {chunk_bytes}, expected under 10% of the table"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resume_transfer_from_another_source() {
+    let mut fixture = Fixture::new();
+    let view = fixture.publish_view(&[], generate_routes(1, 0..60_000));
+    let _faulty_server = start_faulty_server(&fixture, &view, Fault::InterruptedTransfer(6));
+    let mut follower = fixture.start_follower(None);
+    wait_until(async || {
+        get_status(&follower)
+            .last_error
+            .is_some_and(|error| error.contains("interrupted"))
+    })
+    .await;
+    let first_bytes = get_status(&follower).chunk_bytes;
+
+    let server = fixture.start_server(1, build_options());
+    let view = fixture.publish_view(&[&server], generate_routes(2, 0..10));
+    follow_to_view(&mut follower, &view).await;
+    let mut empty_follower = fixture.start_follower(None);
+    follow_to_view(&mut empty_follower, &view).await;
+    assert!(
+        get_status(&follower).chunk_bytes
+            < get_status(&empty_follower).chunk_bytes + first_bytes / 2
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn leave_source_that_sends_invalid_data() {
+    for fault in [
+        Fault::ForgedDelta,
+        Fault::MalformedDelta,
+        Fault::WrongDeltaOffset,
+        Fault::ForgedCertificate,
+        Fault::ForgedChunk,
+        Fault::IncompleteRanges,
+    ] {
+        let mut fixture = Fixture::new();
+        let held_view = fixture.publish_view(&[], generate_routes(1, 0..1000));
+        let view = fixture.publish_view(&[], generate_routes(2, 0..10));
+        let _faulty_server = start_faulty_server(&fixture, &view, fault);
+        let mut follower = fixture.start_follower(Some(held_view));
+        wait_until(async || get_status(&follower).invalid_source_count > 0).await;
+        assert!(
+            !matches!(follower.receive_adoption().now_or_never(), Some(Ok(_))),
+            "{fault:?}"
+        );
+
+        let server = fixture.start_server(1, build_options());
+        follow_to_view(
+            &mut follower,
+            &fixture.publish_view(&[&server], Delta::default()),
+        )
+        .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn omit_records_that_root_does_not_cover() {
+    let mut fixture = Fixture::new();
+    let held_view = fixture.publish_view(&[], generate_routes(1, 0..10));
+    let view = fixture.publish_view(&[], Delta::default());
+    let _faulty_server = start_faulty_server(&fixture, &view, Fault::DominatedRecord);
+    let adoption = follow_to_view(&mut fixture.start_follower(Some(held_view)), &view).await;
+    assert_eq!(adoption.change.get_record_count(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn leave_source_that_shows_certificate_and_withholds_table() {
+    let mut fixture = Fixture::new();
+    let adoption = fixture.certify_view(generate_routes(1, 0..10));
+    let _faulty_server = start_faulty_server(&fixture, &adoption.view, Fault::Silence);
+    let mut follower = fixture.start_follower(None);
+    wait_until(async || get_status(&follower).source == Some(Source::Node(0))).await;
+    let server = fixture.start_server(1, build_options());
+    server.publisher.publish(adoption.clone());
+    follow_to_view(&mut follower, &adoption.view).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn leave_stale_source_and_then_stopped_source() {
+    let (mut fixture, first_server) = start_cluster();
+    let mut follower = fixture.start_follower(None);
+    let mut certificate_follower =
+        CertificateFollower::start_without_table(FollowerConfig::new(fixture.connector.clone()));
+    let mut check_followers = async |view: curlew_types::View| {
+        follow_to_view(&mut follower, &view).await;
+        wait_until(async || {
+            run_with_timeout(certificate_follower.receive_certificate())
+                .await
+                .is_ok_and(|certificate| certificate == *view.get_certificate())
+        })
+        .await;
+    };
+    check_followers(fixture.publish_view(&[&first_server], generate_routes(1, 0..10))).await;
+    let second_server = fixture.start_server(1, build_options());
+    check_followers(fixture.publish_view(&[&second_server], generate_routes(2, 0..10))).await;
+    drop(second_server);
+    check_followers(fixture.publish_view(&[&first_server], generate_routes(3, 0..10))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_views_below_held_or_minimum_height() {
+    let (mut fixture, server) = start_cluster();
+    let old_view = fixture.publish_view(&[&server], generate_routes(1, 0..10));
+    follow_to_view(&mut fixture.start_follower(None), &old_view).await;
+    let held_view = fixture.publish_view(&[], generate_routes(2, 0..10));
+    let mut config = FollowerConfig::new(fixture.connector.clone());
+    config.minimum_height = held_view.get_height();
+    let mut followers = [
+        Follower::start(config, None),
+        fixture.start_follower(Some(held_view)),
+    ];
+    for follower in &mut followers {
+        let error = run_with_timeout(follower.receive_adoption())
+            .await
+            .unwrap_err();
+        assert!(matches!(error, Error::Behind { .. }), "{error}");
+    }
+    let view = fixture.publish_view(&[&server], Delta::default());
+    for follower in &mut followers {
+        follow_to_view(follower, &view).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn load_many_followers_through_one_transfer_slot() {
+    let mut fixture = Fixture::new();
+    let server = fixture.start_server(
+        0,
+        ServerOptions {
+            max_transfer_count: 1,
+            ..build_options()
+        },
+    );
+    let view = fixture.publish_view(&[&server], generate_routes(1, 0..10_000));
+    let mut followers: Vec<_> = (0..20).map(|_| fixture.start_follower(None)).collect();
+    for follower in &mut followers {
+        follow_to_view(follower, &view).await;
+    }
+    assert!(server.publisher.get_metrics().refusals.get() > 0);
+}

@@ -1,0 +1,10 @@
+//! Servers, followers and relays on loopback sockets, with views certified by real keys.
+
+mod faulty_server;
+mod fixture;
+mod follower;
+mod kernel;
+mod relay;
+mod server;
+mod storage;
+mod support;

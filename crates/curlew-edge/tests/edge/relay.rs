@@ -1,0 +1,201 @@
+use std::time::Duration;
+
+use curlew_client::follower::Source;
+use curlew_edge::Relay;
+use curlew_table::Delta;
+use serde_json::{Value, json};
+use tempfile::tempdir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::fixture::{bind_port, get_address, open_listener};
+use crate::support::*;
+
+/// Returns the status code and the body, as a JSON string if it is not JSON.
+async fn send_request(
+    relay: &Relay,
+    request_line: &str,
+    headers: &str,
+    body: &str,
+) -> (u16, Value) {
+    let mut stream = tokio::net::TcpStream::connect(relay.get_http_address().unwrap())
+        .await
+        .unwrap();
+    let head = format!("{request_line} HTTP/1.0\r\n{headers}Content-Type: application/json\r\n");
+    stream
+        .write_all(format!("{head}Content-Length: {}\r\n\r\n{body}", body.len()).as_bytes())
+        .await
+        .unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).await.unwrap();
+    let (head, body) = response.split_once("\r\n\r\n").unwrap();
+    (
+        head[9..12].parse().unwrap(),
+        body.parse().unwrap_or_else(|_| body.into()),
+    )
+}
+
+pub async fn get_path(relay: &Relay, path: &str) -> (u16, Value) {
+    send_request(relay, &format!("GET {path}"), "", "").await
+}
+
+async fn get_next_hop(relay: &Relay) -> Value {
+    let (_, body) = get_path(relay, "/v1/lookup/192.0.2.1").await;
+    json!([body["next_hop"], body["healthy"]])
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn answer_with_age_and_keep_answering_while_not_ready() {
+    let (mut fixture, server) = start_cluster();
+    let directory = tempdir().unwrap();
+    let mut config = fixture.build_relay_config(&directory);
+    config.max_age = Duration::from_secs(600);
+    let relay = Relay::start(config).await.unwrap();
+    assert_eq!(get_path(&relay, "/v1/lookup/192.0.2.1").await.0, 503);
+    assert_eq!(get_path(&relay, "/ready").await.0, 503);
+
+    fixture.view_age_us = 3_600_000_000;
+    let view = fixture.publish_view(
+        &[&server],
+        parse_routes(1, &["2001:db8::/32 10.0.0.1 10.0.0.2"]),
+    );
+    wait_for_install(&relay, &view).await;
+    for (path, expected_status) in [
+        ("/v1/lookup/2001:db8::1", 200),
+        ("/v1/lookup/192.0.2.1", 404),
+        ("/v1/status", 200),
+        ("/ready", 503),
+    ] {
+        let (status, body) = get_path(&relay, path).await;
+        assert_eq!(status, expected_status, "{path}");
+        assert!(body["age_ms"].as_u64().unwrap() >= 3_600_000, "{body}");
+        assert_eq!(body["height"], json!([1, 0, 1]));
+        assert_eq!(body["certificate"]["signers"], json!([0, 1, 2]));
+    }
+    let (_, body) = get_path(&relay, "/v1/lookup/2001:db8::1").await;
+    assert_eq!(
+        json!([body["prefix"], body["next_hops"], body["metric"]]),
+        json!(["2001:db8::/32", ["10.0.0.1", "10.0.0.2"], 10])
+    );
+    assert_eq!(get_path(&relay, "/v1/lookup/192.0.2").await.0, 400);
+
+    fixture.view_age_us = 0;
+    wait_for_install(&relay, &fixture.publish_view(&[&server], Delta::default())).await;
+    assert_eq!(get_path(&relay, "/ready").await.0, 200);
+    let (_, metrics) = get_path(&relay, "/metrics").await;
+    assert!(
+        metrics.as_str().unwrap().contains("\ncurlew_edge_routes 1"),
+        "{metrics}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn select_first_healthy_next_hop() {
+    let (mut fixture, server) = start_cluster();
+    let directory = tempdir().unwrap();
+    let relay = fixture.start_relay(&directory).await;
+    wait_for_install(
+        &relay,
+        &fixture.publish_view(
+            &[&server],
+            parse_routes(1, &["192.0.2.0/24 10.0.0.1 10.0.0.2"]),
+        ),
+    )
+    .await;
+    drop(server);
+
+    let request_line = "PUT /v1/next-hops/10.0.0.1";
+    assert_eq!(
+        send_request(
+            &relay,
+            request_line,
+            "Origin: null\r\n",
+            r#"{"healthy":false}"#
+        )
+        .await
+        .0,
+        403
+    );
+    assert_eq!(
+        send_request(&relay, request_line, "", r#"{"healthy":"no"}"#)
+            .await
+            .0,
+        422
+    );
+    assert_eq!(get_next_hop(&relay).await, json!(["10.0.0.1", true]));
+    for (next_hop, is_healthy, expected) in [
+        ("10.0.0.1", false, json!(["10.0.0.2", true])),
+        ("10.0.0.2", false, json!(["10.0.0.1", false])),
+        ("10.0.0.2", true, json!(["10.0.0.2", true])),
+        ("10.0.0.1", true, json!(["10.0.0.1", true])),
+    ] {
+        let body = json!({ "healthy": is_healthy }).to_string();
+        assert_eq!(
+            send_request(&relay, &format!("PUT /v1/next-hops/{next_hop}"), "", &body)
+                .await
+                .0,
+            200
+        );
+        assert_eq!(get_next_hop(&relay).await, expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn probe_next_hop() {
+    let (mut fixture, server) = start_cluster();
+    let (directory, port) = (tempdir().unwrap(), bind_port(([127, 0, 0, 1], 0).into()));
+    let mut config = fixture.build_relay_config(&directory);
+    config.probes = vec![get_address(&port)];
+    let relay = Relay::start(config).await.unwrap();
+    fixture.publish_view(
+        &[&server],
+        parse_routes(1, &["192.0.2.0/24 127.0.0.1 10.0.0.2"]),
+    );
+
+    let backup = json!(["10.0.0.2", true]);
+    wait_until(async || get_next_hop(&relay).await == backup).await;
+    // An external report does not override a failing probe.
+    relay.report_next_hop([127, 0, 0, 1].into(), true).unwrap();
+    assert_eq!(get_next_hop(&relay).await, backup);
+    let listener = open_listener(&port);
+    wait_until(async || get_next_hop(&relay).await == json!(["127.0.0.1", true])).await;
+    drop(listener);
+    wait_until(async || get_next_hop(&relay).await == backup).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn follow_upstream_relay_and_fall_back_to_node() {
+    let (mut fixture, server) = start_cluster();
+    let directory = tempdir().unwrap();
+    let mut config = fixture.build_relay_config(directory.path().join("upstream"));
+    config.grpc_listen = Some(([127, 0, 0, 1], 0).into());
+    config.follower = curlew_client::follower::FollowerConfig::new(
+        fixture.connector.clone().with_pinned_node(0).unwrap(),
+    );
+    let upstream = Relay::start(config).await.unwrap();
+    let upstream_address = upstream.get_grpc_address().unwrap().to_string();
+
+    // Node 1 is not running yet, so the upstream relay is the only source.
+    fixture.connector = fixture.connector.clone().with_pinned_node(1).unwrap();
+    let mut config = fixture.build_relay_config(directory.path().join("downstream"));
+    config.follower.upstream_relays = vec![upstream_address.clone()];
+    let relay = Relay::start(config).await.unwrap();
+    for version in 1..4 {
+        wait_for_install(
+            &relay,
+            &fixture.publish_view(&[&server], generate_routes(version, 0..5000)),
+        )
+        .await;
+    }
+    let status = relay.get_follower_status();
+    assert_eq!(
+        (status.source, status.transfer_count),
+        (Some(Source::Relay(upstream_address)), 1)
+    );
+
+    let second_server = fixture.start_server(1, build_options());
+    wait_for_install(
+        &relay,
+        &fixture.publish_view(&[&second_server], generate_routes(4, 0..10)),
+    )
+    .await;
+}

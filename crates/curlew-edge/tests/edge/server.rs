@@ -1,0 +1,331 @@
+use std::sync::Arc;
+
+use curlew_client::follower::Subscription;
+use curlew_client::proto::views_client::ViewsClient;
+use curlew_client::proto::{
+    GetCertificateRequest, GetChunkRequest, GetEntriesRequest, LookupAddressRequest,
+    SplitKeySpaceRequest,
+};
+use curlew_client::tls::ClientAuthority;
+use curlew_client::{Client, Connector};
+use curlew_edge::ServerOptions;
+use curlew_table::Delta;
+use curlew_types::Height;
+use tonic::{Code, Status};
+use tonic_health::pb::health_check_response::ServingStatus;
+use tonic_health::pb::{HealthCheckRequest, health_client::HealthClient};
+
+use crate::fixture::Fixture;
+use crate::support::*;
+
+async fn open_subscription(
+    fixture: &Fixture,
+    height: Option<Height>,
+) -> Result<Subscription, Status> {
+    Subscription::open(fixture.connector.connect_node(0).unwrap(), height, false).await
+}
+
+/// Connects to node 0 and waits until it serves a view.
+async fn connect_client(fixture: &Fixture) -> ViewsClient<tonic::transport::Channel> {
+    let mut client = ViewsClient::new(fixture.connector.connect_node(0).unwrap());
+    wait_until(async || {
+        client
+            .get_certificate(GetCertificateRequest::default())
+            .await
+            .is_ok()
+    })
+    .await;
+    client
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn prove_reads_to_client() {
+    let (mut fixture, server) = start_cluster();
+    fixture.publish_view(
+        &[&server],
+        parse_routes(1, &["192.0.2.0/24 10.0.0.1", "192.0.2.0/25"]),
+    );
+    let view = fixture.publish_view(&[&server], generate_routes(1, 0..10_000));
+    follow_to_view(&mut fixture.start_follower(None), &view).await;
+    let directory = tempfile::tempdir().unwrap();
+    let client = Client::new(fixture.connector.clone(), directory.path()).unwrap();
+
+    let read = client
+        .lookup_address("192.0.2.1".parse().unwrap())
+        .await
+        .unwrap();
+    assert_eq!(read.value.unwrap().0.to_string(), "192.0.2.0/24");
+    assert_eq!(
+        client
+            .lookup_address("2001:db8::1".parse().unwrap())
+            .await
+            .unwrap()
+            .value,
+        None
+    );
+    let (prefixes, routes): (Vec<_>, Vec<_>) = view.get_table().iter_routes().take(10_000).unzip();
+    let entries = client.read_prefixes(&prefixes).await.unwrap().value;
+    assert!(
+        entries
+            .into_iter()
+            .map(|entry| entry.unwrap().route.unwrap())
+            .eq(routes)
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_invalid_requests() {
+    let (mut fixture, server) = start_cluster();
+    assert_eq!(
+        open_subscription(&fixture, None)
+            .await
+            .err()
+            .unwrap()
+            .code(),
+        Code::Unavailable
+    );
+    fixture.publish_view(&[&server], Delta::default());
+    let mut client = connect_client(&fixture).await;
+    let mut subscription = open_subscription(&fixture, None).await.unwrap();
+    let transfer_id = subscription
+        .receive_update()
+        .await
+        .unwrap()
+        .transfer_id
+        .unwrap();
+
+    let build_request = |prefix: &str, count| GetEntriesRequest {
+        prefixes: vec![prefix.into(); count],
+        ..Default::default()
+    };
+    for (status, expected_text) in [
+        (
+            client
+                .get_entries(build_request("192.0.2.1/24", 1))
+                .await
+                .unwrap_err(),
+            "192.0.2.1/24",
+        ),
+        (
+            client
+                .get_entries(build_request("::/0", 10_001))
+                .await
+                .unwrap_err(),
+            "10001",
+        ),
+        (
+            client
+                .lookup_address(LookupAddressRequest::default())
+                .await
+                .unwrap_err(),
+            "address",
+        ),
+        (
+            client
+                .split_key_space(SplitKeySpaceRequest { part_count: 0 })
+                .await
+                .unwrap_err(),
+            "part_count",
+        ),
+        (
+            client
+                .get_chunk(GetChunkRequest {
+                    transfer_id,
+                    query: "x".into(),
+                })
+                .await
+                .unwrap_err(),
+            "query",
+        ),
+    ] {
+        assert_eq!(status.code(), Code::InvalidArgument, "{status}");
+        assert!(status.message().contains(expected_text), "{status}");
+    }
+    let status = client
+        .get_chunk(GetChunkRequest::default())
+        .await
+        .unwrap_err();
+    assert_eq!(status.code(), Code::FailedPrecondition);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn serve_reads_and_other_services_on_one_connection() {
+    let (mut fixture, server) = start_cluster();
+    fixture.publish_view(&[&server], parse_routes(1, &["192.0.2.0/24 10.0.0.1"]));
+    drop(connect_client(&fixture).await);
+    let channel = fixture.connector.connect_node(0).unwrap();
+    for _ in 0..2 {
+        let request = LookupAddressRequest {
+            address: "192.0.2.1".into(),
+            include_routes: true,
+            minimum_height: None,
+        };
+        let response = ViewsClient::new(channel.clone())
+            .lookup_address(request)
+            .await
+            .unwrap();
+        assert_eq!(response.get_ref().routes[0].next_hops, ["10.0.0.1"]);
+        let response = HealthClient::new(channel.clone())
+            .check(HealthCheckRequest::default())
+            .await
+            .unwrap();
+        assert_eq!(response.get_ref().status(), ServingStatus::Serving);
+    }
+    let connections = &server.publisher.get_metrics().connections;
+    wait_until(async || connections.get() == 1).await;
+    drop(channel);
+    wait_until(async || connections.get() == 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_credential_of_unknown_authority() {
+    let (mut fixture, server) = start_cluster();
+    fixture.publish_view(&[&server], Delta::default());
+    connect_client(&fixture).await;
+    let credential = ClientAuthority::generate()
+        .unwrap()
+        .issue_credential("relay")
+        .unwrap();
+    fixture.connector = Connector::new(
+        Arc::clone(fixture.connector.get_cluster()),
+        credential,
+        None,
+    )
+    .unwrap();
+    assert!(open_subscription(&fixture, None).await.is_err());
+    wait_until(async || server.publisher.get_metrics().failed_handshakes.get() > 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn enforce_transfer_subscriber_and_connection_limits() {
+    let mut fixture = Fixture::new();
+    let server = fixture.start_server(
+        0,
+        ServerOptions {
+            max_connection_count: 4,
+            max_transfer_count: 1,
+            ..build_options()
+        },
+    );
+    let metrics = server.publisher.get_metrics();
+    let height = Some(
+        fixture
+            .publish_view(&[&server], Delta::default())
+            .get_height(),
+    );
+    let mut client = connect_client(&fixture).await;
+
+    let mut admitted = open_subscription(&fixture, None).await.unwrap();
+    assert!(
+        admitted
+            .receive_update()
+            .await
+            .unwrap()
+            .transfer_id
+            .is_some()
+    );
+    let refused = async {
+        open_subscription(&fixture, None)
+            .await?
+            .receive_update()
+            .await
+    };
+    assert!(
+        refused
+            .await
+            .unwrap_err()
+            .message()
+            .contains("max_transfer_count 1")
+    );
+    drop(admitted);
+    wait_until(async || {
+        (
+            metrics.transfers.get(),
+            metrics.subscribers.get(),
+            metrics.connections.get(),
+        ) == (0, 0, 1)
+    })
+    .await;
+
+    let _subscriptions =
+        futures::future::try_join_all((0..3).map(|_| open_subscription(&fixture, height)))
+            .await
+            .unwrap();
+    let status = client
+        .subscribe(curlew_client::proto::SubscribeRequest::default())
+        .await
+        .unwrap_err();
+    assert!(
+        status.message().contains("max_subscriber_count 3"),
+        "{status}"
+    );
+    let mut fifth_client = ViewsClient::new(fixture.connector.connect_node(0).unwrap());
+    assert!(
+        fifth_client
+            .get_certificate(GetCertificateRequest::default())
+            .await
+            .is_err()
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn encode_delta_once_and_only_for_subscribers() {
+    let (mut fixture, server) = start_cluster();
+    let metrics = server.publisher.get_metrics();
+    let views: Vec<_> = (1..10)
+        .map(|version| fixture.publish_view(&[&server], generate_routes(version, 0..100)))
+        .collect();
+    connect_client(&fixture).await;
+    let mut subscriptions = Vec::new();
+    for _ in 0..20 {
+        subscriptions.push(
+            open_subscription(&fixture, Some(views[8].get_height()))
+                .await
+                .unwrap(),
+        );
+    }
+    assert_eq!(metrics.encoded_deltas.get(), 0);
+
+    for (encoded_count, record_count) in [(1, 100), (2, 20_000)] {
+        let delta = generate_routes(10 + encoded_count, 0..record_count);
+        fixture.publish_view(&[&server], delta.clone());
+        for subscription in &mut subscriptions {
+            let update = run_with_timeout(subscription.receive_update())
+                .await
+                .unwrap();
+            assert!(Delta::decode(&update.delta, 20_000).unwrap() == delta);
+        }
+        assert_eq!(metrics.encoded_deltas.get(), encoded_count);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn merge_deltas_for_stalled_subscriber_without_delaying_others() {
+    const VIEW_COUNT: u64 = 80;
+    let (mut fixture, server) = start_cluster();
+    let first_view = fixture.publish_view(&[&server], Delta::default());
+    connect_client(&fixture).await;
+    let mut stalled = open_subscription(&fixture, Some(first_view.get_height()))
+        .await
+        .unwrap();
+    let mut follower = fixture.start_follower(Some(first_view.clone()));
+
+    // 13 MB of deltas, of which the receive window holds 4 MiB.
+    let mut view = first_view.clone();
+    for version in 1..=VIEW_COUNT {
+        view = fixture.publish_view(&[&server], generate_routes(version, 0..10_000));
+        follow_to_view(&mut follower, &view).await;
+    }
+
+    let (mut table, mut update_count) = (first_view.get_table().clone(), 0);
+    while table != *view.get_table() {
+        let update = run_with_timeout(stalled.receive_update()).await.unwrap();
+        table = table.join_delta(&Delta::decode(&update.delta, 10_000).unwrap());
+        assert_eq!(table.get_root(), update.certificate.header.root);
+        update_count += 1;
+    }
+    assert!(
+        update_count < VIEW_COUNT / 2,
+        "update_count is {update_count}"
+    );
+}

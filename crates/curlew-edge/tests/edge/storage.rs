@@ -1,0 +1,186 @@
+use std::fs;
+use std::path::Path;
+
+use curlew_edge::Relay;
+use curlew_table::Delta;
+use curlew_types::View;
+use curlew_types::frame::FileFormat;
+use tempfile::{TempDir, tempdir};
+
+use crate::fixture::Fixture;
+use crate::relay::get_path;
+use crate::support::*;
+
+/// Leaves a snapshot of the first view and a log of three more, and no running server.
+async fn create_data_directory() -> (Fixture, TempDir, Vec<View>) {
+    let (mut fixture, server) = start_cluster();
+    let directory = tempdir().unwrap();
+    let relay = fixture.start_relay(&directory).await;
+    let mut views = Vec::new();
+    for version in 1..=4 {
+        let view = fixture.publish_view(
+            &[&server],
+            generate_routes(version, 0..100 / version as u32),
+        );
+        wait_for_install(&relay, &view).await;
+        views.push(view);
+    }
+    relay.stop().await;
+    (fixture, directory, views)
+}
+
+async fn check_stored_view(fixture: &Fixture, directory: &TempDir, expected: &View) {
+    let relay = fixture.start_relay(directory).await;
+    let view = relay.get_view().unwrap();
+    assert_eq!(view.get_certificate(), expected.get_certificate());
+    assert!(view.get_table().iter().eq(expected.get_table().iter()));
+    relay.stop().await;
+}
+
+fn edit_file(path: &Path, edit: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(path).unwrap();
+    edit(&mut bytes);
+    fs::write(path, bytes).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn serve_stored_view_without_nodes_and_drop_torn_frame() {
+    let (mut fixture, directory, views) = create_data_directory().await;
+    check_stored_view(&fixture, &directory, &views[3]).await;
+    edit_file(&directory.path().join("log-0"), |bytes| {
+        bytes.truncate(bytes.len() - 10)
+    });
+    check_stored_view(&fixture, &directory, &views[2]).await;
+
+    let (relay, server) = (
+        fixture.start_relay(&directory).await,
+        fixture.start_server(1, build_options()),
+    );
+    let view = fixture.publish_view(&[&server], generate_routes(5, 0..10));
+    wait_for_install(&relay, &view).await;
+    drop(server);
+    relay.stop().await;
+    check_stored_view(&fixture, &directory, &view).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn serve_only_new_view_after_damage() {
+    for name in ["snapshot", "log-0"] {
+        let (mut fixture, directory, _) = create_data_directory().await;
+        edit_file(&directory.path().join(name), |bytes| bytes[200] ^= 1);
+        let server = fixture.start_server(1, build_options());
+        fixture.view_age_us = 3_600_000_000;
+        let relay = fixture.start_relay(&directory).await;
+        // The follower holds back at most two views, so the installer has seen the first ones.
+        for _ in 0..5 {
+            let delta_bytes = relay.get_follower_status().delta_bytes;
+            fixture.publish_view(&[&server], Delta::default());
+            wait_until(async || {
+                relay.get_follower_status().delta_bytes > delta_bytes
+                    && server.publisher.get_metrics().transfers.get() == 0
+            })
+            .await;
+        }
+        assert!(relay.get_view().is_none(), "{name}");
+
+        fixture.view_age_us = 0;
+        let view = fixture.publish_view(&[&server], Delta::default());
+        wait_for_install(&relay, &view).await;
+        relay.stop().await;
+        check_stored_view(&fixture, &directory, &view).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_locked_foreign_or_newer_directory() {
+    let (fixture, directory, _) = create_data_directory().await;
+    let check_refusal = async |fixture: &Fixture, expected_text: &str| {
+        let error = Relay::start(fixture.build_relay_config(&directory))
+            .await
+            .err()
+            .unwrap();
+        assert!(error.to_string().contains(expected_text), "{error}");
+    };
+    let relay = fixture.start_relay(&directory).await;
+    check_refusal(&fixture, "lock").await;
+    relay.stop().await;
+    check_refusal(&Fixture::new(), "cluster_id").await;
+    let header = FileFormat {
+        name: "",
+        magic: *b"CURLEWEV",
+        version: 2,
+    }
+    .encode_header();
+    fs::write(directory.path().join("snapshot"), header).unwrap();
+    check_refusal(&fixture, "edge relay view format version is 2").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn write_changes_and_bound_directory_size() {
+    let (mut fixture, server) = start_cluster();
+    let directory = tempdir().unwrap();
+    let measure_directory = || -> u64 {
+        fs::read_dir(&directory)
+            .unwrap()
+            .map(|entry| entry.unwrap().metadata().unwrap().len())
+            .sum()
+    };
+    let relay = fixture.start_relay(&directory).await;
+    let mut view = fixture.publish_view(&[&server], generate_routes(1, 0..20_000));
+    wait_for_install(&relay, &view).await;
+    let snapshot = fs::read(directory.path().join("snapshot")).unwrap();
+    wait_for_install(
+        &relay,
+        &fixture.publish_view(&[&server], generate_routes(2, 0..1)),
+    )
+    .await;
+    assert!(fs::read(directory.path().join("snapshot")).unwrap() == snapshot);
+    assert!(measure_directory() < snapshot.len() as u64 + 1000);
+
+    // 9.6 MB of changes.
+    for version in 3..33 {
+        view = fixture.publish_view(&[&server], generate_routes(version, 0..20_000));
+        wait_for_install(&relay, &view).await;
+    }
+    relay.stop().await;
+    assert!(
+        measure_directory() < 4 << 20,
+        "size is {}",
+        measure_directory()
+    );
+    check_stored_view(&fixture, &directory, &view).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn withhold_view_until_write_succeeds() {
+    let (mut fixture, directory, views) = create_data_directory().await;
+    let blocked_paths = ["log.partial", "snapshot.partial"].map(|name| directory.path().join(name));
+    blocked_paths
+        .iter()
+        .for_each(|path| fs::create_dir(path).unwrap());
+    let (relay, server) = (
+        fixture.start_relay(&directory).await,
+        fixture.start_server(1, build_options()),
+    );
+    let view = fixture.publish_view(&[&server], generate_routes(5, 0..10));
+    wait_until(async || {
+        !get_path(&relay, "/metrics")
+            .await
+            .1
+            .as_str()
+            .unwrap()
+            .contains("storage_errors_total 0")
+    })
+    .await;
+    assert_eq!(
+        relay.get_view().unwrap().get_height(),
+        views[3].get_height()
+    );
+
+    blocked_paths
+        .iter()
+        .for_each(|path| fs::remove_dir(path).unwrap());
+    wait_for_install(&relay, &view).await;
+    relay.stop().await;
+    check_stored_view(&fixture, &directory, &view).await;
+}

@@ -50,6 +50,7 @@ pub struct StorageOptions {
     /// sector size, a torn write cannot damage an earlier frame.
     pub block_bytes: usize,
     /// A log file that is full grows by this many zeros, so most syncs change no metadata.
+    /// At least `block_bytes`.
     pub growth_bytes: usize,
     /// The lower bound of the log size limit, which applies to small tables.
     pub min_log_limit_bytes: u64,

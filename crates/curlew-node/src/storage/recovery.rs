@@ -132,8 +132,8 @@ impl Replay {
         let scan = id.get_framing().scan(&bytes);
         let length = scan.valid_length as u64;
         match scan.tail {
-            Tail::Invalid => {}
-            Tail::Empty | Tail::Truncated => {
+            Tail::Invalid if bytes.len() - scan.valid_length >= id.get_framing().alignment => {}
+            Tail::Invalid | Tail::Empty | Tail::Truncated => {
                 return Err(report_damage(format!("truncated to {} bytes", bytes.len())));
             }
             Tail::LaterFrame => {

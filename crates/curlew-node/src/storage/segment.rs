@@ -1,8 +1,8 @@
 //! A log segment: one frame per group commit, in one of two files that are reused in turn.
 //!
 //! Recovery relies on two invariants. A frame is written only after every earlier frame is
-//! synced, so only the last can be torn. And a file's synced length extends past a frame before
-//! that frame is written, so a file that ends at or inside a frame was truncated.
+//! synced, so only the last can be torn. And a file's synced length extends a block past a frame
+//! before that frame is written, so a shorter file was truncated.
 
 use std::io;
 
@@ -119,7 +119,7 @@ impl Segment {
         };
         let frame = self.id.get_framing().encode(&borsh::to_vec(&batch)?);
         let end = self.length + frame.len() as u64;
-        if end >= self.file_length {
+        if end + self.id.block_bytes as u64 > self.file_length {
             self.file.write_at(end, &vec![0; options.growth_bytes])?;
             self.file.sync_data()?;
             self.file_length = end + options.growth_bytes as u64;

@@ -1,1 +1,3 @@
 //! Test tools: workload replay, history checker, simulator, model check and Byzantine nodes.
+
+pub mod simulator;

@@ -1,0 +1,332 @@
+//! The simulator's state and its event loop.
+
+use std::collections::{BTreeMap, HashMap};
+use std::fmt;
+use std::hash::{DefaultHasher, Hasher};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use curlew_node::storage::Storage;
+use curlew_protocol::catch_up::Job;
+use curlew_protocol::{
+    DurableState, Event, Now, Refusal, ReplicaConfig, Role, StateMachine, Status,
+};
+use curlew_types::{Height, NodeIndex, NodeSet, RequestId, View};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::network::Network;
+use super::oracle::Oracle;
+use super::process::{Process, Running};
+use super::{Keys, ProcessIndex, SimulatedDisk};
+
+/// Builds the state machine of a faulty node at each start, usually a wrapper around `Replica::new`.
+pub type MachineFactory =
+    Arc<dyn Fn(&Keys, ReplicaConfig, DurableState, Now) -> Box<dyn StateMachine> + Send + Sync>;
+
+#[derive(Clone, Default)]
+pub struct Config {
+    pub node_count: usize,
+    pub seed: u64,
+    pub has_real_signatures: bool,
+    /// Faulty nodes that run twice. The twins' process indexes follow the nodes', in this order.
+    pub twins: NodeSet,
+    /// Faulty nodes that run another state machine.
+    pub behaviors: BTreeMap<NodeIndex, MachineFactory>,
+    /// Prints every fault, event and action to stderr.
+    pub is_traced: bool,
+}
+
+impl Config {
+    pub fn new(node_count: usize, seed: u64) -> Self {
+        Self {
+            node_count,
+            seed,
+            ..Self::default()
+        }
+    }
+}
+
+/// What a run has exercised.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Statistics {
+    /// A hash of every event's time and process, and of every message's bytes.
+    pub event_hash: u64,
+    pub counts: BTreeMap<&'static str, u64>,
+}
+
+/// Work for one run of one process. It is dropped if the process has stopped since.
+pub(super) enum Task {
+    Deliver(Box<Event>),
+    Timer { deadline: Duration },
+    SyncLog,
+    WriteSnapshotChunk,
+    RunJob(Box<Job>),
+    ReportLink { peer: ProcessIndex, generation: u64 },
+    EndBan(ProcessIndex),
+}
+
+pub struct Simulator {
+    pub(super) config: Config,
+    pub(super) keys: Keys,
+    pub(super) rng: ChaCha8Rng,
+    pub(super) now: Duration,
+    pub(super) processes: Vec<Process>,
+    pub(super) network: Network,
+    pub(super) oracle: Oracle,
+    /// A receipt from any honest node, or else the latest refusal.
+    pub(super) replies: HashMap<RequestId, Result<View, Refusal>>,
+    pub(super) event_hasher: DefaultHasher,
+    /// By due time and task number: the process, its `start_count`, and the task.
+    tasks: BTreeMap<(Duration, u64), (ProcessIndex, u64, Task)>,
+    task_count: u64,
+    counts: BTreeMap<&'static str, u64>,
+}
+
+impl Simulator {
+    /// Starts every process from a genesis data directory.
+    pub fn new(config: Config) -> Result<Self> {
+        let keys = Keys::new(config.node_count, config.seed, config.has_real_signatures)?;
+        let mut rng = ChaCha8Rng::seed_from_u64(config.seed);
+        let mut processes = Vec::new();
+        for node in keys
+            .cluster
+            .get_all_nodes()
+            .iter()
+            .chain(config.twins.iter())
+        {
+            let disk = SimulatedDisk::new(rng.random());
+            Storage::create_genesis(
+                disk.clone(),
+                &keys.cluster,
+                SimulatedDisk::build_storage_options(rng.random()),
+            )?;
+            processes.push(Process::new(node, disk));
+        }
+        let mut oracle = Oracle::new(&keys.cluster);
+        for node in config.twins.iter().chain(config.behaviors.keys().copied()) {
+            oracle.mark_faulty(node)?;
+        }
+        let regions: Vec<_> = processes
+            .iter()
+            .map(|process| keys.cluster.get_region(process.node))
+            .collect();
+        let mut simulator = Self {
+            network: Network::new(&regions, &mut rng),
+            config,
+            keys,
+            rng,
+            now: Duration::ZERO,
+            processes,
+            oracle,
+            replies: HashMap::new(),
+            event_hasher: DefaultHasher::new(),
+            tasks: BTreeMap::new(),
+            task_count: 0,
+            counts: BTreeMap::new(),
+        };
+        simulator
+            .get_all_processes()
+            .iter()
+            .try_for_each(|process| simulator.start_process(process))?;
+        Ok(simulator)
+    }
+
+    pub fn run_for(&mut self, duration: Duration) -> Result<()> {
+        let end = self.now + duration;
+        while let Some(entry) = self
+            .tasks
+            .first_entry()
+            .filter(|entry| entry.key().0 <= end)
+        {
+            let ((time, _), (process, start_count, task)) = entry.remove_entry();
+            self.now = time;
+            if self.get_process(process).start_count == start_count {
+                self.run_task(process, task).with_context(|| {
+                    format!(
+                        "seed {}, time {time:?}, process {process}",
+                        self.config.seed
+                    )
+                })?;
+            }
+        }
+        self.now = end;
+        Ok(())
+    }
+
+    /// Runs until `condition` holds, which is checked every 5 simulated milliseconds.
+    pub fn wait_until(
+        &mut self,
+        timeout: Duration,
+        condition: impl Fn(&Self) -> bool,
+    ) -> Result<()> {
+        let deadline = self.now + timeout;
+        while !condition(self) {
+            ensure!(
+                self.now < deadline,
+                "timeout of {timeout:?} expired\n{self}"
+            );
+            self.run_for(Duration::from_millis(5))?;
+        }
+        Ok(())
+    }
+
+    /// Runs until all of `processes` vote and have published a view at or above `height`.
+    pub fn wait_until_current(
+        &mut self,
+        processes: NodeSet,
+        height: Height,
+        timeout: Duration,
+    ) -> Result<()> {
+        self.wait_until(timeout, |simulator| {
+            processes.iter().all(|process| {
+                simulator
+                    .get_published_view(process)
+                    .is_some_and(|view| view.get_height() >= height)
+                    && simulator
+                        .get_status(process)
+                        .is_some_and(|status| status.role == Role::Voting)
+            })
+        })
+    }
+
+    pub fn get_time(&self) -> Duration {
+        self.now
+    }
+
+    pub fn get_keys(&self) -> &Keys {
+        &self.keys
+    }
+
+    pub fn get_all_processes(&self) -> NodeSet {
+        (0..self.processes.len() as ProcessIndex).collect()
+    }
+
+    pub fn get_honest_nodes(&self) -> NodeSet {
+        self.keys.cluster.get_all_nodes() - self.oracle.get_faulty_nodes()
+    }
+
+    /// Exempts `node` from all checks, and counts it as a voter for every header. Fails beyond `f` nodes.
+    pub fn mark_faulty(&mut self, node: NodeIndex) -> Result<()> {
+        self.oracle.mark_faulty(node)
+    }
+
+    /// Returns `None` if the process is not running.
+    pub fn get_status(&self, process: ProcessIndex) -> Option<Status> {
+        let process = &self.processes[usize::from(process)];
+        Some(
+            process
+                .running
+                .as_ref()?
+                .machine
+                .get_status(process.read_clocks(self.now)),
+        )
+    }
+
+    /// Returns the view that the process has published last since its start.
+    pub fn get_published_view(&self, process: ProcessIndex) -> Option<&View> {
+        self.processes[usize::from(process)]
+            .running
+            .as_ref()?
+            .published
+            .as_ref()
+    }
+
+    /// Returns the highest term of any running honest node, and its proposer.
+    pub fn get_term_and_proposer(&self) -> Option<(u64, NodeIndex)> {
+        let statuses = self
+            .get_honest_nodes()
+            .iter()
+            .filter_map(|node| self.get_status(node));
+        statuses
+            .filter_map(|status| Some((status.term, status.proposer?)))
+            .max()
+    }
+
+    pub fn get_highest_sent_vote(&self, node: NodeIndex) -> Option<Height> {
+        self.oracle.get_highest_sent_vote(node)
+    }
+
+    /// Returns the highest header that the faulty nodes could complete to a certificate.
+    pub fn get_certifiable_height(&self) -> Option<Height> {
+        self.oracle.get_certifiable_height()
+    }
+
+    pub fn get_statistics(&self) -> Statistics {
+        let mut counts = self.counts.clone();
+        counts.insert("tasks", self.task_count);
+        Statistics {
+            event_hash: self.event_hasher.finish(),
+            counts,
+        }
+    }
+
+    pub(super) fn get_process(&mut self, process: ProcessIndex) -> &mut Process {
+        &mut self.processes[usize::from(process)]
+    }
+
+    pub(super) fn get_running(&mut self, process: ProcessIndex) -> Option<&mut Running> {
+        self.get_process(process).running.as_mut()
+    }
+
+    pub(super) fn schedule_task(&mut self, process: ProcessIndex, delay: Duration, task: Task) {
+        self.task_count += 1;
+        let start_count = self.get_process(process).start_count;
+        self.tasks.insert(
+            (self.now + delay, self.task_count),
+            (process, start_count, task),
+        );
+    }
+
+    pub(super) fn draw_delay(&mut self, max_delay: Duration) -> Duration {
+        Duration::from_micros(self.rng.random_range(0..=max_delay.as_micros() as u64))
+    }
+
+    pub(super) fn increment_count(&mut self, name: &'static str) {
+        *self.counts.entry(name).or_default() += 1;
+    }
+
+    pub(super) fn print_trace(&self, format_line: impl FnOnce() -> String) {
+        if self.config.is_traced {
+            eprintln!("{:.6} {}", self.now.as_secs_f64(), format_line());
+        }
+    }
+}
+
+/// One line per process, for the report of a timeout.
+impl fmt::Display for Simulator {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "seed {}, time {:?}, faulty nodes {:?}",
+            self.config.seed,
+            self.now,
+            self.oracle.get_faulty_nodes()
+        )?;
+        for process in self.get_all_processes().iter() {
+            let Some(Status {
+                role,
+                height,
+                signed_height,
+                term,
+                proposer,
+                complaint,
+                reachable,
+                catch_up,
+                pending_request_count,
+                ..
+            }) = self.get_status(process)
+            else {
+                continue;
+            };
+            write!(
+                formatter,
+                "\n  {process}: {role:?}, height {height}, signed_height {signed_height}, term {term}, proposer {proposer:?}, \
+                 {pending_request_count} pending, {} reachable, complaint {complaint:?}, catch_up {catch_up:?}",
+                reachable.len()
+            )?;
+        }
+        Ok(())
+    }
+}

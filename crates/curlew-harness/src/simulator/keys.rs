@@ -1,0 +1,260 @@
+//! The keys of a simulated cluster: the real schemes, or a checksum that costs nanoseconds.
+
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::sync::Arc;
+
+use anyhow::Result;
+use curlew_table::{Table, Update};
+use curlew_types::genesis::{Generated, Spec, generate_cluster};
+use curlew_types::{
+    BlsSignature, Cluster, Domain, Header, Height, NodeIndex, NodeSet, OperatorId,
+    OperatorSignature, PartialCertificate, Signature, Signer, Verifier, View, Vote, WireRequest,
+    sign_request, sign_request_with, verify_certificate,
+};
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+pub(super) const OPERATOR_COUNT: OperatorId = 4;
+
+#[derive(Clone)]
+pub struct Keys {
+    pub cluster: Arc<Cluster>,
+    generated: Arc<Generated>,
+    /// `None` with real signatures.
+    scheme: Option<ChecksumScheme>,
+}
+
+impl Keys {
+    /// Operators may update every IPv4 prefix and no IPv6 prefix. With checksums, `seed` selects the proposer order.
+    pub fn new(node_count: usize, seed: u64, has_real_signatures: bool) -> Result<Self> {
+        let generated = generate_cached_cluster(node_count)?;
+        let quorum = generated.cluster.get_quorum();
+        let scheme = (!has_real_signatures).then_some(ChecksumScheme {
+            seed,
+            quorum,
+            checks_operators: true,
+        });
+        let cluster = scheme.map_or_else(
+            || generated.cluster.clone(),
+            |scheme| generated.cluster.with_verifier(Arc::new(scheme)),
+        );
+        Ok(Self {
+            cluster: Arc::new(cluster),
+            generated,
+            scheme,
+        })
+    }
+
+    pub fn get_signer(&self, node: NodeIndex) -> Arc<dyn Signer> {
+        match self.scheme {
+            Some(scheme) => Arc::new(ChecksumSigner { scheme, node }),
+            None => Arc::new(self.generated.node_keys[usize::from(node)].clone()),
+        }
+    }
+
+    pub fn sign_request(&self, operator_id: OperatorId, updates: &[Update]) -> Result<WireRequest> {
+        Ok(match self.scheme {
+            Some(scheme) => sign_request_with(&self.cluster, operator_id, updates, |message| {
+                scheme.sign_message(operator_id, Domain::OperatorRequest, message)
+            }),
+            None => sign_request(
+                &self.cluster,
+                &self.generated.operator_keys[operator_id as usize],
+                updates,
+            ),
+        }?)
+    }
+
+    /// Signs `table` with every node's key, for tests that run no replicas.
+    pub fn certify_table(&self, height: Height, table: Table) -> Result<View> {
+        let header = Header {
+            cluster_hash: self.cluster.get_hash(),
+            height,
+            timestamp_us: 0,
+            root: table.get_root(),
+        };
+        let votes: Vec<_> = self
+            .cluster
+            .get_all_nodes()
+            .iter()
+            .map(|node| Vote::sign(header, node, &*self.get_signer(node)).to_partial())
+            .collect();
+        let wire = PartialCertificate::aggregate(&votes.iter().collect::<Vec<_>>(), &self.cluster)?;
+        Ok(View::new(verify_certificate(wire, &self.cluster)?, table)?)
+    }
+
+    /// Returns a cluster that accepts any operator signature. `None` with real signatures.
+    pub(super) fn build_permissive_cluster(&self) -> Option<Arc<Cluster>> {
+        let scheme = ChecksumScheme {
+            checks_operators: false,
+            ..self.scheme?
+        };
+        Some(Arc::new(self.cluster.with_verifier(Arc::new(scheme))))
+    }
+}
+
+/// Key generation costs more than a simulation, so all seeds of one `node_count` share their keys.
+fn generate_cached_cluster(node_count: usize) -> Result<Arc<Generated>> {
+    static CLUSTERS: Mutex<BTreeMap<usize, Arc<Generated>>> = Mutex::new(BTreeMap::new());
+    let mut clusters = CLUSTERS.lock();
+    if let Some(generated) = clusters.get(&node_count) {
+        return Ok(generated.clone());
+    }
+    let spec = Spec {
+        operator_count: OPERATOR_COUNT as usize,
+        operator_scopes: vec!["0.0.0.0/0".parse()?],
+        ..Spec::new(node_count)
+    };
+    let generated = Arc::new(generate_cluster(
+        &spec,
+        &mut ChaCha8Rng::seed_from_u64(node_count as u64),
+    )?);
+    clusters.insert(node_count, generated.clone());
+    Ok(generated)
+}
+
+/// Not cryptography: a signature is the message's hash times the author's weight, so signatures
+/// add up like BLS ones. A simulated node cannot forge them because it holds only its own [`Signer`].
+#[derive(Clone, Copy)]
+struct ChecksumScheme {
+    seed: u64,
+    quorum: usize,
+    checks_operators: bool,
+}
+
+fn compute_hash(value: impl std::hash::Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(value) | 1
+}
+
+fn encode_checksum<const LENGTH: usize>(checksum: u64) -> [u8; LENGTH] {
+    let mut bytes = [0; LENGTH];
+    bytes[..8].copy_from_slice(&checksum.to_le_bytes());
+    bytes
+}
+
+impl ChecksumScheme {
+    fn compute_checksum(
+        &self,
+        authors: impl IntoIterator<Item = u32>,
+        domain: Domain,
+        message: &[u8],
+    ) -> u64 {
+        let weight = authors
+            .into_iter()
+            .map(compute_hash)
+            .fold(0, u64::wrapping_add);
+        compute_hash((self.seed, domain.get_tag(), message)).wrapping_mul(weight)
+    }
+
+    fn sign_message(&self, author: u32, domain: Domain, message: &[u8]) -> Signature {
+        Signature(encode_checksum(self.compute_checksum(
+            [author],
+            domain,
+            message,
+        )))
+    }
+
+    fn sign_bls(&self, author: u32, domain: Domain, message: &[u8]) -> BlsSignature {
+        BlsSignature(encode_checksum(self.compute_checksum(
+            [author],
+            domain,
+            message,
+        )))
+    }
+
+    fn sign_as_beacon(&self, message_hash: u64) -> BlsSignature {
+        self.sign_bls(u32::MAX, Domain::TermVote, &message_hash.to_le_bytes())
+    }
+
+    /// A share carries `message_hash`, since shares are combined without their message.
+    fn sign_share(&self, node: NodeIndex, message_hash: u64) -> BlsSignature {
+        let mut share = self.sign_bls(node.into(), Domain::TermVote, &message_hash.to_le_bytes());
+        share.0[8..16].copy_from_slice(&message_hash.to_le_bytes());
+        share
+    }
+
+    fn are_shares_valid(&self, message_hash: u64, shares: &[(NodeIndex, BlsSignature)]) -> bool {
+        shares
+            .iter()
+            .all(|(node, share)| *share == self.sign_share(*node, message_hash))
+    }
+}
+
+impl Verifier for ChecksumScheme {
+    fn verify_message(
+        &self,
+        node: NodeIndex,
+        domain: Domain,
+        message: &[u8],
+        signature: &Signature,
+    ) -> bool {
+        *signature == self.sign_message(node.into(), domain, message)
+    }
+
+    fn verify_operator_signatures(&self, signatures: &[OperatorSignature]) -> bool {
+        !self.checks_operators
+            || signatures.iter().all(|signed| {
+                signed.signature
+                    == self.sign_message(
+                        signed.operator_id,
+                        Domain::OperatorRequest,
+                        &signed.message,
+                    )
+            })
+    }
+
+    fn aggregate_votes(&self, signatures: &[BlsSignature]) -> Option<BlsSignature> {
+        let sum = signatures.iter().try_fold(0, |sum: u64, signature| {
+            let checksum = u64::from_le_bytes(*signature.0.first_chunk()?);
+            (signature.0 == encode_checksum(checksum)).then_some(sum.wrapping_add(checksum))
+        })?;
+        Some(BlsSignature(encode_checksum(sum)))
+    }
+
+    fn verify_votes(&self, signers: NodeSet, message: &[u8], signature: &BlsSignature) -> bool {
+        !signers.is_empty()
+            && signature.0
+                == encode_checksum(self.compute_checksum(
+                    signers.iter().map(u32::from),
+                    Domain::Vote,
+                    message,
+                ))
+    }
+
+    fn verify_term_shares(&self, message: &[u8], shares: &[(NodeIndex, BlsSignature)]) -> bool {
+        self.are_shares_valid(compute_hash(message), shares)
+    }
+
+    fn combine_term_shares(&self, shares: &[(NodeIndex, BlsSignature)]) -> Option<BlsSignature> {
+        let message_hash = u64::from_le_bytes(*shares.first()?.1.0[8..].first_chunk()?);
+        let signers: NodeSet = shares.iter().map(|(node, _)| *node).collect();
+        (signers.len() >= self.quorum && self.are_shares_valid(message_hash, shares))
+            .then(|| self.sign_as_beacon(message_hash))
+    }
+
+    fn verify_term_signature(&self, message: &[u8], signature: &BlsSignature) -> bool {
+        *signature == self.sign_as_beacon(compute_hash(message))
+    }
+}
+
+struct ChecksumSigner {
+    scheme: ChecksumScheme,
+    node: NodeIndex,
+}
+
+impl Signer for ChecksumSigner {
+    fn sign_message(&self, domain: Domain, message: &[u8]) -> Signature {
+        self.scheme.sign_message(self.node.into(), domain, message)
+    }
+
+    fn sign_vote(&self, message: &[u8]) -> BlsSignature {
+        self.scheme
+            .sign_bls(self.node.into(), Domain::Vote, message)
+    }
+
+    fn sign_term(&self, message: &[u8]) -> BlsSignature {
+        self.scheme.sign_share(self.node, compute_hash(message))
+    }
+}

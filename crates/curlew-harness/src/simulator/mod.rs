@@ -1,0 +1,29 @@
+//! A seeded, deterministic simulator of a whole cluster (`docs/simulator.md`).
+//!
+//! It runs the production state machine and storage code over a simulated network, clocks and
+//! disks, and checks safety after every event. Every `Err` is a violation or a timeout.
+
+pub mod adversary;
+mod clients;
+mod command;
+mod disk;
+mod driver;
+mod engine;
+mod faults;
+mod keys;
+mod network;
+mod oracle;
+mod process;
+mod schedule;
+
+pub use clients::{build_prefix, build_update};
+pub use command::{SimulateArguments, run_simulate};
+pub use disk::SimulatedDisk;
+pub use engine::{Config, MachineFactory, Simulator, Statistics};
+pub use faults::{DiskFault, Fault};
+pub use keys::Keys;
+pub use network::LinkQuality;
+pub use schedule::{SeedOptions, run_seed};
+
+/// Process `i < node_count` is node `i`. Higher indexes are twins, which share a node's keys.
+pub type ProcessIndex = curlew_types::NodeIndex;

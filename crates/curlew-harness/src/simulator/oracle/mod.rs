@@ -1,0 +1,419 @@
+//! Checks every action of every honest node against the promises and the safety rules.
+//!
+//! The oracle sees only what crosses a node's boundary: log records, messages, views and replies.
+
+mod ledger;
+mod model;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use curlew_protocol::message::Message;
+use curlew_protocol::{Action, DurableState, LogRecord, MAX_MESSAGE_BYTES, Now};
+use curlew_table::{BootRecord, NodeKey};
+use curlew_types::{
+    Adoption, Author, Cluster, Header, Height, NodeIndex, NodeSet, PartialCertificate, RequestId,
+    View, WireRequest,
+};
+
+use ledger::Ledger;
+pub(super) use ledger::derive_thresholds;
+use model::ModelTable;
+
+/// A cold start needs this long without a fresh certificate (`docs/protocol.md` section 7).
+const COLD_START_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How a node came to vote after its start.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Admission {
+    Fence,
+    ColdStart,
+}
+
+/// The acceptor that the log records of a node's current run describe.
+#[derive(Default)]
+struct RunState {
+    accepted: ModelTable,
+    signed_height: Height,
+    is_lost: bool,
+    /// The number of the record that set `is_lost`, or 0 if the node started that way.
+    lost_record_number: u64,
+    record_count: u64,
+    synced_count: u64,
+    /// For each logged vote, its record number and the accepted table.
+    votes: BTreeMap<Height, (u64, ModelTable)>,
+    /// The record number of each adoption.
+    adoptions: BTreeMap<Height, u64>,
+    published: Option<(Height, ModelTable)>,
+    /// Boot records that were first sent in this run, and that no adopted view has held yet.
+    undecided_boot_records: BTreeSet<BootRecord>,
+    fence_pass_count: usize,
+}
+
+/// What a node's disk must reflect after any restart. Reset by a disk fault.
+#[derive(Default)]
+struct DiskState {
+    may_be_lost: bool,
+    last_vote: Option<(Height, ModelTable)>,
+    served_height: Height,
+    published_height: Height,
+}
+
+struct NodeState {
+    key: NodeKey,
+    run: RunState,
+    disk: DiskState,
+    boot_records: BTreeSet<BootRecord>,
+}
+
+pub(super) struct Oracle {
+    ledger: Ledger,
+    nodes: Vec<NodeState>,
+    authorized_requests: HashMap<RequestId, ModelTable>,
+}
+
+impl Oracle {
+    pub fn new(cluster: &Cluster) -> Self {
+        let nodes = cluster.get_all_nodes().iter().map(|node| NodeState {
+            key: cluster.get_node(node).identity_key,
+            run: RunState::default(),
+            disk: DiskState::default(),
+            boot_records: BTreeSet::new(),
+        });
+        Self {
+            ledger: Ledger::new(cluster.get_node_count()),
+            nodes: nodes.collect(),
+            authorized_requests: HashMap::new(),
+        }
+    }
+
+    pub fn get_faulty_nodes(&self) -> NodeSet {
+        self.ledger.faulty_nodes
+    }
+
+    pub fn can_add_faulty_node(&self) -> bool {
+        self.ledger.faulty_nodes.len() < self.ledger.max_faulty_count
+    }
+
+    pub fn mark_faulty(&mut self, node: NodeIndex) -> Result<()> {
+        self.ledger.mark_faulty(node)
+    }
+
+    pub fn get_certifiable_height(&self) -> Option<Height> {
+        self.ledger.get_certifiable_height()
+    }
+
+    pub fn get_highest_sent_vote(&self, node: NodeIndex) -> Option<Height> {
+        self.nodes[usize::from(node)]
+            .disk
+            .last_vote
+            .as_ref()
+            .map(|(height, _)| *height)
+    }
+
+    pub fn authorize_request(&mut self, request: &WireRequest) {
+        self.authorized_requests
+            .entry(request.get_id())
+            .or_default()
+            .join_records(request.iter_records());
+    }
+
+    pub fn note_sync(&mut self, node: NodeIndex, record_count: u64) {
+        self.nodes[usize::from(node)].run.synced_count = record_count;
+    }
+
+    pub fn note_disk_change(&mut self, node: NodeIndex) {
+        self.nodes[usize::from(node)].disk = DiskState {
+            may_be_lost: true,
+            ..DiskState::default()
+        };
+    }
+
+    /// Checks that the recovered `state` covers everything that the node has sent or served from this disk.
+    pub fn check_start(&mut self, node: NodeIndex, state: &DurableState) -> Result<()> {
+        if self.ledger.faulty_nodes.contains(node) {
+            return Ok(());
+        }
+        let NodeState { run, disk, .. } = &mut self.nodes[usize::from(node)];
+        let (height, signed_height) = (state.decided.get_height(), state.signed_height);
+        let mut accepted = match state.decided.get_view() {
+            Some(view) => self
+                .ledger
+                .get_decided_table(view.get_certificate().get_header())?
+                .clone(),
+            None => ModelTable::default(),
+        };
+        accepted.join_records(
+            state
+                .pending
+                .iter()
+                .flat_map(|request| request.iter_records()),
+        );
+        ensure!(
+            disk.may_be_lost || !state.is_lost,
+            "recovery: an undamaged disk is reported as lost"
+        );
+        ensure!(
+            height >= disk.served_height,
+            "recovery: the decided height is {height}, but height {} was served",
+            disk.served_height
+        );
+        if let Some((vote_height, table)) = &disk.last_vote {
+            ensure!(
+                signed_height >= *vote_height
+                    && (height >= *vote_height || accepted.dominates(table)),
+                "recovery: the state with signed_height {signed_height} does not cover the vote sent at height {vote_height}"
+            );
+        }
+        *run = RunState {
+            accepted,
+            signed_height,
+            is_lost: state.is_lost,
+            adoptions: [(height, 0)].into(),
+            ..RunState::default()
+        };
+        Ok(())
+    }
+
+    /// Checks that `node` may vote now.
+    pub fn check_admission(&self, node: NodeIndex, now: Now) -> Result<Admission> {
+        let RunState {
+            fence_pass_count,
+            is_lost,
+            ..
+        } = self.nodes[usize::from(node)].run;
+        if fence_pass_count >= 2 {
+            return Ok(Admission::Fence);
+        }
+        ensure!(
+            !is_lost && now.monotonic >= COLD_START_TIMEOUT,
+            "fence: the node votes {:?} after its start, with fence_pass_count {fence_pass_count} and is_lost {is_lost}",
+            now.monotonic
+        );
+        Ok(Admission::ColdStart)
+    }
+
+    pub fn check_action(&mut self, node: NodeIndex, action: &Action, now: Now) -> Result<()> {
+        match action {
+            Action::Persist(record) => self.check_record(node, record, now)?,
+            Action::Send { bytes, .. } => self.check_message(node, bytes)?,
+            Action::Publish(adoption) => self.check_publication(node, adoption)?,
+            Action::Reply {
+                request_id,
+                result: Ok(view),
+            } => {
+                let table = self.check_served_view(node, view)?;
+                let is_covered = self
+                    .authorized_requests
+                    .get(request_id)
+                    .is_some_and(|request| table.dominates(request));
+                ensure!(
+                    is_covered,
+                    "durability: the receipt at height {} does not dominate request_id {request_id}",
+                    view.get_height()
+                );
+                self.ledger.receipt_height = self.ledger.receipt_height.max(view.get_height());
+            }
+            Action::Disconnect { peer, reason, .. } => ensure!(
+                self.ledger.faulty_nodes.contains(*peer),
+                "blame: honest node {peer} is banned: {reason}"
+            ),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn check_record(&mut self, node: NodeIndex, record: &LogRecord, now: Now) -> Result<()> {
+        let index = usize::from(node);
+        self.nodes[index].run.record_count += 1;
+        match record {
+            LogRecord::Vote { height, requests } => {
+                self.check_admission(node, now)?;
+                requests
+                    .iter()
+                    .try_for_each(|request| self.check_authorization(request))?;
+                let run = &mut self.nodes[index].run;
+                let floor = run.signed_height.max(
+                    run.adoptions
+                        .keys()
+                        .next_back()
+                        .copied()
+                        .unwrap_or_default(),
+                );
+                ensure!(
+                    *height > floor,
+                    "vote order: height is {height}, expected above {floor}"
+                );
+                run.signed_height = *height;
+                run.accepted
+                    .join_records(requests.iter().flat_map(WireRequest::iter_records));
+                run.votes
+                    .insert(*height, (run.record_count, run.accepted.clone()));
+            }
+            LogRecord::Adoption { certificate, .. } => {
+                self.check_signature(node, certificate)?;
+                let table = self.ledger.get_decided_table(&certificate.header)?;
+                let NodeState { run, key, .. } = &mut self.nodes[index];
+                run.adoptions
+                    .insert(certificate.header.height, run.record_count);
+                if certificate.header.height >= run.signed_height {
+                    run.accepted = table.clone();
+                } else if !run.accepted.dominates(table) {
+                    run.accepted.join_records(table.iter_records());
+                }
+                if table
+                    .get_boot_record(key)
+                    .is_some_and(|record| run.undecided_boot_records.remove(&record))
+                {
+                    run.fence_pass_count += 1;
+                }
+            }
+            LogRecord::Lost(is_lost) => {
+                ensure!(
+                    self.nodes[index].disk.may_be_lost,
+                    "blame: an undamaged disk is reported as old"
+                );
+                let run = &mut self.nodes[index].run;
+                (run.is_lost, run.lost_record_number) = (*is_lost, run.record_count);
+            }
+            LogRecord::Evidence(evidence) => {
+                ensure!(
+                    self.ledger.faulty_nodes.contains(evidence.get_node()),
+                    "blame: evidence against an honest node: {evidence:?}"
+                );
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn check_authorization(&self, request: &WireRequest) -> Result<()> {
+        let is_authorized = match (request.get_author(), request.get_boot_record()) {
+            (Author::Node(author), Some(record)) => {
+                self.ledger.faulty_nodes.contains(author)
+                    || self.nodes[usize::from(author)]
+                        .boot_records
+                        .contains(&record)
+            }
+            _ => self.authorized_requests.contains_key(&request.get_id()),
+        };
+        ensure!(
+            is_authorized,
+            "validity: a vote covers request_id {}, which {:?} has not authorized",
+            request.get_id(),
+            request.get_author()
+        );
+        Ok(())
+    }
+
+    /// Finds the votes and the new boot records that leave `node` in a message.
+    fn check_message(&mut self, node: NodeIndex, bytes: &[u8]) -> Result<()> {
+        ensure!(
+            bytes.len() <= MAX_MESSAGE_BYTES,
+            "a message has {} bytes, expected at most {MAX_MESSAGE_BYTES}",
+            bytes.len()
+        );
+        let (signed, requests) = match Message::decode(bytes)
+            .context("an honest node sent an undecodable message")?
+        {
+            Message::Vote(vote) => (Some(vote.to_partial()), Vec::new()),
+            Message::Partial(signed) | Message::Certificate(signed) => (Some(signed), Vec::new()),
+            Message::Heartbeat(heartbeat) => (heartbeat.certificate, Vec::new()),
+            Message::Proposal(proposal) => {
+                (proposal.certificate, proposal.batch.unwrap_or_default())
+            }
+            Message::Nack {
+                certificate,
+                requests,
+                ..
+            } => (certificate, requests),
+            Message::Forward { requests, .. } | Message::Escalation(requests) => (None, requests),
+            Message::Relay(envelope) if envelope.origin == node => {
+                return self.check_message(node, &envelope.payload);
+            }
+            _ => return Ok(()),
+        };
+        let NodeState {
+            run, boot_records, ..
+        } = &mut self.nodes[usize::from(node)];
+        let own_records = requests
+            .iter()
+            .filter(|request| request.get_author() == Author::Node(node))
+            .filter_map(WireRequest::get_boot_record);
+        run.undecided_boot_records
+            .extend(own_records.filter(|record| boot_records.insert(*record)));
+        signed.map_or(Ok(()), |signed| self.check_signature(node, &signed))
+    }
+
+    /// Counts the vote of `node` as sent if `signed` contains it.
+    fn check_signature(&mut self, node: NodeIndex, signed: &PartialCertificate) -> Result<()> {
+        let header @ Header { height, .. } = &signed.header;
+        if !signed.signers.contains(node) || self.ledger.has_vote(node, header) {
+            return Ok(());
+        }
+        let NodeState { run, disk, .. } = &mut self.nodes[usize::from(node)];
+        let Some((_, accepted)) = run
+            .votes
+            .remove(height)
+            .filter(|(record_number, _)| *record_number <= run.synced_count)
+        else {
+            bail!("fsync: the vote at height {height} leaves the node without a synced log record");
+        };
+        self.ledger.add_vote(node, header, &accepted)?;
+        if disk
+            .last_vote
+            .as_ref()
+            .is_none_or(|(last_height, _)| height > last_height)
+        {
+            disk.last_vote = Some((*height, accepted));
+        }
+        Ok(())
+    }
+
+    fn check_served_view(&mut self, node: NodeIndex, view: &View) -> Result<ModelTable> {
+        let (NodeState { run, disk, .. }, height) =
+            (&mut self.nodes[usize::from(node)], view.get_height());
+        let is_synced = run
+            .adoptions
+            .get(&height)
+            .is_some_and(|record_number| *record_number <= run.synced_count);
+        ensure!(
+            is_synced,
+            "fsync: the view at height {height} is served before its adoption is synced"
+        );
+        disk.served_height = disk.served_height.max(height);
+        self.ledger
+            .get_decided_table(view.get_certificate().get_header())
+            .cloned()
+    }
+
+    fn check_publication(&mut self, node: NodeIndex, adoption: &Adoption) -> Result<()> {
+        let (table, height) = (
+            self.check_served_view(node, &adoption.view)?,
+            adoption.view.get_height(),
+        );
+        let NodeState { run, disk, .. } = &mut self.nodes[usize::from(node)];
+        ensure!(
+            height >= disk.published_height,
+            "read order: published height {height} after height {}",
+            disk.published_height
+        );
+        // A node that finds its disk to be old may still release the views that it adopted earlier.
+        ensure!(
+            !run.is_lost || run.adoptions[&height] < run.lost_record_number,
+            "fence: a node with a lost disk published height {height}"
+        );
+        disk.published_height = height;
+        if let Some((previous_height, mut joined)) = run.published.replace((height, table.clone()))
+            && previous_height >= adoption.base
+        {
+            joined.join_records(adoption.change.iter_records());
+            ensure!(
+                joined == table,
+                "the published change does not lead from height {previous_height} to height {height}"
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,281 @@
+//! Attacks on the proposer change, one for each defect in `journal/004-proposer-change.md`.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use curlew_harness::simulator::{Config, Fault, Simulator, build_update};
+use curlew_protocol::message::{Message, Proposal};
+use curlew_table::BootRecord;
+use curlew_types::{
+    Header, Height, NodeIndex, NodeSet, Request, SignedProposal, TermVote, View,
+    combine_term_votes, compute_batch_hash, sign_boot_request,
+};
+
+use crate::{
+    COMMIT_TIMEOUT, SECOND, commit_update, get_term, heal_and_converge, restart_nodes,
+    select_others, start_cluster,
+};
+
+/// Kills the idle `proposer`, so that the test can propose in its name. Returns its decided view.
+fn take_over_proposer(simulator: &mut Simulator, proposer: NodeIndex) -> Result<View> {
+    simulator.run_for(SECOND)?;
+    let view = simulator
+        .get_published_view(proposer)
+        .context("no view")?
+        .clone();
+    simulator.mark_faulty(proposer)?;
+    simulator.apply_fault(NodeSet::from_node(proposer), Fault::Kill)?;
+    Ok(view)
+}
+
+/// Builds a valid proposal of `base` joined with `request`, in `base`'s term.
+fn build_proposal(
+    simulator: &Simulator,
+    proposer: NodeIndex,
+    base: &View,
+    sequence: u64,
+    request: &Request,
+) -> Message {
+    let (keys, height) = (
+        simulator.get_keys(),
+        Height {
+            sequence,
+            ..base.get_height()
+        },
+    );
+    let sign_vote =
+        |node| TermVote::sign(&keys.cluster, height.term, node, &*keys.get_signer(node));
+    let votes: Vec<_> = keys.cluster.get_all_nodes().iter().map(sign_vote).collect();
+    let root = base
+        .get_table()
+        .join_records(request.iter_records())
+        .get_root();
+    let header = Header {
+        height,
+        root,
+        ..*base.get_certificate().get_header()
+    };
+    let batch_hash = compute_batch_hash([request.get_id()]);
+    Message::Proposal(Box::new(Proposal {
+        signed: SignedProposal::sign(
+            header,
+            base.get_height(),
+            batch_hash,
+            NodeSet::default(),
+            proposer,
+            &*keys.get_signer(proposer),
+        ),
+        term_certificate: combine_term_votes(&votes, &keys.cluster)
+            .expect("all shares are valid")
+            .to_wire(),
+        certificate: Some(base.get_certificate().to_wire()),
+        batch: Some(vec![request.to_wire()]),
+    }))
+}
+
+#[test]
+fn commit_in_time_when_proposer_releases_certificates_late() -> Result<()> {
+    for max_delay_ms in [400, 800, 1200, 1600, 2400] {
+        let (mut simulator, proposer) = start_cluster(Config::new(7, 1))?;
+        let ([ingress], term) = (select_others(&simulator, proposer), get_term(&simulator));
+        simulator.mark_faulty(proposer)?;
+        // The proposer names no aggregators and handles votes late. The delay grows in small steps,
+        // so that certificates keep arriving within the progress timeout.
+        for delay_ms in (200..=max_delay_ms).step_by(200) {
+            simulator.set_message_filter(move |_, _, message| match message {
+                Message::Partial(partial) if partial.header.height.term == term => None,
+                Message::Vote(vote) if vote.header.height.term == term => {
+                    Some(Duration::from_millis(delay_ms))
+                }
+                _ => Some(Duration::ZERO),
+            });
+            simulator.run_for(SECOND / 4)?;
+        }
+        for _ in 0..3 {
+            commit_update(&mut simulator, ingress, COMMIT_TIMEOUT)
+                .with_context(|| format!("max_delay_ms {max_delay_ms}"))?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn replace_proposer_that_censors_one_request() -> Result<()> {
+    for seed in 0..8 {
+        let (mut simulator, proposer) = start_cluster(Config::new(16, seed))?;
+        let ([ingress, accomplices @ ..], term) = (
+            select_others::<5>(&simulator, proposer),
+            get_term(&simulator),
+        );
+        let faulty: NodeSet = accomplices.into_iter().chain([proposer]).collect();
+        faulty
+            .iter()
+            .try_for_each(|node| simulator.mark_faulty(node))?;
+        let request = simulator.sign_updates(&[build_update(1, 1, Some(1))])?;
+        // The proposer and its accomplices ignore the request, so every honest node must complain.
+        simulator.set_message_filter(move |_, to, message| match message {
+            Message::Forward { .. } | Message::Nack { .. } if to == proposer => None,
+            Message::Escalation(_) if faulty.contains(to) => None,
+            _ => Some(Duration::ZERO),
+        });
+        assert!(
+            simulator
+                .commit_request(ingress, &request, COMMIT_TIMEOUT)?
+                .get_height()
+                .term
+                > term
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn certify_after_proposer_leaves_different_pending_requests_at_each_node() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(16, 2))?;
+    let base = take_over_proposer(&mut simulator, proposer)?;
+    let silent: NodeSet = select_others::<4>(&simulator, proposer)
+        .into_iter()
+        .collect();
+    simulator.apply_fault(silent, Fault::Kill)?;
+    let (quorum, mut requests) = (simulator.get_honest_nodes() - silent, Vec::new());
+    for node in quorum.iter() {
+        let updates: Vec<_> = (1..=2_000)
+            .map(|index| build_update(u32::from(node) * 2_000 + index, 1, Some(index)))
+            .collect();
+        let request = simulator.sign_updates(&updates)?;
+        let proposal = build_proposal(
+            &simulator,
+            proposer,
+            &base,
+            1_000 + u64::from(node),
+            &request,
+        );
+        simulator.inject_message(proposer, NodeSet::from_node(node), &proposal)?;
+        requests.push(request);
+    }
+    let view = commit_update(
+        &mut simulator,
+        quorum.iter().next().context("quorum is empty")?,
+        5 * SECOND,
+    )?;
+    assert!(
+        requests
+            .iter()
+            .all(|request| request.is_dominated_by(view.get_table()))
+    );
+    Ok(())
+}
+
+#[test]
+fn reunite_nodes_that_restart_in_different_terms() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(4, 3))?;
+    let ([ahead, behind], term) = (select_others(&simulator, proposer), get_term(&simulator));
+    take_over_proposer(&mut simulator, proposer)?;
+    // Only one node collects a quorum of term votes, and the others hear nothing but its complaints.
+    simulator.set_message_filter(move |from, _, message| {
+        (from != ahead || matches!(message, Message::Complaint { .. })).then_some(Duration::ZERO)
+    });
+    simulator.run_for(2 * SECOND)?;
+    let honest = simulator.get_honest_nodes();
+    restart_nodes(&mut simulator, honest, Fault::PowerLoss)?;
+    assert_eq!(
+        [ahead, behind].map(|node| simulator.get_status(node).map(|status| status.term)),
+        [Some(term + 1), Some(term)]
+    );
+    heal_and_converge(&mut simulator).map(drop)
+}
+
+#[test]
+fn continue_in_next_term_after_maximum_sequence() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(7, 4))?;
+    let base = take_over_proposer(&mut simulator, proposer)?;
+    let [ingress] = select_others(&simulator, proposer);
+    let request = simulator.sign_updates(&[build_update(1, 1, Some(1))])?;
+    let proposal = build_proposal(&simulator, proposer, &base, u64::MAX, &request);
+
+    let Message::Proposal(mut future) = proposal.clone() else {
+        unreachable!()
+    };
+    let SignedProposal {
+        mut header,
+        parent,
+        batch_hash,
+        aggregators,
+        ..
+    } = future.signed;
+    header.height.term = u64::MAX;
+    future.signed = SignedProposal::sign(
+        header,
+        parent,
+        batch_hash,
+        aggregators,
+        proposer,
+        &*simulator.get_keys().get_signer(proposer),
+    );
+    for message in [Message::Proposal(future), proposal] {
+        simulator.inject_message(proposer, simulator.get_honest_nodes(), &message)?;
+        simulator.run_for(SECOND / 10)?;
+    }
+    assert_eq!(
+        simulator.get_highest_sent_vote(ingress),
+        Some(Height {
+            sequence: u64::MAX,
+            ..base.get_height()
+        })
+    );
+    let view = commit_update(&mut simulator, ingress, COMMIT_TIMEOUT)?;
+    assert!(request.is_dominated_by(view.get_table()));
+    Ok(())
+}
+
+#[test]
+fn keep_honest_proposer_under_flood_of_escalated_boot_records() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(16, 5))?;
+    let ([restarted, flooders @ ..], term) = (
+        select_others::<6>(&simulator, proposer),
+        get_term(&simulator),
+    );
+    restart_nodes(&mut simulator, NodeSet::from_node(restarted), Fault::Kill)?;
+    let keys = simulator.get_keys().clone();
+    for sequence in 0..200 {
+        for node in flooders {
+            let record = BootRecord {
+                height: Height {
+                    epoch: 1,
+                    term: term + 1,
+                    sequence,
+                },
+                nonce: [0; 16],
+            };
+            let request =
+                sign_boot_request(&keys.cluster, node, &*keys.get_signer(node), record).to_wire();
+            // The proposer learns of the request only from the nodes that would complain about it.
+            simulator.inject_message(
+                node,
+                keys.cluster.get_all_nodes() - NodeSet::from_node(proposer),
+                &Message::Escalation(vec![request]),
+            )?;
+        }
+        simulator.run_for(SECOND / 50)?;
+    }
+    let height = commit_update(&mut simulator, restarted, SECOND)?.get_height();
+    assert!(simulator.get_highest_sent_vote(restarted) >= Some(height));
+    assert_eq!(get_term(&simulator), term);
+    Ok(())
+}
+
+#[test]
+fn replace_proposer_with_complaints_of_fenced_nodes() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(7, 6))?;
+    let ([silent, first, second], term) =
+        (select_others(&simulator, proposer), get_term(&simulator));
+    simulator.apply_fault([proposer, silent].into_iter().collect(), Fault::Kill)?;
+    restart_nodes(
+        &mut simulator,
+        [first, second].into_iter().collect(),
+        Fault::PowerLoss,
+    )?;
+    // A cold start takes 2 s, so the restarted nodes are still fenced when the term changes.
+    simulator.wait_until(3 * SECOND / 2, |simulator| get_term(simulator) > term)?;
+    commit_update(&mut simulator, first, 5 * SECOND).map(drop)
+}

@@ -1,0 +1,66 @@
+//! Tests in simulated time. The simulator checks safety after every event of each of them.
+
+mod attacks;
+mod failures;
+mod seeds;
+mod storage;
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use curlew_harness::simulator::{Config, Fault, Simulator, build_update};
+use curlew_types::{Height, NodeIndex, NodeSet, View};
+
+const SECOND: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(20);
+/// The latency promise.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Returns a cluster whose honest nodes all vote, and its proposer.
+fn start_cluster(config: Config) -> Result<(Simulator, NodeIndex)> {
+    let mut simulator = Simulator::new(config)?;
+    simulator.wait_until_current(simulator.get_honest_nodes(), Height::default(), TIMEOUT)?;
+    // Let the role of proposer move to the best region.
+    simulator.run_for(10 * SECOND)?;
+    let (_, proposer) = simulator.get_term_and_proposer().context("no proposer")?;
+    Ok((simulator, proposer))
+}
+
+fn get_term(simulator: &Simulator) -> u64 {
+    simulator
+        .get_term_and_proposer()
+        .map_or(0, |(term, _)| term)
+}
+
+/// Returns the lowest honest nodes other than `excluded`.
+fn select_others<const COUNT: usize>(
+    simulator: &Simulator,
+    excluded: NodeIndex,
+) -> [NodeIndex; COUNT] {
+    let mut nodes = (simulator.get_honest_nodes() - NodeSet::from_node(excluded)).iter();
+    [(); COUNT].map(|()| nodes.next().expect("the cluster has enough honest nodes"))
+}
+
+/// Commits an update that outranks all earlier ones of this function.
+fn commit_update(simulator: &mut Simulator, ingress: NodeIndex, timeout: Duration) -> Result<View> {
+    let update = build_update(0, simulator.get_time().as_micros() as u64, Some(1));
+    simulator.commit_updates(ingress, &[update], timeout)
+}
+
+fn restart_nodes(simulator: &mut Simulator, nodes: NodeSet, fault: Fault) -> Result<()> {
+    simulator.apply_fault(nodes, fault)?;
+    simulator.apply_fault(nodes, Fault::Start)
+}
+
+/// Ends all faults of the honest nodes, and waits until each serves a new update.
+fn heal_and_converge(simulator: &mut Simulator) -> Result<View> {
+    let honest = simulator.get_honest_nodes();
+    simulator.clear_faults(honest)?;
+    let view = commit_update(
+        simulator,
+        honest.iter().next().context("no honest node")?,
+        TIMEOUT,
+    )?;
+    simulator.wait_until_current(honest, view.get_height(), TIMEOUT)?;
+    Ok(view)
+}

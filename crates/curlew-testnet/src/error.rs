@@ -2,6 +2,8 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -16,6 +18,22 @@ pub enum Error {
         address: SocketAddr,
         cause: io::Error,
     },
+    #[error("the testnet in {} is running already", .0.display())]
+    AlreadyRunning(PathBuf),
+    #[error("the testnet in {} is not running: start it with `curlew testnet up`", .0.display())]
+    NotRunning(PathBuf),
+    #[error("node {node} exited: {message}")]
+    NodeExited { node: u16, message: String },
+    #[error("node {node} is not ready after {timeout:?}: {reason}")]
+    NotReady {
+        node: u16,
+        timeout: Duration,
+        reason: String,
+    },
+    #[error(transparent)]
+    Client(#[from] curlew_client::Error),
+    #[error(transparent)]
+    Io(#[from] io::Error),
     #[error("cannot {operation}: {cause}")]
     Operation { operation: String, cause: String },
 }

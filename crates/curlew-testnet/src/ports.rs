@@ -1,5 +1,6 @@
 //! The assignment of a testnet's 1,000 ports, and the reservation of such a block for tests.
 
+use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::ops::Range;
 use std::os::linux::net::SocketAddrExt;
@@ -16,6 +17,32 @@ const RANGE_PORT_COUNT: u16 = 300;
 const RESERVABLE_PORTS: Range<u16> = 20_000..32_000;
 /// How long `reserve_port_block` waits while every block is reserved.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(600);
+/// How long a bind is retried. A child that another thread is spawning holds a copy of every
+/// socket of this process until its `exec`, including sockets that were just closed.
+const BIND_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Calls `bind_socket`. Its error names `transport` and the port.
+pub(crate) fn bind_port<T>(
+    transport: &'static str,
+    address: SocketAddr,
+    bind_socket: impl Fn(SocketAddr) -> io::Result<T>,
+) -> Result<T> {
+    let deadline = Instant::now() + BIND_TIMEOUT;
+    loop {
+        match bind_socket(address) {
+            Err(cause) if cause.kind() == io::ErrorKind::AddrInUse && Instant::now() < deadline => {
+                std::thread::sleep(Duration::from_millis(20));
+            }
+            result => {
+                return result.map_err(|cause| Error::Bind {
+                    transport,
+                    address,
+                    cause,
+                });
+            }
+        }
+    }
+}
 
 /// Maps node indexes to loopback addresses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,6 +100,18 @@ impl AddressPlan {
             .into()
     }
 
+    /// Fails if another program holds a port of the proxy or of a node.
+    pub(crate) fn check_ports_free(&self) -> Result<()> {
+        for node in self.iter_nodes() {
+            for address in [self.get_peer_address(node), self.get_node_address(node)] {
+                bind_port("UDP", address, UdpSocket::bind)?;
+                bind_port("TCP", address, TcpListener::bind)?;
+            }
+            bind_port("TCP", self.get_http_address(node), TcpListener::bind)?;
+        }
+        Ok(())
+    }
+
     /// The inverse of `get_node_address`.
     pub(crate) fn find_node(&self, address: SocketAddr) -> Option<u16> {
         let node = address
@@ -97,7 +136,7 @@ impl PortBlock {
         self.base_port
     }
 
-    fn try_reserve(base_port: u16) -> std::io::Result<Self> {
+    fn try_reserve(base_port: u16) -> io::Result<Self> {
         let name = UnixAddress::from_abstract_name(format!("curlew-testnet-ports-{base_port}"))?;
         let reservation = UnixDatagram::bind_addr(&name)?;
         for port in base_port..base_port + BLOCK_PORT_COUNT {

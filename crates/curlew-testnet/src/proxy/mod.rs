@@ -9,8 +9,6 @@ mod tcp;
 mod tcp_connection;
 mod udp;
 
-use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
@@ -24,7 +22,7 @@ pub use self::counters::ProxyCounters;
 use self::counters::ShardCounters;
 use self::poller::Poller;
 use crate::error::Context;
-use crate::{AddressPlan, Error, Fault, LinkTable, Result, Topology};
+use crate::{AddressPlan, Fault, LinkTable, Result, Topology};
 
 /// A thread starts at most one iteration per interval, which batches system calls under load.
 /// Traffic is delivered up to this much late, and never early (journal/063-proxy-timing.md).
@@ -33,9 +31,6 @@ const MIN_ITERATION_INTERVAL: Duration = Duration::from_micros(400);
 const CORES_PER_UDP_THREAD: usize = 2;
 /// Readiness events that one iteration handles.
 const MAX_EVENT_COUNT: usize = 256;
-/// How long a bind is retried. A child that another thread is spawning holds a copy of every
-/// socket of this process until its `exec`, including sockets that were just closed.
-const BIND_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// State that all threads read.
 struct Network {
@@ -211,26 +206,4 @@ fn run_shard(
         std::thread::sleep(MIN_ITERATION_INTERVAL.saturating_sub(start_time.elapsed()));
     }
     Ok(())
-}
-
-fn bind_port<T>(
-    transport: &'static str,
-    address: SocketAddr,
-    bind_socket: impl Fn(SocketAddr) -> io::Result<T>,
-) -> Result<T> {
-    let deadline = Instant::now() + BIND_TIMEOUT;
-    loop {
-        match bind_socket(address) {
-            Err(cause) if cause.kind() == io::ErrorKind::AddrInUse && Instant::now() < deadline => {
-                std::thread::sleep(Duration::from_millis(20));
-            }
-            result => {
-                return result.map_err(|cause| Error::Bind {
-                    transport,
-                    address,
-                    cause,
-                });
-            }
-        }
-    }
 }

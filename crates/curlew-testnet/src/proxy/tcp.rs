@@ -11,8 +11,9 @@ use nix::sys::epoll::{EpollEvent, EpollFlags};
 use socket2::{Domain, Socket, Type};
 
 use super::tcp_connection::{Connection, Environment};
-use super::{Network, Poller, Shard, ShardCounters, bind_port};
+use super::{Network, Poller, Shard, ShardCounters};
 use crate::error::Context;
+use crate::ports::bind_port;
 use crate::{LinkTable, Result};
 
 /// Connections that wait for `accept`. The kernel caps it at `net.core.somaxconn`.

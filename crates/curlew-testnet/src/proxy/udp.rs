@@ -19,9 +19,10 @@ use nix::sys::socket::{
 };
 use nix::sys::time::TimeSpec;
 
-use super::{Network, Poller, ProxyCounters, Shard, ShardCounters, bind_port};
+use super::{Network, Poller, ProxyCounters, Shard, ShardCounters};
 use crate::error::Context;
 use crate::links::Link;
+use crate::ports::bind_port;
 use crate::{AddressPlan, LinkTable, Result, Topology};
 
 /// Requested socket buffer size. The kernel caps it at `net.core.rmem_max` and `wmem_max`.

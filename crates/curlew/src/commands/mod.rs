@@ -4,6 +4,7 @@ mod edge;
 mod node;
 mod route;
 mod status;
+mod testnet;
 mod verify;
 
 use clap::Subcommand;
@@ -12,6 +13,8 @@ use crate::GlobalOptions;
 
 #[derive(Subcommand)]
 pub enum Command {
+    /// Run a local cluster behind a simulated wide-area network, and inject faults
+    Testnet(testnet::TestnetArguments),
     /// Change, read, import and export routes
     #[command(subcommand)]
     Route(route::RouteCommand),
@@ -28,6 +31,7 @@ pub enum Command {
 /// Runs `command`. No async runtime exists yet: a command that needs one calls [`block_on`].
 pub fn run_command(command: Command, options: &GlobalOptions) -> anyhow::Result<()> {
     match command {
+        Command::Testnet(arguments) => testnet::run_testnet(arguments, options),
         Command::Route(command) => route::run_route(command, options),
         Command::Verify(arguments) => verify::run_verify(arguments, options),
         Command::Status(arguments) => status::run_status(arguments, options),

@@ -1,0 +1,205 @@
+//! `curlew testnet up`.
+
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use clap::Args;
+use curlew_table::Prefix;
+use curlew_testnet::{Error, StartOptions, Testnet, TestnetSpec, Topology};
+use serde_json::json;
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::print_result;
+use crate::commands::block_on;
+
+const DEFAULT_NODE_COUNT: usize = 16;
+const DEFAULT_BASE_PORT: u16 = 19000;
+
+#[derive(Args)]
+pub(super) struct UpArguments {
+    /// Number of nodes [default: 16]
+    #[arg(long, value_name = "COUNT")]
+    nodes: Option<usize>,
+    /// First of the 1,000 loopback ports that the testnet may use [default: 19000]
+    #[arg(long, value_name = "PORT")]
+    base_port: Option<u16>,
+    /// JSON file with `regions` and `round_trip_ms` [default: 8 regions, 60 to 180 ms apart]
+    #[arg(long, value_name = "FILE")]
+    topology: Option<PathBuf>,
+    /// Return once the testnet is ready, and leave it running until `testnet down`
+    #[arg(long)]
+    detach: bool,
+    /// Number of operator keys [default: 1000]
+    #[arg(long, value_name = "COUNT")]
+    operators: Option<usize>,
+    /// Prefixes that the operators may update [default: all]
+    #[arg(long, value_delimiter = ',', value_name = "PREFIX")]
+    operator_scope: Option<Vec<Prefix>>,
+    /// Rate limit of each operator [default: 1000000]
+    #[arg(long, value_name = "RATE")]
+    max_updates_per_second: Option<u32>,
+    /// Table size at which new prefixes are refused
+    #[arg(long, value_name = "COUNT")]
+    max_entry_count: Option<u64>,
+    /// How long to wait for certificates
+    #[arg(long, default_value_t = 120, value_name = "SECONDS")]
+    ready_timeout_s: u32,
+    /// Leave the terminal's session. `--detach` passes this to the supervisor process.
+    #[arg(long, hide = true)]
+    new_session: bool,
+}
+
+impl UpArguments {
+    /// Replaces the fields of `spec` that the command line sets.
+    fn override_spec(&self, spec: TestnetSpec) -> Result<TestnetSpec> {
+        Ok(TestnetSpec {
+            node_count: self.nodes.unwrap_or(spec.node_count),
+            base_port: self.base_port.unwrap_or(spec.base_port),
+            topology: self
+                .topology
+                .as_deref()
+                .map_or(Ok(spec.topology), Topology::load)?,
+            operator_count: self.operators.unwrap_or(spec.operator_count),
+            operator_scopes: self.operator_scope.clone().or(spec.operator_scopes),
+            max_updates_per_second: self
+                .max_updates_per_second
+                .unwrap_or(spec.max_updates_per_second),
+            max_entry_count: self.max_entry_count.or(spec.max_entry_count),
+        })
+    }
+}
+
+pub(super) fn run_up(directory: &Path, arguments: &UpArguments, json: bool) -> Result<()> {
+    if arguments.new_session {
+        nix::unistd::setsid().context("cannot start a new session")?;
+    }
+    let testnet = open_or_create_testnet(directory, arguments)?;
+    if arguments.detach {
+        spawn_supervisor_process(&testnet, arguments.ready_timeout_s)?;
+        return print_ready(&testnet, json);
+    }
+    block_on(run_supervisor(
+        testnet,
+        Duration::from_secs(arguments.ready_timeout_s.into()),
+        json,
+    ))
+}
+
+fn open_or_create_testnet(directory: &Path, arguments: &UpArguments) -> Result<Testnet> {
+    if !Testnet::exists(directory) {
+        let spec =
+            arguments.override_spec(TestnetSpec::new(DEFAULT_NODE_COUNT, DEFAULT_BASE_PORT))?;
+        return Ok(Testnet::create(directory, &spec)?);
+    }
+    let testnet = Testnet::open(directory)?;
+    let mut requested = arguments.override_spec(testnet.get_spec().clone())?;
+    requested
+        .topology
+        .remove_unused_regions(testnet.get_spec().node_count);
+    let (existing, requested) = (json!(testnet.get_spec()), json!(requested));
+    for (name, value) in existing.as_object().into_iter().flatten() {
+        if requested[name] != *value {
+            bail!(Error::InvalidInput(format!(
+                "{name} is {}, but the testnet in {} was created with {value}: omit the option or choose another directory",
+                requested[name],
+                directory.display()
+            )));
+        }
+    }
+    Ok(testnet)
+}
+
+/// Runs until SIGINT, SIGTERM or `testnet down`.
+async fn run_supervisor(testnet: Testnet, ready_timeout: Duration, json: bool) -> Result<()> {
+    let supervisor = testnet.start(&StartOptions::new(std::env::current_exe()?))?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let supervision = async {
+        tokio::task::spawn_blocking(move || {
+            testnet.wait_until_ready(ready_timeout)?;
+            print_ready(&testnet, json)
+        })
+        .await??;
+        while !supervisor.is_stopped() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        Ok(())
+    };
+    tokio::select! {
+        result = supervision => result,
+        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(()),
+    }
+}
+
+/// Runs `testnet up` as a daemon, and waits for its one line of JSON: readiness or an error.
+fn spawn_supervisor_process(testnet: &Testnet, ready_timeout_s: u32) -> Result<()> {
+    let log_path = testnet.get_directory().join("supervisor.log");
+    let log = std::fs::File::options()
+        .create(true)
+        .append(true)
+        .open(&log_path)
+        .with_context(|| format!("cannot open {}", log_path.display()))?;
+    let mut child = Command::new(std::env::current_exe()?)
+        .args([
+            "testnet",
+            "up",
+            "--json",
+            "--new-session",
+            "--ready-timeout-s",
+            &ready_timeout_s.to_string(),
+            "--directory",
+        ])
+        .arg(testnet.get_directory())
+        .stdin(Stdio::null())
+        .stdout(Stdio::piped())
+        .stderr(log)
+        .spawn()
+        .context("cannot start the supervisor process")?;
+    let mut line = String::new();
+    BufReader::new(child.stdout.take().expect("standard output is piped")).read_line(&mut line)?;
+    let result: serde_json::Value = serde_json::from_str(&line).unwrap_or_default();
+    if result["ready"] == true {
+        return Ok(());
+    }
+    let exit_status = child.wait()?;
+    match result["message"].as_str() {
+        Some(message) => bail!("{message}"),
+        None => bail!(
+            "the supervisor ended with {exit_status}: see {}",
+            log_path.display()
+        ),
+    }
+}
+
+fn print_ready(testnet: &Testnet, json: bool) -> Result<()> {
+    let cluster = testnet.get_cluster();
+    let directory = testnet.get_directory().display().to_string();
+    let config_path = testnet.get_client_config_path().display().to_string();
+    let status_page = format!("http://{}/", testnet.get_addresses().get_http_address(0));
+    let text = format!(
+        "Testnet ready: {} nodes in {} regions, quorum {}.\n  \
+         Use it:       export CURLEW_CONFIG={}\n  \
+         Status page:  {status_page}\n  \
+         Stop it:      curlew testnet down --directory {}",
+        cluster.get_node_count(),
+        cluster.get_region_count(),
+        cluster.get_quorum(),
+        shlex::try_quote(&config_path)?,
+        shlex::try_quote(&directory)?,
+    );
+    let value = json!({
+        "ready": true,
+        "directory": directory,
+        "config": config_path,
+        "node_count": cluster.get_node_count(),
+        "quorum": cluster.get_quorum(),
+        "regions": testnet.get_topology().regions,
+        "base_port": testnet.get_spec().base_port,
+        "status_page": status_page,
+    });
+    print_result(json, &value, &text)
+}

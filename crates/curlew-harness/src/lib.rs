@@ -1,3 +1,7 @@
 //! Test tools: workload replay, history checker, simulator, model check and Byzantine nodes.
 
+pub mod byzantine;
+pub mod history;
+pub mod replay;
 pub mod simulator;
+pub mod workload;

@@ -1,16 +1,33 @@
-//! Test tools: workload replay, history checker, simulator, model check and Byzantine nodes.
+//! The command line of the test tools.
+
+use std::path::PathBuf;
 
 use clap::Parser;
-use curlew_harness::simulator::{SimulateArguments, run_simulate};
+use curlew_harness::{byzantine, replay, simulator, workload};
 
+/// Test tools for Curlew.
 #[derive(Parser)]
+#[command(version)]
 enum Command {
-    /// Run seeds of the deterministic simulator
-    Simulate(SimulateArguments),
+    /// Write a skewed workload: table.csv, trace.csv and an empty faults.json.
+    Generate(workload::GenerateOptions),
+    /// Play a workload and its faults on a new testnet, and check the history against the promises.
+    Replay(replay::ReplayOptions),
+    /// Run seeds of the deterministic simulator.
+    Simulate(simulator::SimulateArguments),
+    /// Run a node that `replay` can turn faulty.
+    #[command(hide = true)]
+    FaultyNode {
+        #[arg(long)]
+        config: PathBuf,
+    },
 }
 
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
-        Command::Simulate(arguments) => run_simulate(arguments),
+        Command::Generate(options) => workload::generate_workload(&options),
+        Command::Replay(options) => replay::run_replay(&options),
+        Command::Simulate(arguments) => simulator::run_simulate(arguments),
+        Command::FaultyNode { config } => byzantine::process::run_faulty_node(config),
     }
 }

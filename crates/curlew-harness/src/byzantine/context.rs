@@ -1,0 +1,93 @@
+//! What an attack can see and do.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_protocol::message::Message;
+use curlew_protocol::{Action, Event, ReplicaConfig};
+use curlew_types::{Cluster, NodeIndex, NodeSet, RequestId, View};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use super::Control;
+use super::forgery::PermissiveVerifier;
+
+pub(super) enum Step {
+    /// For the wrapped replica.
+    Event(Event),
+    /// For the driver.
+    Action(Action),
+}
+
+pub(super) struct Context {
+    pub config: ReplicaConfig,
+    /// The cluster with a verifier that accepts every signature.
+    pub permissive_cluster: Cluster,
+    pub now: Duration,
+    pub rng: ChaCha8Rng,
+    /// All nodes that are known not to be faulty.
+    pub honest_nodes: NodeSet,
+    pub control: Arc<Control>,
+    /// Keyed by due time and insertion order.
+    steps: BTreeMap<(Duration, u64), Step>,
+    step_count: u64,
+    delay: Duration,
+}
+
+impl Context {
+    pub fn new(config: ReplicaConfig, control: Arc<Control>) -> Self {
+        Self {
+            permissive_cluster: config.cluster.with_verifier(Arc::new(PermissiveVerifier)),
+            now: Duration::ZERO, rng: ChaCha8Rng::from_seed(config.seed), honest_nodes: NodeSet::default(), control,
+            steps: BTreeMap::new(), step_count: 0, delay: Duration::ZERO, config,
+        }
+    }
+
+    /// Adds `count` to the report's counter `name`.
+    pub fn count_attack(&self, name: &'static str, count: usize) {
+        self.control.add_count(name, count);
+    }
+
+    /// Delays everything that `schedule` delivers or sends by `delay`.
+    pub fn delay_steps(&mut self, delay: Duration, schedule: impl FnOnce(&mut Self)) {
+        self.delay = delay;
+        schedule(self);
+        self.delay = Duration::ZERO;
+    }
+
+    fn push_step(&mut self, step: Step) {
+        self.step_count += 1;
+        self.steps.insert((self.now + self.delay, self.step_count), step);
+    }
+
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.steps.keys().next().map(|(time, _)| *time)
+    }
+
+    pub fn pop_due_step(&mut self) -> Option<Step> {
+        self.steps.first_entry().filter(|entry| entry.key().0 <= self.now).map(|entry| entry.remove())
+    }
+
+    pub fn deliver_event(&mut self, event: Event) {
+        self.push_step(Step::Event(event));
+    }
+
+    pub fn deliver_message(&mut self, from: NodeIndex, message: &Message) {
+        self.deliver_event(Event::Message { from, bytes: message.encode() });
+    }
+
+    pub fn push_action(&mut self, action: Action) {
+        self.push_step(Step::Action(action));
+    }
+
+    pub fn send_message(&mut self, to: NodeSet, message: &Message) {
+        if !to.is_empty() {
+            self.push_action(Action::Send { to, priority: message.get_priority(), bytes: message.encode() });
+        }
+    }
+
+    pub fn send_receipt(&mut self, request_id: RequestId, view: View) {
+        self.push_action(Action::Reply { request_id, result: Ok(view) });
+    }
+}

@@ -1,0 +1,122 @@
+//! The state machine of a node that is honest until its attack is started.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use curlew_protocol::message::Message;
+use curlew_protocol::{Action, Event, Now, Replica, ReplicaConfig, StateMachine, Status};
+use curlew_types::NodeSet;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::context::{Context, Step};
+use super::{Attack, Behavior};
+
+pub(super) const ATTACK_INTERVAL: Duration = Duration::from_millis(25);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AttackConfig {
+    pub behavior: Behavior,
+    /// The nodes that turn faulty together. They do not attack each other.
+    pub faulty_nodes: NodeSet,
+}
+
+/// Shared between a faulty node and whoever runs it.
+#[derive(Default)]
+pub struct Control {
+    attack_config: OnceLock<AttackConfig>,
+    counts: Mutex<BTreeMap<&'static str, u64>>,
+}
+
+impl Control {
+    /// Starts the attack. Only the first call has an effect.
+    pub fn start_attack(&self, attack_config: AttackConfig) {
+        self.attack_config.get_or_init(|| attack_config);
+    }
+
+    /// Returns what the attack has sent, withheld or delayed, by kind.
+    pub fn get_counts(&self) -> BTreeMap<&'static str, u64> {
+        self.counts.lock().clone()
+    }
+
+    pub(super) fn add_count(&self, name: &'static str, count: usize) {
+        if count > 0 {
+            *self.counts.lock().entry(name).or_default() += count as u64;
+        }
+    }
+}
+
+pub struct FaultyNode {
+    replica: Replica,
+    context: Context,
+    attack: Option<Box<dyn Attack>>,
+    next_attack_at: Duration,
+}
+
+impl FaultyNode {
+    pub fn new(replica: Replica, config: ReplicaConfig, control: Arc<Control>) -> Self {
+        Self { replica, context: Context::new(config, control), attack: None, next_attack_at: Duration::MAX }
+    }
+}
+
+impl StateMachine for FaultyNode {
+    fn handle_event(&mut self, now: Now, event: Event) -> Vec<Action> {
+        let context = &mut self.context;
+        let Some(&attack_config) = context.control.attack_config.get() else {
+            return self.replica.handle_event(now, event);
+        };
+        let attack = self.attack.get_or_insert_with(|| {
+            context.honest_nodes = context.config.cluster.get_all_nodes() - attack_config.faulty_nodes - NodeSet::from_node(context.config.node);
+            self.next_attack_at = now.monotonic;
+            attack_config.behavior.build_attack()
+        });
+        context.now = now.monotonic;
+        match event {
+            Event::Message { from, bytes } => {
+                if let Ok(message) = Message::decode(&bytes) {
+                    attack.receive_message(context, from, message);
+                }
+            }
+            Event::Submit { request, escalate } => attack.receive_request(context, request, escalate),
+            event => context.deliver_event(event),
+        }
+        if now.monotonic >= self.next_attack_at {
+            self.next_attack_at = now.monotonic + ATTACK_INTERVAL;
+            attack.handle_timer(context);
+        }
+
+        let mut actions = Vec::new();
+        while let Some(step) = context.pop_due_step() {
+            match step {
+                Step::Action(action) => actions.push(action),
+                Step::Event(event) => {
+                    for action in self.replica.handle_event(now, event) {
+                        intercept_action(&mut **attack, context, action);
+                    }
+                }
+            }
+        }
+        actions
+    }
+
+    fn get_deadline(&self) -> Duration {
+        self.replica.get_deadline().min(self.next_attack_at).min(self.context.get_deadline().unwrap_or(Duration::MAX))
+    }
+
+    fn get_status(&self, now: Now) -> Status {
+        self.replica.get_status(now)
+    }
+}
+
+fn intercept_action(attack: &mut dyn Attack, context: &mut Context, action: Action) {
+    match action {
+        Action::Send { to, bytes, .. } => {
+            attack.send_message(context, to, Message::decode(&bytes).expect("a replica sends only valid encodings"));
+        }
+        Action::Publish(adoption) => attack.publish_view(context, adoption),
+        Action::Reply { request_id, result: Ok(view) } => attack.send_receipt(context, request_id, view),
+        Action::Disconnect { .. } => {}
+        action => context.push_action(action),
+    }
+}

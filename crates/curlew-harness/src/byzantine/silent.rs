@@ -1,0 +1,22 @@
+//! Keeps its connections open, and neither answers nor sends anything.
+
+use curlew_protocol::message::Message;
+use curlew_types::{NodeIndex, NodeSet, Request};
+
+use super::{Attack, Context};
+
+pub(super) struct Silent;
+
+impl Attack for Silent {
+    fn receive_message(&mut self, context: &mut Context, _: NodeIndex, _: Message) {
+        context.count_attack("ignored_messages", 1);
+    }
+
+    fn receive_request(&mut self, context: &mut Context, _: Request, _: bool) {
+        context.count_attack("ignored_requests", 1);
+    }
+
+    fn send_message(&mut self, context: &mut Context, to: NodeSet, _: Message) {
+        context.count_attack("withheld_messages", to.len());
+    }
+}

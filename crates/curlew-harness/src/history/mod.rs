@@ -1,0 +1,213 @@
+//! Checks what clients sent and got back against the promises P1 to P4.
+//!
+//! The checker uses plain maps and its own rank order, so it shares no logic with the trie. Every
+//! prefix is checked in the final table. A sample of *watched* prefixes keeps its whole history,
+//! against which each read is checked.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use curlew_table::{Entry, Hash, Height, Prefix};
+use serde::Serialize;
+
+/// Violations past this count are counted without a description.
+const MAX_DESCRIBED_VIOLATION_COUNT: usize = 50;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub enum Promise {
+    #[serde(rename = "P1")]
+    Durability,
+    #[serde(rename = "P2")]
+    Comparability,
+    #[serde(rename = "P3")]
+    Validity,
+    #[serde(rename = "P4")]
+    Partitions,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Violation {
+    pub promise: Promise,
+    pub description: String,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct Verdict {
+    pub violation_count: u64,
+    pub violations: Vec<Violation>,
+    pub checked_view_count: usize,
+    pub checked_read_count: usize,
+    pub checked_final_entry_count: usize,
+}
+
+impl Verdict {
+    fn add_violation(&mut self, promise: Promise, description: String) {
+        self.violation_count += 1;
+        if self.violations.len() < MAX_DESCRIBED_VIOLATION_COUNT {
+            self.violations.push(Violation { promise, description });
+        }
+    }
+}
+
+/// Selects one prefix in `period` by hash.
+#[derive(Clone, Copy)]
+pub struct WatchedPrefixes {
+    pub period: u64,
+}
+
+impl WatchedPrefixes {
+    pub fn contains(self, prefix: &Prefix) -> bool {
+        compute_fingerprint(prefix).is_multiple_of(self.period)
+    }
+}
+
+/// What a client on a side without a quorum got for a request or a read.
+#[derive(Debug)]
+pub enum IsolatedReply {
+    Receipt(Height),
+    Unavailable,
+    OtherRefusal(String),
+    FailedRead(String),
+}
+
+#[derive(Default)]
+struct PrefixHistory {
+    receipts: Vec<(Height, Entry)>,
+    reads: Vec<(Height, Option<Entry>)>,
+}
+
+pub struct History {
+    watched: WatchedPrefixes,
+    watched_histories: HashMap<Prefix, PrefixHistory>,
+    /// The highest update with a receipt, for every prefix.
+    highest_saved: HashMap<Prefix, Entry>,
+    /// Fingerprints of signed updates that are not in `highest_saved` but may end up in the table.
+    other_signed: HashSet<u64>,
+    roots: BTreeMap<Height, Hash>,
+    reader_heights: HashMap<String, Height>,
+    verdict: Verdict,
+}
+
+fn compute_fingerprint(value: impl std::hash::Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(value)
+}
+
+fn compute_update_fingerprint(prefix: &Prefix, entry: &Entry) -> u64 {
+    let route = entry.route.as_ref().map(|route| (route.get_next_hops(), route.get_metric()));
+    compute_fingerprint((prefix, get_rank(entry), route))
+}
+
+/// The rank without its last component: either of two entries that tie here may win.
+fn get_rank(entry: &Entry) -> (u64, u64, u32) {
+    (entry.epoch, entry.version, entry.operator_id)
+}
+
+impl History {
+    pub fn new(watched: WatchedPrefixes) -> Self {
+        Self {
+            watched, watched_histories: HashMap::new(), highest_saved: HashMap::new(), other_signed: HashSet::new(),
+            roots: BTreeMap::new(), reader_heights: HashMap::new(), verdict: Verdict::default(),
+        }
+    }
+
+    /// Records an update that an authorized operator signed, with the height of its receipt, if any.
+    pub fn record_update(&mut self, prefix: Prefix, entry: Entry, receipt_height: Option<Height>) {
+        let Some(height) = receipt_height else {
+            self.other_signed.insert(compute_update_fingerprint(&prefix, &entry));
+            return;
+        };
+        if self.watched.contains(&prefix) {
+            self.watched_histories.entry(prefix).or_default().receipts.push((height, entry.clone()));
+        }
+        match self.highest_saved.get(&prefix).map(get_rank).cmp(&Some(get_rank(&entry))) {
+            std::cmp::Ordering::Less => drop(self.highest_saved.insert(prefix, entry)),
+            std::cmp::Ordering::Equal => drop(self.other_signed.insert(compute_update_fingerprint(&prefix, &entry))),
+            std::cmp::Ordering::Greater => {}
+        }
+    }
+
+    /// Records a certificate that a client or relay accepted.
+    pub fn record_view(&mut self, height: Height, root: Hash) {
+        let known_root = *self.roots.entry(height).or_insert(root);
+        if known_root != root {
+            self.verdict.add_violation(Promise::Comparability, format!("height {height} has the roots {known_root} and {root}"));
+        }
+    }
+
+    /// Returns the height of the highest recorded view.
+    pub fn get_highest_height(&self) -> Height {
+        self.roots.keys().next_back().copied().unwrap_or_default()
+    }
+
+    /// Records the next read of `reader`, which reads one at a time. All `entries` are watched.
+    pub fn record_read(&mut self, reader: &str, height: Height, entries: Vec<(Prefix, Option<Entry>)>) {
+        if let Some(previous) = self.reader_heights.insert(reader.to_owned(), height).filter(|previous| *previous > height) {
+            self.verdict.add_violation(Promise::Comparability, format!("{reader} read height {height} after height {previous}"));
+        }
+        for (prefix, entry) in entries {
+            self.watched_histories.entry(prefix).or_default().reads.push((height, entry));
+        }
+    }
+
+    /// Records a reply to a client in `region`, whose side had no quorum from request to reply.
+    pub fn record_isolated_reply(&mut self, region: usize, reply: &IsolatedReply) {
+        if !matches!(reply, IsolatedReply::Unavailable) {
+            self.verdict.add_violation(Promise::Partitions, format!("region {region} had no quorum and answered {reply:?}"));
+        }
+    }
+
+    /// Checks the history and `final_entries`, the table of a view at or above every receipt.
+    pub fn check_promises(&mut self, final_entries: impl Iterator<Item = (Prefix, Entry)>) -> Verdict {
+        for (prefix, history) in std::mem::take(&mut self.watched_histories) {
+            self.check_reads(prefix, history);
+        }
+        for (prefix, entry) in final_entries {
+            self.verdict.checked_final_entry_count += 1;
+            let saved = self.highest_saved.remove(&prefix);
+            if saved.as_ref().map(get_rank) > Some(get_rank(&entry)) {
+                self.verdict.add_violation(Promise::Durability, format!("the final table has {entry:?} for {prefix}, below the saved {saved:?}"));
+            } else if saved.as_ref() != Some(&entry) && !self.other_signed.contains(&compute_update_fingerprint(&prefix, &entry)) {
+                self.verdict.add_violation(Promise::Validity, format!("the final table has {entry:?} for {prefix}, which no operator signed"));
+            }
+        }
+        for (prefix, saved) in self.highest_saved.drain() {
+            self.verdict.add_violation(Promise::Durability, format!("the final table lacks {prefix}, saved as {saved:?}"));
+        }
+        Verdict { checked_view_count: self.roots.len(), ..std::mem::take(&mut self.verdict) }
+    }
+
+    fn check_reads(&mut self, prefix: Prefix, PrefixHistory { mut receipts, mut reads }: PrefixHistory) {
+        if reads.is_empty() {
+            return;
+        }
+        receipts.sort_by_key(|(height, _)| *height);
+        reads.sort_by_key(|(height, _)| *height);
+        self.verdict.checked_read_count += reads.len();
+        let saved_fingerprints: HashSet<u64> = receipts.iter().map(|(_, entry)| compute_update_fingerprint(&prefix, entry)).collect();
+        let mut receipts = receipts.iter().peekable();
+        let mut saved_rank = None;
+        for (index, (height, entry)) in reads.iter().enumerate() {
+            while let Some((_, saved)) = receipts.next_if(|(receipt_height, _)| receipt_height <= height) {
+                saved_rank = saved_rank.max(Some(get_rank(saved)));
+            }
+            let rank = entry.as_ref().map(get_rank);
+            let mut report = |promise, cause: String| self.verdict.add_violation(promise, format!("{prefix} at height {height} is {entry:?}: {cause}"));
+            if rank < saved_rank {
+                report(Promise::Durability, format!("a receipt at or below that height has rank {saved_rank:?}"));
+            }
+            if let Some((previous_height, previous)) = reads[..index].last()
+                && (rank < previous.as_ref().map(get_rank) || (previous_height == height && previous != entry))
+            {
+                report(Promise::Comparability, format!("height {previous_height} has {previous:?}"));
+            }
+            if let Some(fingerprint) = entry.as_ref().map(|entry| compute_update_fingerprint(&prefix, entry))
+                && !saved_fingerprints.contains(&fingerprint) && !self.other_signed.contains(&fingerprint)
+            {
+                report(Promise::Validity, "no operator signed it".to_owned());
+            }
+        }
+    }
+}

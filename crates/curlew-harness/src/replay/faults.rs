@@ -1,0 +1,172 @@
+//! Reads `faults.json`, and applies each action at its time.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use curlew_testnet::{Fault, LinkTable, RegionRef, Testnet};
+use curlew_types::{NodeIndex, NodeSet};
+use rand::SeedableRng;
+use rand::seq::IteratorRandom;
+use rand_chacha::ChaCha8Rng;
+use serde::Deserialize;
+use serde_json::{Map, Value, json};
+
+use super::Run;
+use crate::byzantine::process::write_attack_config;
+use crate::byzantine::{AttackConfig, Behavior};
+use crate::workload::FAULTS_FILE;
+
+#[derive(Clone, Deserialize)]
+#[serde(untagged, expecting = "expected a node index or a selector such as \"proposer\"")]
+enum NodeSelector {
+    Index(NodeIndex),
+    Name(String),
+}
+
+#[derive(Clone, Deserialize)]
+pub struct ScheduledAction {
+    pub at_s: f64,
+    nodes: Option<Vec<NodeSelector>>,
+    #[serde(flatten)]
+    fields: Map<String, Value>,
+}
+
+enum Action {
+    Testnet(Fault),
+    /// Each node with its behavior.
+    Byzantine(BTreeMap<NodeIndex, Behavior>),
+}
+
+/// What the selectors refer to when an action is applied.
+#[derive(Default)]
+struct Selection {
+    proposer: NodeIndex,
+    /// The nodes of the last action that had any.
+    previous: NodeSet,
+    /// Never chosen by `random:K`.
+    excluded: NodeSet,
+}
+
+impl ScheduledAction {
+    pub fn is_byzantine(&self) -> bool {
+        self.fields.get("action").is_some_and(|action| action == "byzantine")
+    }
+
+    fn select_nodes(&self, selection: &Selection, testnet: &Testnet) -> Result<NodeSet> {
+        let cluster = testnet.get_cluster();
+        let mut nodes = NodeSet::default();
+        for selector in self.nodes.iter().flatten() {
+            nodes |= match selector {
+                NodeSelector::Index(node) => {
+                    ensure!(usize::from(*node) < cluster.get_node_count(), "node {node} is not below node_count {}", cluster.get_node_count());
+                    NodeSet::from_node(*node)
+                }
+                NodeSelector::Name(name) => match name.split_once(':').unwrap_or((name, "")) {
+                    ("all", "") => cluster.get_all_nodes(),
+                    ("previous", "") => selection.previous,
+                    ("proposer", "") => NodeSet::from_node(selection.proposer),
+                    ("proposer_region", "") => cluster.get_region_nodes(cluster.get_region(selection.proposer)),
+                    ("region", region) => {
+                        let region = region.parse().map_or_else(|_| RegionRef::Name(region.to_owned()), RegionRef::Index);
+                        cluster.get_region_nodes(testnet.get_topology().resolve_region(&region)?)
+                    }
+                    ("random", count) => {
+                        let rng = &mut ChaCha8Rng::seed_from_u64(self.at_s.to_bits());
+                        NodeSet::from_iter((cluster.get_all_nodes() - nodes - selection.excluded).iter().sample(rng, count.parse()?))
+                    }
+                    _ => bail!("unknown node selector {name:?}"),
+                },
+            };
+        }
+        Ok(nodes)
+    }
+
+    fn build_action(&self, nodes: NodeSet) -> Result<Action> {
+        let mut fields = self.fields.clone();
+        if self.is_byzantine() {
+            let behaviors = match fields.remove("behavior").context("missing field behavior")? {
+                behavior if behavior == "mixed" => Behavior::ALL.to_vec(),
+                behavior => vec![serde_json::from_value(behavior)?],
+            };
+            return Ok(Action::Byzantine(nodes.iter().zip(behaviors.into_iter().cycle()).collect()));
+        }
+        fields.extend(self.nodes.as_ref().map(|_| ("nodes".to_owned(), json!(nodes))));
+        Ok(Action::Testnet(serde_json::from_value(fields.into())?))
+    }
+}
+
+/// Returns the actions in order of time, after checking each against `testnet`.
+pub fn read_faults(directory: &Path, testnet: &Testnet) -> Result<Vec<ScheduledAction>> {
+    let path = directory.join(FAULTS_FILE);
+    let text = curlew_client::files::read_text(&path)?;
+    let mut actions: Vec<ScheduledAction> = serde_json::from_str(&text).with_context(|| format!("invalid {}", path.display()))?;
+    let mut timeline = super::timeline::Timeline::new(LinkTable::new(testnet.get_topology()), testnet.get_cluster());
+    for (index, scheduled) in actions.iter().enumerate() {
+        let mut check_action = || {
+            Duration::try_from_secs_f64(scheduled.at_s).with_context(|| format!("invalid at_s {}", scheduled.at_s))?;
+            match scheduled.build_action(scheduled.select_nodes(&Selection::default(), testnet)?)? {
+                Action::Testnet(fault) => timeline.begin_fault(&fault, testnet.get_cluster()),
+                Action::Byzantine(_) => Ok(()),
+            }
+        };
+        check_action().with_context(|| format!("{} action {}", path.display(), index + 1))?;
+    }
+    actions.sort_by(|left, right| left.at_s.total_cmp(&right.at_s));
+    Ok(actions)
+}
+
+#[derive(Default)]
+pub struct AppliedFaults {
+    /// Each action with its selectors resolved, and the time at which it had taken effect.
+    pub actions: Vec<Value>,
+    pub behaviors: BTreeMap<NodeIndex, Behavior>,
+}
+
+pub async fn play_faults(run: Arc<Run>, actions: Vec<ScheduledAction>, start: Instant) -> Result<AppliedFaults> {
+    let (mut applied, mut selection) = (AppliedFaults::default(), Selection::default());
+    for scheduled in actions {
+        tokio::time::sleep_until((start + Duration::from_secs_f64(scheduled.at_s)).into()).await;
+        selection.proposer = run.proposer.lock().1;
+        selection.excluded = {
+            let timeline = run.timeline.lock();
+            timeline.faulty | timeline.get_stopped_nodes() | NodeSet::from_node(selection.proposer)
+        };
+        let nodes = scheduled.select_nodes(&selection, &run.testnet)?;
+        match scheduled.build_action(nodes)? {
+            Action::Testnet(fault) => apply_fault(&run, fault).await?,
+            Action::Byzantine(behaviors) => {
+                let mut timeline = run.timeline.lock();
+                timeline.faulty |= nodes;
+                timeline.begin_state(run.testnet.get_cluster());
+                let processes = run.testnet.get_status()?.nodes;
+                for (&node, &behavior) in &behaviors {
+                    if let Some(pid) = processes[usize::from(node)].pid.filter(|_| !run.faulty_cpus.is_empty()) {
+ super::affinity::move_process(pid, &run.faulty_cpus)?;
+}
+                    write_attack_config(&run.testnet.get_node_config_path(node), &AttackConfig { behavior, faulty_nodes: timeline.faulty })?;
+                }
+                timeline.finish_action();
+                applied.behaviors.extend(behaviors);
+            }
+        }
+        let mut fields = scheduled.fields;
+        fields.extend([("at_s".to_owned(), json!(scheduled.at_s)), ("applied_s".to_owned(), json!(start.elapsed().as_secs_f64()))]);
+        if !nodes.is_empty() {
+            selection.previous = nodes;
+            fields.insert("nodes".to_owned(), json!(nodes));
+        }
+        applied.actions.push(fields.into());
+    }
+    Ok(applied)
+}
+
+pub async fn apply_fault(run: &Arc<Run>, fault: Fault) -> Result<()> {
+    run.timeline.lock().begin_fault(&fault, run.testnet.get_cluster())?;
+    let task_run = run.clone();
+    tokio::task::spawn_blocking(move || task_run.testnet.apply_fault(&fault)).await??;
+    run.timeline.lock().finish_action();
+    Ok(())
+}

@@ -1,0 +1,100 @@
+//! Derives from the fault actions which regions could reach a quorum at each time.
+
+use std::time::Instant;
+
+use anyhow::Result;
+use curlew_testnet::{Fault, LinkTable};
+use curlew_types::{Cluster, NodeSet};
+
+/// The situation of one region's clients.
+#[derive(Clone, Copy)]
+pub struct Access {
+    /// A quorum of honest, running nodes is connected to them.
+    pub has_quorum: bool,
+    /// No quorum is connected to them, even with the faulty nodes.
+    pub is_isolated: bool,
+    /// Their region has an honest node that has been running since the start.
+    pub has_stable_node: bool,
+}
+
+pub struct Timeline {
+    links: LinkTable,
+    stopped: NodeSet,
+    /// Nodes that have been stopped or restarted at some time.
+    disturbed: NodeSet,
+    killed: NodeSet,
+    pub faulty: NodeSet,
+    /// The time at which each state's action was fully applied, and its access by region.
+    /// Two states overlap while an action is being applied.
+    states: Vec<(Option<Instant>, Vec<Access>)>,
+}
+
+impl Timeline {
+    pub fn new(links: LinkTable, cluster: &Cluster) -> Self {
+        let empty = NodeSet::default();
+        let mut timeline = Self { links, stopped: empty, disturbed: empty, killed: empty, faulty: empty, states: Vec::new() };
+        timeline.begin_state(cluster);
+        timeline.finish_action();
+        timeline
+    }
+
+    /// Records the start of `fault`. The caller applies it, then calls `finish_action`.
+    pub fn begin_fault(&mut self, fault: &Fault, cluster: &Cluster) -> Result<()> {
+        let collect_nodes = |nodes: &[u16]| nodes.iter().copied().collect::<NodeSet>();
+        match fault {
+            Fault::Kill { nodes } => self.killed |= collect_nodes(nodes),
+            Fault::Pause { nodes } => self.stopped |= collect_nodes(nodes),
+            Fault::Resume { nodes } => self.stopped -= collect_nodes(nodes),
+            Fault::Restart { nodes, .. } => {
+                self.disturbed |= collect_nodes(nodes);
+                self.killed -= collect_nodes(nodes);
+                self.stopped -= collect_nodes(nodes);
+            }
+            Fault::SaveDisk { .. } => {}
+            link_fault => self.links.apply_fault(link_fault)?,
+        }
+        self.stopped |= self.killed;
+        self.disturbed |= self.stopped;
+        self.begin_state(cluster);
+        Ok(())
+    }
+
+    pub fn begin_state(&mut self, cluster: &Cluster) {
+        let regions = 0..cluster.get_region_count();
+        let is_linked = |left, right| left == right || !(self.links.is_cut(left, right) || self.links.is_cut(right, left));
+        let get_access = |region| {
+            let mut side = vec![region];
+            while let Some(next) = regions.clone().find(|other| !side.contains(other) && side.iter().any(|member| is_linked(*member, *other))) {
+                side.push(next);
+            }
+            let running = side.iter().fold(NodeSet::default(), |nodes, member| nodes | cluster.get_region_nodes(*member)) - self.stopped;
+            Access {
+                has_quorum: (running - self.faulty).len() >= cluster.get_quorum(),
+                is_isolated: running.len() < cluster.get_quorum(),
+                has_stable_node: !(cluster.get_region_nodes(region) - self.disturbed - self.faulty).is_empty(),
+            }
+        };
+        self.states.push((None, regions.clone().map(get_access).collect()));
+    }
+
+    pub fn finish_action(&mut self) {
+        if let Some((applied_at, _)) = self.states.last_mut() {
+            *applied_at = Some(Instant::now());
+        }
+    }
+
+    pub fn get_stopped_nodes(&self) -> NodeSet {
+        self.stopped
+    }
+
+    /// Returns what has held for `region` during the whole time since `start`.
+    pub fn get_access_since(&self, region: usize, start: Instant) -> Access {
+        let first_index = self.states.iter().rposition(|(applied_at, _)| applied_at.is_some_and(|time| time <= start)).unwrap_or(0);
+        let has_held = |get_flag: fn(&Access) -> bool| self.states[first_index..].iter().all(|(_, access)| get_flag(&access[region]));
+        Access {
+            has_quorum: has_held(|access| access.has_quorum),
+            is_isolated: has_held(|access| access.is_isolated),
+            has_stable_node: has_held(|access| access.has_stable_node),
+        }
+    }
+}

@@ -49,9 +49,9 @@ impl Flood {
         let request = catch_up::Request { id: self.round_count, query, may_relay: true, timeout_exponent: 0 };
         vec![
             ("replayed_proposals", Message::Proposal(Box::new(proposal.clone()))),
-            ("replayed_nacks", Message::Nack { certificate: proposal.certificate, requests: self.requests.clone().into() }),
+            ("replayed_nacks", Message::Nack { certificate: proposal.certificate.clone(), requests: self.requests.clone().into() }),
             ("boot_records", Message::Escalation(vec![boot_record.clone()])),
-            ("boot_records", Message::Forward { term_certificate: proposal.term_certificate, requests: vec![boot_record], is_escalated: true }),
+            ("boot_records", Message::Forward { term_certificate: proposal.term_certificate.clone(), requests: vec![boot_record], is_escalated: true }),
             ("unsolicited_votes", Message::Vote(sign_vote(context, Header { height: future_height, ..header }))),
             ("fetches", Message::FetchProposals { after: Height::default(), until: future_height, held: Vec::new() }),
             ("catch_up_requests", Message::CatchUp(Box::new(catch_up::Message::Request(request)))),

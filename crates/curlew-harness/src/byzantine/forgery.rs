@@ -27,7 +27,7 @@ pub(super) fn sign_boot_record(context: &mut Context, height: Height) -> WireReq
 pub(super) fn sign_proposal(context: &Context, template: &Proposal, header: Header, parent: Height, batch: Vec<WireRequest>) -> Proposal {
     let batch_hash = compute_batch_hash(batch.iter().map(WireRequest::get_id));
     let signed = SignedProposal::sign(header, parent, batch_hash, template.signed.aggregators, context.config.node, &*context.config.signer);
-    Proposal { signed, batch: Some(batch), ..*template }
+    Proposal { signed, batch: Some(batch), ..template.clone() }
 }
 
 /// Returns a default route in operator 0's name, signed with this node's key.

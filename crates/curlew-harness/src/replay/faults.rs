@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use curlew_testnet::{Fault, LinkTable, RegionRef, Testnet};
-use curlew_types::{NodeIndex, NodeSet};
+use curlew_types::{Cluster, NodeIndex, NodeSet};
 use rand::SeedableRng;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
@@ -84,7 +84,7 @@ impl ScheduledAction {
         Ok(nodes)
     }
 
-    fn build_action(&self, nodes: NodeSet) -> Result<Action> {
+    fn build_action(&self, nodes: NodeSet, selection: &Selection, cluster: &Cluster) -> Result<Action> {
         let mut fields = self.fields.clone();
         if self.is_byzantine() {
             let behaviors = match fields.remove("behavior").context("missing field behavior")? {
@@ -93,8 +93,28 @@ impl ScheduledAction {
             };
             return Ok(Action::Byzantine(nodes.iter().zip(behaviors.into_iter().cycle()).collect()));
         }
+        for name in ["sides", "regions"] {
+            if let Some(value) = fields.get_mut(name) {
+                replace_region_selectors(value, cluster.get_region(selection.proposer), cluster.get_region_count());
+            }
+        }
         fields.extend(self.nodes.as_ref().map(|_| ("nodes".to_owned(), json!(nodes))));
         Ok(Action::Testnet(serde_json::from_value(fields.into())?))
+    }
+}
+
+/// Replaces `"proposer_region"` and `"other_regions"` in nested lists by region indexes.
+fn replace_region_selectors(value: &mut Value, proposer_region: usize, region_count: usize) {
+    let Value::Array(items) = value else { return };
+    for mut item in std::mem::take(items) {
+        match item.as_str() {
+            Some("proposer_region") => items.push(proposer_region.into()),
+            Some("other_regions") => items.extend((0..region_count).filter(|region| *region != proposer_region).map(Value::from)),
+            _ => {
+                replace_region_selectors(&mut item, proposer_region, region_count);
+                items.push(item);
+            }
+        }
     }
 }
 
@@ -107,7 +127,7 @@ pub fn read_faults(directory: &Path, testnet: &Testnet) -> Result<Vec<ScheduledA
     for (index, scheduled) in actions.iter().enumerate() {
         let mut check_action = || {
             Duration::try_from_secs_f64(scheduled.at_s).with_context(|| format!("invalid at_s {}", scheduled.at_s))?;
-            match scheduled.build_action(scheduled.select_nodes(&Selection::default(), testnet)?)? {
+            match scheduled.build_action(scheduled.select_nodes(&Selection::default(), testnet)?, &Selection::default(), testnet.get_cluster())? {
                 Action::Testnet(fault) => timeline.begin_fault(&fault, testnet.get_cluster()),
                 Action::Byzantine(_) => Ok(()),
             }
@@ -135,7 +155,7 @@ pub async fn play_faults(run: Arc<Run>, actions: Vec<ScheduledAction>, start: In
             timeline.faulty | timeline.get_stopped_nodes() | NodeSet::from_node(selection.proposer)
         };
         let nodes = scheduled.select_nodes(&selection, &run.testnet)?;
-        match scheduled.build_action(nodes)? {
+        match scheduled.build_action(nodes, &selection, run.testnet.get_cluster())? {
             Action::Testnet(fault) => apply_fault(&run, fault).await?,
             Action::Byzantine(behaviors) => {
                 let mut timeline = run.timeline.lock();

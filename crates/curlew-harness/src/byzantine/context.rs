@@ -39,8 +39,14 @@ impl Context {
     pub fn new(config: ReplicaConfig, control: Arc<Control>) -> Self {
         Self {
             permissive_cluster: config.cluster.with_verifier(Arc::new(PermissiveVerifier)),
-            now: Duration::ZERO, rng: ChaCha8Rng::from_seed(config.seed), honest_nodes: NodeSet::default(), control,
-            steps: BTreeMap::new(), step_count: 0, delay: Duration::ZERO, config,
+            now: Duration::ZERO,
+            rng: ChaCha8Rng::from_seed(config.seed),
+            honest_nodes: NodeSet::default(),
+            control,
+            steps: BTreeMap::new(),
+            step_count: 0,
+            delay: Duration::ZERO,
+            config,
         }
     }
 
@@ -58,7 +64,8 @@ impl Context {
 
     fn push_step(&mut self, step: Step) {
         self.step_count += 1;
-        self.steps.insert((self.now + self.delay, self.step_count), step);
+        self.steps
+            .insert((self.now + self.delay, self.step_count), step);
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
@@ -66,7 +73,10 @@ impl Context {
     }
 
     pub fn pop_due_step(&mut self) -> Option<Step> {
-        self.steps.first_entry().filter(|entry| entry.key().0 <= self.now).map(|entry| entry.remove())
+        self.steps
+            .first_entry()
+            .filter(|entry| entry.key().0 <= self.now)
+            .map(|entry| entry.remove())
     }
 
     pub fn deliver_event(&mut self, event: Event) {
@@ -74,7 +84,10 @@ impl Context {
     }
 
     pub fn deliver_message(&mut self, from: NodeIndex, message: &Message) {
-        self.deliver_event(Event::Message { from, bytes: message.encode() });
+        self.deliver_event(Event::Message {
+            from,
+            bytes: message.encode(),
+        });
     }
 
     pub fn push_action(&mut self, action: Action) {
@@ -83,11 +96,18 @@ impl Context {
 
     pub fn send_message(&mut self, to: NodeSet, message: &Message) {
         if !to.is_empty() {
-            self.push_action(Action::Send { to, priority: message.get_priority(), bytes: message.encode() });
+            self.push_action(Action::Send {
+                to,
+                priority: message.get_priority(),
+                bytes: message.encode(),
+            });
         }
     }
 
     pub fn send_receipt(&mut self, request_id: RequestId, view: View) {
-        self.push_action(Action::Reply { request_id, result: Ok(view) });
+        self.push_action(Action::Reply {
+            request_id,
+            result: Ok(view),
+        });
     }
 }

@@ -1,10 +1,12 @@
 //! Tells different nodes different things, under valid signatures.
 
+use curlew_protocol::Action;
 use curlew_protocol::catch_up::{self, Reply};
 use curlew_protocol::message::{Message, Proposal};
-use curlew_protocol::Action;
 use curlew_table::Table;
-use curlew_types::{Adoption, Hash, Header, Height, NodeIndex, NodeSet, RequestId, View, Vote, WireRequest};
+use curlew_types::{
+    Adoption, Hash, Header, Height, NodeIndex, NodeSet, RequestId, View, Vote, WireRequest,
+};
 use rand::RngExt;
 
 use super::forgery::{forge_adoption, sign_boot_record, sign_proposal, sign_vote};
@@ -26,12 +28,26 @@ impl Equivocate {
             Some((height, table)) if *height == proposal.signed.parent => table,
             _ => self.view.as_ref()?.get_table(),
         };
-        let parent = self.fork.as_ref().map(|(height, _)| *height).filter(|height| *height == proposal.signed.parent)
-            .or(self.view.as_ref().map(View::get_height)).filter(|parent| *parent < header.height)?;
-        let mut batch: Vec<WireRequest> = proposal.batch.as_ref()?.iter().step_by(2).cloned().collect();
+        let parent = self
+            .fork
+            .as_ref()
+            .map(|(height, _)| *height)
+            .filter(|height| *height == proposal.signed.parent)
+            .or(self.view.as_ref().map(View::get_height))
+            .filter(|parent| *parent < header.height)?;
+        let mut batch: Vec<WireRequest> = proposal
+            .batch
+            .as_ref()?
+            .iter()
+            .step_by(2)
+            .cloned()
+            .collect();
         batch.push(sign_boot_record(context, header.height));
         let table = base.join_records(batch.iter().flat_map(WireRequest::iter_records));
-        let header = Header { root: table.get_root(), ..header };
+        let header = Header {
+            root: table.get_root(),
+            ..header
+        };
         self.fork = Some((header.height, table));
         Some(sign_proposal(context, proposal, header, parent, batch))
     }
@@ -39,15 +55,24 @@ impl Equivocate {
 
 /// Returns the honest nodes of the odd regions.
 fn get_second_side(context: &Context) -> NodeSet {
-    context.honest_nodes.iter().filter(|node| context.config.cluster.get_region(*node) % 2 == 1).collect()
+    context
+        .honest_nodes
+        .iter()
+        .filter(|node| context.config.cluster.get_region(*node) % 2 == 1)
+        .collect()
 }
 
 impl Attack for Equivocate {
     /// Signs every header, whatever its table holds.
     fn receive_message(&mut self, context: &mut Context, from: NodeIndex, message: Message) {
-        if let Message::Proposal(proposal) = &message && from == proposal.signed.proposer {
+        if let Message::Proposal(proposal) = &message
+            && from == proposal.signed.proposer
+        {
             context.count_attack("unchecked_votes", 1);
-            context.send_message(NodeSet::from_node(from), &Message::Vote(sign_vote(context, proposal.signed.header)));
+            context.send_message(
+                NodeSet::from_node(from),
+                &Message::Vote(sign_vote(context, proposal.signed.header)),
+            );
         }
         context.deliver_message(from, &message);
     }
@@ -63,28 +88,52 @@ impl Attack for Equivocate {
                 to -= second_side;
             }
             Message::Vote(Vote { header, .. }) => {
-                let header = Header { root: Hash(context.rng.random()), ..*header };
+                let header = Header {
+                    root: Hash(context.rng.random()),
+                    ..*header
+                };
                 context.count_attack("conflicting_votes", 1);
                 context.send_message(to, &Message::Vote(sign_vote(context, header)));
             }
             Message::Partial(partial) => {
                 context.count_attack("conflicting_partials", 1);
-                context.send_message(to & second_side, &Message::Partial(sign_vote(context, partial.header).to_partial()));
+                context.send_message(
+                    to & second_side,
+                    &Message::Partial(sign_vote(context, partial.header).to_partial()),
+                );
                 to -= second_side;
             }
             Message::Heartbeat(heartbeat) => {
-                let term = heartbeat.term_certificate.as_ref().map_or(0, |certificate| certificate.term);
+                let term = heartbeat
+                    .term_certificate
+                    .as_ref()
+                    .map_or(0, |certificate| certificate.term);
                 heartbeat.is_complaining = context.rng.random();
                 heartbeat.preferred_term = Some(term + context.rng.random_range(1..4));
                 heartbeat.link.peers = context.config.cluster.get_all_nodes();
-                heartbeat.link.round_trips_ms.fill_with(|| Some(context.rng.random_range(0..400)));
+                heartbeat
+                    .link
+                    .round_trips_ms
+                    .fill_with(|| Some(context.rng.random_range(0..400)));
                 context.count_attack("false_heartbeats", 1);
             }
-            Message::Complaint { .. } | Message::TermVote(_) | Message::Escalation(_) => to -= second_side,
+            Message::Complaint { .. } | Message::TermVote(_) | Message::Escalation(_) => {
+                to -= second_side
+            }
             Message::Evidence(_) => return,
             Message::CatchUp(message) => {
-                if let catch_up::Message::Reply { reply: Reply::Answer(answer), .. } = &mut **message && let Some(view) = &self.view {
-                    answer.payload = forge_adoption(context, view).view.get_table().diff(view.get_table()).encode().into();
+                if let catch_up::Message::Reply {
+                    reply: Reply::Answer(answer),
+                    ..
+                } = &mut **message
+                    && let Some(view) = &self.view
+                {
+                    answer.payload = forge_adoption(context, view)
+                        .view
+                        .get_table()
+                        .diff(view.get_table())
+                        .encode()
+                        .into();
                     context.count_attack("false_catch_up_answers", 1);
                 }
             }
@@ -105,7 +154,10 @@ impl Attack for Equivocate {
         self.view = Some(adoption.view.clone());
         if context.rng.random() {
             context.count_attack("forged_views", 1);
-            adoption = Adoption { base: adoption.base, ..forge_adoption(context, &adoption.view) };
+            adoption = Adoption {
+                base: adoption.base,
+                ..forge_adoption(context, &adoption.view)
+            };
         }
         context.push_action(Action::Publish(adoption));
     }

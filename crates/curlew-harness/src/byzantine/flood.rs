@@ -5,9 +5,9 @@
 
 use std::collections::VecDeque;
 
+use curlew_protocol::MAX_MESSAGE_BYTES;
 use curlew_protocol::catch_up::{self, Query};
 use curlew_protocol::message::{Message, Proposal};
-use curlew_protocol::MAX_MESSAGE_BYTES;
 use curlew_table::{KeyRange, Table};
 use curlew_types::{Hash, Header, Height, NodeIndex, NodeSet, WireRequest};
 use rand::RngExt;
@@ -33,29 +33,102 @@ pub(super) struct Flood {
 
 impl Flood {
     fn record_message(&mut self, message: &Message) {
-        if let Message::Proposal(proposal) = message && let Some(batch) = &proposal.batch {
-            self.requests.extend(batch.iter().filter(|request| request.get_boot_record().is_none()).cloned());
-            self.requests.drain(..self.requests.len().saturating_sub(REPLAYED_REQUEST_COUNT));
+        if let Message::Proposal(proposal) = message
+            && let Some(batch) = &proposal.batch
+        {
+            self.requests.extend(
+                batch
+                    .iter()
+                    .filter(|request| request.get_boot_record().is_none())
+                    .cloned(),
+            );
+            self.requests
+                .drain(..self.requests.len().saturating_sub(REPLAYED_REQUEST_COUNT));
             self.proposal = Some((**proposal).clone());
         }
     }
 
-    fn build_valid_messages(&self, context: &mut Context, proposal: &Proposal) -> Vec<(&'static str, Message)> {
+    fn build_valid_messages(
+        &self,
+        context: &mut Context,
+        proposal: &Proposal,
+    ) -> Vec<(&'static str, Message)> {
         let header = proposal.signed.header;
-        let boot_record = sign_boot_record(context, Height { term: u64::MAX, sequence: self.round_count, ..header.height });
-        let future_height = Height { sequence: header.height.sequence + 1000 + self.round_count, ..header.height };
+        let boot_record = sign_boot_record(
+            context,
+            Height {
+                term: u64::MAX,
+                sequence: self.round_count,
+                ..header.height
+            },
+        );
+        let future_height = Height {
+            sequence: header.height.sequence + 1000 + self.round_count,
+            ..header.height
+        };
         let query = Table::default().build_chunk_query(KeyRange::FULL, context.rng.random());
-        let query = Query::Chunk { min_height: Height::default(), query };
-        let request = catch_up::Request { id: self.round_count, query, may_relay: true, timeout_exponent: 0 };
+        let query = Query::Chunk {
+            min_height: Height::default(),
+            query,
+        };
+        let request = catch_up::Request {
+            id: self.round_count,
+            query,
+            may_relay: true,
+            timeout_exponent: 0,
+        };
         vec![
-            ("replayed_proposals", Message::Proposal(Box::new(proposal.clone()))),
-            ("replayed_nacks", Message::Nack { certificate: proposal.certificate.clone(), requests: self.requests.clone().into() }),
-            ("boot_records", Message::Escalation(vec![boot_record.clone()])),
-            ("boot_records", Message::Forward { term_certificate: proposal.term_certificate.clone(), requests: vec![boot_record], is_escalated: true }),
-            ("unsolicited_votes", Message::Vote(sign_vote(context, Header { height: future_height, ..header }))),
-            ("fetches", Message::FetchProposals { after: Height::default(), until: future_height, held: Vec::new() }),
-            ("catch_up_requests", Message::CatchUp(Box::new(catch_up::Message::Request(request)))),
-            ("complaints", Message::Complaint { term: header.height.term }),
+            (
+                "replayed_proposals",
+                Message::Proposal(Box::new(proposal.clone())),
+            ),
+            (
+                "replayed_nacks",
+                Message::Nack {
+                    certificate: proposal.certificate.clone(),
+                    requests: self.requests.clone().into(),
+                },
+            ),
+            (
+                "boot_records",
+                Message::Escalation(vec![boot_record.clone()]),
+            ),
+            (
+                "boot_records",
+                Message::Forward {
+                    term_certificate: proposal.term_certificate.clone(),
+                    requests: vec![boot_record],
+                    is_escalated: true,
+                },
+            ),
+            (
+                "unsolicited_votes",
+                Message::Vote(sign_vote(
+                    context,
+                    Header {
+                        height: future_height,
+                        ..header
+                    },
+                )),
+            ),
+            (
+                "fetches",
+                Message::FetchProposals {
+                    after: Height::default(),
+                    until: future_height,
+                    held: Vec::new(),
+                },
+            ),
+            (
+                "catch_up_requests",
+                Message::CatchUp(Box::new(catch_up::Message::Request(request))),
+            ),
+            (
+                "complaints",
+                Message::Complaint {
+                    term: header.height.term,
+                },
+            ),
         ]
     }
 
@@ -66,7 +139,11 @@ impl Flood {
             remaining_bytes = remaining_bytes.checked_sub(request.get_bytes().len() + 4)?;
             Some(request.clone())
         };
-        self.requests.iter().cycle().map_while(take_request).collect()
+        self.requests
+            .iter()
+            .cycle()
+            .map_while(take_request)
+            .collect()
     }
 }
 
@@ -83,21 +160,39 @@ impl Attack for Flood {
 
     fn handle_timer(&mut self, context: &mut Context) {
         self.round_count += 1;
-        let Some(proposal) = &self.proposal else { return };
+        let Some(proposal) = &self.proposal else {
+            return;
+        };
         let (signed, honest, node) = (&proposal.signed, context.honest_nodes, context.config.node);
         let mut targets = honest.iter().sample(&mut context.rng, RANDOM_TARGET_COUNT);
-        targets.extend((signed.aggregators & honest).iter().choose(&mut context.rng));
+        targets.extend(
+            (signed.aggregators & honest)
+                .iter()
+                .choose(&mut context.rng),
+        );
         let targets = (NodeSet::from_iter(targets) | NodeSet::from_node(signed.proposer)) & honest;
 
         let mut messages = self.build_valid_messages(context, proposal);
         if (self.round_count + u64::from(node)).is_multiple_of(OVERSIZED_PERIOD) {
             let batch = self.build_oversized_batch();
             if node.is_multiple_of(3) {
-                let header = Header { root: Hash(context.rng.random()), ..signed.header };
+                let header = Header {
+                    root: Hash(context.rng.random()),
+                    ..signed.header
+                };
                 let conflicting = sign_proposal(context, proposal, header, signed.parent, batch);
-                messages.push(("oversized_conflicting_proposals", Message::Proposal(Box::new(conflicting))));
+                messages.push((
+                    "oversized_conflicting_proposals",
+                    Message::Proposal(Box::new(conflicting)),
+                ));
             } else {
-                messages.push(("oversized_nacks", Message::Nack { certificate: None, requests: batch }));
+                messages.push((
+                    "oversized_nacks",
+                    Message::Nack {
+                        certificate: None,
+                        requests: batch,
+                    },
+                ));
             }
         }
         for (name, message) in messages {

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use curlew_protocol::message::Proposal;
 use curlew_table::{BootRecord, Delta, Prefix, Route, Update};
 use curlew_types::{
-    Adoption, BlsSignature, Change, Domain, Header, Height, NodeIndex, NodeSet, OperatorSignature, SignedProposal, Signature,
-    Verifier, View, Vote, WireRequest, compute_batch_hash, sign_boot_request, sign_request_with, verify_certificate,
+    Adoption, BlsSignature, Change, Domain, Header, Height, NodeIndex, NodeSet, OperatorSignature,
+    Signature, SignedProposal, Verifier, View, Vote, WireRequest, compute_batch_hash,
+    sign_boot_request, sign_request_with, verify_certificate,
 };
 use rand::RngExt;
 
@@ -19,24 +20,56 @@ pub(super) fn sign_vote(context: &Context, header: Header) -> Vote {
 
 /// Returns a valid boot request of this node.
 pub(super) fn sign_boot_record(context: &mut Context, height: Height) -> WireRequest {
-    let (record, config) = (BootRecord { height, nonce: context.rng.random() }, &context.config);
+    let (record, config) = (
+        BootRecord {
+            height,
+            nonce: context.rng.random(),
+        },
+        &context.config,
+    );
     sign_boot_request(&config.cluster, config.node, &*config.signer, record).to_wire()
 }
 
 /// Returns `template` with other contents, under this node's signature.
-pub(super) fn sign_proposal(context: &Context, template: &Proposal, header: Header, parent: Height, batch: Vec<WireRequest>) -> Proposal {
+pub(super) fn sign_proposal(
+    context: &Context,
+    template: &Proposal,
+    header: Header,
+    parent: Height,
+    batch: Vec<WireRequest>,
+) -> Proposal {
     let batch_hash = compute_batch_hash(batch.iter().map(WireRequest::get_id));
-    let signed = SignedProposal::sign(header, parent, batch_hash, template.signed.aggregators, context.config.node, &*context.config.signer);
-    Proposal { signed, batch: Some(batch), ..template.clone() }
+    let signed = SignedProposal::sign(
+        header,
+        parent,
+        batch_hash,
+        template.signed.aggregators,
+        context.config.node,
+        &*context.config.signer,
+    );
+    Proposal {
+        signed,
+        batch: Some(batch),
+        ..template.clone()
+    }
 }
 
 /// Returns a default route in operator 0's name, signed with this node's key.
 pub(super) fn forge_request(context: &Context) -> WireRequest {
     let prefix = Prefix::new(Ipv4Addr::UNSPECIFIED.into(), 0).expect("0.0.0.0/0 is a prefix");
     let route = Route::new(&[Ipv4Addr::new(192, 0, 2, 66).into()], 0).ok();
-    let update = Update { prefix, version: u64::MAX, route };
-    sign_request_with(&context.config.cluster, 0, &[update], |message| context.config.signer.sign_message(Domain::OperatorRequest, message))
-        .expect("one update is within the limits")
+    let update = Update {
+        prefix,
+        version: u64::MAX,
+        route,
+    };
+    sign_request_with(&context.config.cluster, 0, &[update], |message| {
+        context
+            .config
+            .signer
+            .sign_message(Domain::OperatorRequest, message)
+    })
+    .expect("one update is within the limits")
 }
 
 /// Returns `view` with a forged route, under the original certificate's signature.
@@ -45,7 +78,8 @@ pub(super) fn forge_adoption(context: &Context, view: &View) -> Adoption {
     let table = view.get_table().join_delta(&delta);
     let mut wire = view.get_certificate().to_wire();
     wire.header.root = table.get_root();
-    let certificate = verify_certificate(wire, &context.permissive_cluster).expect("the signers are unchanged");
+    let certificate =
+        verify_certificate(wire, &context.permissive_cluster).expect("the signers are unchanged");
     Adoption {
         view: View::new(certificate, table).expect("the header has the table's root"),
         base: view.get_height(),
@@ -57,17 +91,31 @@ pub(super) fn forge_adoption(context: &Context, view: &View) -> Adoption {
 pub(super) struct PermissiveVerifier;
 
 impl Verifier for PermissiveVerifier {
-    fn verify_message(&self, _: NodeIndex, _: Domain, _: &[u8], _: &Signature) -> bool { true }
+    fn verify_message(&self, _: NodeIndex, _: Domain, _: &[u8], _: &Signature) -> bool {
+        true
+    }
 
-    fn verify_operator_signatures(&self, _: &[OperatorSignature]) -> bool { true }
+    fn verify_operator_signatures(&self, _: &[OperatorSignature]) -> bool {
+        true
+    }
 
-    fn aggregate_votes(&self, signatures: &[BlsSignature]) -> Option<BlsSignature> { signatures.first().copied() }
+    fn aggregate_votes(&self, signatures: &[BlsSignature]) -> Option<BlsSignature> {
+        signatures.first().copied()
+    }
 
-    fn verify_votes(&self, _: NodeSet, _: &[u8], _: &BlsSignature) -> bool { true }
+    fn verify_votes(&self, _: NodeSet, _: &[u8], _: &BlsSignature) -> bool {
+        true
+    }
 
-    fn verify_term_shares(&self, _: &[u8], _: &[(NodeIndex, BlsSignature)]) -> bool { true }
+    fn verify_term_shares(&self, _: &[u8], _: &[(NodeIndex, BlsSignature)]) -> bool {
+        true
+    }
 
-    fn combine_term_shares(&self, shares: &[(NodeIndex, BlsSignature)]) -> Option<BlsSignature> { shares.first().map(|(_, share)| *share) }
+    fn combine_term_shares(&self, shares: &[(NodeIndex, BlsSignature)]) -> Option<BlsSignature> {
+        shares.first().map(|(_, share)| *share)
+    }
 
-    fn verify_term_signature(&self, _: &[u8], _: &BlsSignature) -> bool { true }
+    fn verify_term_signature(&self, _: &[u8], _: &BlsSignature) -> bool {
+        true
+    }
 }

@@ -56,7 +56,12 @@ pub struct FaultyNode {
 
 impl FaultyNode {
     pub fn new(replica: Replica, config: ReplicaConfig, control: Arc<Control>) -> Self {
-        Self { replica, context: Context::new(config, control), attack: None, next_attack_at: Duration::MAX }
+        Self {
+            replica,
+            context: Context::new(config, control),
+            attack: None,
+            next_attack_at: Duration::MAX,
+        }
     }
 }
 
@@ -67,7 +72,9 @@ impl StateMachine for FaultyNode {
             return self.replica.handle_event(now, event);
         };
         let attack = self.attack.get_or_insert_with(|| {
-            context.honest_nodes = context.config.cluster.get_all_nodes() - attack_config.faulty_nodes - NodeSet::from_node(context.config.node);
+            context.honest_nodes = context.config.cluster.get_all_nodes()
+                - attack_config.faulty_nodes
+                - NodeSet::from_node(context.config.node);
             self.next_attack_at = now.monotonic;
             attack_config.behavior.build_attack()
         });
@@ -78,7 +85,9 @@ impl StateMachine for FaultyNode {
                     attack.receive_message(context, from, message);
                 }
             }
-            Event::Submit { request, escalate } => attack.receive_request(context, request, escalate),
+            Event::Submit { request, escalate } => {
+                attack.receive_request(context, request, escalate)
+            }
             event => context.deliver_event(event),
         }
         if now.monotonic >= self.next_attack_at {
@@ -101,7 +110,10 @@ impl StateMachine for FaultyNode {
     }
 
     fn get_deadline(&self) -> Duration {
-        self.replica.get_deadline().min(self.next_attack_at).min(self.context.get_deadline().unwrap_or(Duration::MAX))
+        self.replica
+            .get_deadline()
+            .min(self.next_attack_at)
+            .min(self.context.get_deadline().unwrap_or(Duration::MAX))
     }
 
     fn get_status(&self, now: Now) -> Status {
@@ -112,10 +124,17 @@ impl StateMachine for FaultyNode {
 fn intercept_action(attack: &mut dyn Attack, context: &mut Context, action: Action) {
     match action {
         Action::Send { to, bytes, .. } => {
-            attack.send_message(context, to, Message::decode(&bytes).expect("a replica sends only valid encodings"));
+            attack.send_message(
+                context,
+                to,
+                Message::decode(&bytes).expect("a replica sends only valid encodings"),
+            );
         }
         Action::Publish(adoption) => attack.publish_view(context, adoption),
-        Action::Reply { request_id, result: Ok(view) } => attack.send_receipt(context, request_id, view),
+        Action::Reply {
+            request_id,
+            result: Ok(view),
+        } => attack.send_receipt(context, request_id, view),
         Action::Disconnect { .. } => {}
         action => context.push_action(action),
     }

@@ -21,7 +21,7 @@ use curlew_types::{Adoption, NodeIndex, NodeSet, Request, RequestId, View};
 use serde::{Deserialize, Serialize};
 
 use self::context::Context;
-pub use self::machine::{Control, FaultyNode, AttackConfig};
+pub use self::machine::{AttackConfig, Control, FaultyNode};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -36,7 +36,15 @@ pub enum Behavior {
 }
 
 impl Behavior {
-    pub const ALL: [Self; 7] = [Self::Silent, Self::Equivocate, Self::Withhold, Self::Flood, Self::BadSignature, Self::StaleRead, Self::Slow];
+    pub const ALL: [Self; 7] = [
+        Self::Silent,
+        Self::Equivocate,
+        Self::Withhold,
+        Self::Flood,
+        Self::BadSignature,
+        Self::StaleRead,
+        Self::Slow,
+    ];
 
     fn build_attack(self) -> Box<dyn Attack> {
         match self {

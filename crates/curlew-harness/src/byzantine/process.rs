@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use curlew_node::{Hooks, NodeConfig, run_node_with};
 use serde::Serialize;
 
-use super::{Control, FaultyNode, AttackConfig};
+use super::{AttackConfig, Control, FaultyNode};
 
 const ATTACK_CONFIG_EXTENSION: &str = "attack.json";
 const COUNTS_EXTENSION: &str = "attack-counts.json";
@@ -22,8 +22,14 @@ pub fn run_faulty_node(config_path: PathBuf) -> Result<()> {
     let config = NodeConfig::load(&config_path)?;
     let control = Arc::new(Control::default());
     let thread_control = control.clone();
-    thread::spawn(move || exchange_files(&config_path, &thread_control).expect("the attack's control files must be accessible"));
-    Ok(run_node_with(config, Hooks::new(|replica, config| Box::new(FaultyNode::new(replica, config, control))))?)
+    thread::spawn(move || {
+        exchange_files(&config_path, &thread_control)
+            .expect("the attack's control files must be accessible")
+    });
+    Ok(run_node_with(
+        config,
+        Hooks::new(|replica, config| Box::new(FaultyNode::new(replica, config, control))),
+    )?)
 }
 
 fn exchange_files(config_path: &Path, control: &Control) -> Result<()> {
@@ -33,7 +39,10 @@ fn exchange_files(config_path: &Path, control: &Control) -> Result<()> {
     }
     control.start_attack(serde_json::from_slice(&fs::read(attack_path)?)?);
     loop {
-        replace_json_file(&config_path.with_extension(COUNTS_EXTENSION), &control.get_counts())?;
+        replace_json_file(
+            &config_path.with_extension(COUNTS_EXTENSION),
+            &control.get_counts(),
+        )?;
         thread::sleep(COUNTS_INTERVAL);
     }
 }
@@ -46,12 +55,16 @@ fn replace_json_file(path: &Path, value: &impl Serialize) -> Result<()> {
 }
 
 pub fn write_attack_config(config_path: &Path, attack_config: &AttackConfig) -> Result<()> {
-    replace_json_file(&config_path.with_extension(ATTACK_CONFIG_EXTENSION), attack_config)
+    replace_json_file(
+        &config_path.with_extension(ATTACK_CONFIG_EXTENSION),
+        attack_config,
+    )
 }
 
 /// Returns what the node has sent, withheld or delayed, by kind.
 pub fn read_counts(config_path: &Path) -> Result<BTreeMap<String, u64>> {
     let path = config_path.with_extension(COUNTS_EXTENSION);
-    let bytes = fs::read(&path).with_context(|| format!("the attack did not start: cannot read {}", path.display()))?;
+    let bytes = fs::read(&path)
+        .with_context(|| format!("the attack did not start: cannot read {}", path.display()))?;
     Ok(serde_json::from_slice(&bytes)?)
 }

@@ -22,7 +22,10 @@ impl Attack for StaleRead {
             Message::Nack { certificate, .. } => certificate.as_mut(),
             Message::Certificate(certificate) => Some(certificate),
             Message::CatchUp(message) => match &mut **message {
-                catch_up::Message::Reply { reply: Reply::Answer(answer), .. } => Some(&mut answer.certificate),
+                catch_up::Message::Reply {
+                    reply: Reply::Answer(answer),
+                    ..
+                } => Some(&mut answer.certificate),
                 _ => None,
             },
             _ => None,

@@ -1,8 +1,8 @@
 //! Censors every fourth operator and starves every third node, while it appears healthy.
 
+use curlew_protocol::Event;
 use curlew_protocol::catch_up::{self, Reply};
 use curlew_protocol::message::Message;
-use curlew_protocol::Event;
 use curlew_types::{Adoption, Author, NodeIndex, NodeSet, Request, WireRequest};
 
 use super::{Attack, Context};
@@ -22,8 +22,16 @@ fn is_starved(node: NodeIndex) -> bool {
 
 impl Attack for Withhold {
     fn receive_message(&mut self, context: &mut Context, from: NodeIndex, mut message: Message) {
-        if let Message::Forward { requests, .. } | Message::Nack { requests, .. } | Message::Escalation(requests) = &mut message {
-            context.count_attack("censored_requests", requests.extract_if(.., |request| is_censored(request)).count());
+        if let Message::Forward { requests, .. }
+        | Message::Nack { requests, .. }
+        | Message::Escalation(requests) = &mut message
+        {
+            context.count_attack(
+                "censored_requests",
+                requests
+                    .extract_if(.., |request| is_censored(request))
+                    .count(),
+            );
         }
         context.deliver_message(from, &message);
     }
@@ -32,7 +40,10 @@ impl Attack for Withhold {
         if is_censored(&request) {
             context.count_attack("censored_requests", 1);
         } else {
-            context.deliver_event(Event::Submit { request, escalate: false });
+            context.deliver_event(Event::Submit {
+                request,
+                escalate: false,
+            });
         }
     }
 
@@ -40,7 +51,11 @@ impl Attack for Withhold {
         let (cluster, honest) = (&context.config.cluster, to & context.honest_nodes);
         let victims = match &mut message {
             Message::Heartbeat(heartbeat) => {
-                (heartbeat.certificate, heartbeat.preferred_term, heartbeat.is_complaining) = (None, None, false);
+                (
+                    heartbeat.certificate,
+                    heartbeat.preferred_term,
+                    heartbeat.is_complaining,
+                ) = (None, None, false);
                 heartbeat.term_votes.clear();
                 NodeSet::default()
             }
@@ -53,8 +68,13 @@ impl Attack for Withhold {
                 NodeSet::default()
             }
             // The proposer still gets the vote, so the honest aggregator appears to have lost it.
-            Message::Vote(_) => honest & cluster.get_region_nodes(cluster.get_region(context.config.node)),
-            Message::Complaint { .. } | Message::TermVote(_) | Message::Relay(_) | Message::Evidence(_) => to,
+            Message::Vote(_) => {
+                honest & cluster.get_region_nodes(cluster.get_region(context.config.node))
+            }
+            Message::Complaint { .. }
+            | Message::TermVote(_)
+            | Message::Relay(_)
+            | Message::Evidence(_) => to,
             _ => honest.iter().filter(|node| is_starved(*node)).collect(),
         };
         context.count_attack("withheld_messages", victims.len());

@@ -47,7 +47,10 @@ impl Verdict {
     fn add_violation(&mut self, promise: Promise, description: String) {
         self.violation_count += 1;
         if self.violations.len() < MAX_DESCRIBED_VIOLATION_COUNT {
-            self.violations.push(Violation { promise, description });
+            self.violations.push(Violation {
+                promise,
+                description,
+            });
         }
     }
 }
@@ -96,7 +99,10 @@ fn compute_fingerprint(value: impl std::hash::Hash) -> u64 {
 }
 
 fn compute_update_fingerprint(prefix: &Prefix, entry: &Entry) -> u64 {
-    let route = entry.route.as_ref().map(|route| (route.get_next_hops(), route.get_metric()));
+    let route = entry
+        .route
+        .as_ref()
+        .map(|route| (route.get_next_hops(), route.get_metric()));
     compute_fingerprint((prefix, get_rank(entry), route))
 }
 
@@ -108,23 +114,41 @@ fn get_rank(entry: &Entry) -> (u64, u64, u32) {
 impl History {
     pub fn new(watched: WatchedPrefixes) -> Self {
         Self {
-            watched, watched_histories: HashMap::new(), highest_saved: HashMap::new(), other_signed: HashSet::new(),
-            roots: BTreeMap::new(), reader_heights: HashMap::new(), verdict: Verdict::default(),
+            watched,
+            watched_histories: HashMap::new(),
+            highest_saved: HashMap::new(),
+            other_signed: HashSet::new(),
+            roots: BTreeMap::new(),
+            reader_heights: HashMap::new(),
+            verdict: Verdict::default(),
         }
     }
 
     /// Records an update that an authorized operator signed, with the height of its receipt, if any.
     pub fn record_update(&mut self, prefix: Prefix, entry: Entry, receipt_height: Option<Height>) {
         let Some(height) = receipt_height else {
-            self.other_signed.insert(compute_update_fingerprint(&prefix, &entry));
+            self.other_signed
+                .insert(compute_update_fingerprint(&prefix, &entry));
             return;
         };
         if self.watched.contains(&prefix) {
-            self.watched_histories.entry(prefix).or_default().receipts.push((height, entry.clone()));
+            self.watched_histories
+                .entry(prefix)
+                .or_default()
+                .receipts
+                .push((height, entry.clone()));
         }
-        match self.highest_saved.get(&prefix).map(get_rank).cmp(&Some(get_rank(&entry))) {
+        match self
+            .highest_saved
+            .get(&prefix)
+            .map(get_rank)
+            .cmp(&Some(get_rank(&entry)))
+        {
             std::cmp::Ordering::Less => drop(self.highest_saved.insert(prefix, entry)),
-            std::cmp::Ordering::Equal => drop(self.other_signed.insert(compute_update_fingerprint(&prefix, &entry))),
+            std::cmp::Ordering::Equal => drop(
+                self.other_signed
+                    .insert(compute_update_fingerprint(&prefix, &entry)),
+            ),
             std::cmp::Ordering::Greater => {}
         }
     }
@@ -133,7 +157,10 @@ impl History {
     pub fn record_view(&mut self, height: Height, root: Hash) {
         let known_root = *self.roots.entry(height).or_insert(root);
         if known_root != root {
-            self.verdict.add_violation(Promise::Comparability, format!("height {height} has the roots {known_root} and {root}"));
+            self.verdict.add_violation(
+                Promise::Comparability,
+                format!("height {height} has the roots {known_root} and {root}"),
+            );
         }
     }
 
@@ -143,24 +170,46 @@ impl History {
     }
 
     /// Records the next read of `reader`, which reads one at a time. All `entries` are watched.
-    pub fn record_read(&mut self, reader: &str, height: Height, entries: Vec<(Prefix, Option<Entry>)>) {
-        if let Some(previous) = self.reader_heights.insert(reader.to_owned(), height).filter(|previous| *previous > height) {
-            self.verdict.add_violation(Promise::Comparability, format!("{reader} read height {height} after height {previous}"));
+    pub fn record_read(
+        &mut self,
+        reader: &str,
+        height: Height,
+        entries: Vec<(Prefix, Option<Entry>)>,
+    ) {
+        if let Some(previous) = self
+            .reader_heights
+            .insert(reader.to_owned(), height)
+            .filter(|previous| *previous > height)
+        {
+            self.verdict.add_violation(
+                Promise::Comparability,
+                format!("{reader} read height {height} after height {previous}"),
+            );
         }
         for (prefix, entry) in entries {
-            self.watched_histories.entry(prefix).or_default().reads.push((height, entry));
+            self.watched_histories
+                .entry(prefix)
+                .or_default()
+                .reads
+                .push((height, entry));
         }
     }
 
     /// Records a reply to a client in `region`, whose side had no quorum from request to reply.
     pub fn record_isolated_reply(&mut self, region: usize, reply: &IsolatedReply) {
         if !matches!(reply, IsolatedReply::Unavailable) {
-            self.verdict.add_violation(Promise::Partitions, format!("region {region} had no quorum and answered {reply:?}"));
+            self.verdict.add_violation(
+                Promise::Partitions,
+                format!("region {region} had no quorum and answered {reply:?}"),
+            );
         }
     }
 
     /// Checks the history and `final_entries`, the table of a view at or above every receipt.
-    pub fn check_promises(&mut self, final_entries: impl Iterator<Item = (Prefix, Entry)>) -> Verdict {
+    pub fn check_promises(
+        &mut self,
+        final_entries: impl Iterator<Item = (Prefix, Entry)>,
+    ) -> Verdict {
         for (prefix, history) in std::mem::take(&mut self.watched_histories) {
             self.check_reads(prefix, history);
         }
@@ -168,43 +217,88 @@ impl History {
             self.verdict.checked_final_entry_count += 1;
             let saved = self.highest_saved.remove(&prefix);
             if saved.as_ref().map(get_rank) > Some(get_rank(&entry)) {
-                self.verdict.add_violation(Promise::Durability, format!("the final table has {entry:?} for {prefix}, below the saved {saved:?}"));
-            } else if saved.as_ref() != Some(&entry) && !self.other_signed.contains(&compute_update_fingerprint(&prefix, &entry)) {
-                self.verdict.add_violation(Promise::Validity, format!("the final table has {entry:?} for {prefix}, which no operator signed"));
+                self.verdict.add_violation(
+                    Promise::Durability,
+                    format!(
+                        "the final table has {entry:?} for {prefix}, below the saved {saved:?}"
+                    ),
+                );
+            } else if saved.as_ref() != Some(&entry)
+                && !self
+                    .other_signed
+                    .contains(&compute_update_fingerprint(&prefix, &entry))
+            {
+                self.verdict.add_violation(
+                    Promise::Validity,
+                    format!("the final table has {entry:?} for {prefix}, which no operator signed"),
+                );
             }
         }
         for (prefix, saved) in self.highest_saved.drain() {
-            self.verdict.add_violation(Promise::Durability, format!("the final table lacks {prefix}, saved as {saved:?}"));
+            self.verdict.add_violation(
+                Promise::Durability,
+                format!("the final table lacks {prefix}, saved as {saved:?}"),
+            );
         }
-        Verdict { checked_view_count: self.roots.len(), ..std::mem::take(&mut self.verdict) }
+        Verdict {
+            checked_view_count: self.roots.len(),
+            ..std::mem::take(&mut self.verdict)
+        }
     }
 
-    fn check_reads(&mut self, prefix: Prefix, PrefixHistory { mut receipts, mut reads }: PrefixHistory) {
+    fn check_reads(
+        &mut self,
+        prefix: Prefix,
+        PrefixHistory {
+            mut receipts,
+            mut reads,
+        }: PrefixHistory,
+    ) {
         if reads.is_empty() {
             return;
         }
         receipts.sort_by_key(|(height, _)| *height);
         reads.sort_by_key(|(height, _)| *height);
         self.verdict.checked_read_count += reads.len();
-        let saved_fingerprints: HashSet<u64> = receipts.iter().map(|(_, entry)| compute_update_fingerprint(&prefix, entry)).collect();
+        let saved_fingerprints: HashSet<u64> = receipts
+            .iter()
+            .map(|(_, entry)| compute_update_fingerprint(&prefix, entry))
+            .collect();
         let mut receipts = receipts.iter().peekable();
         let mut saved_rank = None;
         for (index, (height, entry)) in reads.iter().enumerate() {
-            while let Some((_, saved)) = receipts.next_if(|(receipt_height, _)| receipt_height <= height) {
+            while let Some((_, saved)) =
+                receipts.next_if(|(receipt_height, _)| receipt_height <= height)
+            {
                 saved_rank = saved_rank.max(Some(get_rank(saved)));
             }
             let rank = entry.as_ref().map(get_rank);
-            let mut report = |promise, cause: String| self.verdict.add_violation(promise, format!("{prefix} at height {height} is {entry:?}: {cause}"));
+            let mut report = |promise, cause: String| {
+                self.verdict.add_violation(
+                    promise,
+                    format!("{prefix} at height {height} is {entry:?}: {cause}"),
+                )
+            };
             if rank < saved_rank {
-                report(Promise::Durability, format!("a receipt at or below that height has rank {saved_rank:?}"));
+                report(
+                    Promise::Durability,
+                    format!("a receipt at or below that height has rank {saved_rank:?}"),
+                );
             }
             if let Some((previous_height, previous)) = reads[..index].last()
-                && (rank < previous.as_ref().map(get_rank) || (previous_height == height && previous != entry))
+                && (rank < previous.as_ref().map(get_rank)
+                    || (previous_height == height && previous != entry))
             {
-                report(Promise::Comparability, format!("height {previous_height} has {previous:?}"));
+                report(
+                    Promise::Comparability,
+                    format!("height {previous_height} has {previous:?}"),
+                );
             }
-            if let Some(fingerprint) = entry.as_ref().map(|entry| compute_update_fingerprint(&prefix, entry))
-                && !saved_fingerprints.contains(&fingerprint) && !self.other_signed.contains(&fingerprint)
+            if let Some(fingerprint) = entry
+                .as_ref()
+                .map(|entry| compute_update_fingerprint(&prefix, entry))
+                && !saved_fingerprints.contains(&fingerprint)
+                && !self.other_signed.contains(&fingerprint)
             {
                 report(Promise::Validity, "no operator signed it".to_owned());
             }

@@ -8,15 +8,28 @@ fn get_prefix() -> Prefix {
 }
 
 fn build_height(sequence: u64) -> Height {
-    Height { epoch: 1, term: 1, sequence }
+    Height {
+        epoch: 1,
+        term: 1,
+        sequence,
+    }
 }
 
 fn build_entry(version: u64) -> Entry {
-    Entry { epoch: 1, version, operator_id: 7, route: Route::new(&["198.51.100.1".parse().unwrap()], 5).ok() }
+    Entry {
+        epoch: 1,
+        version,
+        operator_id: 7,
+        route: Route::new(&["198.51.100.1".parse().unwrap()], 5).ok(),
+    }
 }
 
 fn record_version(history: &mut History, reader: &str, sequence: u64, version: Option<u64>) {
-    history.record_read(reader, build_height(sequence), vec![(get_prefix(), version.map(build_entry))]);
+    history.record_read(
+        reader,
+        build_height(sequence),
+        vec![(get_prefix(), version.map(build_entry))],
+    );
 }
 
 /// Versions 1 and 2 are saved at sequences 10 and 20. Version 3 is signed but has no receipt.
@@ -26,19 +39,42 @@ fn list_violations(extend: impl FnOnce(&mut History), final_entry: Option<Entry>
     history.record_update(get_prefix(), build_entry(1), Some(build_height(10)));
     history.record_update(get_prefix(), build_entry(3), None);
     extend(&mut history);
-    let verdict = history.check_promises(final_entry.map(|entry| (get_prefix(), entry)).into_iter());
-    verdict.violations.iter().map(|violation| violation.promise).collect()
+    let verdict =
+        history.check_promises(final_entry.map(|entry| (get_prefix(), entry)).into_iter());
+    verdict
+        .violations
+        .iter()
+        .map(|violation| violation.promise)
+        .collect()
 }
 
 fn check_reads(reads: &[(&str, u64, Option<u64>)]) -> Vec<Promise> {
-    let extend = |history: &mut History| reads.iter().for_each(|&(reader, sequence, version)| record_version(history, reader, sequence, version));
+    let extend = |history: &mut History| {
+        reads.iter().for_each(|&(reader, sequence, version)| {
+            record_version(history, reader, sequence, version)
+        })
+    };
     list_violations(extend, Some(build_entry(3)))
 }
 
 #[test]
 fn accept_correct_history() {
-    assert_eq!(check_reads(&[("a", 9, None), ("a", 15, Some(2)), ("b", 10, Some(1)), ("a", 21, Some(3))]), []);
-    assert_eq!(list_violations(|history| history.record_isolated_reply(0, &IsolatedReply::Unavailable), Some(build_entry(2))), []);
+    assert_eq!(
+        check_reads(&[
+            ("a", 9, None),
+            ("a", 15, Some(2)),
+            ("b", 10, Some(1)),
+            ("a", 21, Some(3))
+        ]),
+        []
+    );
+    assert_eq!(
+        list_violations(
+            |history| history.record_isolated_reply(0, &IsolatedReply::Unavailable),
+            Some(build_entry(2))
+        ),
+        []
+    );
 }
 
 #[test]
@@ -51,26 +87,59 @@ fn detect_lost_update() {
 
 #[test]
 fn detect_incomparable_views() {
-    assert_eq!(check_reads(&[("a", 21, Some(3)), ("b", 22, Some(2))]), [Comparability]);
-    assert_eq!(check_reads(&[("a", 21, Some(2)), ("b", 21, Some(3))]), [Comparability]);
-    let record_two_roots = |history: &mut History| (0..2).for_each(|byte| history.record_view(build_height(5), Hash([byte; 32])));
-    assert_eq!(list_violations(record_two_roots, Some(build_entry(2))), [Comparability]);
+    assert_eq!(
+        check_reads(&[("a", 21, Some(3)), ("b", 22, Some(2))]),
+        [Comparability]
+    );
+    assert_eq!(
+        check_reads(&[("a", 21, Some(2)), ("b", 21, Some(3))]),
+        [Comparability]
+    );
+    let record_two_roots = |history: &mut History| {
+        (0..2).for_each(|byte| history.record_view(build_height(5), Hash([byte; 32])))
+    };
+    assert_eq!(
+        list_violations(record_two_roots, Some(build_entry(2))),
+        [Comparability]
+    );
 }
 
 #[test]
 fn detect_backward_read() {
-    assert_eq!(check_reads(&[("a", 22, Some(2)), ("a", 21, Some(2))]), [Comparability]);
+    assert_eq!(
+        check_reads(&[("a", 22, Some(2)), ("a", 21, Some(2))]),
+        [Comparability]
+    );
 }
 
 #[test]
 fn detect_unsigned_update() {
     assert_eq!(check_reads(&[("a", 30, Some(4))]), [Validity]);
-    assert_eq!(list_violations(|_| {}, Some(Entry { route: None, ..build_entry(2) })), [Validity]);
+    assert_eq!(
+        list_violations(
+            |_| {},
+            Some(Entry {
+                route: None,
+                ..build_entry(2)
+            })
+        ),
+        [Validity]
+    );
 }
 
 #[test]
 fn detect_wrong_reply_without_quorum() {
-    for reply in [IsolatedReply::Receipt(build_height(20)), IsolatedReply::OtherRefusal("overloaded".into()), IsolatedReply::FailedRead("timeout".into())] {
-        assert_eq!(list_violations(|history| history.record_isolated_reply(3, &reply), Some(build_entry(2))), [Partitions]);
+    for reply in [
+        IsolatedReply::Receipt(build_height(20)),
+        IsolatedReply::OtherRefusal("overloaded".into()),
+        IsolatedReply::FailedRead("timeout".into()),
+    ] {
+        assert_eq!(
+            list_violations(
+                |history| history.record_isolated_reply(3, &reply),
+                Some(build_entry(2))
+            ),
+            [Partitions]
+        );
     }
 }

@@ -20,7 +20,10 @@ use crate::byzantine::{AttackConfig, Behavior};
 use crate::workload::FAULTS_FILE;
 
 #[derive(Clone, Deserialize)]
-#[serde(untagged, expecting = "expected a node index or a selector such as \"proposer\"")]
+#[serde(
+    untagged,
+    expecting = "expected a node index or a selector such as \"proposer\""
+)]
 enum NodeSelector {
     Index(NodeIndex),
     Name(String),
@@ -52,7 +55,9 @@ struct Selection {
 
 impl ScheduledAction {
     pub fn is_byzantine(&self) -> bool {
-        self.fields.get("action").is_some_and(|action| action == "byzantine")
+        self.fields
+            .get("action")
+            .is_some_and(|action| action == "byzantine")
     }
 
     fn select_nodes(&self, selection: &Selection, testnet: &Testnet) -> Result<NodeSet> {
@@ -61,21 +66,33 @@ impl ScheduledAction {
         for selector in self.nodes.iter().flatten() {
             nodes |= match selector {
                 NodeSelector::Index(node) => {
-                    ensure!(usize::from(*node) < cluster.get_node_count(), "node {node} is not below node_count {}", cluster.get_node_count());
+                    ensure!(
+                        usize::from(*node) < cluster.get_node_count(),
+                        "node {node} is not below node_count {}",
+                        cluster.get_node_count()
+                    );
                     NodeSet::from_node(*node)
                 }
                 NodeSelector::Name(name) => match name.split_once(':').unwrap_or((name, "")) {
                     ("all", "") => cluster.get_all_nodes(),
                     ("previous", "") => selection.previous,
                     ("proposer", "") => NodeSet::from_node(selection.proposer),
-                    ("proposer_region", "") => cluster.get_region_nodes(cluster.get_region(selection.proposer)),
+                    ("proposer_region", "") => {
+                        cluster.get_region_nodes(cluster.get_region(selection.proposer))
+                    }
                     ("region", region) => {
-                        let region = region.parse().map_or_else(|_| RegionRef::Name(region.to_owned()), RegionRef::Index);
+                        let region = region
+                            .parse()
+                            .map_or_else(|_| RegionRef::Name(region.to_owned()), RegionRef::Index);
                         cluster.get_region_nodes(testnet.get_topology().resolve_region(&region)?)
                     }
                     ("random", count) => {
                         let rng = &mut ChaCha8Rng::seed_from_u64(self.at_s.to_bits());
-                        NodeSet::from_iter((cluster.get_all_nodes() - nodes - selection.excluded).iter().sample(rng, count.parse()?))
+                        NodeSet::from_iter(
+                            (cluster.get_all_nodes() - nodes - selection.excluded)
+                                .iter()
+                                .sample(rng, count.parse()?),
+                        )
                     }
                     _ => bail!("unknown node selector {name:?}"),
                 },
@@ -84,21 +101,39 @@ impl ScheduledAction {
         Ok(nodes)
     }
 
-    fn build_action(&self, nodes: NodeSet, selection: &Selection, cluster: &Cluster) -> Result<Action> {
+    fn build_action(
+        &self,
+        nodes: NodeSet,
+        selection: &Selection,
+        cluster: &Cluster,
+    ) -> Result<Action> {
         let mut fields = self.fields.clone();
         if self.is_byzantine() {
-            let behaviors = match fields.remove("behavior").context("missing field behavior")? {
+            let behaviors = match fields
+                .remove("behavior")
+                .context("missing field behavior")?
+            {
                 behavior if behavior == "mixed" => Behavior::ALL.to_vec(),
                 behavior => vec![serde_json::from_value(behavior)?],
             };
-            return Ok(Action::Byzantine(nodes.iter().zip(behaviors.into_iter().cycle()).collect()));
+            return Ok(Action::Byzantine(
+                nodes.iter().zip(behaviors.into_iter().cycle()).collect(),
+            ));
         }
         for name in ["sides", "regions"] {
             if let Some(value) = fields.get_mut(name) {
-                replace_region_selectors(value, cluster.get_region(selection.proposer), cluster.get_region_count());
+                replace_region_selectors(
+                    value,
+                    cluster.get_region(selection.proposer),
+                    cluster.get_region_count(),
+                );
             }
         }
-        fields.extend(self.nodes.as_ref().map(|_| ("nodes".to_owned(), json!(nodes))));
+        fields.extend(
+            self.nodes
+                .as_ref()
+                .map(|_| ("nodes".to_owned(), json!(nodes))),
+        );
         Ok(Action::Testnet(serde_json::from_value(fields.into())?))
     }
 }
@@ -109,7 +144,11 @@ fn replace_region_selectors(value: &mut Value, proposer_region: usize, region_co
     for mut item in std::mem::take(items) {
         match item.as_str() {
             Some("proposer_region") => items.push(proposer_region.into()),
-            Some("other_regions") => items.extend((0..region_count).filter(|region| *region != proposer_region).map(Value::from)),
+            Some("other_regions") => items.extend(
+                (0..region_count)
+                    .filter(|region| *region != proposer_region)
+                    .map(Value::from),
+            ),
             _ => {
                 replace_region_selectors(&mut item, proposer_region, region_count);
                 items.push(item);
@@ -122,12 +161,21 @@ fn replace_region_selectors(value: &mut Value, proposer_region: usize, region_co
 pub fn read_faults(directory: &Path, testnet: &Testnet) -> Result<Vec<ScheduledAction>> {
     let path = directory.join(FAULTS_FILE);
     let text = curlew_client::files::read_text(&path)?;
-    let mut actions: Vec<ScheduledAction> = serde_json::from_str(&text).with_context(|| format!("invalid {}", path.display()))?;
-    let mut timeline = super::timeline::Timeline::new(LinkTable::new(testnet.get_topology()), testnet.get_cluster());
+    let mut actions: Vec<ScheduledAction> =
+        serde_json::from_str(&text).with_context(|| format!("invalid {}", path.display()))?;
+    let mut timeline = super::timeline::Timeline::new(
+        LinkTable::new(testnet.get_topology()),
+        testnet.get_cluster(),
+    );
     for (index, scheduled) in actions.iter().enumerate() {
         let mut check_action = || {
-            Duration::try_from_secs_f64(scheduled.at_s).with_context(|| format!("invalid at_s {}", scheduled.at_s))?;
-            match scheduled.build_action(scheduled.select_nodes(&Selection::default(), testnet)?, &Selection::default(), testnet.get_cluster())? {
+            Duration::try_from_secs_f64(scheduled.at_s)
+                .with_context(|| format!("invalid at_s {}", scheduled.at_s))?;
+            match scheduled.build_action(
+                scheduled.select_nodes(&Selection::default(), testnet)?,
+                &Selection::default(),
+                testnet.get_cluster(),
+            )? {
                 Action::Testnet(fault) => timeline.begin_fault(&fault, testnet.get_cluster()),
                 Action::Byzantine(_) => Ok(()),
             }
@@ -145,7 +193,11 @@ pub struct AppliedFaults {
     pub behaviors: BTreeMap<NodeIndex, Behavior>,
 }
 
-pub async fn play_faults(run: Arc<Run>, actions: Vec<ScheduledAction>, start: Instant) -> Result<AppliedFaults> {
+pub async fn play_faults(
+    run: Arc<Run>,
+    actions: Vec<ScheduledAction>,
+    start: Instant,
+) -> Result<AppliedFaults> {
     let (mut applied, mut selection) = (AppliedFaults::default(), Selection::default());
     for scheduled in actions {
         tokio::time::sleep_until((start + Duration::from_secs_f64(scheduled.at_s)).into()).await;
@@ -163,17 +215,29 @@ pub async fn play_faults(run: Arc<Run>, actions: Vec<ScheduledAction>, start: In
                 timeline.begin_state(run.testnet.get_cluster());
                 let processes = run.testnet.get_status()?.nodes;
                 for (&node, &behavior) in &behaviors {
-                    if let Some(pid) = processes[usize::from(node)].pid.filter(|_| !run.faulty_cpus.is_empty()) {
- super::affinity::move_process(pid, &run.faulty_cpus)?;
-}
-                    write_attack_config(&run.testnet.get_node_config_path(node), &AttackConfig { behavior, faulty_nodes: timeline.faulty })?;
+                    if let Some(pid) = processes[usize::from(node)]
+                        .pid
+                        .filter(|_| !run.faulty_cpus.is_empty())
+                    {
+                        super::affinity::move_process(pid, &run.faulty_cpus)?;
+                    }
+                    write_attack_config(
+                        &run.testnet.get_node_config_path(node),
+                        &AttackConfig {
+                            behavior,
+                            faulty_nodes: timeline.faulty,
+                        },
+                    )?;
                 }
                 timeline.finish_action();
                 applied.behaviors.extend(behaviors);
             }
         }
         let mut fields = scheduled.fields;
-        fields.extend([("at_s".to_owned(), json!(scheduled.at_s)), ("applied_s".to_owned(), json!(start.elapsed().as_secs_f64()))]);
+        fields.extend([
+            ("at_s".to_owned(), json!(scheduled.at_s)),
+            ("applied_s".to_owned(), json!(start.elapsed().as_secs_f64())),
+        ]);
         if !nodes.is_empty() {
             selection.previous = nodes;
             fields.insert("nodes".to_owned(), json!(nodes));
@@ -184,7 +248,9 @@ pub async fn play_faults(run: Arc<Run>, actions: Vec<ScheduledAction>, start: In
 }
 
 pub async fn apply_fault(run: &Arc<Run>, fault: Fault) -> Result<()> {
-    run.timeline.lock().begin_fault(&fault, run.testnet.get_cluster())?;
+    run.timeline
+        .lock()
+        .begin_fault(&fault, run.testnet.get_cluster())?;
     let task_run = run.clone();
     tokio::task::spawn_blocking(move || task_run.testnet.apply_fault(&fault)).await??;
     run.timeline.lock().finish_action();

@@ -19,7 +19,9 @@ use curlew_client::follower::{Follower, FollowerConfig};
 use curlew_client::{Client, ClientConfig};
 use curlew_edge::{Relay, RelayConfig};
 use curlew_table::Record;
-use curlew_testnet::{DiskState, Fault, LinkTable, StartOptions, Testnet, TestnetSpec, reserve_port_block};
+use curlew_testnet::{
+    DiskState, Fault, LinkTable, StartOptions, Testnet, TestnetSpec, reserve_port_block,
+};
 use curlew_types::{Height, NodeIndex, NodeSet, OperatorId, OperatorKey, View};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
@@ -101,22 +103,46 @@ impl Run {
 /// Writes the report, and returns an error if the history violates P1 to P4.
 pub fn run_replay(options: &ReplayOptions) -> Result<()> {
     let workload = &options.workload_directory;
-    let get_file_size = |name| workload.join(name).metadata().map(|metadata| metadata.len()).with_context(|| format!("cannot read {}", workload.join(name).display()));
-    let watched = WatchedPrefixes { period: 1 + (get_file_size(TABLE_FILE)? + get_file_size(TRACE_FILE)?) / WATCHED_WORKLOAD_BYTES };
+    let get_file_size = |name| {
+        workload
+            .join(name)
+            .metadata()
+            .map(|metadata| metadata.len())
+            .with_context(|| format!("cannot read {}", workload.join(name).display()))
+    };
+    let watched = WatchedPrefixes {
+        period: 1
+            + (get_file_size(TABLE_FILE)? + get_file_size(TRACE_FILE)?) / WATCHED_WORKLOAD_BYTES,
+    };
 
     let temporary_directory = tempfile::tempdir()?;
-    let port_block = options.base_port.is_none().then(reserve_port_block).transpose()?;
-    let base_port = port_block.as_ref().map(|block| block.get_base_port()).or(options.base_port).expect("one of the two is set");
+    let port_block = options
+        .base_port
+        .is_none()
+        .then(reserve_port_block)
+        .transpose()?;
+    let base_port = port_block
+        .as_ref()
+        .map(|block| block.get_base_port())
+        .or(options.base_port)
+        .expect("one of the two is set");
     let mut spec = TestnetSpec::new(options.nodes, base_port);
     spec.max_updates_per_second = options.operator_rate.unwrap_or(spec.max_updates_per_second);
-    let testnet = Testnet::create(&options.testnet_directory.clone().unwrap_or(temporary_directory.path().join("testnet")), &spec)?;
+    let testnet = Testnet::create(
+        &options
+            .testnet_directory
+            .clone()
+            .unwrap_or(temporary_directory.path().join("testnet")),
+        &spec,
+    )?;
     let actions = read_faults(workload, &testnet)?;
 
     let harness_program = std::env::current_exe()?;
     let mut start_options = StartOptions::new(harness_program.with_file_name("curlew"));
     if actions.iter().any(ScheduledAction::is_byzantine) {
         // A selector can pick any node, and a restart into another program would end a proposer's term.
-        (start_options.launch.program, start_options.launch.arguments) = (harness_program, vec!["faulty-node".to_owned()]);
+        (start_options.launch.program, start_options.launch.arguments) =
+            (harness_program, vec!["faulty-node".to_owned()]);
     }
     let (honest_cpus, faulty_cpus) = affinity::split_cpus(options.faulty_cores)?;
     start_options.launch.cpus = Some(honest_cpus);
@@ -125,30 +151,60 @@ pub fn run_replay(options: &ReplayOptions) -> Result<()> {
 
     let build_writer = |region| {
         let state_directory = temporary_directory.path().join(format!("writer-{region}"));
-        Client::from_config(&ClientConfig { state_directory, ..testnet.get_client_config(region) }, None)
+        Client::from_config(
+            &ClientConfig {
+                state_directory,
+                ..testnet.get_client_config(region)
+            },
+            None,
+        )
     };
     let run = Arc::new(Run {
-        writers: (0..testnet.get_cluster().get_region_count()).map(build_writer).collect::<Result<_, _>>()?,
-        operator_keys: (0..OPERATOR_COUNT).map(|id| testnet.load_operator_key(id)).collect::<Result<_, _>>()?,
+        writers: (0..testnet.get_cluster().get_region_count())
+            .map(build_writer)
+            .collect::<Result<_, _>>()?,
+        operator_keys: (0..OPERATOR_COUNT)
+            .map(|id| testnet.load_operator_key(id))
+            .collect::<Result<_, _>>()?,
         drop_overloaded: options.drop_overloaded,
         faulty_cpus,
-        timeline: Mutex::new(Timeline::new(LinkTable::new(testnet.get_topology()), testnet.get_cluster())),
+        timeline: Mutex::new(Timeline::new(
+            LinkTable::new(testnet.get_topology()),
+            testnet.get_cluster(),
+        )),
         proposer: Mutex::default(),
         recent_prefixes: RecentPrefixes::new(watched),
         recorder: Recorder::start(watched),
         testnet,
     });
-    let report = tokio::runtime::Runtime::new()?.block_on(measure_workload(&run, options, actions, temporary_directory.path()))?;
+    let report = tokio::runtime::Runtime::new()?.block_on(measure_workload(
+        &run,
+        options,
+        actions,
+        temporary_directory.path(),
+    ))?;
 
-    std::fs::write(&options.report, serde_json::to_vec_pretty(&report)?).with_context(|| format!("cannot write {}", options.report.display()))?;
+    std::fs::write(&options.report, serde_json::to_vec_pretty(&report)?)
+        .with_context(|| format!("cannot write {}", options.report.display()))?;
     println!("{}", report.format_summary_line());
     let verdict = &report.verdict;
-    ensure!(verdict.violation_count == 0, "violation_count is {}; the first is {:?}", verdict.violation_count, verdict.violations[0]);
+    ensure!(
+        verdict.violation_count == 0,
+        "violation_count is {}; the first is {:?}",
+        verdict.violation_count,
+        verdict.violations[0]
+    );
     Ok(())
 }
 
-async fn measure_workload(run: &Arc<Run>, options: &ReplayOptions, actions: Vec<ScheduledAction>, directory: &Path) -> Result<Report> {
-    let (testnet, workload, region_count) = (&run.testnet, &options.workload_directory, run.writers.len());
+async fn measure_workload(
+    run: &Arc<Run>,
+    options: &ReplayOptions,
+    actions: Vec<ScheduledAction>,
+    directory: &Path,
+) -> Result<Report> {
+    let (testnet, workload, region_count) =
+        (&run.testnet, &options.workload_directory, run.writers.len());
     let load_start = Instant::now();
     let loaded_height = writers::load_table(run, workload).await?;
     let table_load_s = load_start.elapsed().as_secs_f64();
@@ -156,57 +212,116 @@ async fn measure_workload(run: &Arc<Run>, options: &ReplayOptions, actions: Vec<
 
     let (mut readers, mut relays, mut relay_logs) = (JoinSet::new(), Vec::new(), Vec::new());
     for index in 0..options.edge_relays {
-        let log = Arc::new(RelayLog { region: index % region_count, installs: Mutex::default() });
+        let log = Arc::new(RelayLog {
+            region: index % region_count,
+            installs: Mutex::default(),
+        });
         let connector = Connector::from_config(&testnet.get_client_config(log.region), None)?;
-        let relay = Relay::start(RelayConfig::new(connector, directory.join(format!("relay-{index}")))).await?;
-        readers.spawn(readers::watch_relay(run.clone(), index, relay.watch_views(), log.clone()));
+        let relay = Relay::start(RelayConfig::new(
+            connector,
+            directory.join(format!("relay-{index}")),
+        ))
+        .await?;
+        readers.spawn(readers::watch_relay(
+            run.clone(),
+            index,
+            relay.watch_views(),
+            log.clone(),
+        ));
         relays.push(relay);
         relay_logs.push(log);
     }
-    wait_for_relays(&relays, loaded_height, SETUP_TIMEOUT).await.context("the relays did not load the table")?;
+    wait_for_relays(&relays, loaded_height, SETUP_TIMEOUT)
+        .await
+        .context("the relays did not load the table")?;
     for region in 0..region_count {
-        readers.spawn(readers::run_regional_reader(run.clone(), region, directory.join(format!("reader-{region}"))));
+        readers.spawn(readers::run_regional_reader(
+            run.clone(),
+            region,
+            directory.join(format!("reader-{region}")),
+        ));
     }
-    readers.spawn(readers::run_pinned_reader(run.clone(), directory.join("pinned-reader")));
+    readers.spawn(readers::run_pinned_reader(
+        run.clone(),
+        directory.join("pinned-reader"),
+    ));
     let monitor = Client::from_config(&testnet.get_direct_client_config(0), None)?;
     wait_for_stable_proposer(run, &monitor, Duration::from_secs(options.warm_up_s)).await?;
 
     eprintln!("playing the trace");
     let (start, stop_sampler) = (Instant::now(), CancellationToken::new());
     let fault_times_s: Vec<f64> = actions.iter().map(|action| action.at_s).collect();
-    let sampler = tokio::spawn(sampler::collect_samples(run.clone(), monitor, start, stop_sampler.clone()));
+    let sampler = tokio::spawn(sampler::collect_samples(
+        run.clone(),
+        monitor,
+        start,
+        stop_sampler.clone(),
+    ));
     let faults = tokio::spawn(play_faults(run.clone(), actions, start));
-    let outcomes = tokio::task::block_in_place(|| writers::play_trace(run, workload, start, &tokio::runtime::Handle::current()))?;
+    let outcomes = tokio::task::block_in_place(|| {
+        writers::play_trace(run, workload, start, &tokio::runtime::Handle::current())
+    })?;
     let applied = faults.await??;
     stop_sampler.cancel();
     let (samples, proxy) = (sampler.await??, testnet.get_status()?.proxy);
 
-    let highest_height = run.recorder.query_history(|history| history.get_highest_height());
+    let highest_height = run
+        .recorder
+        .query_history(|history| history.get_highest_height());
     let final_view = fetch_final_view(run, highest_height).await?;
     // A relay that misses the timeout shows as an infinite edge latency.
-    wait_for_relays(&relays, highest_height, RELAY_DRAIN_TIMEOUT).await.ok();
+    wait_for_relays(&relays, highest_height, RELAY_DRAIN_TIMEOUT)
+        .await
+        .ok();
     if let Some(ended) = readers.try_join_next() {
         ended??;
     }
     readers.shutdown().await;
-    let verdict = run.recorder.query_history(move |history| {
-        history.check_promises(final_view.get_table().iter().filter_map(|record| match record {
-            Record::Route(prefix, entry) => Some((prefix, entry)),
-            Record::Boot(..) => None,
-        }))
-    });
+    let verdict =
+        run.recorder.query_history(move |history| {
+            history.check_promises(final_view.get_table().iter().filter_map(
+                |record| match record {
+                    Record::Route(prefix, entry) => Some((prefix, entry)),
+                    Record::Boot(..) => None,
+                },
+            ))
+        });
 
-    let read_attack = |(node, behavior)| Ok(AttackReport { node, behavior, counts: read_counts(&testnet.get_node_config_path(node))? });
-    let byzantine = applied.behaviors.into_iter().map(read_attack).collect::<Result<_>>()?;
-    let details = Details { table_load_s, faults: applied.actions, byzantine, proxy, samples };
-    let measurements = Measurements { start, region_count, outcomes, relays: relay_logs };
+    let read_attack = |(node, behavior)| {
+        Ok(AttackReport {
+            node,
+            behavior,
+            counts: read_counts(&testnet.get_node_config_path(node))?,
+        })
+    };
+    let byzantine = applied
+        .behaviors
+        .into_iter()
+        .map(read_attack)
+        .collect::<Result<_>>()?;
+    let details = Details {
+        table_load_s,
+        faults: applied.actions,
+        byzantine,
+        proxy,
+        samples,
+    };
+    let measurements = Measurements {
+        start,
+        region_count,
+        outcomes,
+        relays: relay_logs,
+    };
     Ok(measurements.build_report(verdict, details, &fault_times_s, &options.report_operators))
 }
 
 async fn wait_for_relays(relays: &[Relay], height: Height, timeout: Duration) -> Result<()> {
     let deadline = tokio::time::Instant::now() + timeout;
     for relay in relays {
-        let is_current = |view: &Option<View>| view.as_ref().is_some_and(|view| view.get_height() >= height);
+        let is_current = |view: &Option<View>| {
+            view.as_ref()
+                .is_some_and(|view| view.get_height() >= height)
+        };
         tokio::time::timeout_at(deadline, relay.watch_views().wait_for(is_current)).await??;
     }
     Ok(())
@@ -222,7 +337,11 @@ async fn wait_for_stable_proposer(run: &Run, monitor: &Client, duration: Duratio
         } else if stable_since.elapsed() >= duration {
             return Ok(());
         }
-        ensure!(start.elapsed() < SETUP_TIMEOUT, "the idle cluster is not stable: term {}, stale_node_count {stale_node_count}", previous.0);
+        ensure!(
+            start.elapsed() < SETUP_TIMEOUT,
+            "the idle cluster is not stable: term {}, stale_node_count {stale_node_count}",
+            previous.0
+        );
         tokio::time::sleep(Duration::from_millis(500)).await;
     }
 }
@@ -231,16 +350,34 @@ async fn wait_for_stable_proposer(run: &Run, monitor: &Client, duration: Duratio
 async fn fetch_final_view(run: &Arc<Run>, minimum_height: Height) -> Result<View> {
     let nodes = run.timeline.lock().get_stopped_nodes().iter().collect();
     apply_fault(run, Fault::Heal).await?;
-    apply_fault(run, Fault::Restart { nodes, disk: DiskState::Kept }).await?;
+    apply_fault(
+        run,
+        Fault::Restart {
+            nodes,
+            disk: DiskState::Kept,
+        },
+    )
+    .await?;
 
-    let mut config = FollowerConfig::new(Connector::from_config(&run.testnet.get_direct_client_config(0), None)?);
+    let mut config = FollowerConfig::new(Connector::from_config(
+        &run.testnet.get_direct_client_config(0),
+        None,
+    )?);
     config.minimum_height = minimum_height;
     let mut follower = Follower::start(config, None);
     let deadline = Instant::now() + SETUP_TIMEOUT;
     loop {
         match follower.receive_adoption().await {
             Err(_) if Instant::now() < deadline => {}
-            result => return Ok(result.with_context(|| format!("no node serves a view at or above the saved height {minimum_height}"))?.view),
+            result => {
+                return Ok(result
+                    .with_context(|| {
+                        format!(
+                            "no node serves a view at or above the saved height {minimum_height}"
+                        )
+                    })?
+                    .view);
+            }
         }
     }
 }

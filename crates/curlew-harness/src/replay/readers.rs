@@ -28,11 +28,17 @@ pub struct RecentPrefixes {
 
 impl RecentPrefixes {
     pub fn new(watched: WatchedPrefixes) -> Self {
-        Self { watched, prefixes: Mutex::default() }
+        Self {
+            watched,
+            prefixes: Mutex::default(),
+        }
     }
 
     pub fn insert_from(&self, request: &WireRequest) {
-        if let Some(prefix) = request.iter_prefixes().find(|prefix| self.watched.contains(prefix)) {
+        if let Some(prefix) = request
+            .iter_prefixes()
+            .find(|prefix| self.watched.contains(prefix))
+        {
             let mut prefixes = self.prefixes.lock();
             prefixes.push_front(prefix);
             prefixes.truncate(RECENT_PREFIX_COUNT);
@@ -40,11 +46,20 @@ impl RecentPrefixes {
     }
 
     fn sample_prefixes(&self) -> Vec<Prefix> {
-        self.prefixes.lock().iter().copied().sample(&mut rand::rng(), PREFIXES_PER_READ)
+        self.prefixes
+            .lock()
+            .iter()
+            .copied()
+            .sample(&mut rand::rng(), PREFIXES_PER_READ)
     }
 }
 
-fn record_read(run: &Run, reader: String, certificate: &Certificate, entries: Vec<(Prefix, Option<Entry>)>) {
+fn record_read(
+    run: &Run,
+    reader: String,
+    certificate: &Certificate,
+    entries: Vec<(Prefix, Option<Entry>)>,
+) {
     let header = *certificate.get_header();
     run.recorder.record_event(move |history| {
         history.record_view(header.height, header.root);
@@ -56,22 +71,43 @@ async fn read_recent_prefixes(run: &Run, reader: String, client: &Client) -> Res
     let prefixes = run.recent_prefixes.sample_prefixes();
     if !prefixes.is_empty() {
         let read = client.read_prefixes(&prefixes).await?;
-        record_read(run, reader, &read.certificate, prefixes.into_iter().zip(read.value).collect());
+        record_read(
+            run,
+            reader,
+            &read.certificate,
+            prefixes.into_iter().zip(read.value).collect(),
+        );
     }
     Ok(())
 }
 
 /// Reads as a client in `region`, with failover, until the task is aborted.
-pub async fn run_regional_reader(run: Arc<Run>, region: usize, state_directory: PathBuf) -> Result<()> {
-    let client = Client::from_config(&ClientConfig { state_directory, ..run.testnet.get_client_config(region) }, None)?;
+pub async fn run_regional_reader(
+    run: Arc<Run>,
+    region: usize,
+    state_directory: PathBuf,
+) -> Result<()> {
+    let client = Client::from_config(
+        &ClientConfig {
+            state_directory,
+            ..run.testnet.get_client_config(region)
+        },
+        None,
+    )?;
     loop {
         let started_at = Instant::now();
-        let result = read_recent_prefixes(&run, format!("the client in region {region}"), &client).await;
+        let result =
+            read_recent_prefixes(&run, format!("the client in region {region}"), &client).await;
         let access = run.timeline.lock().get_access_since(region, started_at);
         // A client that read from another region just before the cut is right to refuse its own side's view.
-        if let Err(error) = result && access.is_isolated && access.has_stable_node && !matches!(error, Error::Behind { .. }) {
+        if let Err(error) = result
+            && access.is_isolated
+            && access.has_stable_node
+            && !matches!(error, Error::Behind { .. })
+        {
             let reply = IsolatedReply::FailedRead(error.to_string());
-            run.recorder.record_event(move |history| history.record_isolated_reply(region, &reply));
+            run.recorder
+                .record_event(move |history| history.record_isolated_reply(region, &reply));
         }
         tokio::time::sleep(READ_INTERVAL).await;
     }
@@ -80,12 +116,17 @@ pub async fn run_regional_reader(run: Arc<Run>, region: usize, state_directory: 
 /// Restarts one client for each read and pins it to a random node, so that it meets stale nodes
 /// on both sides of every cut.
 pub async fn run_pinned_reader(run: Arc<Run>, state_directory: PathBuf) -> Result<()> {
-    let config = ClientConfig { state_directory, ..run.testnet.get_client_config(0) };
+    let config = ClientConfig {
+        state_directory,
+        ..run.testnet.get_client_config(0)
+    };
     loop {
         let node = rand::random_range(0..run.testnet.get_cluster().get_node_count()) as NodeIndex;
         let client = tokio::task::block_in_place(|| Client::from_config(&config, Some(node)))?;
         // A stopped, stale or lying node yields an error, and the history holds only accepted reads.
-        read_recent_prefixes(&run, "the restarting client".to_owned(), &client).await.ok();
+        read_recent_prefixes(&run, "the restarting client".to_owned(), &client)
+            .await
+            .ok();
         tokio::time::sleep(READ_INTERVAL).await;
     }
 }
@@ -97,12 +138,29 @@ pub struct RelayLog {
 }
 
 /// Records each view that the relay with `index` installs, until the task is aborted.
-pub async fn watch_relay(run: Arc<Run>, index: usize, mut views: watch::Receiver<Option<View>>, log: Arc<RelayLog>) -> Result<()> {
+pub async fn watch_relay(
+    run: Arc<Run>,
+    index: usize,
+    mut views: watch::Receiver<Option<View>>,
+    log: Arc<RelayLog>,
+) -> Result<()> {
     loop {
         if let Some(view) = views.borrow_and_update().clone() {
-            log.installs.lock().push((Instant::now(), view.get_height()));
-            let entries = run.recent_prefixes.sample_prefixes().into_iter().map(|prefix| (prefix, view.get_table().get_entry(&prefix))).collect();
-            record_read(&run, format!("relay {index}"), view.get_certificate(), entries);
+            log.installs
+                .lock()
+                .push((Instant::now(), view.get_height()));
+            let entries = run
+                .recent_prefixes
+                .sample_prefixes()
+                .into_iter()
+                .map(|prefix| (prefix, view.get_table().get_entry(&prefix)))
+                .collect();
+            record_read(
+                &run,
+                format!("relay {index}"),
+                view.get_certificate(),
+                entries,
+            );
         }
         views.changed().await?;
     }

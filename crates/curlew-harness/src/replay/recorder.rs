@@ -19,13 +19,20 @@ impl Recorder {
     }
 
     pub fn record_event(&self, event: impl FnOnce(&mut History) + Send + 'static) {
-        self.0.send(Box::new(event)).expect("the history thread runs until the recorder is dropped");
+        self.0
+            .send(Box::new(event))
+            .expect("the history thread runs until the recorder is dropped");
     }
 
     /// Runs `query` after all events recorded so far, and returns its result.
-    pub fn query_history<T: Send + 'static>(&self, query: impl FnOnce(&mut History) -> T + Send + 'static) -> T {
+    pub fn query_history<T: Send + 'static>(
+        &self,
+        query: impl FnOnce(&mut History) -> T + Send + 'static,
+    ) -> T {
         let (sender, receiver) = mpsc::channel();
         self.record_event(move |history| drop(sender.send(query(history))));
-        receiver.recv().expect("the history thread answers every query")
+        receiver
+            .recv()
+            .expect("the history thread answers every query")
     }
 }

@@ -39,14 +39,24 @@ pub struct Sample {
 
 /// Returns CPU seconds and resident MiB, or `None` if the process has ended.
 fn read_process_usage(pid: u32) -> Option<(f64, f64)> {
-    let stat = Process::new(pid.cast_signed()).and_then(|process| process.stat()).ok()?;
-    Some(((stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64, (stat.rss * procfs::page_size()) as f64 / MIB))
+    let stat = Process::new(pid.cast_signed())
+        .and_then(|process| process.stat())
+        .ok()?;
+    Some((
+        (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64,
+        (stat.rss * procfs::page_size()) as f64 / MIB,
+    ))
 }
 
 /// Asks the honest nodes for their status, updates `run.proposer`, and returns the number of stale nodes.
 pub async fn poll_statuses(run: &Run, monitor: &Client) -> usize {
     let nodes = run.get_honest_running_nodes();
-    let statuses = join_all(nodes.iter().map(|node| tokio::time::timeout(STATUS_TIMEOUT, monitor.get_status(node)))).await;
+    let statuses = join_all(
+        nodes
+            .iter()
+            .map(|node| tokio::time::timeout(STATUS_TIMEOUT, monitor.get_status(node))),
+    )
+    .await;
     let mut stale_node_count = nodes.len();
     for status in statuses.into_iter().flatten().flatten() {
         stale_node_count -= usize::from(status.age_ms.is_some_and(|age_ms| age_ms < STALE_AGE_MS));
@@ -59,7 +69,12 @@ pub async fn poll_statuses(run: &Run, monitor: &Client) -> usize {
 }
 
 /// Samples until `stop` is cancelled, and once more then.
-pub async fn collect_samples(run: Arc<Run>, monitor: Client, start: Instant, stop: CancellationToken) -> Result<Vec<Sample>> {
+pub async fn collect_samples(
+    run: Arc<Run>,
+    monitor: Client,
+    start: Instant,
+    stop: CancellationToken,
+) -> Result<Vec<Sample>> {
     let mut samples: Vec<Sample> = Vec::new();
     let mut cpu_times_s = std::collections::HashMap::new();
     let mut first_wide_area_bytes = None;
@@ -68,22 +83,41 @@ pub async fn collect_samples(run: Arc<Run>, monitor: Client, start: Instant, sto
         let is_last = stop.run_until_cancelled(ticks.tick()).await.is_none();
         let mut sample = tokio::task::block_in_place(|| -> Result<Sample> {
             let status = run.testnet.get_status()?;
-            let mut get_cpu_increase = |pid, cpu_s: f64| cpu_s - cpu_times_s.insert(pid, cpu_s).unwrap_or(if samples.is_empty() { cpu_s } else { 0.0 });
-            let (node_cpu_s, harness_cpu_s) = samples.last().map_or((0.0, 0.0), |last| (last.node_cpu_s, last.harness_cpu_s));
+            let mut get_cpu_increase = |pid, cpu_s: f64| {
+                cpu_s
+                    - cpu_times_s
+                        .insert(pid, cpu_s)
+                        .unwrap_or(if samples.is_empty() { cpu_s } else { 0.0 })
+            };
+            let (node_cpu_s, harness_cpu_s) = samples
+                .last()
+                .map_or((0.0, 0.0), |last| (last.node_cpu_s, last.harness_cpu_s));
             let (own_pid, wide_area_bytes) = (std::process::id(), status.proxy.wide_area_bytes);
             let mut sample = Sample {
                 time_s: start.elapsed().as_secs_f64(),
                 node_cpu_s,
-                harness_cpu_s: harness_cpu_s + read_process_usage(own_pid).map_or(0.0, |(cpu_s, _)| get_cpu_increase(own_pid, cpu_s)),
-                wide_area_bytes: wide_area_bytes - *first_wide_area_bytes.get_or_insert(wide_area_bytes),
+                harness_cpu_s: harness_cpu_s
+                    + read_process_usage(own_pid)
+                        .map_or(0.0, |(cpu_s, _)| get_cpu_increase(own_pid, cpu_s)),
+                wide_area_bytes: wide_area_bytes
+                    - *first_wide_area_bytes.get_or_insert(wide_area_bytes),
                 ..Sample::default()
             };
             let nodes = run.get_honest_running_nodes();
             for node in nodes.iter() {
-                let Some((pid, (cpu_s, rss_mib))) = status.nodes[usize::from(node)].pid.and_then(|pid| Some((pid, read_process_usage(pid)?))) else { continue };
+                let Some((pid, (cpu_s, rss_mib))) = status.nodes[usize::from(node)]
+                    .pid
+                    .and_then(|pid| Some((pid, read_process_usage(pid)?)))
+                else {
+                    continue;
+                };
                 // A file that log truncation removes meanwhile counts as empty.
-                let files = std::fs::read_dir(run.testnet.get_data_directory(node)).into_iter().flatten();
-                let disk_bytes: u64 = files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum();
+                let files = std::fs::read_dir(run.testnet.get_data_directory(node))
+                    .into_iter()
+                    .flatten();
+                let disk_bytes: u64 = files
+                    .filter_map(|file| Some(file.ok()?.metadata().ok()?.len()))
+                    .sum();
                 sample.node_cpu_s += get_cpu_increase(pid, cpu_s);
                 sample.max_node_rss_mib = sample.max_node_rss_mib.max(rss_mib);
                 sample.mean_node_rss_mib += rss_mib / nodes.len() as f64;

@@ -32,7 +32,14 @@ pub struct Timeline {
 impl Timeline {
     pub fn new(links: LinkTable, cluster: &Cluster) -> Self {
         let empty = NodeSet::default();
-        let mut timeline = Self { links, stopped: empty, disturbed: empty, killed: empty, faulty: empty, states: Vec::new() };
+        let mut timeline = Self {
+            links,
+            stopped: empty,
+            disturbed: empty,
+            killed: empty,
+            faulty: empty,
+            states: Vec::new(),
+        };
         timeline.begin_state(cluster);
         timeline.finish_action();
         timeline
@@ -61,20 +68,28 @@ impl Timeline {
 
     pub fn begin_state(&mut self, cluster: &Cluster) {
         let regions = 0..cluster.get_region_count();
-        let is_linked = |left, right| left == right || !(self.links.is_cut(left, right) || self.links.is_cut(right, left));
+        let is_linked = |left, right| {
+            left == right || !(self.links.is_cut(left, right) || self.links.is_cut(right, left))
+        };
         let get_access = |region| {
             let mut side = vec![region];
-            while let Some(next) = regions.clone().find(|other| !side.contains(other) && side.iter().any(|member| is_linked(*member, *other))) {
+            while let Some(next) = regions.clone().find(|other| {
+                !side.contains(other) && side.iter().any(|member| is_linked(*member, *other))
+            }) {
                 side.push(next);
             }
-            let running = side.iter().fold(NodeSet::default(), |nodes, member| nodes | cluster.get_region_nodes(*member)) - self.stopped;
+            let running = side.iter().fold(NodeSet::default(), |nodes, member| {
+                nodes | cluster.get_region_nodes(*member)
+            }) - self.stopped;
             Access {
                 has_quorum: (running - self.faulty).len() >= cluster.get_quorum(),
                 is_isolated: running.len() < cluster.get_quorum(),
-                has_stable_node: !(cluster.get_region_nodes(region) - self.disturbed - self.faulty).is_empty(),
+                has_stable_node: !(cluster.get_region_nodes(region) - self.disturbed - self.faulty)
+                    .is_empty(),
             }
         };
-        self.states.push((None, regions.clone().map(get_access).collect()));
+        self.states
+            .push((None, regions.clone().map(get_access).collect()));
     }
 
     pub fn finish_action(&mut self) {
@@ -89,8 +104,16 @@ impl Timeline {
 
     /// Returns what has held for `region` during the whole time since `start`.
     pub fn get_access_since(&self, region: usize, start: Instant) -> Access {
-        let first_index = self.states.iter().rposition(|(applied_at, _)| applied_at.is_some_and(|time| time <= start)).unwrap_or(0);
-        let has_held = |get_flag: fn(&Access) -> bool| self.states[first_index..].iter().all(|(_, access)| get_flag(&access[region]));
+        let first_index = self
+            .states
+            .iter()
+            .rposition(|(applied_at, _)| applied_at.is_some_and(|time| time <= start))
+            .unwrap_or(0);
+        let has_held = |get_flag: fn(&Access) -> bool| {
+            self.states[first_index..]
+                .iter()
+                .all(|(_, access)| get_flag(&access[region]))
+        };
         Access {
             has_quorum: has_held(|access| access.has_quorum),
             is_isolated: has_held(|access| access.is_isolated),

@@ -46,16 +46,34 @@ pub struct Outcome {
     pub status: Status,
 }
 
-fn sign_changes(run: &Run, region: usize, operator: OperatorId, changes: &[RouteChange]) -> Result<WireRequest> {
-    let request = run.writers[region].sign_changes(&run.operator_keys[operator as usize], changes)?;
-    let signed_changes = request.iter_updates().map(|update| (update.prefix, update.route));
-    ensure!(signed_changes.eq(changes.iter().cloned()), "request_id {} differs from the rows that it was signed for", request.get_id());
+fn sign_changes(
+    run: &Run,
+    region: usize,
+    operator: OperatorId,
+    changes: &[RouteChange],
+) -> Result<WireRequest> {
+    let request =
+        run.writers[region].sign_changes(&run.operator_keys[operator as usize], changes)?;
+    let signed_changes = request
+        .iter_updates()
+        .map(|update| (update.prefix, update.route));
+    ensure!(
+        signed_changes.eq(changes.iter().cloned()),
+        "request_id {} differs from the rows that it was signed for",
+        request.get_id()
+    );
     Ok(request)
 }
 
 /// Submits `request` until it has a receipt, `deadline` passes or `is_final` accepts an error.
 /// Records the result in the history.
-async fn submit_with_retries(run: &Run, region: usize, request: WireRequest, deadline: Instant, is_final: impl Fn(&Error) -> bool) -> Result<Height, Error> {
+async fn submit_with_retries(
+    run: &Run,
+    region: usize,
+    request: WireRequest,
+    deadline: Instant,
+    is_final: impl Fn(&Error) -> bool,
+) -> Result<Height, Error> {
     let mut delay = MIN_RETRY_DELAY;
     let result = loop {
         match run.writers[region].submit_request(request.clone()).await {
@@ -89,7 +107,14 @@ pub async fn load_table(run: &Arc<Run>, directory: &Path) -> Result<Height> {
             let region = index % run.writers.len();
             let changes = rows.into_iter().collect::<Result<Vec<_>>>()?;
             let request = sign_changes(&run, 0, index as OperatorId % OPERATOR_COUNT, &changes)?;
-            let result = submit_with_retries(&run, region, request, Instant::now() + LOAD_REQUEST_TIMEOUT, |_| false).await;
+            let result = submit_with_retries(
+                &run,
+                region,
+                request,
+                Instant::now() + LOAD_REQUEST_TIMEOUT,
+                |_| false,
+            )
+            .await;
             result.context("cannot load the table")
         })
     };
@@ -99,12 +124,19 @@ pub async fn load_table(run: &Arc<Run>, directory: &Path) -> Result<Height> {
         .map(submit_rows)
         .buffer_unordered(LOAD_CONCURRENCY)
         .map(|joined| joined?)
-        .try_fold(Height::default(), async |highest, height| Ok(highest.max(height)))
+        .try_fold(Height::default(), async |highest, height| {
+            Ok(highest.max(height))
+        })
         .await
 }
 
 /// Starts each request at its time, whatever became of earlier ones. Blocks until all have ended.
-pub fn play_trace(run: &Arc<Run>, directory: &Path, start: Instant, runtime: &Handle) -> Result<Vec<Outcome>> {
+pub fn play_trace(
+    run: &Arc<Run>,
+    directory: &Path,
+    start: Instant,
+    runtime: &Handle,
+) -> Result<Vec<Outcome>> {
     let (mut tasks, mut outcomes) = (JoinSet::new(), Vec::new());
     for request in read_trace(directory)? {
         let request = request?;
@@ -121,7 +153,12 @@ pub fn play_trace(run: &Arc<Run>, directory: &Path, start: Instant, runtime: &Ha
 }
 
 async fn play_request(run: Arc<Run>, request: TraceRequest, start: Instant) -> Result<Outcome> {
-    let TraceRequest { time, region, operator, changes } = request;
+    let TraceRequest {
+        time,
+        region,
+        operator,
+        changes,
+    } = request;
     // A cluster of fewer than 8 nodes has fewer regions than the trace.
     let region = region % run.writers.len();
     let (scheduled_at, update_count) = (start + time, changes.len() as u64);
@@ -132,7 +169,14 @@ async fn play_request(run: Arc<Run>, request: TraceRequest, start: Instant) -> R
     let get_access = || run.timeline.lock().get_access_since(region, scheduled_at);
     let is_dropped = |error: &Error| run.drop_overloaded && matches!(error, Error::Overloaded(_));
     let is_final = |error: &Error| is_dropped(error) || !get_access().has_quorum;
-    let result = submit_with_retries(&run, region, request, scheduled_at + RETRY_TIMEOUT, is_final).await;
+    let result = submit_with_retries(
+        &run,
+        region,
+        request,
+        scheduled_at + RETRY_TIMEOUT,
+        is_final,
+    )
+    .await;
     let (finished_at, access) = (start.elapsed(), get_access());
 
     let status = match &result {
@@ -148,7 +192,16 @@ async fn play_request(run: Arc<Run>, request: TraceRequest, start: Instant) -> R
             Err(Error::Unavailable(_)) => IsolatedReply::Unavailable,
             Err(error) => IsolatedReply::OtherRefusal(error.to_string()),
         };
-        run.recorder.record_event(move |history| history.record_isolated_reply(region, &reply));
+        run.recorder
+            .record_event(move |history| history.record_isolated_reply(region, &reply));
     }
-    Ok(Outcome { scheduled_at: time, finished_at, lateness, region, operator, update_count, status })
+    Ok(Outcome {
+        scheduled_at: time,
+        finished_at,
+        lateness,
+        region,
+        operator,
+        update_count,
+        status,
+    })
 }

@@ -51,18 +51,41 @@ pub struct GenerateOptions {
 }
 
 pub fn generate_workload(options: &GenerateOptions) -> Result<()> {
-    let GenerateOptions { output_directory, prefixes, batch_size, zipf_exponent, .. } = options;
-    ensure!(batch_size <= prefixes, "batch_size {batch_size} exceeds the prefix count {prefixes}");
-    ensure!((0.0..=1.2).contains(zipf_exponent), "zipf_exponent is {zipf_exponent}, expected 0 to 1.2");
-    fs::create_dir_all(output_directory).with_context(|| format!("cannot create {}", output_directory.display()))?;
+    let GenerateOptions {
+        output_directory,
+        prefixes,
+        batch_size,
+        zipf_exponent,
+        ..
+    } = options;
+    ensure!(
+        batch_size <= prefixes,
+        "batch_size {batch_size} exceeds the prefix count {prefixes}"
+    );
+    ensure!(
+        (0.0..=1.2).contains(zipf_exponent),
+        "zipf_exponent is {zipf_exponent}, expected 0 to 1.2"
+    );
+    fs::create_dir_all(output_directory)
+        .with_context(|| format!("cannot create {}", output_directory.display()))?;
 
     let rng = &mut ChaCha8Rng::seed_from_u64(options.seed);
     let prefixes = choose_prefixes(*prefixes as usize, options.prefix_file.as_deref(), rng)?;
-    let next_hop_lists: Vec<String> = (0..NEXT_HOP_LIST_COUNT).map(|index| format_next_hops(index, rng)).collect();
+    let next_hop_lists: Vec<String> = (0..NEXT_HOP_LIST_COUNT)
+        .map(|index| format_next_hops(index, rng))
+        .collect();
     let (ipv4_lists, ipv6_lists) = next_hop_lists.split_at(IPV4_LIST_COUNT as usize);
     let choose_route = |prefix: &Prefix, rng: &mut ChaCha8Rng| {
-        let lists = if prefix.get_address().is_ipv4() { ipv4_lists } else { ipv6_lists };
-        format!("{},{}", lists.choose(rng).expect("each family has lists"), rng.random_range(0..=MAX_METRIC))
+        let lists = if prefix.get_address().is_ipv4() {
+            ipv4_lists
+        } else {
+            ipv6_lists
+        };
+        format!(
+            "{},{}",
+            lists.choose(rng).expect("each family has lists"),
+            rng.random_range(0..=MAX_METRIC)
+        )
     };
 
     let mut table = BufWriter::new(File::create(output_directory.join(TABLE_FILE))?);
@@ -75,14 +98,25 @@ pub fn generate_workload(options: &GenerateOptions) -> Result<()> {
     table.flush()?;
 
     let mut trace = BufWriter::new(File::create(output_directory.join(TRACE_FILE))?);
-    writeln!(trace, "time_us,region,operator,action,prefix,next_hop,metric")?;
+    writeln!(
+        trace,
+        "time_us,region,operator,action,prefix,next_hop,metric"
+    )?;
     let ranks = Zipf::new(prefixes.len() as f64, *zipf_exponent)?;
     let gaps_us = Exp::new(f64::from(options.rate) / f64::from(*batch_size) / 1e6)?;
     let busy_region = rng.random_range(0..REGION_COUNT);
     let mut time_us: f64 = rng.sample(gaps_us);
     while time_us < f64::from(options.duration_s) * 1e6 {
-        let region = if rng.random_bool(BUSY_REGION_PROBABILITY) { busy_region } else { rng.random_range(0..REGION_COUNT) };
-        let request_fields = format!("{},{region},{}", time_us as u64, rng.random_range(0..OPERATOR_COUNT));
+        let region = if rng.random_bool(BUSY_REGION_PROBABILITY) {
+            busy_region
+        } else {
+            rng.random_range(0..REGION_COUNT)
+        };
+        let request_fields = format!(
+            "{},{region},{}",
+            time_us as u64,
+            rng.random_range(0..OPERATOR_COUNT)
+        );
         let mut batch = IndexSet::new();
         while batch.len() < *batch_size as usize {
             batch.insert(rng.sample(ranks) as usize - 1);
@@ -91,7 +125,11 @@ pub fn generate_workload(options: &GenerateOptions) -> Result<()> {
             if rng.random_bool(WITHDRAWAL_PROBABILITY) {
                 writeln!(trace, "{request_fields},withdraw,{prefix},,")?;
             } else {
-                writeln!(trace, "{request_fields},announce,{prefix},{}", choose_route(prefix, rng))?;
+                writeln!(
+                    trace,
+                    "{request_fields},announce,{prefix},{}",
+                    choose_route(prefix, rng)
+                )?;
             }
         }
         time_us += rng.sample(gaps_us);
@@ -107,7 +145,13 @@ const IPV4_LIST_COUNT: u32 = NEXT_HOP_LIST_COUNT / 4 * 3;
 fn format_next_hops(index: u32, rng: &mut ChaCha8Rng) -> String {
     let hop_count = rng.random_range(1..=3);
     let format_hop = |position: u32| {
-        let host = position * NEXT_HOP_LIST_COUNT + if position == 0 { index } else { rng.random_range(0..NEXT_HOP_LIST_COUNT) } + 1;
+        let host = position * NEXT_HOP_LIST_COUNT
+            + if position == 0 {
+                index
+            } else {
+                rng.random_range(0..NEXT_HOP_LIST_COUNT)
+            }
+            + 1;
         match index < IPV4_LIST_COUNT {
             true => Ipv4Addr::from_bits(Ipv4Addr::new(198, 18, 0, 0).to_bits() + host).to_string(),
             false => format!("2001:db8::{host:x}"),
@@ -117,21 +161,42 @@ fn format_next_hops(index: u32, rng: &mut ChaCha8Rng) -> String {
 }
 
 /// Returns `count` distinct prefixes in random order, which is their order of popularity.
-fn choose_prefixes(count: usize, prefix_file: Option<&Path>, rng: &mut ChaCha8Rng) -> Result<Vec<Prefix>> {
+fn choose_prefixes(
+    count: usize,
+    prefix_file: Option<&Path>,
+    rng: &mut ChaCha8Rng,
+) -> Result<Vec<Prefix>> {
     let mut prefixes = IndexSet::with_capacity(count);
     if let Some(path) = prefix_file {
         let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
-        for (index, line) in BufReader::new(flate2::read::MultiGzDecoder::new(file)).lines().enumerate() {
+        for (index, line) in BufReader::new(flate2::read::MultiGzDecoder::new(file))
+            .lines()
+            .enumerate()
+        {
             let get_location = || format!("{} line {}", path.display(), index + 1);
-            prefixes.insert(line.with_context(get_location)?.trim().parse().with_context(get_location)?);
+            prefixes.insert(
+                line.with_context(get_location)?
+                    .trim()
+                    .parse()
+                    .with_context(get_location)?,
+            );
         }
     }
     while prefixes.len() < count {
         let (address, lengths): (IpAddr, _) = match rng.random_bool(IPV6_PROBABILITY) {
-            true => (Ipv6Addr::from_bits(1 << 125 | rng.random::<u128>() >> 4).into(), [32, 40, 44, 48, 48, 48]),
-            false => (Ipv4Addr::from_bits(rng.random_range(1 << 24..224 << 24)).into(), [20, 22, 23, 24, 24, 24]),
+            true => (
+                Ipv6Addr::from_bits(1 << 125 | rng.random::<u128>() >> 4).into(),
+                [32, 40, 44, 48, 48, 48],
+            ),
+            false => (
+                Ipv4Addr::from_bits(rng.random_range(1 << 24..224 << 24)).into(),
+                [20, 22, 23, 24, 24, 24],
+            ),
         };
-        prefixes.insert(Prefix::new_truncated(address, lengths[rng.random_range(0..lengths.len())])?);
+        prefixes.insert(Prefix::new_truncated(
+            address,
+            lengths[rng.random_range(0..lengths.len())],
+        )?);
     }
     let mut prefixes: Vec<Prefix> = prefixes.into_iter().collect();
     prefixes.shuffle(rng);

@@ -7,6 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{BlsSignature, Cluster, Error, Hash, NodeIndex, NodeSet, Result, Signer, encode_borsh};
 
+/// Invalid shares are searched in groups of this size, then one by one. Bisection measured slower.
+const SHARE_GROUP_SIZE: usize = 8;
+
 fn build_message(cluster: &Cluster, term: u64) -> Vec<u8> {
     encode_borsh(&(cluster.get_hash(), term))
 }
@@ -112,12 +115,11 @@ fn find_invalid_shares(
     message: &[u8],
     cluster: &Cluster,
 ) -> NodeSet {
-    if cluster.get_verifier().verify_term_shares(message, shares) {
-        return NodeSet::default();
-    }
-    if let [(node, _)] = shares {
-        return NodeSet::from_node(*node);
-    }
-    let (left, right) = shares.split_at(shares.len() / 2);
-    find_invalid_shares(left, message, cluster) | find_invalid_shares(right, message, cluster)
+    let has_invalid = |shares: &&[_]| !cluster.get_verifier().verify_term_shares(message, shares);
+    let groups = shares.chunks(SHARE_GROUP_SIZE).filter(has_invalid);
+    groups
+        .flat_map(|group| group.chunks(1))
+        .filter(has_invalid)
+        .map(|share| share[0].0)
+        .collect()
 }

@@ -1,7 +1,6 @@
 //! Requests that wait for a server's rate limits, served round robin by peer.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use curlew_types::NodeIndex;
 
@@ -15,8 +14,8 @@ pub(super) fn create_bucket(bytes_per_second: usize) -> TokenBucket {
 }
 
 pub(super) struct FairQueue {
-    /// The peers with requests, in serving order. Each request has its expiry time.
-    waiting: VecDeque<(NodeIndex, VecDeque<(Request, Duration)>)>,
+    /// The peers with requests, in serving order.
+    waiting: VecDeque<(NodeIndex, VecDeque<Request>)>,
     peer_bytes_per_second: usize,
     peer_budgets: BTreeMap<NodeIndex, TokenBucket>,
     total_budget: TokenBucket,
@@ -33,37 +32,32 @@ impl FairQueue {
     }
 
     /// Returns `false` if the queue of `peer` is full.
-    pub fn push_request(&mut self, peer: NodeIndex, request: Request, now: Duration) -> bool {
-        let expires_at = now + request.get_timeout();
+    pub fn push_request(&mut self, peer: NodeIndex, request: Request) -> bool {
         match self.waiting.iter_mut().find(|(other, _)| *other == peer) {
             Some((_, requests)) if requests.len() >= MAX_REQUESTS_PER_PEER => return false,
-            Some((_, requests)) => requests.push_back((request, expires_at)),
-            None => self
-                .waiting
-                .push_back((peer, [(request, expires_at)].into())),
+            Some((_, requests)) => requests.push_back(request),
+            None => self.waiting.push_back((peer, [request].into())),
         }
         true
     }
 
-    /// The next unexpired request of a peer that is within the limits.
+    /// The next request of a peer that is within the limits.
     pub fn pop_request(&mut self, context: &Context) -> Option<(NodeIndex, Request)> {
         let has_budget =
             |budget: &mut TokenBucket| budget.try_take(0, context.now) || context.is_urgent;
-        while !self.waiting.is_empty() && has_budget(&mut self.total_budget) {
-            let index = self
-                .waiting
-                .iter()
-                .position(|(peer, _)| self.peer_budgets.get_mut(peer).is_none_or(has_budget))?;
-            let (peer, mut requests) = self.waiting.remove(index)?;
-            let (request, expires_at) = requests.pop_front()?;
-            if !requests.is_empty() {
-                self.waiting.push_back((peer, requests));
-            }
-            if context.now < expires_at {
-                return Some((peer, request));
-            }
+        if self.waiting.is_empty() || !has_budget(&mut self.total_budget) {
+            return None;
         }
-        None
+        let index = self
+            .waiting
+            .iter()
+            .position(|(peer, _)| self.peer_budgets.get_mut(peer).is_none_or(has_budget))?;
+        let (peer, mut requests) = self.waiting.remove(index)?;
+        let request = requests.pop_front()?;
+        if !requests.is_empty() {
+            self.waiting.push_back((peer, requests));
+        }
+        Some((peer, request))
     }
 
     /// Charges the cost of a reply, which is known only once it is built.

@@ -4,43 +4,36 @@ use std::time::Duration;
 
 use curlew_types::{Hash, NodeIndex, NodeSet};
 
+use super::calls::{Calls, REGION_REPLY_TIMEOUT};
 use super::payload::PayloadError;
-use super::step::{Call, Origin, REGION_REPLY_TIMEOUT, Step};
+use super::step::{Origin, Step};
 use super::{Answer, Query, Refusal, Reply};
 
 /// A `Query::Delta` first goes to this many region peers that may answer only from their own view.
 const DIRECT_ATTEMPT_COUNT: u32 = 2;
-/// After this many failures a node uses its own relay, and waits between attempts.
+/// After this many attempts a node uses its own relay, and waits between attempts.
 const SHARED_ATTEMPT_COUNT: u32 = 6;
-/// Doubles with each further failure.
+/// Doubles with each further attempt.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(800);
-
-#[derive(Clone, Copy)]
-enum State {
-    Idle {
-        retry_at: Duration,
-    },
-    InFlight(Call),
-    /// The job that verifies the answer has the call's id.
-    Verifying(Call, Origin),
-}
 
 pub(super) struct Fetch {
     pub query: Query,
     /// The number of `Refusal::NotRetained` replies. A few can be lies.
     pub not_retained_count: u32,
-    /// The time from the last request to its answer.
+    /// The latency of the last reply.
     pub latency: Duration,
     /// Selects the member that relays the query.
     owner_key: Hash,
-    /// The members whose relay has failed this query.
-    failed_owners: NodeSet,
-    failed_direct: NodeSet,
-    is_direct: bool,
-    failure_count: u32,
-    timeout_count: u8,
-    state: State,
+    asked_owners: NodeSet,
+    asked_directly: NodeSet,
+    attempt_count: u32,
+    /// The peers that have been connected during all attempts.
+    peers: NodeSet,
+    retry_at: Duration,
+    calls: Calls,
+    /// The id of the job that verifies an answer, and that answer's origin.
+    verifying: Option<(u64, Origin)>,
 }
 
 impl Fetch {
@@ -54,75 +47,80 @@ impl Fetch {
             not_retained_count: 0,
             latency: Duration::ZERO,
             owner_key,
-            failed_owners: NodeSet::default(),
-            failed_direct: NodeSet::default(),
-            is_direct: false,
-            failure_count: 0,
-            timeout_count: 0,
-            state: State::Idle {
-                retry_at: Duration::ZERO,
-            },
+            asked_owners: NodeSet::default(),
+            asked_directly: NodeSet::default(),
+            attempt_count: 0,
+            peers: NodeSet::default(),
+            retry_at: Duration::ZERO,
+            calls: Calls::default(),
+            verifying: None,
         }
     }
 
     /// Whether the next attempt may use another member's relay.
     pub fn is_shared(&self) -> bool {
-        self.failure_count < SHARED_ATTEMPT_COUNT
+        self.attempt_count < SHARED_ATTEMPT_COUNT
     }
 
     pub fn is_idle(&self) -> bool {
-        matches!(self.state, State::Idle { .. })
+        self.verifying.is_none() && !self.calls.is_waiting()
+    }
+
+    /// Late answers to the previous query are ignored.
+    pub fn replace_query(&mut self, query: Query) {
+        (self.query, self.calls) = (query, Calls::default());
     }
 
     /// The origin of the answer that job `id` verifies, if that job belongs to this fetch.
     pub fn get_origin(&self, id: u64) -> Option<Origin> {
-        match self.state {
-            State::Verifying(call, origin) if call.id == id => Some(origin),
-            _ => None,
-        }
+        self.verifying
+            .and_then(|(job_id, origin)| (job_id == id).then_some(origin))
     }
 
     /// Sends the query when an attempt is due.
     pub fn poll(&mut self, step: &mut Step) {
-        let (context, now) = (step.context, step.context.now);
-        if let State::InFlight(call) = self.state {
-            if call.peer != step.sources.node && !context.peers.contains(call.peer) {
-                self.record_failure(call, now);
-            } else if now >= call.deadline {
-                self.timeout_count = self.timeout_count.saturating_add(1);
-                step.sources.penalize_peer(call.peer, &self.query, now);
-                self.record_failure(call, now);
-            }
+        let context = step.context;
+        self.calls.check_deadlines(step, &self.query);
+        // Failures from a time when most of the current peers were unreachable predict nothing.
+        self.peers &= context.peers;
+        if 2 * self.peers.len() < context.peers.len() {
+            self.peers = context.peers;
+            (
+                self.asked_owners,
+                self.asked_directly,
+                self.attempt_count,
+                self.retry_at,
+            ) = Default::default();
         }
-        if !matches!(self.state, State::Idle { retry_at } if now >= retry_at) {
+        if !self.is_idle() || context.now < self.retry_at {
             return;
         }
-        let direct_peer = (matches!(self.query, Query::Delta { .. })
-            && self.failure_count < DIRECT_ATTEMPT_COUNT)
-            .then(|| {
+        if matches!(self.query, Query::Delta { .. })
+            && self.attempt_count < DIRECT_ATTEMPT_COUNT
+            && let Some(peer) =
                 step.sources
-                    .select_member(context, &self.query, self.failed_direct)
-            })
-            .flatten();
-        self.is_direct = direct_peer.is_some();
-        let excluded = if self.is_shared() {
-            self.failed_owners
+                    .select_member(context, &self.query, self.asked_directly)
+        {
+            self.asked_directly.insert(peer);
+            self.calls.send_request(step, peer, &self.query, false);
         } else {
-            step.sources.region
-        };
-        let peer = direct_peer
-            .unwrap_or_else(|| step.sources.select_owner(context, self.owner_key, excluded));
-        // One timeout is more likely a silent source than a slow link.
-        let timeout_exponent = self.timeout_count.saturating_sub(1);
-        self.state = State::InFlight(step.send_request(
-            peer,
-            &self.query,
-            !self.is_direct,
-            timeout_exponent,
-        ));
+            let excluded = if self.is_shared() {
+                self.asked_owners
+            } else {
+                step.sources.region
+            };
+            let owner = step.sources.select_owner(context, self.owner_key, excluded);
+            self.asked_owners.insert(owner);
+            self.calls.send_request(step, owner, &self.query, true);
+        }
+        self.attempt_count = self.attempt_count.saturating_add(1);
+        if let Some(exponent) = self.attempt_count.checked_sub(SHARED_ATTEMPT_COUNT) {
+            self.retry_at =
+                context.now + MAX_RETRY_DELAY.min(MIN_RETRY_DELAY * 2u32.saturating_pow(exponent));
+        }
     }
 
-    /// Returns the answer, if `reply` is the awaited one. The caller verifies it in a job with `id`.
+    /// Returns the answer, if `reply` is an awaited one. The caller verifies it in a job with `id`.
     pub fn handle_reply(
         &mut self,
         step: &mut Step,
@@ -130,72 +128,42 @@ impl Fetch {
         id: u64,
         reply: &Reply,
     ) -> Option<Box<Answer>> {
-        let State::InFlight(call) = &mut self.state else {
+        self.latency = self
+            .calls
+            .match_reply(step, from, id, reply)
+            .filter(|_| self.verifying.is_none())?;
+        let Reply::Answer(answer) = reply else {
+            self.not_retained_count +=
+                u32::from(matches!(reply, Reply::Refused(Refusal::NotRetained)));
+            if !self.asked_owners.contains(from) && self.latency > REGION_REPLY_TIMEOUT {
+                step.sources
+                    .penalize_peer(from, &self.query, step.context.now);
+            }
+            step.sources.demote_peer(from, &self.query);
             return None;
         };
-        if (call.peer, call.id) != (from, id) {
-            return None;
-        }
-        call.extend_deadline();
-        let (call, now) = (*call, step.context.now);
-        self.latency = now.saturating_sub(call.sent_at);
-        match reply {
-            Reply::Pending => None,
-            Reply::Refused(refusal) => {
-                self.not_retained_count += u32::from(*refusal == Refusal::NotRetained);
-                self.timeout_count = self
-                    .timeout_count
-                    .saturating_add((*refusal == Refusal::TimedOut).into());
-                if self.is_direct && self.latency > REGION_REPLY_TIMEOUT {
-                    step.sources.penalize_peer(from, &self.query, now);
-                }
-                step.sources.demote_peer(from, &self.query);
-                self.record_failure(call, now);
-                None
-            }
-            Reply::Answer(answer) => {
-                let origin = match answer.relayed_from {
-                    Some(peer) if from == step.sources.node => Origin {
-                        peer,
-                        is_author: true,
-                    },
-                    relayed_from => Origin {
-                        peer: from,
-                        is_author: relayed_from.is_none(),
-                    },
-                };
-                self.state = State::Verifying(call, origin);
-                step.received_bytes += answer.payload.len();
-                Some(answer.clone())
-            }
-        }
+        let origin = match answer.relayed_from {
+            Some(peer) if from == step.sources.node => Origin {
+                peer,
+                is_author: true,
+            },
+            relayed_from => Origin {
+                peer: from,
+                is_author: relayed_from.is_none() || !self.asked_owners.contains(from),
+            },
+        };
+        self.verifying = Some((id, origin));
+        step.received_bytes += answer.payload.len();
+        Some(answer.clone())
     }
 
-    /// Blames the origin of the answer under verification, and schedules another attempt.
+    /// Blames the origin of the answer under verification, and allows another attempt.
     pub fn reject_answer(&mut self, step: &mut Step, error: &PayloadError) {
-        if let State::Verifying(call, origin) = self.state {
-            // Skipping an owner for the lie of its source would move all its keys to other members.
-            if origin.is_author || self.is_direct {
-                step.blame_origin(origin, &self.query, error);
-            }
-            self.record_failure(call, step.context.now);
+        // Skipping an owner for the lie of its source would move all its keys to other members.
+        if let Some((_, origin)) = self.verifying.take()
+            && origin.is_author
+        {
+            step.blame_origin(origin, &self.query, error);
         }
-    }
-
-    fn record_failure(&mut self, call: Call, now: Duration) {
-        let failed = if self.is_direct {
-            &mut self.failed_direct
-        } else {
-            &mut self.failed_owners
-        };
-        failed.insert(call.peer);
-        self.failure_count = self.failure_count.saturating_add(1);
-        let delay = (self.failure_count.checked_sub(SHARED_ATTEMPT_COUNT))
-            .map_or(Duration::ZERO, |exponent| {
-                MAX_RETRY_DELAY.min(MIN_RETRY_DELAY * 2u32.saturating_pow(exponent))
-            });
-        self.state = State::Idle {
-            retry_at: now + delay,
-        };
     }
 }

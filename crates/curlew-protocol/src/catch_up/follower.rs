@@ -1,11 +1,12 @@
 //! Advances the decided view by deltas, each verified against its certificate on arrival.
 
-use curlew_types::{Adoption, Height, NodeIndex, NodeSet};
+use curlew_types::{Adoption, Height, NodeIndex};
 
+use super::calls::REGION_REPLY_TIMEOUT;
 use super::fetch::Fetch;
 use super::job::Finished;
 use super::payload::{PayloadError, build_adoption};
-use super::step::{REGION_REPLY_TIMEOUT, Step};
+use super::step::Step;
 use super::{Output, Query, Reply};
 
 /// A gap is taken to exceed the peers' retention after this many `Refusal::NotRetained` replies.
@@ -16,8 +17,6 @@ struct Attempt {
     since: Height,
     /// The requested height when the fetch began.
     target: Height,
-    /// The peers that have been connected since the fetch began.
-    peers: NodeSet,
 }
 
 #[derive(Default)]
@@ -31,19 +30,15 @@ impl Follower {
     }
 
     pub fn poll(&mut self, step: &mut Step, target: Height) {
-        let (since, peers) = (step.context.height, step.context.peers);
-        // Failures from a time when most of the current peers were unreachable predict nothing.
-        self.0.take_if(|attempt| {
-            attempt.fetch.is_idle()
-                && (attempt.since < since || 2 * attempt.peers.len() < peers.len())
-        });
+        let since = step.context.height;
+        self.0
+            .take_if(|attempt| attempt.fetch.is_idle() && attempt.since < since);
         let attempt = self.0.get_or_insert_with(|| Attempt {
             fetch: Fetch::new(Query::Delta { since }),
             since,
             target,
-            peers,
         });
-        attempt.peers &= peers;
+
         attempt.fetch.poll(step);
     }
 

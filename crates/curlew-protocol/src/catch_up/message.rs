@@ -1,16 +1,9 @@
 //! The messages of catch-up. A server keeps no state between the requests of a reader.
 
-use std::time::Duration;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use curlew_table::ChunkQuery;
 use curlew_types::{Hash, Height, NodeIndex, WireCertificate, encode_borsh};
-
-/// The time that a server has to deliver an answer, at a `timeout_exponent` of 0.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
-/// Timeouts double at most this many times.
-const MAX_TIMEOUT_EXPONENT: u8 = 3;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -24,8 +17,6 @@ pub struct Request {
     pub query: Query,
     /// Whether a server in the sender's region that cannot answer should ask another node.
     pub may_relay: bool,
-    /// Multiplies all timeouts by a power of two, so that an answer can cross a slow link.
-    pub timeout_exponent: u8,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -44,7 +35,7 @@ pub enum Query {
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Reply {
-    /// The answer is large or relayed, and follows within the request's timeout.
+    /// The request has arrived. Its answer is large or relayed, and follows.
     Pending,
     Answer(Box<Answer>),
     Refused(Refusal),
@@ -66,10 +57,8 @@ pub enum Refusal {
     Behind,
     /// The server's view is high enough, but it has no delta from the query's height.
     NotRetained,
-    /// The server's queue is full, or its relay has no node to ask.
+    /// The server's queue is full, or its relay got no answer.
     Unavailable,
-    /// The node that the relay asked did not answer.
-    TimedOut,
 }
 
 /// The lowest height above `height`.
@@ -79,16 +68,6 @@ pub(super) fn get_next_height(height: Height) -> Height {
         term: height.term.saturating_add(has_carry.into()),
         sequence,
         ..height
-    }
-}
-
-impl Request {
-    pub(super) fn scale_timeout(&self, timeout: Duration) -> Duration {
-        timeout * (1 << self.timeout_exponent.min(MAX_TIMEOUT_EXPONENT))
-    }
-
-    pub(super) fn get_timeout(&self) -> Duration {
-        self.scale_timeout(ANSWER_TIMEOUT)
     }
 }
 

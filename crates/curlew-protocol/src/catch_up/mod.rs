@@ -5,6 +5,8 @@
 //! ask only members of their own region, this node included. A member's `server` answers from its
 //! view or, failing that, its `relay` fetches the answer once for the whole region.
 
+mod answer_timeout;
+mod calls;
 mod fair_queue;
 mod fetch;
 mod follower;
@@ -217,7 +219,8 @@ impl CatchUp {
     fn poll_reader(&mut self, context: &Context, outputs: &mut Vec<Output>) {
         let step = &mut Step::new(context, &mut self.sources, outputs);
         self.follower.poll(step, self.target);
-        self.transfer.take_if(|transfer| transfer.is_obsolete(step));
+        self.transfer
+            .take_if(|transfer| transfer.check_obsolete(step));
         if self.transfer.is_none() && self.follower.is_beyond_retention() {
             self.transfer = Some(Transfer::new(context));
         }

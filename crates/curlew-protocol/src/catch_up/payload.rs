@@ -14,8 +14,10 @@ use super::message::{Answer, Refusal, Reply};
 pub(super) const MAX_PAYLOAD_BYTES: usize = 3 << 20;
 /// Records in one delta. A single change with more can only be crossed with chunks.
 pub(super) const MAX_DELTA_RECORD_COUNT: usize = 400_000;
-/// Entries per range of a plan. One chunk covers a range even if the table grows meanwhile.
-const RANGE_ENTRY_COUNT: usize = MAX_CHUNK_RECORD_COUNT / 2;
+/// Entries per range of a plan. Each range costs a proof even where nothing differs.
+const RANGE_ENTRY_COUNT: usize = RANGE_CHUNK_COUNT * MAX_CHUNK_RECORD_COUNT * 9 / 10;
+/// The chunks that cover a range of a plan if all its entries differ. They are fetched in sequence.
+pub(super) const RANGE_CHUNK_COUNT: usize = 4;
 const MAX_RANGE_COUNT: usize = 1024;
 
 #[derive(Debug, thiserror::Error)]

@@ -9,9 +9,10 @@ use std::time::Duration;
 use curlew_types::{Hash, NodeIndex, NodeSet};
 use indexmap::IndexMap;
 
+use super::calls::{Calls, MAX_CALL_COUNT};
 use super::payload::MAX_PAYLOAD_BYTES;
 use super::server::{MAX_REQUESTS_PER_PEER, Requester};
-use super::step::{Call, Step};
+use super::step::Step;
 use super::{Answer, Query, Refusal, Reply, Request};
 
 /// Covers the spread between the first and the last reader of a region.
@@ -20,11 +21,35 @@ const CACHE_LIFETIME: Duration = Duration::from_secs(20);
 const MAX_CACHE_BYTES: usize = 16 << 20;
 const MAX_CACHE_ENTRY_COUNT: usize = 1024;
 
+/// A slower answer demotes its source.
+const SLOW_ANSWER_LATENCY: Duration = Duration::from_secs(1);
+
 struct Download {
-    call: Call,
+    calls: Calls,
     query: Query,
-    timeout_exponent: u8,
+    attempt_count: usize,
+    /// The nodes not to ask: the first requester, and the whole region after one attempt.
+    excluded: NodeSet,
     requesters: Vec<Requester>,
+}
+
+impl Download {
+    /// Asks another source when one is due. Returns `false` if none is left.
+    fn poll(&mut self, step: &mut Step) -> bool {
+        self.calls.check_deadlines(step, &self.query);
+        if !self.calls.is_waiting()
+            && self.attempt_count < MAX_CALL_COUNT
+            && let Some(peer) =
+                step.sources
+                    .select_upstream(step.context, &self.query, self.excluded)
+        {
+            self.calls.send_request(step, peer, &self.query, false);
+            self.attempt_count += 1;
+            self.excluded = step.sources.region;
+        }
+
+        self.calls.is_waiting()
+    }
 }
 
 struct Cached {
@@ -45,7 +70,7 @@ pub(super) struct Relay {
 }
 
 impl Relay {
-    pub fn handle_request(&mut self, step: &mut Step, requester: Requester, request: Request) {
+    pub fn handle_request(&mut self, requester: Requester, request: Request) {
         let key = request.query.compute_hash();
         let waiting = self
             .downloads
@@ -61,44 +86,37 @@ impl Relay {
                 .push((requester, Reply::Refused(Refusal::Unavailable)));
         } else if let Some(download) = self.downloads.get_mut(&key) {
             download.requesters.push(requester);
-        } else if let Some(peer) = step.sources.select_upstream(
-            step.context,
-            &request.query,
-            NodeSet::from_node(requester.peer),
-        ) {
-            let Request {
-                query,
-                timeout_exponent,
-                ..
-            } = request;
-            let call = step.send_request(peer, &query, false, timeout_exponent);
-            self.downloads.insert(
-                key,
-                Download {
-                    call,
-                    query,
-                    timeout_exponent,
-                    requesters: vec![requester],
-                },
-            );
         } else {
-            self.replies
-                .push((requester, Reply::Refused(Refusal::Unavailable)));
+            let download = Download {
+                calls: Calls::default(),
+                query: request.query,
+                attempt_count: 0,
+                excluded: NodeSet::from_node(requester.peer),
+                requesters: vec![requester],
+            };
+            self.downloads.insert(key, download);
         }
     }
 
     pub fn handle_reply(&mut self, step: &mut Step, from: NodeIndex, id: u64, reply: &Reply) {
-        let is_awaited = |download: &Download| (download.call.peer, download.call.id) == (from, id);
-        let Some((&key, download)) = self
-            .downloads
-            .iter_mut()
-            .find(|(_, download)| is_awaited(download))
-        else {
+        let matched = self.downloads.iter_mut().find_map(|(&key, download)| {
+            Some((
+                key,
+                download.calls.match_reply(step, from, id, reply)?,
+                download,
+            ))
+        });
+        let Some((key, latency, download)) = matched else {
             return;
         };
-        let reply = match reply {
-            Reply::Pending => return download.call.extend_deadline(),
+        match reply {
             Reply::Answer(answer) if answer.payload.len() <= MAX_PAYLOAD_BYTES => {
+                // A side delta keeps its source, so that one node is responsible for all of it.
+                if latency > SLOW_ANSWER_LATENCY
+                    && !matches!(download.query, Query::SideDelta { .. })
+                {
+                    step.sources.demote_peer(from, &download.query);
+                }
                 let answer = Box::new(Answer {
                     relayed_from: Some(from),
                     ..Answer::clone(answer)
@@ -111,30 +129,16 @@ impl Relay {
                         expires_at: step.context.now + CACHE_LIFETIME,
                     },
                 );
-                Reply::Answer(answer)
+                self.finish_download(key, &Reply::Answer(answer));
             }
-            Reply::Answer(_) => {
-                step.sources
-                    .penalize_peer(from, &download.query, step.context.now);
-                Reply::Refused(Refusal::Unavailable)
-            }
-            Reply::Refused(_) => {
+            _ => {
                 step.sources.demote_peer(from, &download.query);
-                // A member that has just caught up has the view but no deltas.
-                let region = step.sources.region;
-                if region.contains(from)
-                    && let Some(peer) =
-                        step.sources
-                            .select_upstream(step.context, &download.query, region)
-                {
-                    download.call =
-                        step.send_request(peer, &download.query, false, download.timeout_exponent);
-                    return;
+                // A member that has just caught up has the view but no deltas, so its refusal is not final.
+                if matches!(reply, Reply::Refused(_)) && !step.sources.region.contains(from) {
+                    self.finish_download(key, reply);
                 }
-                reply.clone()
             }
-        };
-        self.finish_download(key, &reply);
+        }
     }
 
     fn finish_download(&mut self, key: Hash, reply: &Reply) {
@@ -148,18 +152,19 @@ impl Relay {
     }
 
     pub fn poll(&mut self, step: &mut Step) {
-        let (now, peers) = (step.context.now, step.context.peers);
-        let has_failed = |call: &Call| now >= call.deadline || !peers.contains(call.peer);
-        while let Some((&key, download)) = self
+        let failed: Vec<_> = self
             .downloads
-            .iter()
-            .find(|(_, download)| has_failed(&download.call))
-        {
-            step.sources
-                .penalize_peer(download.call.peer, &download.query, now);
-            self.finish_download(key, &Reply::Refused(Refusal::TimedOut));
+            .iter_mut()
+            .filter_map(|(&key, download)| (!download.poll(step)).then_some(key))
+            .collect();
+        for key in failed {
+            self.finish_download(key, &Reply::Refused(Refusal::Unavailable));
         }
+    }
 
+    /// Evicts answers that are expired, over the limits, or from a source that was caught lying.
+    pub fn evict_answers(&mut self, step: &mut Step) {
+        let now = step.context.now;
         let blamed = std::mem::take(&mut step.sources.newly_blamed);
         if !blamed.is_empty() {
             self.cache.retain(|_, cached| {

@@ -15,7 +15,7 @@ pub(super) const MAX_REQUESTS_PER_PEER: usize = 40;
 const MAX_JOB_COUNT: usize = 2;
 /// A delta of at most this many records is served as live traffic.
 const SMALL_DELTA_RECORD_COUNT: usize = 16_384;
-/// A relayed delta of at most this size is sent as live traffic.
+/// A delta of at most this size is sent with the priority of live traffic.
 const SMALL_DELTA_BYTES: usize = 256 << 10;
 /// Changes are added to a delta up to this many records.
 const DELTA_RECORD_COUNT: usize = 100_000;
@@ -60,7 +60,7 @@ pub(super) struct Requester {
     pub peer: NodeIndex,
     id: u64,
     class: Class,
-    is_follower: bool,
+    is_chunk: bool,
 }
 
 /// The result of a server's job.
@@ -100,11 +100,9 @@ impl Server {
             Err(_) if request.may_relay && is_member => Class::Relayed,
             Err(refusal) => return step.send_reply(from, id, Reply::Refused(refusal), false),
         };
-        let is_slow_delta =
-            matches!(request.query, Query::Delta { .. }) && class != Class::SmallDelta;
-        if !self.queues[class as usize].push_request(from, request, step.context.now) {
+        if !self.queues[class as usize].push_request(from, request) {
             step.send_reply(from, id, Reply::Refused(Refusal::Unavailable), false);
-        } else if is_slow_delta {
+        } else if class != Class::SmallDelta {
             step.send_reply(from, id, Reply::Pending, false);
         }
     }
@@ -176,30 +174,31 @@ impl Server {
     }
 
     pub fn poll(&mut self, step: &mut Step) {
-        self.relay.poll(step);
-        self.send_relayed_replies(step);
+        self.relay.evict_answers(step);
         for class in Class::ALL {
             while self.job_counts[class as usize] < MAX_JOB_COUNT
                 && let Some((peer, request)) = self.queues[class as usize].pop_request(step.context)
             {
-                let is_follower = matches!(request.query, Query::Delta { .. });
+                let is_chunk = matches!(request.query, Query::Chunk { .. });
                 self.start_request(
                     step,
                     Requester {
                         peer,
                         id: request.id,
                         class,
-                        is_follower,
+                        is_chunk,
                     },
                     request,
                 );
             }
         }
+        self.relay.poll(step);
+        self.send_relayed_replies(step);
     }
 
     fn start_request(&mut self, step: &mut Step, requester: Requester, request: Request) {
         if requester.class == Class::Relayed {
-            self.relay.handle_request(step, requester, request);
+            self.relay.handle_request(requester, request);
             return self.send_relayed_replies(step);
         }
         match self.prepare_reply(step.context, request.query) {
@@ -234,7 +233,7 @@ impl Server {
             peer,
             id,
             class,
-            is_follower,
+            is_chunk,
         } = requester;
         let byte_count = if let Reply::Answer(answer) = &reply {
             answer.payload.len()
@@ -246,11 +245,6 @@ impl Server {
             peer,
             REPLY_COST_BYTES + byte_count.max(min_cost_bytes),
         );
-        step.send_reply(
-            peer,
-            id,
-            reply,
-            !is_follower || byte_count > SMALL_DELTA_BYTES,
-        );
+        step.send_reply(peer, id, reply, is_chunk || byte_count > SMALL_DELTA_BYTES);
     }
 }

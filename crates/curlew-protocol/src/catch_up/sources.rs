@@ -8,6 +8,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
+use super::answer_timeout::AnswerTimeout;
 use super::{Context, Query};
 
 /// A lower claim replaces a higher one only after this long, since messages are reordered.
@@ -36,6 +37,7 @@ pub(super) struct Sources {
     pub newly_blamed: NodeSet,
     rng: ChaCha12Rng,
     peers: Vec<Peer>,
+    pub answer_timeout: AnswerTimeout,
     /// Peers in order of preference, by `get_order_index`. A peer that fails moves to the back,
     /// so a node stays with sources that work, and tries every other peer before a failed one.
     orders: [Vec<NodeIndex>; 3],
@@ -64,6 +66,7 @@ impl Sources {
             node,
             region,
             newly_blamed: NodeSet::default(),
+            answer_timeout: AnswerTimeout::default(),
             rng,
             orders,
         }
@@ -126,16 +129,15 @@ impl Sources {
     /// The region member that relays `key`, possibly this node. Rendezvous hashing makes members
     /// agree without coordination, and moves only the keys of a member that is skipped.
     pub fn select_owner(&self, context: &Context, key: Hash, excluded: NodeSet) -> NodeIndex {
-        let members = (self.get_usable_members(context) - excluded)
-            .iter()
-            .chain([self.node]);
+        let members =
+            ((self.get_usable_members(context) | NodeSet::from_node(self.node)) - excluded).iter();
         members
             .max_by_key(|&member| Hash::compute(&encode_borsh(&(key, member))))
             .unwrap_or(self.node)
     }
 
-    /// The node that the relay asks: a region peer that claims the view, otherwise a remote node
-    /// that claims to be ahead, otherwise any remote node.
+    /// The node that the relay asks: a region peer that claims to be ahead, otherwise a remote
+    /// node that does, otherwise any remote node.
     pub fn select_upstream(
         &mut self,
         context: &Context,
@@ -143,16 +145,17 @@ impl Sources {
         excluded: NodeSet,
     ) -> Option<NodeIndex> {
         let min_height = query.get_min_height();
-        let holders = self.filter_peers(self.get_usable_members(context) - excluded, |peer| {
-            peer.claimed_height >= min_height
-        });
-        let remote = context.peers - self.region - excluded;
-        let ahead = self.filter_peers(remote, |peer| {
+        let ahead = self.filter_peers(context.peers - excluded, |peer| {
             peer.claimed_height >= min_height || peer.claimed_height > context.height
         });
-        let candidates = [holders, ahead, remote]
-            .into_iter()
-            .find(|nodes| !nodes.is_empty())?;
+        let remote = context.peers - self.region - excluded;
+        let candidates = [
+            ahead & self.get_usable_members(context),
+            ahead & remote,
+            remote,
+        ]
+        .into_iter()
+        .find(|nodes| !nodes.is_empty())?;
         let source_count = if matches!(query, Query::Chunk { .. }) {
             CHUNK_SOURCE_COUNT
         } else {

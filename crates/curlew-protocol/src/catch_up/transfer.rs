@@ -15,7 +15,7 @@ use super::fair_queue::create_bucket;
 use super::fetch::Fetch;
 use super::job::Finished;
 use super::message::get_next_height;
-use super::payload::{PayloadError, build_adoption};
+use super::payload::{PayloadError, RANGE_CHUNK_COUNT, build_adoption};
 use super::side_delta::SideDelta;
 use super::step::{Origin, Step};
 use super::{Answer, Context, Output, Query, Reply};
@@ -27,10 +27,10 @@ const BYTES_PER_SECOND: usize = 8 << 20;
 /// Bounds of the number of chunks that are in flight, under verification or not yet joined.
 const MIN_WINDOW: usize = 2;
 const MAX_WINDOW: usize = 32;
-const INITIAL_WINDOW: usize = 8;
+const INITIAL_WINDOW: usize = 4;
 /// A slower chunk shrinks the window by one, and a faster chunk grows it.
 const TARGET_LATENCY: Duration = Duration::from_millis(750);
-const INITIAL_MAX_REMAINDER_COUNT: usize = 8;
+
 /// A transfer without progress for this long is stalled.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -64,17 +64,22 @@ pub(super) fn verify_answer(
     });
 }
 
+/// The part of a plan's range that remains after `chunk_count` chunks.
+struct Remainder {
+    range: KeyRange,
+    chunk_count: usize,
+}
+
 struct Pass {
     /// Builds every query of the pass, so that readers with equal tables send equal queries.
     base: Table,
     range_count: usize,
-    waiting_ranges: VecDeque<KeyRange>,
-    fetches: Vec<(KeyRange, Fetch)>,
+    waiting_ranges: VecDeque<Remainder>,
+    fetches: Vec<(Remainder, Fetch)>,
     /// Equal for readers that share a plan, and unknown before the plan's view was certified.
     salt: u64,
     plan_origin: Origin,
-    /// The chunks that did not cover their range.
-    remainder_count: usize,
+    is_unbalanced: bool,
     side_delta: SideDelta,
 }
 
@@ -92,11 +97,13 @@ pub(super) struct Transfer {
     highest: Option<Certificate>,
     /// The one running job that reads `table`: a join or the completion.
     table_job_id: Option<u64>,
-    /// A plan with more remainders serializes the pass, and is replaced. Doubles each time.
-    max_remainder_count: usize,
+    /// A plan with more chunks in one range serializes the pass, and is replaced. Doubles each time.
+    max_range_chunk_count: usize,
     window: usize,
     budget: TokenBucket,
     progressed_at: Duration,
+    /// An offer must last, since the claims from before a cut are lower ones when the cut ends.
+    lower_offer_since: Duration,
 }
 
 impl Transfer {
@@ -112,10 +119,11 @@ impl Transfer {
             unjoined: Vec::new(),
             highest: None,
             table_job_id: None,
-            max_remainder_count: INITIAL_MAX_REMAINDER_COUNT,
+            max_range_chunk_count: 2 * RANGE_CHUNK_COUNT,
             window: INITIAL_WINDOW,
             budget: create_bucket(BYTES_PER_SECOND),
             progressed_at: context.now,
+            lower_offer_since: context.now,
         }
     }
 
@@ -129,7 +137,7 @@ impl Transfer {
 
     /// Whether the decided view has overtaken the transfer, or the transfer waits for a view that
     /// no peer delivers while a lower one is on offer. A transfer that is merely cut off is kept.
-    pub fn is_obsolete(&self, step: &Step) -> bool {
+    pub fn check_obsolete(&mut self, step: &Step) -> bool {
         let height = match &self.phase {
             Phase::Planning(fetch) => fetch.query.get_min_height(),
             Phase::Reading(pass) => pass.side_delta.get_start_height(),
@@ -138,19 +146,31 @@ impl Transfer {
             step.sources
                 .has_claim_below(step.context, highest.get_height())
         };
+        let now = step.context.now;
+        if !self.highest.as_ref().is_some_and(has_lower_offer) {
+            self.lower_offer_since = now;
+        }
         step.context.height >= height
-            || (self.is_stalled(step.context.now)
-                && self.highest.as_ref().is_some_and(has_lower_offer))
+            || (self.is_stalled(now) && now >= self.lower_offer_since + STALL_TIMEOUT)
     }
 
     pub fn get_fraction(&self) -> f64 {
-        match &self.phase {
-            Phase::Planning(_) => 0.0,
-            Phase::Reading(pass) => {
-                1.0 - (pass.waiting_ranges.len() + pass.fetches.len()) as f64
-                    / pass.range_count as f64
-            }
-        }
+        let Phase::Reading(pass) = &self.phase else {
+            return 0.0;
+        };
+        let remainders = pass
+            .fetches
+            .iter()
+            .map(|(remainder, _)| remainder)
+            .chain(&pass.waiting_ranges);
+        let missing_count: usize = remainders
+            .map(|remainder| {
+                RANGE_CHUNK_COUNT
+                    .saturating_sub(remainder.chunk_count)
+                    .max(1)
+            })
+            .sum();
+        1.0 - missing_count as f64 / (pass.range_count * RANGE_CHUNK_COUNT) as f64
     }
 
     /// Starts another pass if the side delta is lost or the plan is unbalanced.
@@ -165,8 +185,8 @@ impl Transfer {
             query = Query::Plan {
                 min_height: get_next_height(pass.side_delta.end.get_height()),
             };
-        } else if pass.remainder_count > self.max_remainder_count {
-            self.max_remainder_count *= 2;
+        } else if pass.is_unbalanced {
+            self.max_range_chunk_count *= 2;
             step.sources
                 .reject_peer(pass.plan_origin.peer, &query, step.context.now);
         } else {
@@ -185,14 +205,14 @@ impl Transfer {
         };
         while pass.fetches.len() + self.unjoined.len() < self.window
             && (self.budget.try_take(0, step.context.now) || step.context.is_urgent)
-            && let Some(range) = pass.waiting_ranges.pop_front()
+            && let Some(remainder) = pass.waiting_ranges.pop_front()
         {
             let (min_height, query) = (
                 pass.side_delta.get_start_height(),
-                pass.base.build_chunk_query(range, pass.salt),
+                pass.base.build_chunk_query(remainder.range, pass.salt),
             );
             pass.fetches
-                .push((range, Fetch::new(Query::Chunk { min_height, query })));
+                .push((remainder, Fetch::new(Query::Chunk { min_height, query })));
         }
         pass.fetches
             .iter_mut()
@@ -314,13 +334,19 @@ impl Transfer {
                 self.phase = Phase::Reading(Box::new(Pass {
                     base: self.table.clone(),
                     range_count: ranges.len(),
-                    waiting_ranges: ranges.into(),
+                    waiting_ranges: ranges
+                        .into_iter()
+                        .map(|range| Remainder {
+                            range,
+                            chunk_count: 0,
+                        })
+                        .collect(),
                     fetches: Vec::new(),
                     salt: u64::from_le_bytes(std::array::from_fn(|index| {
                         certificate.as_wire().signature.0[8 + index]
                     })),
                     plan_origin,
-                    remainder_count: 0,
+                    is_unbalanced: false,
                     side_delta: SideDelta::new(certificate, now),
                 }));
             }
@@ -329,16 +355,19 @@ impl Transfer {
                 else {
                     return;
                 };
-                let is_slow = pass.fetches.remove(index).1.latency > TARGET_LATENCY;
+                let (previous, fetch) = pass.fetches.remove(index);
+                let is_slow = fetch.latency > TARGET_LATENCY;
                 self.window = if is_slow {
                     self.window - 1
                 } else {
                     self.window + 1
                 }
                 .clamp(MIN_WINDOW, MAX_WINDOW);
-                if let Some(remainder) = chunk.remainder {
-                    pass.waiting_ranges.push_front(remainder);
-                    pass.remainder_count += 1;
+                if let Some(range) = chunk.remainder {
+                    let chunk_count = previous.chunk_count + 1;
+                    pass.is_unbalanced |= chunk_count >= self.max_range_chunk_count;
+                    pass.waiting_ranges
+                        .push_back(Remainder { range, chunk_count });
                 }
                 self.unjoined
                     .extend(Some(chunk.delta).filter(|delta| !delta.is_empty()));
@@ -354,15 +383,16 @@ impl Transfer {
             }
             (Err(error), Phase::Reading(pass)) => {
                 return match pass.fetches.iter_mut().find(|(_, fetch)| is_awaited(fetch)) {
-                    Some((range, fetch)) => {
+                    Some((remainder, fetch)) => {
                         fetch.reject_answer(step, &error);
                         // A collision of fingerprints would repeat with the shared salt.
                         if !fetch.is_shared()
-                            && let Query::Chunk { query, .. } = &mut fetch.query
+                            && let Query::Chunk { min_height, .. } = fetch.query
                         {
-                            *query = pass
+                            let query = pass
                                 .base
-                                .build_chunk_query(*range, step.sources.generate_id());
+                                .build_chunk_query(remainder.range, step.sources.generate_id());
+                            fetch.replace_query(Query::Chunk { min_height, query });
                         }
                     }
                     None => pass.side_delta.handle_error(step, id, &error),

@@ -1,0 +1,142 @@
+//! The requests in flight for one query.
+//!
+//! A silent source cannot be told from a slow link. So an overdue request is hedged, not abandoned:
+//! the query also goes to another node, and the first answer wins.
+
+use std::time::Duration;
+
+use curlew_types::NodeIndex;
+
+use super::step::Step;
+use super::{Message, Output, Query, Reply, Request};
+
+/// The time in which a region peer must reply, at least with `Reply::Pending`.
+pub(super) const REGION_REPLY_TIMEOUT: Duration = Duration::from_millis(200);
+/// The same for a node in another region, unless the query itself is large.
+const REMOTE_REPLY_TIMEOUT: Duration = Duration::from_millis(500);
+/// The time in which a region peer must answer from its own view.
+const REGION_ANSWER_TIMEOUT: Duration = Duration::from_millis(700);
+/// A relay gets the answer timeouts of this many sources.
+const RELAY_SOURCE_COUNT: u32 = 3;
+/// A further request replaces the oldest.
+pub(super) const MAX_CALL_COUNT: usize = 12;
+
+struct Call {
+    id: u64,
+    peer: NodeIndex,
+    may_relay: bool,
+    sent_at: Duration,
+    /// Whether the answer timeout applies instead of the reply timeout.
+    is_slow: bool,
+    is_overdue: bool,
+}
+
+impl Call {
+    fn get_timeout(&self, step: &Step) -> Duration {
+        let answer_timeout = step.sources.answer_timeout.get_duration(step.context.now);
+        match (step.sources.region.contains(self.peer), self.is_slow) {
+            _ if self.peer == step.sources.node => Duration::MAX,
+            (true, true) if self.may_relay => RELAY_SOURCE_COUNT * answer_timeout,
+            (true, true) => REGION_ANSWER_TIMEOUT,
+            (true, false) => REGION_REPLY_TIMEOUT,
+            (false, true) => answer_timeout,
+            (false, false) => REMOTE_REPLY_TIMEOUT,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Calls(Vec<Call>);
+
+impl Calls {
+    pub fn send_request(
+        &mut self,
+        step: &mut Step,
+        peer: NodeIndex,
+        query: &Query,
+        may_relay: bool,
+    ) {
+        let (id, sent_at) = (step.sources.generate_id(), step.context.now);
+        if self.0.len() == MAX_CALL_COUNT {
+            self.0.remove(0);
+        }
+        self.0.push(Call {
+            id,
+            peer,
+            may_relay,
+            sent_at,
+            is_slow: matches!(query, Query::Chunk { .. }),
+            is_overdue: false,
+        });
+        let message = Message::Request(Request {
+            id,
+            query: query.clone(),
+            may_relay,
+        });
+        step.outputs.push(Output::Send {
+            to: peer,
+            message,
+            is_bulk: false,
+        });
+    }
+
+    /// Whether a request is in flight and not overdue.
+    pub fn is_waiting(&self) -> bool {
+        self.0.iter().any(|call| !call.is_overdue)
+    }
+
+    /// Drops the requests to disconnected peers, and penalizes the peers that became overdue.
+    pub fn check_deadlines(&mut self, step: &mut Step, query: &Query) {
+        let now = step.context.now;
+        self.0.retain_mut(|call| {
+            let is_connected =
+                call.peer == step.sources.node || step.context.peers.contains(call.peer);
+            if !is_connected && call.is_overdue {
+                step.sources.answer_timeout.cancel_overdue();
+            }
+            if is_connected
+                && !call.is_overdue
+                && now.saturating_sub(call.sent_at) >= call.get_timeout(step)
+            {
+                call.is_overdue = true;
+                step.sources.penalize_peer(call.peer, query, now);
+                if call.is_slow && !step.sources.region.contains(call.peer) {
+                    step.sources.answer_timeout.record_overdue(now);
+                }
+            }
+            is_connected
+        });
+    }
+
+    /// Returns the request's latency if `reply` is the final reply to one of these requests.
+    pub fn match_reply(
+        &mut self,
+        step: &mut Step,
+        from: NodeIndex,
+        id: u64,
+        reply: &Reply,
+    ) -> Option<Duration> {
+        let index = self
+            .0
+            .iter()
+            .position(|call| (call.peer, call.id) == (from, id))?;
+        if let Reply::Pending = reply {
+            self.0[index].is_slow = true;
+            return None;
+        }
+        let latency = step
+            .context
+            .now
+            .saturating_sub(self.0.remove(index).sent_at);
+        if let Reply::Answer(answer) = reply
+            && !step.sources.region.contains(from)
+        {
+            step.sources.answer_timeout.record_answer(
+                latency,
+                answer.payload.len(),
+                step.context.now,
+            );
+        }
+        Some(latency)
+    }
+}

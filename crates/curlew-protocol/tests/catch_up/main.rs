@@ -1,0 +1,230 @@
+//! All durations are simulated.
+
+mod faults;
+mod network;
+
+use std::time::Duration;
+
+use curlew_protocol::catch_up::{Message, Query, Request};
+use curlew_table::{KeyRange, Table};
+use curlew_types::{Height, NodeSet};
+use faults::FAULTS;
+use network::{Network, REGION_DELAY, get_height};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn get_fraction(network: &Network) -> f64 {
+    network.nodes[0]
+        .catch_up
+        .get_progress()
+        .map_or(0.0, |progress| progress.fraction)
+}
+
+#[track_caller]
+fn assert_table_copies(network: &Network, limit: f64) {
+    let copy_count =
+        network.counters.wide_area_bytes as f64 / network.compute_compressed_table_bytes() as f64;
+    assert!(
+        copy_count <= limit,
+        "copy_count is {copy_count}, expected at most {limit}"
+    );
+}
+
+#[test]
+fn close_small_gap_in_one_region_round_trip() {
+    let mut network = Network::new(16, 4, 1000, 1);
+    network.commit_expired_updates(1);
+    network.stop_stream(NodeSet::from_node(0));
+    (0..5).for_each(|index| network.commit_updates([index], SECOND));
+    assert_eq!(network.wait_until_current(SECOND), 2 * REGION_DELAY);
+    assert_eq!(
+        (
+            network.counters.request_count,
+            network.counters.wide_area_bytes
+        ),
+        (1, 0)
+    );
+    assert_eq!(network.nodes[0].catch_up.get_progress(), None);
+}
+
+#[test]
+fn share_deltas_that_exceed_one_message() {
+    let mut network = Network::new(16, 4, 150_000, 1);
+    network.stop_stream(network.cluster.get_region_nodes(0));
+    (0..3).for_each(|index| network.commit_updates(index * 50_000..(index + 1) * 50_000, SECOND));
+    network.wait_until_current(3 * SECOND);
+    assert_eq!(network.counters.plan_count, 0);
+    assert_table_copies(&network, 1.5);
+}
+
+#[test]
+fn share_chunks_among_15_nodes() {
+    let mut network = Network::new(120, 8, 40_000, 1);
+    network.make_region_stale(1);
+    network.updates_per_second = 400;
+    network.wait_until_current(5 * SECOND);
+    assert_table_copies(&network, 1.5);
+}
+
+#[test]
+fn transfer_only_the_difference() {
+    let mut network = Network::new(16, 4, 100_000, 1);
+    network.make_region_stale(1000);
+    network.wait_until_current(5 * SECOND);
+    assert_table_copies(&network, 0.1);
+}
+
+#[test]
+fn fill_empty_node_from_its_region() {
+    let mut network = Network::new(16, 4, 30_000, 1);
+    network.stop_stream(NodeSet::from_node(0));
+    network.commit_expired_updates(1);
+    network.updates_per_second = 400;
+    network.wait_until_current(3 * SECOND);
+    assert_table_copies(&network, 0.01);
+}
+
+/// Region 0 must fetch a whole table over links so slow that it takes several minutes.
+fn create_slow_network() -> Network {
+    let mut network = Network::new(8, 4, 1_000_000, 1);
+    network.make_region_stale(1);
+    network.updates_per_second = 20;
+    network.link_bytes_per_second = network.compute_compressed_table_bytes() as f64 / 3.0 / 300.0;
+    network
+}
+
+#[test]
+fn outlast_five_retentions_in_one_pass() {
+    let mut network = create_slow_network();
+    assert!(network.wait_until_current(1200 * SECOND) > 300 * SECOND);
+    assert_eq!(network.counters.plan_count, 1);
+    assert_table_copies(&network, 1.5);
+}
+
+#[test]
+fn resume_after_second_cut() {
+    for (cut_duration, expected_plan_count) in [(20 * SECOND, 1), (100 * SECOND, 2)] {
+        let mut network = Network::new(8, 4, 150_000, 1);
+        network.make_region_stale(1);
+        (network.updates_per_second, network.link_bytes_per_second) = (4, 200e3);
+        network.wait_until(20 * SECOND, |network| get_fraction(network) > 0.7);
+        network.isolated = network.cluster.get_region_nodes(0);
+        network.advance_time(cut_duration);
+        assert!(!network.nodes[0].catch_up.get_progress().unwrap().is_bulk);
+        network.isolated = NodeSet::default();
+        network.wait_until_current(20 * SECOND);
+        assert!(network.counters.plan_count >= expected_plan_count);
+        assert_table_copies(&network, 1.6);
+    }
+}
+
+#[test]
+fn converge_without_history_after_cold_start() {
+    for seed in 0..5 {
+        let mut network = Network::new(7, 4, 20_000, seed);
+        network.commit_expired_updates(1);
+        for node in 0..7 {
+            network.commit_updates((u32::from(node)..20_000).step_by(1000), SECOND);
+            network.stop_stream(NodeSet::from_node(node));
+            network.restart_node(node);
+        }
+        network.wait_until_current(10 * SECOND);
+    }
+}
+
+#[test]
+fn rejoin_region_despite_faulty_sources() {
+    let mut reported = NodeSet::default();
+    for (seed, (name, fault)) in (0..20).zip(FAULTS.into_iter().cycle()) {
+        println!("fault {name}, seed {seed}");
+        let mut network = Network::new(16, 4, 20_000, seed);
+        network.make_region_stale(1);
+        [0, 1, 5, 6, 7]
+            .into_iter()
+            .for_each(|node| network.nodes[node].fault = Some(fault));
+        (network.updates_per_second, network.link_bytes_per_second) = (200, 100e3);
+        network.wait_until_current(40 * SECOND);
+        reported |= network.counters.reported;
+    }
+    assert!(!reported.is_empty());
+}
+
+#[test]
+fn follow_without_stream_when_all_region_peers_are_faulty() {
+    for (name, fault) in FAULTS {
+        let mut network = Network::new(16, 4, 1000, 1);
+        network.commit_expired_updates(1);
+        network.stop_stream(NodeSet::from_node(0));
+        [4, 8, 12, 1, 3]
+            .into_iter()
+            .for_each(|node| network.nodes[node].fault = Some(fault));
+        network.updates_per_second = 40;
+        network.advance_time(20 * SECOND);
+        println!("fault {name}");
+        network.wait_until_current(10 * SECOND);
+    }
+}
+
+#[test]
+fn retry_unavailable_table_cheaply() {
+    let mut network = Network::new(16, 4, 100, 1);
+    network.commit_expired_updates(1);
+    network.nodes[0].catch_up.request_height(Height {
+        epoch: 1,
+        term: 9,
+        sequence: 9,
+    });
+    network.advance_time(60 * SECOND);
+    assert!(
+        (30..150).contains(&network.counters.request_count),
+        "{:?}",
+        network.counters
+    );
+    assert!(!network.nodes[0].catch_up.get_progress().unwrap().is_bulk);
+}
+
+#[test]
+fn adopt_lower_view_when_only_holder_disappears() {
+    let mut network = Network::new(8, 4, 200_000, 1);
+    network.stop_stream(NodeSet::from_node(0));
+    network.commit_expired_updates(1);
+    let expected = get_height(&network.newest);
+    network.stop_stream(network.cluster.get_all_nodes() - NodeSet::from_node(4));
+    network.commit_expired_updates(100);
+    network.wait_until(5 * SECOND, |network| get_fraction(network) > 0.0);
+    network.isolated = NodeSet::from_node(4);
+    network.wait_until(20 * SECOND, |network| {
+        get_height(&network.nodes[0].view) == expected
+    });
+}
+
+#[test]
+fn limit_bytes_served_to_flooding_peers() {
+    let mut network = Network::new(16, 4, 10_000, 1);
+    network.commit_expired_updates(1);
+    let query = Query::Chunk {
+        min_height: Height::default(),
+        query: Table::default().build_chunk_query(KeyRange::FULL, 0),
+    };
+    let request = Message::Request(Request {
+        id: 0,
+        query,
+        may_relay: true,
+    });
+    for (peers, mib_per_second) in [(&[1][..], 3), (&[1, 2, 3, 5, 6][..], 4)] {
+        network.counters.wide_area_bytes = 0;
+        for _ in 0..20 {
+            peers
+                .repeat(50)
+                .into_iter()
+                .for_each(|peer| network.send_message(peer, 0, request.clone(), false));
+            network.advance_time(SECOND / 20);
+        }
+        let limit = mib_per_second << 20;
+        assert!(
+            (limit / 2..limit * 3 / 2).contains(&network.counters.wide_area_bytes),
+            "{:?}",
+            network.counters
+        );
+    }
+}

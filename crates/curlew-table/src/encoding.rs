@@ -280,10 +280,12 @@ impl<'a> EncodedRecord<'a> {
         }
     }
 
+    #[inline(always)]
     pub fn compare_keys(self, other: Self) -> Ordering {
-        self.get_key_head()
-            .cmp(&other.get_key_head())
-            .then_with(|| self.get_key().cmp(other.get_key()))
+        match self.get_key_head().cmp(&other.get_key_head()) {
+            Ordering::Equal if self.get_kind() != IPV4_KIND => self.get_key().cmp(other.get_key()),
+            ordering => ordering,
+        }
     }
 
     pub fn is_in_range(self, range: &KeyRange) -> bool {
@@ -339,6 +341,20 @@ impl<'a> EncodedRecord<'a> {
 /// An iterator over concatenated valid records.
 #[derive(Clone, Default)]
 pub(crate) struct EncodedRecords<'a>(pub &'a [u8]);
+
+impl<'a> EncodedRecords<'a> {
+    /// Skips the leading records whose keys are below that of `bound`, and returns their bytes.
+    pub fn skip_below(&mut self, bound: EncodedRecord) -> &'a [u8] {
+        let size = self
+            .clone()
+            .take_while(|record| record.compare_keys(bound).is_lt())
+            .map(|record| record.0.len())
+            .sum();
+        let skipped;
+        (skipped, self.0) = self.0.split_at(size);
+        skipped
+    }
+}
 
 impl<'a> Iterator for EncodedRecords<'a> {
     type Item = EncodedRecord<'a>;

@@ -1,8 +1,9 @@
 //! Construction of trie nodes: joining sorted records into a trie, and removing tombstones.
 
-use crate::encoding::{EncodedRecord, merge_records};
+use crate::encoding::{EncodedRecord, EncodedRecords};
 use crate::key::{FAN_OUT, count_common_digits};
 use crate::node::{MAX_LEAF_RECORD_COUNT, Node, Path};
+use crate::prefetch::{MAX_PREFETCH_KEY_COUNT, prefetch_paths};
 
 /// Splits sorted `records`, which all start with `path`, by their next digit.
 fn split_records<'a, 'b>(
@@ -35,25 +36,36 @@ pub(crate) fn build_node(records: &[EncodedRecord], buffer: &mut Vec<u8>) -> Nod
             records
                 .iter()
                 .for_each(|record| buffer.extend_from_slice(record.0));
-            Node::new_leaf(buffer)
+            let route_count = records
+                .iter()
+                .filter(|record| record.is_live_route())
+                .count();
+            Node::new_leaf(buffer, records.len(), route_count)
         }
     }
 }
 
 /// Joins `records`, which have strictly increasing keys, into a copy of `node`.
 pub(crate) fn join_sorted(node: &Node, records: &[EncodedRecord]) -> Node {
-    join_node(node, records, &mut Vec::new())
+    join_node(node, records, false, &mut Vec::new())
 }
 
-fn join_node(node: &Node, records: &[EncodedRecord], buffer: &mut Vec<u8>) -> Node {
+fn join_node(
+    node: &Node,
+    records: &[EncodedRecord],
+    is_prefetched: bool,
+    buffer: &mut Vec<u8>,
+) -> Node {
     let (Some(first), Some(last)) = (records.first(), records.last()) else {
         return node.clone();
     };
     let Node::Branch(branch) = node else {
-        let merged: Vec<_> =
-            merge_records(node.iter_leaf_records(), records.iter().copied()).collect();
-        return build_node(&merged, buffer);
+        return join_leaf(node, records, buffer);
     };
+    let fits_in_cache = records.len() <= MAX_PREFETCH_KEY_COUNT;
+    if fits_in_cache && !is_prefetched {
+        prefetch_paths(node, records.iter().map(|record| record.get_key()));
+    }
     let digit_count = branch
         .path
         .count_matching_digits(first.get_key())
@@ -65,16 +77,52 @@ fn join_node(node: &Node, records: &[EncodedRecord], buffer: &mut Vec<u8>) -> No
         children[path.get_next_digit(&branch.path.get_first_key().0)] = node;
     }
     let parts = split_records(records, &path);
-    let children = std::array::from_fn(|digit| join_node(children[digit], parts[digit], buffer));
+    let children = std::array::from_fn(|digit| {
+        join_node(children[digit], parts[digit], fits_in_cache, buffer)
+    });
     Node::new_branch(path, children, buffer)
+}
+
+/// Copies each run of unchanged records at once, and reads nothing of them but their keys.
+fn join_leaf(leaf: &Node, records: &[EncodedRecord], buffer: &mut Vec<u8>) -> Node {
+    if leaf.is_empty() {
+        return build_node(records, buffer);
+    }
+    let (mut record_count, mut route_count) = (leaf.get_record_count(), leaf.get_route_count());
+    let mut remainder = leaf.iter_leaf_records();
+    let mut is_changed = false;
+    buffer.clear();
+    for &record in records {
+        buffer.extend_from_slice(remainder.skip_below(record));
+        match remainder
+            .clone()
+            .next()
+            .filter(|old| old.compare_keys(record).is_eq())
+        {
+            Some(old) if old.get_value() >= record.get_value() => continue,
+            Some(old) => {
+                route_count -= usize::from(old.is_live_route());
+                remainder.next();
+            }
+            None => record_count += 1,
+        }
+        route_count += usize::from(record.is_live_route());
+        buffer.extend_from_slice(record.0);
+        is_changed = true;
+    }
+    buffer.extend_from_slice(remainder.0);
+    if !is_changed {
+        leaf.clone()
+    } else if record_count <= MAX_LEAF_RECORD_COUNT {
+        Node::new_leaf(buffer, record_count, route_count)
+    } else {
+        build_node(&EncodedRecords(buffer).collect::<Vec<_>>(), &mut Vec::new())
+    }
 }
 
 /// Returns `node` without the tombstones of epochs below `minimum_epoch`.
 pub(crate) fn remove_tombstones(node: &Node, minimum_epoch: u64, buffer: &mut Vec<u8>) -> Node {
-    if node
-        .get_summary()
-        .is_none_or(|summary| summary.route_count == summary.record_count)
-    {
+    if node.get_route_count() == node.get_record_count() {
         return node.clone();
     }
     let Node::Branch(branch) = node else {

@@ -13,6 +13,7 @@ mod height;
 mod join;
 mod key;
 mod node;
+mod prefetch;
 mod prefix;
 mod proof;
 mod record;

@@ -78,6 +78,10 @@ impl Path {
         self.count_matching_digits(key) == self.get_digit_count()
     }
 
+    pub fn is_shorter_than(&self, key: &[u8]) -> bool {
+        self.get_digit_count() * DIGIT_BITS < key.len() * 8
+    }
+
     /// Returns the digit of `key` that follows this path.
     pub fn get_next_digit(&self, key: &[u8]) -> usize {
         get_digit(key, self.get_digit_count())
@@ -103,15 +107,12 @@ pub(crate) fn write_branch_header(output: &mut Vec<u8>, path: &Path, children: &
 }
 
 impl Node {
-    pub fn new_leaf(bytes: &[u8]) -> Self {
-        let mut summary = Summary {
+    pub fn new_leaf(bytes: &[u8], record_count: usize, route_count: usize) -> Self {
+        let summary = Summary {
             hash: Hash::compute(bytes),
-            ..Summary::default()
+            record_count: record_count as u32,
+            route_count: route_count as u32,
         };
-        for record in EncodedRecords(bytes) {
-            summary.record_count += 1;
-            summary.route_count += u32::from(record.is_live_route());
-        }
         Self::Leaf(ThinArc::from_header_and_slice(summary, bytes))
     }
 
@@ -152,6 +153,11 @@ impl Node {
     pub fn get_record_count(&self) -> usize {
         self.get_summary()
             .map_or(0, |summary| summary.record_count as usize)
+    }
+
+    pub fn get_route_count(&self) -> usize {
+        self.get_summary()
+            .map_or(0, |summary| summary.route_count as usize)
     }
 
     /// Boot records have the greatest keys, so this follows one path.

@@ -7,6 +7,7 @@ use crate::diff::iter_undominated;
 use crate::encoding::EncodedRecord;
 use crate::key::Key;
 use crate::node::Node;
+use crate::prefetch::release_node;
 use crate::prefix::iter_covering_prefixes;
 use crate::{BootRecord, Delta, Entry, Hash, KeyRange, NodeKey, Prefix, Record, Route, join};
 
@@ -29,9 +30,7 @@ impl Table {
 
     /// Returns the number of prefixes that have a route.
     pub fn get_route_count(&self) -> usize {
-        self.root
-            .get_summary()
-            .map_or(0, |summary| summary.route_count as usize)
+        self.root.get_route_count()
     }
 
     /// Returns the number of prefixes that have a route or a tombstone.
@@ -205,6 +204,12 @@ impl Table {
             end: Key::MAX,
         });
         ranges
+    }
+}
+
+impl Drop for Table {
+    fn drop(&mut self) {
+        release_node(std::mem::take(&mut self.root));
     }
 }
 

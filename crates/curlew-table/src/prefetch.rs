@@ -1,0 +1,91 @@
+//! Breadth-first traversals that overlap cache misses.
+//!
+//! A depth-first traversal of a large trie waits for one miss at a time. See
+//! `journal/011-join-speed.md` for the measured gain of each function here.
+
+use std::collections::VecDeque;
+
+use triomphe::{Arc, UniqueArc};
+
+use crate::node::{Branch, Node};
+
+const CACHE_LINE_BYTES: usize = 64;
+/// The paths of this many keys fit in a level 2 cache.
+pub(crate) const MAX_PREFETCH_KEY_COUNT: usize = 128;
+/// The number of queued nodes that [`release_node`] prefetches.
+const RELEASE_DISTANCE: usize = 32;
+
+fn prefetch_line(_address: *const u8) {
+    #[cfg(target_arch = "x86_64")]
+    #[expect(unsafe_code)]
+    // SAFETY: every x86-64 processor has SSE, and a prefetch of any address has no effect on the
+    // program's state.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch(_address.cast(), _MM_HINT_T0);
+    }
+}
+
+#[inline(always)]
+fn prefetch_bytes(address: *const u8, size: usize) {
+    for index in 0..size.div_ceil(CACHE_LINE_BYTES) {
+        prefetch_line(address.wrapping_add(index * CACHE_LINE_BYTES));
+    }
+    prefetch_line(address.wrapping_add(size).wrapping_sub(1));
+}
+
+/// Prefetches the reference count of `node` and the next `size` bytes.
+#[inline(always)]
+fn prefetch_node(node: &Node, size: usize) {
+    let address = match node {
+        Node::Empty => return,
+        Node::Leaf(leaf) => leaf.heap_ptr(),
+        Node::Branch(branch) => branch.heap_ptr(),
+    };
+    prefetch_bytes(address.cast(), size_of::<usize>() + size);
+}
+
+/// Prefetches the nodes from `root` to the leaf of each of `keys`, and their siblings' summaries.
+pub(crate) fn prefetch_paths<'a>(root: &Node, keys: impl Iterator<Item = &'a [u8]>) {
+    let mut cursors: Vec<_> = keys.map(|key| (root, key)).collect();
+    while !cursors.is_empty() {
+        cursors.retain_mut(|(node, key)| match node {
+            Node::Branch(branch) if branch.path.is_shorter_than(key) => {
+                branch
+                    .children
+                    .iter()
+                    .for_each(|child| prefetch_node(child, size_of_val(&branch.summary)));
+                *node = &branch.children[branch.path.get_next_digit(key)];
+                prefetch_node(node, size_of::<Branch>());
+                true
+            }
+            _ => {
+                let records = node.iter_leaf_records().0;
+                prefetch_bytes(records.as_ptr(), records.len());
+                false
+            }
+        });
+    }
+}
+
+/// Equals `drop(root)`.
+pub(crate) fn release_node(root: Node) {
+    let mut queue = VecDeque::new();
+    let mut next_node = Some(root);
+    while let Some(node) = next_node {
+        if let Node::Branch(branch) = node
+            && let Some(branch) = Arc::into_unique(branch)
+        {
+            for child in UniqueArc::into_inner(branch).children {
+                if queue.len() <= RELEASE_DISTANCE {
+                    prefetch_node(&child, CACHE_LINE_BYTES);
+                }
+                queue.push_back(child);
+            }
+        }
+        next_node = queue.pop_front();
+        if let Some(node) = queue.get(RELEASE_DISTANCE) {
+            prefetch_node(node, CACHE_LINE_BYTES);
+        }
+    }
+}

@@ -1,7 +1,9 @@
 //! Measures the table's operations in CPU time: `cargo bench -p curlew-table -- --help`.
 
 use std::collections::VecDeque;
+use std::fs::File;
 use std::hint::black_box;
+use std::io::{BufRead, BufReader};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::path::PathBuf;
 
@@ -59,16 +61,15 @@ struct Workload {
 impl Workload {
     fn new(options: &Options) -> Self {
         let mut rng = StdRng::seed_from_u64(1);
-        let text = options
-            .prefix_file
-            .as_ref()
-            .map(|path| std::fs::read_to_string(path).expect("prefix_file is readable"));
-        let mut prefixes: Vec<Prefix> = text
-            .unwrap_or_default()
-            .lines()
-            .take(options.entry_count)
-            .map(|line| line.parse().unwrap())
-            .collect();
+        let mut prefixes: Vec<Prefix> = Vec::with_capacity(options.entry_count);
+        if let Some(path) = &options.prefix_file {
+            let lines = BufReader::new(File::open(path).expect("prefix_file is readable")).lines();
+            prefixes.extend(
+                lines
+                    .take(options.entry_count)
+                    .map(|line| line.unwrap().parse::<Prefix>().unwrap()),
+            );
+        }
         while prefixes.len() < options.entry_count {
             prefixes.resize_with(options.entry_count, || match rng.random_bool(0.7) {
                 true => {
@@ -80,7 +81,7 @@ impl Workload {
                 )
                 .unwrap(),
             });
-            prefixes.sort();
+            prefixes.sort_unstable();
             prefixes.dedup();
         }
         let next_hop_lists = (0..NEXT_HOP_LIST_COUNT)
@@ -324,8 +325,8 @@ fn main() {
         return;
     }
     let is_selected = |section| options.sections.is_empty() || options.sections.contains(&section);
+    let initial_bytes = get_resident_bytes() + (options.entry_count * size_of::<Prefix>()) as f64;
     let mut workload = Workload::new(&options);
-    let initial_bytes = get_resident_bytes();
     let (mut table, build_us) = measure_cpu(|| {
         (0..options.entry_count)
             .map(|index| workload.build_record(index))

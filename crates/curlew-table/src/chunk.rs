@@ -9,8 +9,8 @@ use std::{collections::HashMap, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::builder::Builder;
 use crate::encoding::{EncodedRecord, EncodedRecords, check_limit, merge_records};
-use crate::join::build_node;
 use crate::key::Key;
 use crate::node::Node;
 use crate::{Delta, Error, Hash, KeyRange, Proof, Result, Table, VerifiedProof};
@@ -185,7 +185,7 @@ fn check_range(
     mut records: &[EncodedRecord],
 ) -> Result<()> {
     let mut unpruned_records = Vec::new();
-    let mut buffer = Vec::new();
+    let mut builder = Builder::default();
     for (path, expected_hash) in &proof.pruned_subtrees {
         let (first_key, last_key) = (*path.get_first_key(), path.get_last_key());
         if last_key < range.start || first_key >= range.end {
@@ -198,7 +198,7 @@ fn check_range(
         }
         let start = records.partition_point(|record| record.to_key() < first_key);
         let end = records.partition_point(|record| record.to_key() <= last_key);
-        let hash = build_node(&records[start..end], &mut buffer).get_hash();
+        let hash = builder.build_records(&records[start..end]).get_hash();
         if hash != *expected_hash {
             return reject_chunk(format!(
                 "subtree {first_key:?} has hash {hash}, expected {expected_hash}"

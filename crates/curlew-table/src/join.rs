@@ -1,97 +1,76 @@
-//! Construction of trie nodes: joining sorted records into a trie, and removing tombstones.
+//! Copy-on-write changes of a trie: joining sorted records, and removing tombstones.
 
+use crate::builder::{Builder, Subtree};
 use crate::encoding::{EncodedRecord, EncodedRecords};
-use crate::key::{FAN_OUT, count_common_digits};
+use crate::key::FAN_OUT;
 use crate::node::{MAX_LEAF_RECORD_COUNT, Node, Path};
 use crate::prefetch::{MAX_PREFETCH_KEY_COUNT, prefetch_paths};
 
-/// Splits sorted `records`, which all start with `path`, by their next digit.
-fn split_records<'a, 'b>(
-    mut records: &'a [EncodedRecord<'b>],
-    path: &Path,
-) -> [&'a [EncodedRecord<'b>]; FAN_OUT] {
-    std::array::from_fn(|digit| {
-        let count =
-            records.partition_point(|record| path.get_next_digit(record.get_key()) <= digit);
-        let part;
-        (part, records) = records.split_at(count);
-        part
-    })
-}
-
-/// Builds the trie of `records`, which have strictly increasing keys.
-pub(crate) fn build_node(records: &[EncodedRecord], buffer: &mut Vec<u8>) -> Node {
-    match records {
-        [] => Node::Empty,
-        [first, .., last] if records.len() > MAX_LEAF_RECORD_COUNT => {
-            let path = Path::new(
-                first.get_key(),
-                count_common_digits(first.get_key(), last.get_key()),
-            );
-            let children = split_records(records, &path).map(|part| build_node(part, buffer));
-            Node::new_branch(path, children, buffer)
-        }
-        _ => {
-            buffer.clear();
-            records
-                .iter()
-                .for_each(|record| buffer.extend_from_slice(record.0));
-            let route_count = records
-                .iter()
-                .filter(|record| record.is_live_route())
-                .count();
-            Node::new_leaf(buffer, records.len(), route_count)
-        }
-    }
-}
-
 /// Joins `records`, which have strictly increasing keys, into a copy of `node`.
 pub(crate) fn join_sorted(node: &Node, records: &[EncodedRecord]) -> Node {
-    join_node(node, records, false, &mut Vec::new())
+    join_node(
+        node,
+        records,
+        &mut Builder::with_capacity(records.len().min(MAX_PREFETCH_KEY_COUNT)),
+    )
 }
 
-fn join_node(
+/// Splits `records` into groups whose paths fit in the cache, and builds one group at a time.
+fn join_node(node: &Node, records: &[EncodedRecord], builder: &mut Builder) -> Node {
+    let root = if records.len() <= MAX_PREFETCH_KEY_COUNT {
+        prefetch_paths(node, records.iter().map(|record| record.get_key()));
+        plan_group(node, records, builder)
+    } else {
+        plan_join(node, records, builder, |child, part, builder| {
+            Subtree::Existing(join_node(child, part, builder))
+        })
+    };
+    builder.build_subtree(root)
+}
+
+fn plan_group(node: &Node, records: &[EncodedRecord], builder: &mut Builder) -> Subtree {
+    plan_join(node, records, builder, plan_group)
+}
+
+fn plan_join(
     node: &Node,
     records: &[EncodedRecord],
-    is_prefetched: bool,
-    buffer: &mut Vec<u8>,
-) -> Node {
-    let (Some(first), Some(last)) = (records.first(), records.last()) else {
-        return node.clone();
+    builder: &mut Builder,
+    join_child: impl Fn(&Node, &[EncodedRecord], &mut Builder) -> Subtree,
+) -> Subtree {
+    let (Node::Branch(branch), Some(first), Some(last)) = (node, records.first(), records.last())
+    else {
+        return join_leaf(node, records, builder);
     };
-    let Node::Branch(branch) = node else {
-        return join_leaf(node, records, buffer);
-    };
-    let fits_in_cache = records.len() <= MAX_PREFETCH_KEY_COUNT;
-    if fits_in_cache && !is_prefetched {
-        prefetch_paths(node, records.iter().map(|record| record.get_key()));
+    let (mut path, mut children) = (branch.path, branch.children.each_ref());
+    let mut digit_count = branch.path.count_matching_digits(first.get_key());
+    if records.len() > 1 {
+        digit_count = digit_count.min(branch.path.count_matching_digits(last.get_key()));
     }
-    let digit_count = branch
-        .path
-        .count_matching_digits(first.get_key())
-        .min(branch.path.count_matching_digits(last.get_key()));
-    let path = Path::new(first.get_key(), digit_count);
-    let mut children = branch.children.each_ref();
     if digit_count < branch.path.get_digit_count() {
+        // A key leaves the branch's path, so the branch gets a new parent.
+        path = Path::new(first.get_key(), digit_count);
         children = [&Node::Empty; FAN_OUT];
         children[path.get_next_digit(&branch.path.get_first_key().0)] = node;
     }
-    let parts = split_records(records, &path);
-    let children = std::array::from_fn(|digit| {
-        join_node(children[digit], parts[digit], fits_in_cache, buffer)
+    let parts = path.split_by_digit(records, |record| record.get_key());
+    let children = std::array::from_fn(|digit| match parts[digit] {
+        [] => Subtree::Existing(children[digit].clone()),
+        part => join_child(children[digit], part, builder),
     });
-    Node::new_branch(path, children, buffer)
+    builder.plan_branch(path, children)
 }
 
 /// Copies each run of unchanged records at once, and reads nothing of them but their keys.
-fn join_leaf(leaf: &Node, records: &[EncodedRecord], buffer: &mut Vec<u8>) -> Node {
+fn join_leaf(leaf: &Node, records: &[EncodedRecord], builder: &mut Builder) -> Subtree {
     if leaf.is_empty() {
-        return build_node(records, buffer);
+        return builder.plan_records(records);
     }
     let (mut record_count, mut route_count) = (leaf.get_record_count(), leaf.get_route_count());
     let mut remainder = leaf.iter_leaf_records();
     let mut is_changed = false;
-    buffer.clear();
+    let buffer = &mut builder.messages;
+    let start = buffer.len();
     for &record in records {
         buffer.extend_from_slice(remainder.skip_below(record));
         match remainder
@@ -112,16 +91,18 @@ fn join_leaf(leaf: &Node, records: &[EncodedRecord], buffer: &mut Vec<u8>) -> No
     }
     buffer.extend_from_slice(remainder.0);
     if !is_changed {
-        leaf.clone()
+        buffer.truncate(start);
+        Subtree::Existing(leaf.clone())
     } else if record_count <= MAX_LEAF_RECORD_COUNT {
-        Node::new_leaf(buffer, record_count, route_count)
+        builder.plan_leaf(start, record_count, route_count)
     } else {
-        build_node(&EncodedRecords(buffer).collect::<Vec<_>>(), &mut Vec::new())
+        let bytes = buffer.split_off(start);
+        builder.plan_records(&EncodedRecords(&bytes).collect::<Vec<_>>())
     }
 }
 
 /// Returns `node` without the tombstones of epochs below `minimum_epoch`.
-pub(crate) fn remove_tombstones(node: &Node, minimum_epoch: u64, buffer: &mut Vec<u8>) -> Node {
+pub(crate) fn remove_tombstones(node: &Node, minimum_epoch: u64, builder: &mut Builder) -> Node {
     if node.get_route_count() == node.get_record_count() {
         return node.clone();
     }
@@ -133,13 +114,13 @@ pub(crate) fn remove_tombstones(node: &Node, minimum_epoch: u64, buffer: &mut Ve
         return if records.len() == node.get_record_count() {
             node.clone()
         } else {
-            build_node(&records, buffer)
+            builder.build_records(&records)
         };
     };
     let children = branch
         .children
         .each_ref()
-        .map(|child| remove_tombstones(child, minimum_epoch, buffer));
+        .map(|child| remove_tombstones(child, minimum_epoch, builder));
     let record_count: usize = children.iter().map(Node::get_record_count).sum();
     if record_count == node.get_record_count() {
         node.clone()
@@ -150,8 +131,9 @@ pub(crate) fn remove_tombstones(node: &Node, minimum_epoch: u64, buffer: &mut Ve
         only_child.clone()
     } else if record_count <= MAX_LEAF_RECORD_COUNT {
         let records: Vec<_> = children.iter().flat_map(Node::iter_leaf_records).collect();
-        build_node(&records, buffer)
+        builder.build_records(&records)
     } else {
-        Node::new_branch(branch.path, children, buffer)
+        let root = builder.plan_branch(branch.path, children.map(Subtree::Existing));
+        builder.build_subtree(root)
     }
 }

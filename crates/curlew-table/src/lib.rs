@@ -2,6 +2,7 @@
 //!
 //! `docs/table-format.md` specifies the hashed bytes and the proof format.
 
+mod builder;
 mod chunk;
 mod compression;
 mod delta;

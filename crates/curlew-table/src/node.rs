@@ -78,6 +78,23 @@ impl Path {
         self.count_matching_digits(key) == self.get_digit_count()
     }
 
+    /// Splits sorted `items`, whose keys all start with this path, by their next digit.
+    #[inline(always)]
+    pub fn split_by_digit<'a, T>(
+        &self,
+        mut items: &'a [T],
+        get_key: impl Fn(&T) -> &[u8],
+    ) -> [&'a [T]; FAN_OUT] {
+        let mut parts = [&items[..0]; FAN_OUT];
+        while let Some((first, rest)) = items.split_first() {
+            let digit = self.get_next_digit(get_key(first));
+            let count =
+                1 + rest.partition_point(|item| self.get_next_digit(get_key(item)) == digit);
+            (parts[digit], items) = items.split_at(count);
+        }
+        parts
+    }
+
     pub fn is_shorter_than(&self, key: &[u8]) -> bool {
         self.get_digit_count() * DIGIT_BITS < key.len() * 8
     }
@@ -97,42 +114,20 @@ pub(crate) struct Branch {
 }
 
 /// Appends the hashed bytes of a branch that precede the hashes of its children.
-pub(crate) fn write_branch_header(output: &mut Vec<u8>, path: &Path, children: &[Node; FAN_OUT]) {
-    let child_bitmap = children
+pub(crate) fn write_branch_header(
+    output: &mut Vec<u8>,
+    path: &Path,
+    is_child_empty: [bool; FAN_OUT],
+) {
+    let child_bitmap = is_child_empty
         .iter()
         .rev()
-        .fold(0, |bitmap, child| bitmap << 1 | u8::from(!child.is_empty()));
+        .fold(0, |bitmap, is_empty| bitmap << 1 | u8::from(!is_empty));
     output.extend_from_slice(&[BRANCH_TAG, path.digit_count, child_bitmap]);
     output.extend_from_slice(&path.digits.0[..(path.get_digit_count() * DIGIT_BITS).div_ceil(8)]);
 }
 
 impl Node {
-    pub fn new_leaf(bytes: &[u8], record_count: usize, route_count: usize) -> Self {
-        let summary = Summary {
-            hash: Hash::compute(bytes),
-            record_count: record_count as u32,
-            route_count: route_count as u32,
-        };
-        Self::Leaf(ThinArc::from_header_and_slice(summary, bytes))
-    }
-
-    pub fn new_branch(path: Path, children: [Node; FAN_OUT], buffer: &mut Vec<u8>) -> Self {
-        buffer.clear();
-        write_branch_header(buffer, &path, &children);
-        let mut summary = Summary::default();
-        for child in children.iter().filter_map(Node::get_summary) {
-            buffer.extend_from_slice(&child.hash.0);
-            summary.record_count += child.record_count;
-            summary.route_count += child.route_count;
-        }
-        summary.hash = Hash::compute(buffer);
-        Self::Branch(Arc::new(Branch {
-            summary,
-            children,
-            path,
-        }))
-    }
-
     pub fn is_empty(&self) -> bool {
         matches!(self, Self::Empty)
     }

@@ -12,6 +12,7 @@ use crate::encoding::{
 };
 use crate::key::{DIGIT_BITS, FAN_OUT, Key, MAX_KEY_BYTES};
 use crate::node::{BRANCH_TAG, MAX_LEAF_RECORD_COUNT, Node, Path, write_branch_header};
+use crate::prefetch::{MAX_PREFETCH_KEY_COUNT, prefetch_paths};
 use crate::prefix::iter_covering_prefixes;
 use crate::{Entry, Error, Hash, Prefix, Result, Table};
 
@@ -45,6 +46,9 @@ impl Table {
     }
 
     pub(crate) fn prove_keys(&self, sorted_keys: &[Key]) -> Proof {
+        for keys in sorted_keys.chunks(MAX_PREFETCH_KEY_COUNT) {
+            prefetch_paths(&self.root, keys.iter().map(|key| key.0.as_slice()));
+        }
         let mut output = Vec::with_capacity(4096);
         output.push(FORMAT_VERSION);
         write_node(&mut output, &self.root, sorted_keys);
@@ -58,7 +62,7 @@ fn write_node(output: &mut Vec<u8>, node: &Node, keys: &[Key]) {
         output.extend_from_slice(&node.get_hash().0);
     } else if let Node::Branch(branch) = node {
         let path = &branch.path;
-        write_branch_header(output, path, &branch.children);
+        write_branch_header(output, path, branch.children.each_ref().map(Node::is_empty));
         // The header alone proves the absence of the keys outside `path`.
         let is_inside = |key: &Key| path.contains_key(&key.0);
         let start = keys.iter().position(is_inside).unwrap_or(0);
@@ -66,11 +70,8 @@ fn write_node(output: &mut Vec<u8>, node: &Node, keys: &[Key]) {
             .iter()
             .rposition(is_inside)
             .map_or(0, |index| index + 1);
-        let mut keys = &keys[start..end];
-        for (digit, child) in branch.children.iter().enumerate() {
-            let child_keys;
-            (child_keys, keys) =
-                keys.split_at(keys.partition_point(|key| path.get_next_digit(&key.0) <= digit));
+        let parts = path.split_by_digit(&keys[start..end], |key| &key.0);
+        for (child, child_keys) in branch.children.iter().zip(parts) {
             if !child.is_empty() {
                 write_node(output, child, child_keys);
             }

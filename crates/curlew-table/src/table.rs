@@ -2,6 +2,7 @@
 
 use std::{fmt, net::IpAddr};
 
+use crate::builder::Builder;
 use crate::delta::{encode_records, sort_records};
 use crate::diff::iter_undominated;
 use crate::encoding::EncodedRecord;
@@ -162,7 +163,7 @@ impl Table {
     #[must_use]
     pub fn remove_tombstones(&self, minimum_epoch: u64) -> Table {
         Table {
-            root: join::remove_tombstones(&self.root, minimum_epoch, &mut Vec::new()),
+            root: join::remove_tombstones(&self.root, minimum_epoch, &mut Builder::default()),
         }
     }
 

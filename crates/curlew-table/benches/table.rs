@@ -8,7 +8,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::path::PathBuf;
 
 use clap::{Parser, ValueEnum};
-use curlew_table::{Delta, Entry, KeyRange, Prefix, Record, Route, Table};
+use curlew_table::{Delta, Entry, KeyRange, LookupIndex, Prefix, Record, Route, Table};
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 use rand::prelude::*;
@@ -131,16 +131,12 @@ impl Workload {
         )
     }
 
-    /// A skewed batch follows Zipf's law with exponent 1, with the ranks scattered over the table.
     fn build_batch(&mut self, record_count: usize, is_skewed: bool) -> Vec<Record> {
         let prefix_count = self.prefixes.len();
         (0..record_count)
             .map(|_| {
                 let index = match is_skewed {
-                    true => {
-                        (prefix_count as f64).powf(self.rng.random()) as usize * 2_654_435_761
-                            % prefix_count
-                    }
+                    true => sample_skewed_index(&mut self.rng, prefix_count),
                     false => self.rng.random_range(0..prefix_count),
                 };
                 self.build_record(index)
@@ -153,6 +149,11 @@ impl Workload {
             .map(|_| *self.prefixes.choose(&mut self.rng).unwrap())
             .collect()
     }
+}
+
+/// Follows Zipf's law with exponent 1, with the ranks scattered over `0..count`.
+fn sample_skewed_index(rng: &mut StdRng, count: usize) -> usize {
+    (count as f64).powf(rng.random()) as usize * 2_654_435_761 % count
 }
 
 /// Returns the result of `operation` and its CPU time in microseconds.
@@ -315,6 +316,42 @@ fn measure_lookups(workload: &mut Workload, table: &Table) {
     println!(
         "longest match in the trie: {:.2} million/s",
         1.0 / lookup_us
+    );
+
+    let initial_bytes = get_resident_bytes();
+    let (mut index, build_us) = measure_cpu(|| LookupIndex::new(table));
+    let entry_bytes = (get_resident_bytes() - initial_bytes) / table.get_entry_count() as f64;
+    let get_next_hop =
+        |result: Option<(Prefix, &Entry)>| Some(result?.1.route.as_ref()?.get_next_hops()[0]);
+    let skewed: Vec<_> = (0..addresses.len())
+        .map(|_| addresses[sample_skewed_index(&mut workload.rng, addresses.len())])
+        .collect();
+    for (name, addresses) in [("uniform", addresses), ("skewed", skewed)] {
+        let single_us = measure_each(addresses.iter(), |&address| {
+            get_next_hop(index.find_longest_match(address))
+        });
+        let group_us = measure_each(addresses.chunks(64), |group| {
+            index
+                .find_longest_matches(group)
+                .for_each(|result| _ = black_box(get_next_hop(result)))
+        });
+        println!(
+            "longest match in the index, {name}: {:.2} million/s, {:.2} in groups of 64",
+            1.0 / single_us,
+            64.0 / group_us
+        );
+    }
+    let update_us: f64 = (0..100)
+        .map(|_| {
+            let table = index
+                .get_table()
+                .join_records(workload.build_batch(400, false));
+            measure_cpu(|| index.set_table(&table)).1 / 40_000.0
+        })
+        .sum();
+    println!(
+        "index: build {:.0} ms, {entry_bytes:.1} resident bytes/entry, {update_us:.2} us/update",
+        build_us / 1e3
     );
 }
 

@@ -9,6 +9,7 @@ use crate::encoding::EncodedRecord;
 use crate::hash::{LANE_COUNT, hash_padded_messages, pad_message};
 use crate::key::{FAN_OUT, count_common_digits};
 use crate::node::{Branch, MAX_LEAF_RECORD_COUNT, Node, Path, Summary, write_branch_header};
+use crate::pool::take_branches;
 
 pub(crate) enum Subtree {
     Existing(Node),
@@ -151,6 +152,8 @@ impl Builder {
     /// Creates `root`, which must contain all planned nodes, and empties the builder.
     pub fn build_subtree(&mut self, root: Subtree) -> Node {
         self.hash_nodes();
+        let mut pooled_branches =
+            take_branches(self.nodes.iter().filter(|node| node.level > 0).count());
         let mut built_nodes = Vec::with_capacity(self.nodes.len());
         let take_node = |subtree, built_nodes: &mut Vec<Node>| match subtree {
             Subtree::Existing(node) => node,
@@ -170,11 +173,18 @@ impl Builder {
                 )),
                 Content::Branch { path, children } => {
                     let children = children.map(|child| take_node(child, &mut built_nodes));
-                    Node::Branch(Arc::new(Branch {
+                    let branch = Branch {
                         summary,
                         children,
                         path,
-                    }))
+                    };
+                    Node::Branch(match pooled_branches.pop() {
+                        Some(mut allocation) => {
+                            *allocation = branch;
+                            allocation.shareable()
+                        }
+                        None => Arc::new(branch),
+                    })
                 }
             };
             built_nodes.push(node);

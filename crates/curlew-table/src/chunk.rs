@@ -21,9 +21,9 @@ pub const MAX_CHUNK_RECORD_COUNT: usize = 8192;
 pub const MAX_CHUNK_BYTES: usize = 2 << 20;
 const MAX_SEGMENT_RECORD_COUNT: usize = 64;
 /// The largest number of fingerprints in a query.
-const MAX_FINGERPRINT_COUNT: usize = 1024;
+const MAX_FINGERPRINT_COUNT: usize = 2048;
 
-/// A differing segment matches one of a query's fingerprints with probability 2^-38. The chunk then
+/// A differing segment matches one of a query's fingerprints with probability 2^-37. The chunk then
 /// fails verification, and a query with another salt succeeds.
 type Fingerprint = [u8; 6];
 

@@ -10,6 +10,8 @@ use crate::{BootRecord, Entry, Error, Height, MAX_NEXT_HOP_COUNT, Prefix, Record
 
 /// The size of a record with an IPv6 key, the largest integers and 8 IPv6 next hops.
 pub(crate) const MAX_RECORD_BYTES: usize = 1 + 18 + 9 + 9 + 5 + 3 + 128 + 5;
+/// The size of a tombstone with one-byte integers.
+const MIN_VALUE_BYTES: usize = 4;
 /// The largest integer that is encoded as one byte.
 const MAX_SHORT_INTEGER: u8 = 247;
 /// The `family_bits` of an entry without next hops.
@@ -189,6 +191,15 @@ impl<'a> Reader<'a> {
         Route::new(&next_hops[..next_hop_count], metric).map(Some)
     }
 
+    /// Skips one record, and checks only that its size has room for its key and a value.
+    pub fn skip_record(&mut self) -> Result<()> {
+        let size = usize::from(self.read_byte()?);
+        let mut body = Reader(self.read_bytes(size.saturating_sub(1))?);
+        let kind = body.read_limited_integer("key kind", BOOT_KIND.into())?;
+        body.read_bytes(KEY_SIZES[kind] - 1 + MIN_VALUE_BYTES)
+            .map(drop)
+    }
+
     /// Reads one record, and refuses every encoding but the canonical one.
     pub fn read_record(&mut self) -> Result<Record> {
         let size = usize::from(self.read_byte()?);
@@ -260,6 +271,21 @@ impl<'a> EncodedRecord<'a> {
 
     pub fn get_key(self) -> &'a [u8] {
         &self.0[1..][..KEY_SIZES[usize::from(self.get_kind())]]
+    }
+
+    /// Returns `None` for a boot record.
+    #[inline(always)]
+    pub fn get_prefix(self) -> Option<Prefix> {
+        let (&length, address) = self.get_key()[1..].split_last()?;
+        let bits = match self.get_kind() {
+            IPV4_KIND => u128::from(u32::from_be_bytes(address.try_into().ok()?)) << 96,
+            _ => u128::from_be_bytes(address.try_into().ok()?),
+        };
+        Some(Prefix::from_bits(
+            self.get_kind() == IPV6_KIND,
+            bits,
+            length,
+        ))
     }
 
     pub fn to_key(self) -> Key {

@@ -8,6 +8,7 @@ use triomphe::{Arc, ThinArc};
 use crate::Hash;
 use crate::encoding::{EncodedRecord, EncodedRecords};
 use crate::key::{BOOT_KIND, DIGIT_BITS, FAN_OUT, Key, KeyRange, count_common_digits, get_digit};
+use crate::prefetch::{prefetch_node, prefetch_records};
 
 pub(crate) const MAX_LEAF_RECORD_COUNT: usize = 32;
 /// The first hashed byte of a branch. That of a leaf is a record's size, which is never 0.
@@ -180,12 +181,20 @@ impl Node {
         }
     }
 
-    pub fn find_record(&self, key: &Key) -> Option<EncodedRecord<'_>> {
-        let mut node = self;
+    /// Returns the only leaf that can hold `key`, and the number of leading digits that select it.
+    pub fn find_leaf(&self, key: &Key) -> (&Node, usize) {
+        let (mut node, mut digit_count) = (self, 0);
         while let Self::Branch(branch) = node {
             node = &branch.children[branch.path.get_next_digit(&key.0)];
+            digit_count = branch.path.get_digit_count() + 1;
+            prefetch_node(node, size_of::<Branch>());
         }
-        node.iter_leaf_records().find(|record| {
+        prefetch_records(node);
+        (node, digit_count)
+    }
+
+    pub fn find_record(&self, key: &Key) -> Option<EncodedRecord<'_>> {
+        self.find_leaf(key).0.iter_leaf_records().find(|record| {
             record.get_key_head() == key.get_head() && record.get_key() == key.get_bytes()
         })
     }

@@ -1,19 +1,13 @@
 //! Breadth-first traversals that overlap cache misses.
 //!
 //! A depth-first traversal of a large trie waits for one miss at a time. See
-//! `journal/011-join-speed.md` for the measured gain of each function here.
-
-use std::collections::VecDeque;
-
-use triomphe::{Arc, UniqueArc};
+//! `journal/011-join-speed.md` for the measured gain of prefetching.
 
 use crate::node::{Branch, Node};
 
 const CACHE_LINE_BYTES: usize = 64;
 /// The paths of this many keys fit in a level 2 cache.
 pub(crate) const MAX_PREFETCH_KEY_COUNT: usize = 128;
-/// The number of queued nodes that [`release_node`] prefetches.
-const RELEASE_DISTANCE: usize = 32;
 
 fn prefetch_line(_address: *const u8) {
     #[cfg(target_arch = "x86_64")]
@@ -34,15 +28,25 @@ fn prefetch_bytes(address: *const u8, size: usize) {
     prefetch_line(address.wrapping_add(size).wrapping_sub(1));
 }
 
+pub(crate) fn prefetch_value<T>(value: &T) {
+    prefetch_bytes(std::ptr::from_ref(value).cast(), size_of::<T>());
+}
+
 /// Prefetches the reference count of `node` and the next `size` bytes.
 #[inline(always)]
-fn prefetch_node(node: &Node, size: usize) {
+pub(crate) fn prefetch_node(node: &Node, size: usize) {
     let address = match node {
         Node::Empty => return,
         Node::Leaf(leaf) => leaf.heap_ptr(),
         Node::Branch(branch) => branch.heap_ptr(),
     };
     prefetch_bytes(address.cast(), size_of::<usize>() + size);
+}
+
+pub(crate) fn prefetch_records(node: &Node) {
+    if let Node::Leaf(leaf) = node {
+        prefetch_bytes(leaf.slice.as_ptr(), leaf.slice.len());
+    }
 }
 
 /// Prefetches the nodes from `root` to the leaf of each of `keys`, and their siblings' summaries.
@@ -60,32 +64,9 @@ pub(crate) fn prefetch_paths<'a>(root: &Node, keys: impl Iterator<Item = &'a [u8
                 true
             }
             _ => {
-                let records = node.iter_leaf_records().0;
-                prefetch_bytes(records.as_ptr(), records.len());
+                prefetch_records(node);
                 false
             }
         });
-    }
-}
-
-/// Equals `drop(root)`.
-pub(crate) fn release_node(root: Node) {
-    let mut queue = VecDeque::new();
-    let mut next_node = Some(root);
-    while let Some(node) = next_node {
-        if let Node::Branch(branch) = node
-            && let Some(branch) = Arc::into_unique(branch)
-        {
-            for child in UniqueArc::into_inner(branch).children {
-                if queue.len() <= RELEASE_DISTANCE {
-                    prefetch_node(&child, CACHE_LINE_BYTES);
-                }
-                queue.push_back(child);
-            }
-        }
-        next_node = queue.pop_front();
-        if let Some(node) = queue.get(RELEASE_DISTANCE) {
-            prefetch_node(node, CACHE_LINE_BYTES);
-        }
     }
 }

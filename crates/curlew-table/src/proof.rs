@@ -6,15 +6,12 @@ use std::{fmt, net::IpAddr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::encoding::{
-    EncodedRecord, EncodedRecords, MAX_RECORD_BYTES, Reader, check_encoding, validate_records,
-    write_integer,
-};
+use crate::encoding::{EncodedRecord, MAX_RECORD_BYTES, Reader, check_encoding, write_integer};
 use crate::key::{DIGIT_BITS, FAN_OUT, Key, MAX_KEY_BYTES};
 use crate::node::{BRANCH_TAG, MAX_LEAF_RECORD_COUNT, Node, Path, write_branch_header};
 use crate::prefetch::{MAX_PREFETCH_KEY_COUNT, prefetch_paths};
 use crate::prefix::iter_covering_prefixes;
-use crate::{Entry, Error, Hash, Prefix, Result, Table};
+use crate::{Entry, Error, Hash, Prefix, Record, Result, Table};
 
 const FORMAT_VERSION: u8 = 1;
 const LEAF_TAG: u8 = 1;
@@ -110,15 +107,6 @@ impl Proof {
                 expected_root: *root,
             });
         }
-        // The caller may not have authenticated `root` yet, so the records are still untrusted.
-        proof
-            .record_offsets
-            .reserve(validate_records(&proof.records)?);
-        let mut offset = 0;
-        for record in EncodedRecords(&proof.records) {
-            proof.record_offsets.push(offset);
-            offset += record.0.len();
-        }
         Ok(proof)
     }
 }
@@ -126,6 +114,7 @@ impl Proof {
 /// The part of a table that a proof reveals: every key outside its pruned subtrees.
 #[derive(Clone)]
 pub struct VerifiedProof {
+    /// Only the sizes are validated, because the caller may not have authenticated the root yet.
     pub(crate) records: Vec<u8>,
     record_offsets: Vec<usize>,
     /// Disjoint and in key order.
@@ -149,9 +138,10 @@ impl VerifiedProof {
                 let records = reader.read_bytes(size)?;
                 // Whole records only: the hashed bytes of a branch must not pass as a leaf.
                 let mut remainder = Reader(records);
-                while let Some(&record_size) = remainder.0.first() {
-                    check_encoding(record_size != BRANCH_TAG, "record size", 0, "at least 11")?;
-                    remainder.read_bytes(record_size.into())?;
+                while !remainder.0.is_empty() {
+                    self.record_offsets
+                        .push(self.records.len() + size - remainder.0.len());
+                    remainder.skip_record()?;
                 }
                 self.records.extend_from_slice(records);
                 Ok(Hash::compute(records))
@@ -215,10 +205,13 @@ impl VerifiedProof {
         let index = self
             .record_offsets
             .binary_search_by_key(&key.get_bytes(), |&offset| get_record(offset).get_key());
-        Ok(index
-            .ok()
-            .and_then(|index| get_record(self.record_offsets[index]).decode_entry())
-            .map(|(_, entry)| entry))
+        let Ok(index) = index else {
+            return Ok(None);
+        };
+        match Reader(get_record(self.record_offsets[index]).0).read_record()? {
+            Record::Route(_, entry) => Ok(Some(entry)),
+            Record::Boot(..) => Ok(None),
+        }
     }
 
     /// Returns `None` if it is proven that no route contains `address`, and an error if the proof

@@ -15,7 +15,7 @@ pub type NodeKey = [u8; 32];
 /// An ordered list of 1 to [`MAX_NEXT_HOP_COUNT`] next hops of either family, and a metric.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize)]
 pub struct Route {
-    next_hops: Arc<[IpAddr]>,
+    pub(crate) next_hops: Arc<[IpAddr]>,
     metric: u32,
 }
 

@@ -6,10 +6,10 @@ use crate::builder::Builder;
 use crate::delta::{encode_records, sort_records};
 use crate::diff::iter_undominated;
 use crate::encoding::EncodedRecord;
-use crate::key::Key;
+use crate::key::{DIGIT_BITS, Key};
 use crate::node::Node;
-use crate::prefetch::release_node;
-use crate::prefix::iter_covering_prefixes;
+use crate::pool::release_node;
+use crate::prefix::{build_mask, get_address_bits};
 use crate::{BootRecord, Delta, Entry, Hash, KeyRange, NodeKey, Prefix, Record, Route, join};
 
 /// A longer input is joined in batches of this many records, which bounds temporary memory.
@@ -66,10 +66,28 @@ impl Table {
 
     /// Returns the most specific prefix that contains `address` and has a route.
     pub fn find_longest_match(&self, address: IpAddr) -> Option<(Prefix, Entry)> {
-        iter_covering_prefixes(address)
-            .filter_map(|prefix| self.root.find_record(&Key::from_prefix(&prefix)))
-            .find(|record| record.is_live_route())?
-            .decode_entry()
+        let mut max_length = Prefix::from(address).get_length();
+        loop {
+            let bits = get_address_bits(address);
+            let key = Key::from_prefix(&Prefix::from_bits(address.is_ipv6(), bits, max_length));
+            let (leaf, digit_count) = self.root.find_leaf(&key);
+            // A shorter prefix is in the same leaf if it keeps all set bits that selected the leaf.
+            let bit_count = (digit_count * DIGIT_BITS).saturating_sub(8);
+            let min_length = if bit_count <= max_length.into() {
+                128 - (bits & build_mask(bit_count as u8)).trailing_zeros() as u8
+            } else {
+                max_length
+            };
+            let matches = leaf.iter_leaf_records().filter(|record| {
+                record.get_prefix().is_some_and(|prefix| {
+                    prefix.contains_address(address) && prefix.get_length() >= min_length
+                }) && record.is_live_route()
+            });
+            if let Some(record) = matches.last() {
+                return record.decode_entry();
+            }
+            max_length = min_length.checked_sub(1)?;
+        }
     }
 
     /// Returns all records in key order.

@@ -1,6 +1,6 @@
 use std::net::{IpAddr, Ipv6Addr};
 
-use curlew_table::{Delta, Prefix, Record, Table};
+use curlew_table::{Delta, LookupIndex, Prefix, Record, Table};
 use proptest::{collection::vec, prelude::*};
 
 use crate::model::*;
@@ -72,6 +72,24 @@ proptest! {
         prop_assert_eq!(delta.len(), expected.len());
         prop_assert_eq!(delta.iter().collect::<Vec<_>>(), expected);
         prop_assert_eq!(older.join_delta(&delta), older.join_records(records[1].clone()));
+    }
+
+    #[test]
+    fn lookup_index_follows_growing_and_replaced_tables(
+        records in vec(build_records_strategy(), 2),
+        addresses in vec(build_strategy(generate_address), 100),
+    ) {
+        let mut index = LookupIndex::default();
+        for records in [&records[0], &records.concat(), &records[1]] {
+            let (table, model) = (build_table(records), Model::new(records));
+            index.set_table(&table);
+            for &address in &addresses {
+                let actual = index.find_longest_match(address);
+                let actual = actual.map(|(prefix, entry)| (prefix, entry.clone()));
+                prop_assert_eq!(&actual, &model.find_longest_match(address));
+                prop_assert_eq!(actual, table.find_longest_match(address));
+            }
+        }
     }
 
     #[test]

@@ -103,3 +103,30 @@ fn refuse_unbounded_nesting_and_unknown_version() {
         .unwrap_err();
     assert_eq!(error.to_string(), "proof format_version is 9, expected 1");
 }
+
+/// The vectors of `docs/table-format.md`, which were computed without this crate.
+#[test]
+fn match_documented_vectors() {
+    let build_prefix = |octet| format!("10.{octet}.0.0/16").parse().unwrap();
+    let records: Vec<_> = (0..=32)
+        .map(|octet| build_announcement(build_prefix(octet), 1000))
+        .collect();
+    assert_eq!(
+        build_table(&records[..1]).get_root().to_string(),
+        "019e58dff14cdb3cffe5787ab6792a4684604c62226a0c4647754461511f0a1c"
+    );
+    let table = build_table(&records);
+    assert_eq!(
+        table.get_root().to_string(),
+        "74df9425a3889460edec18b3acde18b848ff943d5a4f8666d09f2058d00c1fbb"
+    );
+    assert_eq!(
+        hex::encode(table.prove_prefixes([build_prefix(32)]).get_bytes()),
+        concat!(
+            "01000907000a00",
+            "02ff00e97445ffb05e2b8848eca83f4e8242383d6c7fb136237e1b2eff72e568ec",
+            "02201576539d0ea29c5715563fe9134c55b4076d6eea6e80020e26b8b9e22e1a68",
+            "011212000a2000001001f903e80702c00002010a"
+        )
+    );
+}

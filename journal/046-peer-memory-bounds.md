@@ -13,11 +13,15 @@
 
 **Receiving.** The mesh reads all stream data at once and out of order, so QUIC buffers nothing and incomplete messages are counted exactly, gaps included.
 A peer's window closes when 3 MiB of its messages wait for the protocol thread. That is the backpressure that an honest sender meets. Each peer has 64 KiB
-reserved, the proposer 8 MiB, and all share 8 MiB more. Past that, one peer loses its backlog and gets a 32 KiB window until it has not filled it for 5 s.
+reserved, the proposer 8 MiB, and all share 8 MiB more. Past that, one peer loses its backlog and gets a 32 KiB window for 250 ms, doubling up to 16 s.
 39 peers can hold 8 MiB + 39 × 64 KiB = 10.4 MiB.
 
 The evicted peer is the one with the highest usage averaged over about 8 s. Evicting the longest queue, as fq_codel does, is wrong here: 39 attackers at
 256 KiB each would make every honest 1 MiB message the victim.
+
+**A first version failed.** It kept a peer throttled until the peer had not filled its small window for 5 s. An import on 16 nodes at a load average near 50 evicted 184
+messages of honest peers, which made me reread the rule: any single 32 KiB batch fills that window, so an honest aggregator would stay throttled for as long as the load lasted.
+Only another eviction prolongs a throttle now, and the proposer is exempt.
 
 quinn adds credit on each window increase without cancelling the debt of earlier decreases. A window that followed the queue length in steps would gain
 credit whenever the queue oscillated around a step, so a closed window reopens only when the queue is empty.

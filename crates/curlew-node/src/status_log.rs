@@ -10,14 +10,6 @@ pub(crate) fn log_status_changes(shared: &Shared, previous: &Status, current: &S
     if current.role != previous.role {
         info!(role = ?current.role, %height, "role changed");
     }
-    if (current.term, current.proposer) != (previous.term, previous.proposer) {
-        info!(
-            term = current.term,
-            proposer = current.proposer,
-            last_complaint = previous.complaint,
-            "entered term"
-        );
-    }
     let has_quorum = |status| shared.get_quorum_margin(status) >= 0;
     let (reachable_count, quorum) = (current.reachable.len(), shared.cluster.get_quorum());
     match (has_quorum(previous), has_quorum(current)) {
@@ -29,14 +21,5 @@ pub(crate) fn log_status_changes(shared: &Shared, previous: &Status, current: &S
         (None, Some(_)) => info!(%height, "catch-up started"),
         (Some(_), None) => info!(%height, "catch-up finished"),
         _ => {}
-    }
-    for node in current.evidence.iter().map(|evidence| evidence.get_node()) {
-        if previous
-            .evidence
-            .iter()
-            .all(|evidence| evidence.get_node() != node)
-        {
-            warn!(peer = node, "peer signed conflicting messages");
-        }
     }
 }

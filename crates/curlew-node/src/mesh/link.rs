@@ -26,6 +26,9 @@ const DOWN_TIMEOUT: Duration = Duration::from_millis(1000);
 /// or a one-way cut inflate it, which would slow pacing and retransmission long afterwards.
 const MAX_ROUND_TRIP_INFLATION: Duration = Duration::from_millis(100);
 
+/// Of the 25 ms acknowledgment delay, the first 5 ms are left for a reply to carry it.
+const ACK_TIMER_SLACK: Duration = Duration::from_millis(20);
+
 /// A link that probes have resumed this often without any QUIC acknowledgment is dialed anew.
 const MAX_FAILURE_COUNT: u32 = 3;
 
@@ -79,6 +82,18 @@ impl Link {
 
     pub fn is_up(&self) -> bool {
         self.is_up
+    }
+
+    /// How early the connection's timer may fire. With nothing in flight it can only be a delayed
+    /// acknowledgment, which then shares a wake-up with other work.
+    pub fn get_timer_slack(&self) -> Duration {
+        let is_idle =
+            self.is_up && self.pinged_at.is_none() && self.outbox.get_oldest_time().is_none();
+        if is_idle {
+            ACK_TIMER_SLACK
+        } else {
+            Duration::ZERO
+        }
     }
 
     /// Returns whether the message was accepted. After a cut the two ends come up at different

@@ -24,8 +24,10 @@ pub(super) const SHARED_BYTES: usize = 8 << 20;
 /// much is held.
 const THROTTLED_WINDOW_BYTES: u32 = RESERVED_BYTES as u32 / 2;
 
-/// A peer stays throttled until it has not filled its window for this long.
-const THROTTLE_DURATION: Duration = Duration::from_secs(5);
+/// The first throttle is short, since an honest peer can be evicted while this node is overloaded.
+/// The duration doubles with each eviction, until none has occurred for `MAX_THROTTLE_DURATION`.
+const MIN_THROTTLE_DURATION: Duration = Duration::from_millis(250);
+const MAX_THROTTLE_DURATION: Duration = Duration::from_secs(16);
 
 /// Fraction of the average usage that each sample replaces: about 8 s of history.
 const USAGE_DECAY: f64 = 1.0 / 64.0;
@@ -35,6 +37,7 @@ const USAGE_DECAY: f64 = 1.0 / 64.0;
 pub(super) struct ReceiveBudget {
     average_usage_bytes: f64,
     throttled_until: Option<Instant>,
+    throttle_duration: Duration,
     is_window_closed: bool,
 }
 
@@ -45,14 +48,22 @@ impl ReceiveBudget {
     }
 
     pub fn throttle_peer(&mut self, now: Instant) {
-        self.throttled_until = Some(now + THROTTLE_DURATION);
+        self.throttle_duration = match self.throttled_until {
+            // Credit from before the throttle causes further evictions.
+            Some(time) if now < time => return,
+            Some(time) if now < time + MAX_THROTTLE_DURATION => {
+                MAX_THROTTLE_DURATION.min(self.throttle_duration * 2)
+            }
+            _ => MIN_THROTTLE_DURATION,
+        };
+        self.throttled_until = Some(now + self.throttle_duration);
     }
 
     /// Returns the flow-control window for a peer with `queued_bytes` of unprocessed messages.
     ///
     /// Each reopening grants a whole window of credit, so it waits until the queue is empty.
-    pub fn update_window(&mut self, queued_bytes: usize, now: Instant) -> u32 {
-        let is_throttled = self.throttled_until.is_some_and(|time| now < time);
+    pub fn update_window(&mut self, queued_bytes: usize, is_proposer: bool, now: Instant) -> u32 {
+        let is_throttled = !is_proposer && self.throttled_until.is_some_and(|time| now < time);
         let window_bytes = if is_throttled {
             THROTTLED_WINDOW_BYTES
         } else {
@@ -60,13 +71,11 @@ impl ReceiveBudget {
         };
         self.is_window_closed =
             queued_bytes >= window_bytes as usize || self.is_window_closed && queued_bytes > 0;
-        if !self.is_window_closed {
-            return window_bytes;
+        if self.is_window_closed {
+            0
+        } else {
+            window_bytes
         }
-        if is_throttled {
-            self.throttle_peer(now);
-        }
-        0
     }
 
     pub fn is_window_closed(&self) -> bool {
@@ -116,19 +125,38 @@ mod tests {
     }
 
     #[test]
-    fn keep_throttle_while_peer_fills_its_window() {
+    fn reopen_window_only_when_queue_is_empty() {
+        let mut budget = ReceiveBudget::default();
+        let windows = [1, RECEIVE_WINDOW_BYTES as usize, 1, 0]
+            .map(|queued_bytes| budget.update_window(queued_bytes, false, Instant::now()));
+        assert_eq!(windows, [RECEIVE_WINDOW_BYTES, 0, 0, RECEIVE_WINDOW_BYTES]);
+    }
+
+    #[test]
+    fn prolong_throttle_only_after_another_eviction() {
         let start = Instant::now();
+        let get_time = |period_count| start + MIN_THROTTLE_DURATION * period_count;
         let mut budget = ReceiveBudget::default();
         budget.throttle_peer(start);
-        let now = start + THROTTLE_DURATION / 2;
-        assert_eq!(budget.update_window(RESERVED_BYTES, now), 0);
-        assert_eq!(budget.update_window(1, now), 0);
         assert_eq!(
-            budget.update_window(0, start + THROTTLE_DURATION),
+            budget.update_window(100_000, false, get_time(1) - Duration::from_millis(1)),
+            0
+        );
+        assert_eq!(
+            budget.update_window(0, false, get_time(1)),
+            RECEIVE_WINDOW_BYTES
+        );
+        budget.throttle_peer(get_time(1));
+        assert_eq!(
+            budget.update_window(0, false, get_time(2)),
             THROTTLED_WINDOW_BYTES
         );
         assert_eq!(
-            budget.update_window(0, now + THROTTLE_DURATION),
+            budget.update_window(0, true, get_time(2)),
+            RECEIVE_WINDOW_BYTES
+        );
+        assert_eq!(
+            budget.update_window(0, false, get_time(3)),
             RECEIVE_WINDOW_BYTES
         );
     }

@@ -6,8 +6,12 @@ use std::time::Instant;
 
 use curlew_protocol::{Event, MAX_MESSAGE_BYTES};
 use curlew_types::genesis::{Spec, generate_cluster};
+use quinn_proto::{DatagramEvent, Dir};
 
+use super::endpoint::{Endpoint, QuicConnection};
+use super::quic_config::QuicConfig;
 use super::receive_budget::{RESERVED_BYTES, SHARED_BYTES};
+use super::socket::{ReceiveBatch, Socket};
 use super::*;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -310,4 +314,62 @@ fn evict_flood_of_empty_messages() {
         receiver.metrics.received.dropped_messages.get() > 0
     });
     exchange_messages(&mut nodes);
+}
+
+#[test]
+fn evict_streams_that_never_finish() {
+    const STREAM_BYTES: usize = 100_000;
+    let network = Network::new();
+    let receiver = network.start_node(1);
+    let config = QuicConfig::new(network.cluster.clone(), &network.keys[0]).unwrap();
+    let socket = network.node_sockets[0].try_clone().unwrap();
+    let (socket, _waker) = Socket::new(socket, Arc::new(Metrics::new())).unwrap();
+    let mut endpoint = Endpoint {
+        quic: config.build_endpoint().unwrap(),
+        socket,
+        buffer: Vec::new(),
+    };
+    let (client, address) = (
+        config.build_client_config(1).unwrap(),
+        network.cluster.get_node(1).peer_address,
+    );
+    let mut quic = QuicConnection::from(
+        endpoint
+            .quic
+            .connect(Instant::now(), client, address, "curlew")
+            .unwrap(),
+    );
+    let mut batch = ReceiveBatch::new();
+    let mut stream = None;
+    wait_until(|| {
+        let now = Instant::now();
+        endpoint.socket.receive_batch(&mut batch).unwrap();
+        for (metadata, datagram) in batch.iter_datagrams() {
+            let event = endpoint.quic.handle(
+                now,
+                metadata.addr,
+                None,
+                None,
+                datagram.into(),
+                &mut Vec::new(),
+            );
+            if let Some(DatagramEvent::ConnectionEvent(_, event)) = event {
+                quic.connection.handle_event(event);
+            }
+        }
+        quic.connection.handle_timeout(now);
+        stream = stream.or_else(|| quic.connection.streams().open(Dir::Uni));
+        stream.take_if(|id| {
+            quic.connection
+                .send_stream(*id)
+                .write(&[0; STREAM_BYTES])
+                .is_ok()
+        });
+        endpoint.flush_connection(&mut quic, now);
+        assert!(
+            receiver.metrics.received.queued_bytes.get() as usize <= SHARED_BYTES + RESERVED_BYTES
+        );
+        receiver.metrics.received.dropped_messages.get() > 0
+    });
+    assert_eq!(receiver.metrics.received.messages.get(), 0);
 }

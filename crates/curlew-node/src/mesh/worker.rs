@@ -29,6 +29,10 @@ use crate::metrics::Metrics;
 /// Interval of liveness checks and probes.
 const TICK_INTERVAL: Duration = Duration::from_millis(125);
 
+/// A tick waits for up to this many receive batches. After this node was paused, the
+/// acknowledgments that keep its links up are still in the socket.
+const MAX_TICK_DEFERRAL_COUNT: usize = 256;
+
 /// How often a peer with a closed flow-control window is checked for an empty queue.
 const CLOSED_WINDOW_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -38,6 +42,22 @@ const MAX_TOTAL_BULK_BYTES: usize = 8 << 20;
 /// Ban for a peer that violates the stream format.
 const VIOLATION_BAN_DURATION: Duration = Duration::from_secs(10);
 
+/// A timer that fires at `latest`, or from `earliest` on if the thread is awake anyway.
+#[derive(Clone, Copy)]
+struct Deadline {
+    earliest: Instant,
+    latest: Instant,
+}
+
+impl Deadline {
+    fn new(latest: Instant, slack: Duration) -> Self {
+        Self {
+            earliest: latest - slack,
+            latest,
+        }
+    }
+}
+
 pub(super) struct Worker {
     config: QuicConfig,
     endpoint: Endpoint,
@@ -46,7 +66,7 @@ pub(super) struct Worker {
     peers: Vec<Peer>,
     peers_by_handle: BTreeMap<ConnectionHandle, NodeIndex>,
     /// Each peer's next timer.
-    deadlines: Vec<Option<Instant>>,
+    deadlines: Vec<Option<Deadline>>,
     /// Each peer's memory in incomplete messages.
     buffered_bytes: Vec<usize>,
     /// Peers whose link has unprocessed input or unsent output.
@@ -100,12 +120,13 @@ impl Worker {
     pub fn run(mut self) -> Result<(), Error> {
         let mut batch = ReceiveBatch::new();
         let mut next_tick_at = Instant::now();
+        let mut deferral_count = 0;
         loop {
             let timers = self
                 .deadlines
                 .iter()
                 .flatten()
-                .copied()
+                .map(|deadline| deadline.latest)
                 .chain(self.handshakes.get_deadline());
             let deadline = timers.fold(next_tick_at, Instant::min);
             // Readiness is edge-triggered, so the socket must be drained before the next wait.
@@ -132,7 +153,10 @@ impl Worker {
                 self.install_link(quic, now);
             }
             self.poll_links(now);
-            if now >= next_tick_at {
+            if now >= next_tick_at && batch.is_full() && deferral_count < MAX_TICK_DEFERRAL_COUNT {
+                deferral_count += 1;
+            } else if now >= next_tick_at {
+                deferral_count = 0;
                 next_tick_at = now + TICK_INTERVAL;
                 self.handle_tick(now);
                 self.poll_links(now);
@@ -306,7 +330,7 @@ impl Worker {
     fn poll_links(&mut self, now: Instant) {
         let mut due_peers = std::mem::take(&mut self.dirty_peers);
         for (index, deadline) in (0..).zip(&self.deadlines) {
-            if deadline.is_some_and(|time| time <= now) {
+            if deadline.is_some_and(|deadline| deadline.earliest <= now) {
                 due_peers.insert(index);
             }
         }
@@ -335,19 +359,26 @@ impl Worker {
         else {
             return Ok(());
         };
-        link.quic.connection.handle_timeout(now);
+        let timer_time = now + link.get_timer_slack();
+        link.quic.connection.handle_timeout(timer_time);
         link.process_events(now, |class, bytes| {
             self.metrics.received.messages.inc();
             self.inbox.push_message(index, class, bytes);
         })?;
         self.buffered_bytes[usize::from(index)] = link.reassembly.get_buffered_bytes();
-        let window_bytes = budget.update_window(self.inbox.get_queued_bytes(index), now);
+        let is_proposer = self.inbox.get_proposer() == Some(index);
+        let window_bytes =
+            budget.update_window(self.inbox.get_queued_bytes(index), is_proposer, now);
         link.quic.connection.set_receive_window(window_bytes.into());
         let timer = self.endpoint.flush_connection(&mut link.quic, now);
-        let window_check = budget
-            .is_window_closed()
-            .then(|| now + CLOSED_WINDOW_POLL_INTERVAL);
-        self.deadlines[usize::from(index)] = timer.into_iter().chain(window_check).min();
+        self.deadlines[usize::from(index)] = if budget.is_window_closed() {
+            let time = timer
+                .into_iter()
+                .fold(now + CLOSED_WINDOW_POLL_INTERVAL, Instant::min);
+            Some(Deadline::new(time, Duration::ZERO))
+        } else {
+            timer.map(|time| Deadline::new(time, link.get_timer_slack()))
+        };
         Ok(())
     }
 
@@ -401,7 +432,7 @@ impl Worker {
             if let Some(link) = &mut peer.link {
                 dropped_count += link.reassembly.discard_messages(&mut link.quic.connection);
                 self.buffered_bytes[usize::from(index)] = 0;
-                self.deadlines[usize::from(index)] = Some(now);
+                self.deadlines[usize::from(index)] = Some(Deadline::new(now, Duration::ZERO));
             }
             peer.budget.throttle_peer(now);
             self.metrics.received.dropped_messages.inc_by(dropped_count);

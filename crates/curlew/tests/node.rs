@@ -1,0 +1,232 @@
+//! Admission, HTTP endpoints and start-up errors of real node processes.
+
+use std::io::{Read, Write};
+use std::net::{IpAddr, TcpStream};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use curlew_client::Connector;
+use curlew_client::proto::SubmitRequest;
+use curlew_client::proto::updates_client::UpdatesClient;
+use curlew_table::{Prefix, Route, Update};
+use curlew_testnet::{
+    DiskState, Fault, PortBlock, RegionRef, StartOptions, Supervisor, Testnet, TestnetSpec,
+    reserve_port_block,
+};
+use curlew_types::{MAX_REQUEST_UPDATE_COUNT, OperatorKey, sign_request};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tonic::Code;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_curlew");
+const TIMEOUT: Duration = Duration::from_secs(120);
+
+#[track_caller]
+fn wait_until(mut condition: impl FnMut() -> bool) {
+    let started_at = Instant::now();
+    while !condition() {
+        assert!(started_at.elapsed() < TIMEOUT, "timeout after {TIMEOUT:?}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// Four nodes whose operators may submit one update per second. All calls go to node 0.
+struct Fixture {
+    _supervisor: Supervisor,
+    testnet: Testnet,
+    directory: TempDir,
+    _ports: PortBlock,
+}
+
+impl Fixture {
+    fn start() -> Self {
+        let (directory, ports) = (tempfile::tempdir().unwrap(), reserve_port_block().unwrap());
+        let spec = TestnetSpec {
+            operator_count: 2,
+            max_updates_per_second: 1,
+            ..TestnetSpec::new(4, ports.get_base_port())
+        };
+        let testnet = Testnet::create(directory.path(), &spec).unwrap();
+        let supervisor = testnet.start(&StartOptions::new(PROGRAM)).unwrap();
+        testnet.wait_until_ready(TIMEOUT).unwrap();
+        Self {
+            _supervisor: supervisor,
+            testnet,
+            directory,
+            _ports: ports,
+        }
+    }
+
+    /// Signs announcements of the first `update_count` host routes of 10.0.0.0/16.
+    fn sign_updates(&self, key: &OperatorKey, update_count: usize, version: u64) -> Vec<u8> {
+        let route = Route::new(&[[192, 0, 2, 1].into()], 5).unwrap();
+        let build_update = |index: usize| Update {
+            prefix: Prefix::from(IpAddr::from([10, 0, (index >> 8) as u8, index as u8])),
+            version,
+            route: Some(route.clone()),
+        };
+        let updates: Vec<_> = (0..update_count).map(build_update).collect();
+        sign_request(self.testnet.get_cluster(), key, &updates)
+            .unwrap()
+            .get_bytes()
+            .to_vec()
+    }
+
+    fn submit_bytes(&self, bytes: &[u8]) -> Code {
+        let connector =
+            Connector::from_config(&self.testnet.get_client_config(0), Some(0)).unwrap();
+        let request = SubmitRequest {
+            request: bytes.to_vec().into(),
+            escalate: false,
+        };
+        let call = async {
+            UpdatesClient::new(connector.connect_node(0).unwrap())
+                .submit(request)
+                .await
+        };
+        tokio::runtime::Runtime::new()
+            .unwrap()
+            .block_on(call)
+            .map_or_else(|status| status.code(), |_| Code::Ok)
+    }
+
+    fn fetch_path(&self, path: &str) -> (u16, String) {
+        let mut stream =
+            TcpStream::connect(self.testnet.get_addresses().get_http_address(0)).unwrap();
+        write!(stream, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
+        let mut response = String::new();
+        stream.read_to_string(&mut response).unwrap();
+        let (head, body) = response.split_once("\r\n\r\n").unwrap();
+        (
+            head.split(' ').nth(1).unwrap().parse().unwrap(),
+            body.to_owned(),
+        )
+    }
+
+    fn fetch_json(&self, path: &str) -> Value {
+        serde_json::from_str(&self.fetch_path(path).1).unwrap()
+    }
+
+    fn fetch_readiness(&self) -> [u16; 3] {
+        ["/ready/read", "/ready/read?max_age_ms=2000", "/ready/write"]
+            .map(|path| self.fetch_path(path).0)
+    }
+}
+
+#[test]
+fn charge_rate_limit_only_for_authentic_undecided_requests() {
+    let fixture = Fixture::start();
+    let [key, other_key] = [0, 1].map(|id| fixture.testnet.load_operator_key(id).unwrap());
+    let unlisted_key = OperatorKey::generate(0, &mut rand::rng());
+    assert_eq!(fixture.submit_bytes(b"malformed"), Code::InvalidArgument);
+    let forged = fixture.sign_updates(&unlisted_key, MAX_REQUEST_UPDATE_COUNT, 1);
+    assert_eq!(fixture.submit_bytes(&forged), Code::PermissionDenied);
+
+    // This request needs every token of operator 0, so the forged one has taken none.
+    let request = fixture.sign_updates(&key, MAX_REQUEST_UPDATE_COUNT, 1);
+    wait_until(|| fixture.submit_bytes(&request) == Code::Ok);
+    assert_eq!(
+        fixture.submit_bytes(&fixture.sign_updates(&key, 1_000, 2)),
+        Code::ResourceExhausted
+    );
+    wait_until(|| fixture.submit_bytes(&request) == Code::Ok);
+    wait_until(|| fixture.submit_bytes(&fixture.sign_updates(&other_key, 1_000, 2)) == Code::Ok);
+
+    let metrics = fixture.fetch_path("/metrics").1;
+    for expected in [
+        "curlew_routes 10000.0",
+        "curlew_requests_total{result=\"unauthorized\"} 1",
+    ] {
+        assert!(
+            metrics.lines().any(|line| line == expected),
+            "{expected} is not in {metrics}"
+        );
+    }
+    let rules = include_str!("../../../packaging/prometheus/alerts.yml");
+    let words =
+        rules.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
+    for name in words.filter(|word| word.starts_with("curlew_")) {
+        assert!(
+            metrics
+                .lines()
+                .any(|line| line.split([' ', '{']).next() == Some(name)),
+            "alert metric {name} is not exported"
+        );
+    }
+    assert_eq!(
+        fixture.fetch_json("/v1/lookup/10.0.0.7")["next_hops"],
+        json!(["192.0.2.1"])
+    );
+    assert_eq!(fixture.fetch_path("/v1/lookup/2001:db8::1").0, 404);
+    assert_eq!(fixture.fetch_path("/v1/lookup/invalid").0, 400);
+}
+
+#[test]
+fn report_readiness_during_partition_and_after_lost_disk() {
+    let fixture = Fixture::start();
+    wait_until(|| fixture.fetch_readiness() == [200, 200, 200]);
+
+    let sides = [0..1, 1..4]
+        .map(|regions| regions.map(RegionRef::Index).collect())
+        .to_vec();
+    fixture
+        .testnet
+        .apply_fault(&Fault::Partition {
+            sides,
+            one_way: false,
+        })
+        .unwrap();
+    wait_until(|| fixture.fetch_readiness() == [200, 503, 503]);
+    wait_until(|| fixture.fetch_json("/v1/status")["quorum_margin"] == -2);
+
+    fixture
+        .testnet
+        .apply_fault(&Fault::Restart {
+            nodes: vec![0],
+            disk: DiskState::Empty,
+        })
+        .unwrap();
+    assert_eq!(fixture.fetch_json("/v1/status")["state"], "lost");
+    assert_eq!(fixture.fetch_readiness(), [503, 503, 503]);
+
+    fixture.testnet.apply_fault(&Fault::Heal).unwrap();
+    wait_until(|| fixture.fetch_readiness() == [200, 200, 200]);
+}
+
+#[test]
+fn refuse_used_port_and_locked_data_directory() {
+    let fixture = Fixture::start();
+    let config_path = fixture.directory.path().join("nodes/0/node.toml");
+    let run_second_node = || {
+        let output = Command::new(PROGRAM)
+            .args(["node", "--config"])
+            .arg(&config_path)
+            .output()
+            .unwrap();
+        assert_eq!((output.status.code(), output.stdout.len()), (Some(1), 0));
+        String::from_utf8(output.stderr).unwrap()
+    };
+    let addresses = fixture.testnet.get_addresses();
+    let [node_address, http_address] =
+        [addresses.get_node_address(0), addresses.get_http_address(0)]
+            .map(|address| address.to_string());
+    let error = run_second_node();
+    assert!(
+        error.contains(&format!("peer_listen {node_address}")),
+        "{error}"
+    );
+
+    let config = std::fs::read_to_string(&config_path).unwrap();
+    std::fs::write(
+        &config_path,
+        config
+            .replace(&node_address, "127.0.0.1:0")
+            .replace(&http_address, "127.0.0.1:0"),
+    )
+    .unwrap();
+    let error = run_second_node();
+    assert!(
+        error.contains("data_directory") && error.contains("another process"),
+        "{error}"
+    );
+}

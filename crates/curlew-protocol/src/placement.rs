@@ -3,6 +3,7 @@
 //! A term's number fixes its proposer's region, so a quorum moves the role by skipping to a term.
 //! No node can claim the role: a distance is the larger of what its two ends report, the node within
 //! the region is drawn at random, and a region whose proposer failed is excluded for a while.
+//! Absent nodes keep their last measured distances, so a cut or a rejoin moves no working proposer.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -44,6 +45,8 @@ pub(crate) struct Placement {
     cluster: Arc<Cluster>,
     node: NodeIndex,
     round_trips_ms: Vec<Option<u16>>,
+    /// The last known one-way delays between regions.
+    delays_ms: Vec<Vec<f64>>,
     preferred_term: Option<u64>,
     next_evaluation_at: Duration,
     moves: Backoff,
@@ -55,6 +58,10 @@ impl Placement {
         Self {
             node,
             round_trips_ms: Vec::new(),
+            delays_ms: vec![
+                vec![UNMEASURED_DELAY_MS; cluster.get_region_count()];
+                cluster.get_region_count()
+            ],
             preferred_term: None,
             next_evaluation_at: Duration::ZERO,
             moves: Backoff::default(),
@@ -93,30 +100,37 @@ impl Placement {
         }
         self.next_evaluation_at = now + EVALUATION_INTERVAL;
         self.round_trips_ms = links.measure_round_trips_ms();
+        self.update_delays(links);
         let may_move = now >= entered_at + MIN_TERM_DURATION * (1 << self.moves.event_count);
         self.preferred_term = may_move
             .then(|| self.find_better_term(links, term, now))
             .flatten();
     }
 
-    fn find_better_term(&self, links: &Links, term: u64, now: Duration) -> Option<u64> {
-        let region_count = self.cluster.get_region_count();
+    fn update_delays(&mut self, links: &Links) {
         let own_region = self.cluster.get_region(self.node);
         let get_report = |from, to| {
             links
                 .get_reported_round_trip_ms(from, to)
                 .or(self.round_trips_ms[to].filter(|_| from == own_region))
         };
-        let get_delay_ms = |from, to| match (get_report(from, to), get_report(to, from)) {
-            _ if from == to => 0.0,
-            (Some(forward), Some(backward)) => f64::from(forward.max(backward)) / 2.0,
-            _ => UNMEASURED_DELAY_MS,
-        };
-        let nodes = links.get_peers() | NodeSet::from_node(self.node);
+        for (from, row) in self.delays_ms.iter_mut().enumerate() {
+            for (to, delay_ms) in row.iter_mut().enumerate() {
+                *delay_ms = match (get_report(from, to), get_report(to, from)) {
+                    _ if from == to => 0.0,
+                    (Some(forward), Some(backward)) => f64::from(forward.max(backward)) / 2.0,
+                    _ => *delay_ms,
+                };
+            }
+        }
+    }
+
+    fn find_better_term(&self, links: &Links, term: u64, now: Duration) -> Option<u64> {
+        let region_count = self.cluster.get_region_count();
+        let connected = links.get_peers() | NodeSet::from_node(self.node);
+        let nodes = connected | links.get_responders();
         let model = LatencyModel {
-            delays_ms: (0..region_count)
-                .map(|from| (0..region_count).map(|to| get_delay_ms(from, to)).collect())
-                .collect(),
+            delays_ms: self.delays_ms.clone(),
             voter_counts: (0..region_count)
                 .map(|region| (nodes & self.cluster.get_region_nodes(region)).len())
                 .collect(),
@@ -129,7 +143,7 @@ impl Placement {
                 event_count,
                 last_event_at,
             } = self.failures[region];
-            model.voter_counts[region] > 0
+            !(connected & self.cluster.get_region_nodes(region)).is_empty()
                 && (event_count == 0
                     || now >= last_event_at + MIN_EXCLUSION * (1 << (event_count - 1)))
         };

@@ -251,6 +251,21 @@ fn keep_term_when_nodes_rejoin() -> Result<()> {
 }
 
 #[test]
+fn keep_term_when_cut_changes_best_proposer_region() -> Result<()> {
+    for seed in 0..8 {
+        let (mut simulator, proposer) = start_cluster(Config::new(7, seed))?;
+        let term = get_term(&simulator);
+        for node in select_others::<6>(&simulator, proposer) {
+            simulator.apply_fault(NodeSet::from_node(node), Fault::Isolate)?;
+            simulator.run_for(6 * SECOND)?;
+            heal_and_converge(&mut simulator)?;
+            assert_eq!(get_term(&simulator), term, "seed {seed}, node {node}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn pass_fence_despite_false_height_and_withheld_table() -> Result<()> {
     let (mut simulator, proposer) = start_cluster(Config::new(10, 9))?;
     let [node, liar, withholder] = select_others(&simulator, proposer);

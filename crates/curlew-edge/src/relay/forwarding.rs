@@ -1,52 +1,93 @@
 //! Lookups that apply local next-hop health to a certified view.
 
 use std::net::IpAddr;
+use std::sync::Arc;
 
-use curlew_table::{Prefix, Route};
+use curlew_table::{Entry, LookupIndex, Prefix, Route};
 use curlew_types::View;
 
+use super::State;
 use super::health::DownNextHops;
 
-/// One view and one state of next-hop health. It never changes, and its lookups take no lock.
-#[derive(Clone)]
+/// A data plane's own index of a relay's view. Lookups take no lock and allocate nothing, and all
+/// lookups between two calls of [`Self::apply_changes`] see one view and one state of health.
 pub struct ForwardingTable {
-    view: View,
+    state: Arc<State>,
+    view: Option<View>,
+    index: LookupIndex,
     down_next_hops: DownNextHops,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct RouteMatch {
+impl ForwardingTable {
+    pub(super) fn new(state: Arc<State>) -> Self {
+        let mut table = Self {
+            state,
+            view: None,
+            index: LookupIndex::default(),
+            down_next_hops: DownNextHops::default(),
+        };
+        table.apply_changes();
+        table
+    }
+
+    /// Moves to the relay's current view and next-hop health, in time proportional to the changes.
+    /// Call it between batches of lookups.
+    pub fn apply_changes(&mut self) {
+        self.view = self.state.publisher.get_view();
+        if let Some(view) = &self.view {
+            self.index.set_table(view.get_table());
+        }
+        self.down_next_hops = self.state.health.get_down_next_hops();
+    }
+
+    /// Its certificate gives the height and age of every answer. `None` before the relay's first view.
+    pub fn get_view(&self) -> Option<&View> {
+        self.view.as_ref()
+    }
+
+    /// Finds the longest prefix that contains `address` and has a route.
+    #[inline]
+    pub fn lookup_address(&self, address: IpAddr) -> Option<RouteMatch<'_>> {
+        let (prefix, entry) = self.index.find_longest_match(address)?;
+        RouteMatch::from_entry(prefix, entry, &self.down_next_hops)
+    }
+
+    /// Like [`Self::lookup_address`] for each address, but faster: their memory reads overlap.
+    pub fn lookup_addresses(
+        &self,
+        addresses: &[IpAddr],
+    ) -> impl Iterator<Item = Option<RouteMatch<'_>>> {
+        self.index.find_longest_matches(addresses).map(|found| {
+            let (prefix, entry) = found?;
+            RouteMatch::from_entry(prefix, entry, &self.down_next_hops)
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RouteMatch<'a> {
     pub prefix: Prefix,
     /// The certified route.
-    pub route: Route,
+    pub route: &'a Route,
     /// The route's first healthy next hop, or its first if all are down.
     pub next_hop: IpAddr,
     pub is_healthy: bool,
 }
 
-impl ForwardingTable {
-    pub(super) fn new(view: View, down_next_hops: DownNextHops) -> Self {
-        Self {
-            view,
-            down_next_hops,
-        }
-    }
-
-    /// Its certificate gives the height and age of every answer.
-    pub fn get_view(&self) -> &View {
-        &self.view
-    }
-
-    /// Finds the longest prefix that contains `address` and has a route.
-    pub fn lookup_address(&self, address: IpAddr) -> Option<RouteMatch> {
-        let (prefix, entry) = self.view.get_table().find_longest_match(address)?;
-        let route = entry.route?;
-        let next_hop = self.down_next_hops.order_next_hops(&route).next()?;
-        Some(RouteMatch {
+impl<'a> RouteMatch<'a> {
+    #[inline]
+    pub(super) fn from_entry(
+        prefix: Prefix,
+        entry: &'a Entry,
+        down_next_hops: &DownNextHops,
+    ) -> Option<Self> {
+        let route = entry.route.as_ref()?;
+        let next_hop = down_next_hops.order_next_hops(route).next()?;
+        Some(Self {
             prefix,
             route,
             next_hop,
-            is_healthy: !self.down_next_hops.contains(&next_hop),
+            is_healthy: !down_next_hops.contains(&next_hop),
         })
     }
 }

@@ -23,7 +23,7 @@ use tower::Layer;
 
 use super::health::Checker;
 use super::metrics::encode_metrics;
-use super::{State, get_view_age};
+use super::{RouteMatch, State, get_view_age};
 
 /// Further connections are closed at once.
 const MAX_CONNECTION_COUNT: usize = 512;
@@ -89,14 +89,21 @@ fn parse_address(text: &str) -> Result<IpAddr, Reply> {
 
 async fn lookup_address(state: SharedState, Path(text): Path<String>) -> Result<Reply, Reply> {
     let address = parse_address(&text)?;
-    let table = state.get_forwarding_table().ok_or_else(|| {
+    let view = state.publisher.get_view().ok_or_else(|| {
         build_error(
             StatusCode::SERVICE_UNAVAILABLE,
             "unavailable",
             "the relay holds no view yet",
         )
     })?;
-    let reply = match table.lookup_address(address) {
+    let (entry, down_next_hops) = (
+        view.get_table().find_longest_match(address),
+        state.health.get_down_next_hops(),
+    );
+    let found = entry
+        .as_ref()
+        .and_then(|(prefix, entry)| RouteMatch::from_entry(*prefix, entry, &down_next_hops));
+    let reply = match found {
         Some(found) => {
             let fields = json!({
                 "prefix": found.prefix,
@@ -113,7 +120,7 @@ async fn lookup_address(state: SharedState, Path(text): Path<String>) -> Result<
             format!("no route matches address {address}"),
         ),
     };
-    Ok(add_view(reply, Some(table.get_view())))
+    Ok(add_view(reply, Some(&view)))
 }
 
 async fn get_status(state: SharedState) -> Reply {

@@ -78,13 +78,6 @@ struct State {
 }
 
 impl State {
-    fn get_forwarding_table(&self) -> Option<ForwardingTable> {
-        Some(ForwardingTable::new(
-            self.publisher.get_view()?,
-            self.health.get_down_next_hops(),
-        ))
-    }
-
     fn check_readiness(&self) -> Result<(), String> {
         let age = get_view_age(
             &self
@@ -187,9 +180,9 @@ impl Relay {
         self.state.views.subscribe()
     }
 
-    /// The installed view with the current next-hop health. Get a new one for each batch of lookups.
-    pub fn get_forwarding_table(&self) -> Option<ForwardingTable> {
-        self.state.get_forwarding_table()
+    /// Indexes the installed view for fast lookups. This blocks for a time proportional to the table.
+    pub fn build_forwarding_table(&self) -> ForwardingTable {
+        ForwardingTable::new(Arc::clone(&self.state))
     }
 
     /// Reports the result of an external health check. It holds until the next report or a restart.

@@ -116,8 +116,7 @@ async fn synchronize_only_own_routes() {
     .await;
     for address in ["192.0.2.1", "192.0.2.200"] {
         let found = relay
-            .get_forwarding_table()
-            .unwrap()
+            .build_forwarding_table()
             .lookup_address(address.parse().unwrap())
             .unwrap()
             .next_hop;

@@ -199,3 +199,32 @@ async fn follow_upstream_relay_and_fall_back_to_node() {
     )
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn change_forwarding_table_only_on_request() {
+    let (mut fixture, server) = start_cluster();
+    let directory = tempdir().unwrap();
+    let relay = fixture.start_relay(&directory).await;
+    let addresses = [[192, 0, 2, 1].into(), [192, 0, 2, 200].into()];
+    let list_next_hops = |table: &curlew_edge::ForwardingTable| -> Value {
+        table
+            .lookup_addresses(&addresses)
+            .map(|found| json!(found.map(|found| found.next_hop)))
+            .collect()
+    };
+    let mut table = relay.build_forwarding_table();
+    wait_for_install(
+        &relay,
+        &fixture.publish_view(
+            &[&server],
+            parse_routes(1, &["192.0.2.0/25 10.0.0.1 10.0.0.2"]),
+        ),
+    )
+    .await;
+    assert_eq!(list_next_hops(&table), json!([null, null]));
+    table.apply_changes();
+    assert_eq!(list_next_hops(&table), json!(["10.0.0.1", null]));
+    relay.report_next_hop([10, 0, 0, 1].into(), false).unwrap();
+    table.apply_changes();
+    assert_eq!(list_next_hops(&table), json!(["10.0.0.2", null]));
+}

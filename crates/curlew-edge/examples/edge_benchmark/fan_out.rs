@@ -1,0 +1,144 @@
+//! One server in this process, and its subscribers, each on its own TLS connection, in another.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use curlew_client::follower::Subscription;
+use curlew_client::tls::Credential;
+use curlew_client::{Connector, files, get_unix_time_us};
+use curlew_edge::ServerOptions;
+use curlew_table::Delta;
+use curlew_types::Cluster;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use crate::fixture::Fixture;
+use crate::workload::{UPDATES_PER_SECOND, Workload, format_delays, list_delays_us};
+
+const WARM_UP: Duration = Duration::from_secs(4);
+const DURATION: Duration = Duration::from_secs(10);
+/// One subscriber in this many decodes its deltas to measure the delay.
+const SAMPLING_INTERVAL: usize = 50;
+
+pub async fn measure_fan_out(
+    prefix_count: usize,
+    subscriber_count: usize,
+    update_interval: Option<Duration>,
+) -> Result<()> {
+    let (fixture, directory) = (Fixture::new(), tempfile::tempdir()?);
+    fs::write(
+        directory.path().join("cluster"),
+        fixture.connector.get_cluster().get_file().to_toml(),
+    )?;
+    files::write_secret(
+        &directory.path().join("credential"),
+        fixture.connector.get_credential().to_pem(),
+    )?;
+    let mut options = ServerOptions::default();
+    options.update_interval = update_interval.unwrap_or(options.update_interval);
+    let server = fixture.start_server(0, options);
+    let metrics = server.publisher.get_metrics();
+    let _load = Workload::new(prefix_count).start_publishing(fixture, server.publisher.clone());
+    sleep(Duration::from_secs(1)).await;
+
+    let initial_kib = read_resident_kib()?;
+    let mut command = tokio::process::Command::new(std::env::current_exe()?);
+    command
+        .arg("subscribe")
+        .arg(directory.path())
+        .arg(subscriber_count.to_string());
+    let mut subscribers = command.kill_on_drop(true).spawn()?;
+    sleep(WARM_UP).await;
+    let added_kib = read_resident_kib()? - initial_kib;
+    let (start_cpu_s, start_bytes) = (read_server_cpu_s()?, metrics.sent_delta_bytes.get());
+    sleep(DURATION).await;
+    ensure!(
+        metrics.subscribers.get() == subscriber_count as i64,
+        "only {} subscribers are connected",
+        metrics.subscribers.get()
+    );
+    let update_count = (UPDATES_PER_SECOND * subscriber_count) as f64 * DURATION.as_secs_f64();
+    println!(
+        "{subscriber_count} subscribers, update_interval {:?}: {:.2} cores, {:.1} bytes of delta and certificate per update, {} KiB per subscriber, {} of {} deltas merged for laggards",
+        options.update_interval,
+        (read_server_cpu_s()? - start_cpu_s) / DURATION.as_secs_f64(),
+        (metrics.sent_delta_bytes.get() - start_bytes) as f64 / update_count,
+        added_kib / subscriber_count as i64,
+        metrics.merged_deltas.get(),
+        metrics.encoded_deltas.get(),
+    );
+    ensure!(
+        subscribers.wait().await?.success(),
+        "the subscriber process failed"
+    );
+    Ok(())
+}
+
+pub async fn run_subscribers(directory: &Path, count: usize) -> Result<()> {
+    let cluster = Cluster::from_toml(&fs::read_to_string(directory.join("cluster"))?)?;
+    let connector = Connector::new(
+        Arc::new(cluster),
+        Credential::load(&directory.join("credential"))?,
+        None,
+    )?;
+    let (start, mut subscribers) = (Instant::now(), JoinSet::new());
+    for index in 0..count {
+        let channel = connector.connect_node(0)?;
+        subscribers.spawn(async move {
+            sleep(WARM_UP / 2 * index as u32 / count as u32).await;
+            let (mut subscription, mut delays_us) =
+                (Subscription::open(channel, None, true).await?, Vec::new());
+            while start.elapsed() < WARM_UP + DURATION + Duration::from_secs(1) {
+                let update = subscription.receive_update().await?;
+                if index % SAMPLING_INTERVAL == 0 && start.elapsed() > WARM_UP {
+                    let now_us = get_unix_time_us();
+                    delays_us.extend(list_delays_us(
+                        &Delta::decode(&update.delta, 1 << 20)?,
+                        now_us,
+                    ));
+                }
+            }
+            anyhow::Ok(delays_us)
+        });
+    }
+    let delays_us: Vec<_> = subscribers
+        .join_all()
+        .await
+        .into_iter()
+        .collect::<Result<_>>()?;
+    println!(
+        "delay from view to subscriber: {}",
+        format_delays(delays_us.concat())
+    );
+    Ok(())
+}
+
+fn read_resident_kib() -> Result<i64> {
+    let status = fs::read_to_string("/proc/self/status")?;
+    let value = status
+        .split_whitespace()
+        .skip_while(|word| *word != "VmRSS:")
+        .nth(1);
+    Ok(value.context("/proc/self/status has no VmRSS")?.parse()?)
+}
+
+/// Sums the reader threads and the runtime that polls the sockets, but not the publishing thread.
+fn read_server_cpu_s() -> Result<f64> {
+    let mut total_ns = 0.0;
+    for entry in fs::read_dir("/proc/self/task")? {
+        let path = entry?.path();
+        let name = fs::read_to_string(path.join("comm"))?;
+        if name.starts_with("readers") || name.starts_with("tokio") {
+            let statistics = fs::read_to_string(path.join("schedstat"))?;
+            total_ns += statistics
+                .split(' ')
+                .next()
+                .context("schedstat is empty")?
+                .parse::<f64>()?;
+        }
+    }
+    Ok(total_ns / 1e9)
+}

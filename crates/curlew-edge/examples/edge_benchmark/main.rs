@@ -1,0 +1,62 @@
+//! Measures one view server and its relays, without consensus. `docs/edge-relay.md` has the results.
+
+mod fan_out;
+#[path = "../../tests/edge/fixture.rs"]
+mod fixture;
+mod relay;
+mod workload;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::{Parser, Subcommand};
+
+#[derive(Parser)]
+struct Arguments {
+    #[arg(long, default_value_t = 2_000_000)]
+    prefixes: usize,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Server CPU, memory, bytes and delay with many subscribers
+    FanOut {
+        #[arg(long, default_value_t = 1000)]
+        subscribers: usize,
+        /// Defaults to the server's default
+        #[arg(long)]
+        update_interval_ms: Option<u64>,
+    },
+    /// One relay: load, lookups, a burst and a restart
+    Relay,
+    /// Kernel routes: install and fail over. Run it under `unshare --map-root-user --net`
+    Kernel,
+    /// The subscriber process of `fan-out`
+    #[command(hide = true)]
+    Subscribe { directory: PathBuf, count: usize },
+}
+
+#[tokio::main]
+async fn main() -> anyhow::Result<()> {
+    let Arguments { prefixes, command } = Arguments::parse();
+    match command {
+        Command::FanOut {
+            subscribers,
+            update_interval_ms,
+        } => {
+            fan_out::measure_fan_out(
+                prefixes,
+                subscribers,
+                update_interval_ms.map(Duration::from_millis),
+            )
+            .await
+        }
+        Command::Relay => relay::measure_relay(prefixes).await,
+        Command::Kernel => relay::measure_kernel(prefixes).await,
+        Command::Subscribe { directory, count } => {
+            fan_out::run_subscribers(&directory, count).await
+        }
+    }
+}

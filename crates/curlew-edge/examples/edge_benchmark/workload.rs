@@ -1,0 +1,119 @@
+//! A table, and uniformly distributed updates to it in requests of 100.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use curlew_client::get_unix_time_us;
+use curlew_edge::ViewPublisher;
+use curlew_table::{Delta, Entry, Prefix, Record, Route};
+use rand::random_range;
+
+use crate::fixture::Fixture;
+
+pub const UPDATES_PER_SECOND: usize = 20_000;
+const VIEWS_PER_SECOND: u32 = 50;
+const REQUEST_SIZE: usize = 100;
+const ROUTE_COUNT: usize = 4096;
+
+#[derive(Clone)]
+pub struct Workload {
+    pub prefix_count: usize,
+    pub routes: Arc<[Route]>,
+}
+
+/// Four IPv4 /24 prefixes for each IPv6 /48, distinct below 2^23.
+pub fn get_prefix(index: usize) -> Prefix {
+    let bits = (index as u32).wrapping_mul(2_654_435_761);
+    match index % 5 {
+        0 => Prefix::new(
+            Ipv6Addr::from_bits((0x2001 << 32 | u128::from(bits)) << 80).into(),
+            48,
+        ),
+        _ => Prefix::new(
+            Ipv4Addr::from_bits((11 << 24) + (bits << 9 >> 1)).into(),
+            24,
+        ),
+    }
+    .unwrap()
+}
+
+impl Workload {
+    /// Routes have 1 to 3 next hops in 10.0.0.0/16 and a metric below 1,000.
+    pub fn new(prefix_count: usize) -> Self {
+        let generate_route = |_| {
+            let generate_next_hop = |_| IpAddr::from([10, 0, rand::random(), rand::random()]);
+            let next_hops: Vec<_> = (0..random_range(1..=3)).map(generate_next_hop).collect();
+            Route::new(&next_hops, random_range(0..1000)).unwrap()
+        };
+        Self {
+            prefix_count,
+            routes: (0..ROUTE_COUNT).map(generate_route).collect(),
+        }
+    }
+
+    pub fn generate_delta(&self, indexes: impl Iterator<Item = usize>) -> Delta {
+        let (mut version, mut operator_id) = (0, 0);
+        let generate_record = |(position, index)| {
+            if position % REQUEST_SIZE == 0 {
+                (version, operator_id) = (get_unix_time_us(), random_range(0..1000));
+            }
+            let route = Some(self.routes[random_range(0..self.routes.len())].clone());
+            Record::Route(
+                get_prefix(index),
+                Entry {
+                    epoch: 1,
+                    version,
+                    operator_id,
+                    route,
+                },
+            )
+        };
+        indexes.enumerate().map(generate_record).collect()
+    }
+
+    /// Publishes the table, then updates and each delta sent to the result, until that is dropped.
+    pub fn start_publishing(
+        &self,
+        mut fixture: Fixture,
+        publisher: ViewPublisher,
+    ) -> mpsc::Sender<Delta> {
+        publisher.publish(fixture.certify_view(self.generate_delta(0..self.prefix_count)));
+        let (sender, bursts) = mpsc::channel();
+        let (workload, mut deadline) = (self.clone(), Instant::now());
+        std::thread::spawn(move || {
+            loop {
+                let delta = match bursts.recv_timeout(deadline - Instant::now()) {
+                    Ok(burst) => burst,
+                    Err(RecvTimeoutError::Disconnected) => return,
+                    Err(RecvTimeoutError::Timeout) => {
+                        deadline += Duration::from_secs(1) / VIEWS_PER_SECOND;
+                        let update_count = UPDATES_PER_SECOND / VIEWS_PER_SECOND as usize;
+                        workload.generate_delta(
+                            (0..update_count).map(|_| random_range(0..workload.prefix_count)),
+                        )
+                    }
+                };
+                publisher.publish(fixture.certify_view(delta));
+            }
+        });
+        sender
+    }
+}
+
+/// Returns the median and the 99th percentile as text.
+pub fn format_delays(mut delays_us: Vec<u64>) -> String {
+    delays_us.sort_unstable();
+    let [median_ms, tail_ms] =
+        [50, 99].map(|percent| delays_us[delays_us.len() * percent / 100] / 1000);
+    format!("p50 {median_ms} ms, p99 {tail_ms} ms")
+}
+
+/// Lists the time since each update of `delta` was generated.
+pub fn list_delays_us(delta: &Delta, now_us: u64) -> impl Iterator<Item = u64> {
+    delta.iter().filter_map(move |record| match record {
+        Record::Route(_, entry) => Some(now_us.saturating_sub(entry.version)),
+        Record::Boot(..) => None,
+    })
+}

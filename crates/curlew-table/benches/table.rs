@@ -13,10 +13,6 @@ use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 use rand::prelude::*;
 
-/// The allocator of the `curlew` program.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const NEXT_HOP_LIST_COUNT: usize = 4096;
 const REQUEST_UPDATE_COUNT: usize = 100;
 /// The number of recent tables that stay referenced during the join measurements.

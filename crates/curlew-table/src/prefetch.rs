@@ -1,4 +1,4 @@
-//! Breadth-first traversals that overlap cache misses.
+//! Prefetching, which overlaps cache misses.
 //!
 //! A depth-first traversal of a large trie waits for one miss at a time. See
 //! `journal/011-join-speed.md` for the measured gain of prefetching.

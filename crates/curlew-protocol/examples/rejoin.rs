@@ -1,7 +1,8 @@
-//! Simulates the return of 15 of 120 nodes at 2 million prefixes and 20,000 updates per second, over
-//! 100 Mbit/s links with a 180 ms round trip. Jobs take their measured time, on one thread per node.
+//! Simulates the return of 15 of 120 nodes over 100 Mbit/s links with a 180 ms round trip. Jobs take
+//! their measured time, on one thread per node.
 //!
-//! Usage: `rejoin [STRIDE [FAULT]]`. Every `STRIDE`th prefix has changed; 39 nodes have `FAULT`.
+//! Usage: `rejoin [PREFIX_COUNT [STRIDE [FAULT]]]`. Every `STRIDE`th prefix has changed, and 1% of
+//! that number is updated each second. 39 nodes have `FAULT`.
 
 #[path = "../tests/catch_up/faults.rs"]
 mod faults;
@@ -13,9 +14,12 @@ use std::time::Duration;
 
 fn main() {
     let mut arguments = std::env::args().skip(1);
-    let stride = arguments
-        .next()
-        .map_or(1, |stride| stride.parse().expect("STRIDE is an integer"));
+    let mut read_integer = |default: u32| {
+        arguments.next().map_or(default, |text| {
+            text.parse().expect("PREFIX_COUNT and STRIDE are integers")
+        })
+    };
+    let (prefix_count, stride) = (read_integer(2_000_000), read_integer(1));
     let fault = arguments.next().map(|name| {
         faults::FAULTS
             .iter()
@@ -23,15 +27,15 @@ fn main() {
             .expect("FAULT is in faults.rs")
             .1
     });
-    let mut network = network::Network::new(120, 8, 2_000_000, 1);
-    network.make_region_stale(stride);
+    let mut network = network::Network::new(120, 8, prefix_count, 1);
+    network.make_region_stale(stride as usize);
     network
         .nodes
         .iter_mut()
         .step_by(3)
         .take(39)
         .for_each(|node| node.fault = fault);
-    network.updates_per_second = 20_000 / stride as u32;
+    network.updates_per_second = prefix_count / stride / 100;
     network.measures_jobs = true;
     let elapsed = network.wait_until_current(Duration::from_secs(300));
     let table_bytes = network.compute_compressed_table_bytes();

@@ -55,7 +55,17 @@ impl GlobalOptions {
 }
 
 fn main() -> ExitCode {
-    let CommandLine { options, command } = CommandLine::parse();
+    let CommandLine { options, command } = match CommandLine::try_parse() {
+        Ok(command_line) => command_line,
+        Err(error)
+            if error.use_stderr() && std::env::args_os().any(|argument| argument == "--json") =>
+        {
+            let message = error.to_string();
+            let message = message.trim_start_matches("error: ").trim_end();
+            return exit::report_error(&Failure::InvalidInput.with_message(message), true);
+        }
+        Err(error) => error.exit(),
+    };
     match commands::run_command(command, &options) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => exit::report_error(&error, options.json),

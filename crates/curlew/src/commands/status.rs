@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use clap::Args;
 use curlew_client::proto::NodeStatus;
 use curlew_client::proto::node_status::State;
-use curlew_client::{Client, files, get_unix_time_us};
+use curlew_client::{Client, files};
 use curlew_types::{Certificate, Cluster, Evidence, NodeIndex};
 use futures::future::join_all;
 use serde_json::{Value, json};
@@ -25,6 +25,8 @@ pub struct StatusArguments {
 struct NodeReport {
     status: NodeStatus,
     certificate: Option<Certificate>,
+    /// The age of `certificate` when the answer arrived.
+    age_ms: Option<u64>,
 }
 
 struct ClusterReport<'a> {
@@ -67,6 +69,7 @@ async fn fetch_report(client: &Client, node: NodeIndex) -> curlew_client::Result
         bytes => Some(client.verify_certificate(bytes).await?),
     };
     Ok(NodeReport {
+        age_ms: certificate.as_ref().map(output::get_age_ms),
         status,
         certificate,
     })
@@ -178,13 +181,14 @@ impl ClusterReport<'_> {
             Ok(NodeReport {
                 status,
                 certificate,
+                age_ms,
             }) => {
                 let peers: Vec<_> = (status.reachable_peers.iter())
                     .map(|peer| json!({ "node": peer.node, "round_trip_ms": peer.round_trip_us.map(|time_us| time_us as f64 / 1e3) }))
                     .collect();
                 json!({
                     "height": certificate.as_ref().map(Certificate::get_height),
-                    "age_ms": certificate.as_ref().map(output::get_age_ms),
+                    "age_ms": age_ms,
                     "term": status.term,
                     "proposer": status.proposer,
                     "has_quorum": status.has_quorum,
@@ -267,6 +271,7 @@ impl ClusterReport<'_> {
         if let Ok(NodeReport {
             status,
             certificate,
+            age_ms,
         }) = report
         {
             let note = match &status.catch_up {
@@ -277,9 +282,7 @@ impl ClusterReport<'_> {
                 ),
                 None => String::new(),
             };
-            let age = certificate
-                .as_ref()
-                .map(|certificate| format!("{:.0?}", certificate.get_age(get_unix_time_us())));
+            let age = age_ms.map(|age_ms| format!("{age_ms}ms"));
             row.extend([
                 format_optional(certificate.as_ref().map(Certificate::get_height)),
                 format_optional(age),

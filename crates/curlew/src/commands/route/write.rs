@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::Context;
-use curlew_client::{SUBMIT_TIMEOUT, files};
+use curlew_client::{Error, SUBMIT_TIMEOUT, files};
 use curlew_table::{Prefix, Route};
 use curlew_types::{Outcome, Receipt};
 use serde_json::json;
@@ -25,7 +25,11 @@ pub async fn write_route(
     let (client, config) = options.open_client()?;
     let key = config.load_operator_key()?;
     // The client then knows the current version, so this update wins even if clocks differ.
-    client.read_prefix(prefix).await?;
+    match client.read_prefix(prefix).await {
+        // A node that is behind can still forward the update, or report that it has no quorum.
+        Ok(_) | Err(Error::Behind { .. }) => {}
+        Err(error) => return Err(error.into()),
+    }
     let request = client.sign_changes(&key, &[(prefix, route.clone())])?;
     let commit = client.submit_request_until(request, deadline).await?;
 

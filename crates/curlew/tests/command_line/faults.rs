@@ -1,0 +1,72 @@
+//! Partitions, crashes and restarts.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use serde_json::json;
+
+use crate::support::{TestCluster, get_height, wait_until};
+
+#[test]
+fn serve_last_view_in_isolated_region_and_catch_up() {
+    // The client's region 0 has nodes 0 and 8.
+    let cluster = TestCluster::start("--nodes 9");
+    cluster.retry_json("route add 10.1.0.0/16 --next-hop 192.0.2.1 --node 0");
+    cluster.run_testnet("partition 0");
+    let refusal = cluster.run_json("route add 10.9.0.0/16 --next-hop 192.0.2.9", 4);
+    assert_eq!(refusal["error"], "unavailable");
+    cluster.run_json("route withdraw 10.9.0.0/16 --node 8", 4);
+
+    let first = cluster.run_json("route get 10.1.0.0/16", 0);
+    sleep(Duration::from_millis(200));
+    let second = cluster.run_json("route get 10.1.0.0/16", 0);
+    assert_eq!(second["next_hops"], json!(["192.0.2.1"]));
+    assert_eq!(second["height"], first["height"]);
+    assert!(second["certificate"]["signers"].as_array().unwrap().len() >= 6);
+    assert!(second["age_ms"].as_u64().unwrap() >= first["age_ms"].as_u64().unwrap() + 200);
+    assert_eq!(cluster.run_json("route export", 0)["route_count"], 1);
+    assert_eq!(cluster.run_json("status", 0)["has_quorum"], false);
+
+    // The other regions commit. This client has then seen a height that region 0 lacks.
+    let committed = cluster.retry_json("route add 10.2.0.0/16 --next-hop 192.0.2.2 --node 1");
+    assert!(get_height(&committed) > get_height(&second));
+    for command in ["route get 10.1.0.0/16", "route export --node 0"] {
+        assert_eq!(cluster.run_json(command, 9)["error"], "behind");
+    }
+    cluster.run_json("route withdraw 10.9.0.0/16", 4);
+
+    cluster.run_testnet("heal");
+    for node in [0, 8] {
+        let read = cluster.retry_json(&format!("route get 10.2.0.0/16 --node {node}"));
+        assert_eq!(read["next_hops"], json!(["192.0.2.2"]));
+    }
+    cluster.retry_json("route add 10.3.0.0/16 --next-hop 192.0.2.3 --node 0");
+}
+
+#[test]
+fn keep_every_receipt_after_killing_proposer_then_all_nodes() {
+    let cluster = TestCluster::start("--nodes 4");
+    let add_route = |index: u8| {
+        cluster.retry_json(&format!(
+            "route add 10.{index}.0.0/16 --next-hop 192.0.2.1 --metric {index}"
+        ))
+    };
+    add_route(1);
+    let status = wait_until("a proposer is known", || {
+        Some(cluster.retry_json("status")).filter(|status| status["proposer"].is_u64())
+    });
+    cluster.run_testnet(&format!("kill {}", status["proposer"]));
+    assert!(get_height(&add_route(2))[1] > status["term"].as_u64().unwrap());
+    let last = add_route(3);
+
+    cluster.run_testnet("kill 0 1 2 3");
+    cluster.run_json("route get 10.1.0.0/16", 4);
+    cluster.run_testnet("restart 0 1 2 3");
+    assert!(get_height(&add_route(4)) > get_height(&last));
+    for node in 0..4 {
+        for index in 1..=4 {
+            let read = cluster.retry_json(&format!("route get 10.{index}.0.0/16 --node {node}"));
+            assert_eq!(read["metric"], index);
+        }
+    }
+}

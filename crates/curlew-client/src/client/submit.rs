@@ -198,7 +198,16 @@ impl Submission<'_> {
                         continue;
                     }
                 }
-                None if self.attempts.is_expired() => return Err(self.failures.build_error()),
+                None if self.attempts.is_expired() => {
+                    if self.attempts.running_nodes.contains(self.primary) {
+                        let message = format!("no receipt after {:.1?}", self.started_at.elapsed());
+                        self.failures.add_failure(
+                            self.primary,
+                            NodeFailure::new(FailureKind::Unavailable, message),
+                        );
+                    }
+                    return Err(self.failures.build_error());
+                }
                 None if self.is_queued_behind_load() => {
                     failover_at = Instant::now() + POSTPONE_INTERVAL;
                     continue;

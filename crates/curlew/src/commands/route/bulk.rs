@@ -16,7 +16,8 @@ use crate::output;
 const MAX_BATCH_SIZE: usize = 2_000;
 /// A request uses at most one tenth of the operator's updates per second, so it fits the rate limit.
 const MIN_BATCHES_PER_SECOND: usize = 10;
-/// Requests in flight at the start, and at most.
+/// Requests in flight: at least while receipts arrive, at the start, and at most.
+const MIN_WINDOW_SIZE: usize = 2;
 const INITIAL_WINDOW_SIZE: usize = 8;
 const MAX_WINDOW_SIZE: usize = 64;
 /// The window shrinks while receipts take longer, since other operators wait in the same queues.
@@ -64,9 +65,9 @@ impl Window {
         let size = if latency < TARGET_LATENCY {
             self.size + 1
         } else {
-            self.size - usize::from(self.size > INITIAL_WINDOW_SIZE)
+            self.size - 1
         };
-        self.size = size.min(MAX_WINDOW_SIZE);
+        self.size = size.clamp(MIN_WINDOW_SIZE, MAX_WINDOW_SIZE);
         self.backoff = MIN_BACKOFF;
     }
 

@@ -209,6 +209,10 @@ fn format_ip_statement(
         index,
     }: RoutePath,
 ) -> Option<String> {
+    // Linux refuses an IPv4-mapped gateway with "No route to host".
+    if next_hop != next_hop.to_canonical() {
+        return None;
+    }
     // Linux turns IPv6 metric 0 into 1024, which would rank the primary after its backups.
     let minimum = u32::from(prefix.get_address().is_ipv6());
     let backup_count = route.get_next_hops().len() as u32 - 1;
@@ -266,13 +270,13 @@ mod tests {
         let expected = [
             "route replace 10.0.0.0/8 via 192.0.2.1 metric 4294967294",
             "route replace 10.0.0.0/8 via inet6 2001:db8::1 metric 4294967295",
-            "route replace 2001:db8::/32 via ::ffff:192.0.2.1 metric 1",
+            "# omitted: 2001:db8::/32 via 192.0.2.1",
             "# omitted: 2001:db8::/32 via fe80::1",
             "route replace 2001:db8::/32 via 2001:db8::2 metric 3",
         ];
         assert_eq!(
             export_statements(format_ip_statement),
-            (expected.map(String::from).to_vec(), 1)
+            (expected.map(String::from).to_vec(), 2)
         );
     }
 

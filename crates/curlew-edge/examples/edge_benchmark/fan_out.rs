@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 use crate::fixture::Fixture;
 use crate::workload::{UPDATES_PER_SECOND, Workload, format_delays, list_delays_us};
 
-const WARM_UP: Duration = Duration::from_secs(4);
+const WARM_UP: Duration = Duration::from_secs(2);
 const DURATION: Duration = Duration::from_secs(10);
 /// One subscriber in this many decodes its deltas to measure the delay.
 const SAMPLING_INTERVAL: usize = 50;
@@ -51,6 +51,13 @@ pub async fn measure_fan_out(
         .arg(directory.path())
         .arg(subscriber_count.to_string());
     let mut subscribers = command.kill_on_drop(true).spawn()?;
+    while metrics.subscribers.get() < subscriber_count as i64 {
+        ensure!(
+            subscribers.try_wait()?.is_none(),
+            "the subscriber process ended early"
+        );
+        sleep(Duration::from_millis(10)).await;
+    }
     sleep(WARM_UP).await;
     let added_kib = read_resident_kib()? - initial_kib;
     let (start_cpu_s, start_bytes) = (read_server_cpu_s()?, metrics.sent_delta_bytes.get());
@@ -84,16 +91,21 @@ pub async fn run_subscribers(directory: &Path, count: usize) -> Result<()> {
         Credential::load(&directory.join("credential"))?,
         None,
     )?;
-    let (start, mut subscribers) = (Instant::now(), JoinSet::new());
+    // Set once every subscriber is connected.
+    let start = Arc::new(OnceLock::new());
+    let mut subscribers = JoinSet::new();
     for index in 0..count {
-        let channel = connector.connect_node(0)?;
+        let mut subscription = Subscription::open(connector.connect_node(0)?, None, true).await?;
+        let start = Arc::clone(&start);
+        let get_elapsed = move || start.get().map_or(Duration::ZERO, Instant::elapsed);
         subscribers.spawn(async move {
-            sleep(WARM_UP / 2 * index as u32 / count as u32).await;
-            let (mut subscription, mut delays_us) =
-                (Subscription::open(channel, None, true).await?, Vec::new());
-            while start.elapsed() < WARM_UP + DURATION + Duration::from_secs(1) {
+            let mut delays_us = Vec::new();
+            while get_elapsed() < WARM_UP + DURATION + Duration::from_secs(2) {
                 let update = subscription.receive_update().await?;
-                if index % SAMPLING_INTERVAL == 0 && start.elapsed() > WARM_UP {
+                if index % SAMPLING_INTERVAL == 0
+                    && get_elapsed() > WARM_UP
+                    && !update.delta.is_empty()
+                {
                     let now_us = get_unix_time_us();
                     delays_us.extend(list_delays_us(
                         &Delta::decode(&update.delta, 1 << 20)?,
@@ -104,6 +116,7 @@ pub async fn run_subscribers(directory: &Path, count: usize) -> Result<()> {
             anyhow::Ok(delays_us)
         });
     }
+    start.get_or_init(Instant::now);
     let delays_us: Vec<_> = subscribers
         .join_all()
         .await

@@ -17,10 +17,38 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::{Keys, MachineFactory, build_update};
+use crate::byzantine::{AttackConfig, Behavior, Control, FaultyNode};
 
-/// Returns the behaviors from which a random schedule draws.
-pub fn list_behaviors() -> Vec<MachineFactory> {
-    vec![Arc::new(build_unconditional_voter), Arc::new(build_forger)]
+/// Draws the behavior of one of `faulty_nodes` in a random schedule.
+pub(super) fn choose_behavior(faulty_nodes: NodeSet, rng: &mut ChaCha8Rng) -> MachineFactory {
+    match rng.random_range(0..4) {
+        0 => Arc::new(build_unconditional_voter),
+        1 => Arc::new(build_forger),
+        _ => loop {
+            let behavior = Behavior::ALL[rng.random_range(0..Behavior::ALL.len())];
+            // A flood sends megabytes per second, which makes its seeds slow.
+            if behavior != Behavior::Flood || (faulty_nodes.len() <= 2 && rng.random_ratio(1, 100))
+            {
+                break build_attack_factory(AttackConfig {
+                    behavior,
+                    faulty_nodes,
+                });
+            }
+        },
+    }
+}
+
+/// Runs one of the behaviors that `replay` uses on real processes.
+pub fn build_attack_factory(attack_config: AttackConfig) -> MachineFactory {
+    let control = Arc::new(Control::default());
+    control.start_attack(attack_config);
+    Arc::new(move |_, config, state, now| {
+        Box::new(FaultyNode::new(
+            Replica::new(config.clone(), state, now),
+            config,
+            control.clone(),
+        ))
+    })
 }
 
 /// Forgets its votes at each start, signs every proposed header, and supports every complaint.

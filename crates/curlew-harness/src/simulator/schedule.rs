@@ -10,7 +10,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::adversary::list_behaviors;
+use super::adversary::choose_behavior;
 use super::oracle::derive_thresholds;
 use super::{Config, DiskFault, Fault, LinkQuality, Simulator, Statistics, build_update};
 
@@ -115,17 +115,18 @@ impl Schedule {
         } else {
             rng.random_range(0..=max_faulty_count)
         };
-        let behaviors = list_behaviors();
-        for node in (0..node_count).sample(&mut rng, faulty_count) {
+        let faulty_nodes: NodeSet = (0..node_count)
+            .sample(&mut rng, faulty_count)
+            .into_iter()
+            .collect();
+        for node in faulty_nodes.iter() {
             if rng.random() {
                 config.twins.insert(node);
             }
             if !config.twins.contains(node) || rng.random_ratio(1, 4) {
-                config.behaviors.extend(
-                    behaviors
-                        .choose(&mut rng)
-                        .map(|behavior| (node, behavior.clone())),
-                );
+                config
+                    .behaviors
+                    .insert(node, choose_behavior(faulty_nodes, &mut rng));
             }
         }
         let mut simulator = Simulator::new(config)?;

@@ -75,7 +75,6 @@ impl Flood {
             id: self.round_count,
             query,
             may_relay: true,
-            timeout_exponent: 0,
         };
         vec![
             (

@@ -17,6 +17,8 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 pub(super) const OPERATOR_COUNT: OperatorId = 4;
+/// In the checksum scheme, lower author numbers are nodes.
+const FIRST_OPERATOR_AUTHOR: u32 = 1 << 16;
 
 #[derive(Clone)]
 pub struct Keys {
@@ -57,7 +59,11 @@ impl Keys {
     pub fn sign_request(&self, operator_id: OperatorId, updates: &[Update]) -> Result<WireRequest> {
         Ok(match self.scheme {
             Some(scheme) => sign_request_with(&self.cluster, operator_id, updates, |message| {
-                scheme.sign_message(operator_id, Domain::OperatorRequest, message)
+                scheme.sign_message(
+                    FIRST_OPERATOR_AUTHOR + operator_id,
+                    Domain::OperatorRequest,
+                    message,
+                )
             }),
             None => sign_request(
                 &self.cluster,
@@ -198,7 +204,7 @@ impl Verifier for ChecksumScheme {
             || signatures.iter().all(|signed| {
                 signed.signature
                     == self.sign_message(
-                        signed.operator_id,
+                        FIRST_OPERATOR_AUTHOR + signed.operator_id,
                         Domain::OperatorRequest,
                         &signed.message,
                     )

@@ -26,6 +26,8 @@ pub(super) struct Fetch {
     /// Selects the member that relays the query.
     owner_key: Hash,
     asked_owners: NodeSet,
+    /// Every member that was allowed to relay. Unlike `asked_owners` it outlasts all open calls.
+    permitted_relays: NodeSet,
     asked_directly: NodeSet,
     attempt_count: u32,
     /// The peers that have been connected during all attempts.
@@ -48,6 +50,7 @@ impl Fetch {
             latency: Duration::ZERO,
             owner_key,
             asked_owners: NodeSet::default(),
+            permitted_relays: NodeSet::default(),
             asked_directly: NodeSet::default(),
             attempt_count: 0,
             peers: NodeSet::default(),
@@ -111,6 +114,7 @@ impl Fetch {
             };
             let owner = step.sources.select_owner(context, self.owner_key, excluded);
             self.asked_owners.insert(owner);
+            self.permitted_relays.insert(owner);
             self.calls.send_request(step, owner, &self.query, true);
         }
         self.attempt_count = self.attempt_count.saturating_add(1);
@@ -149,7 +153,7 @@ impl Fetch {
             },
             relayed_from => Origin {
                 peer: from,
-                is_author: relayed_from.is_none() || !self.asked_owners.contains(from),
+                is_author: relayed_from.is_none() || !self.permitted_relays.contains(from),
             },
         };
         self.verifying = Some((id, origin));

@@ -2,6 +2,7 @@
 
 pub mod byzantine;
 pub mod history;
+pub mod model;
 pub mod replay;
 pub mod simulator;
 pub mod workload;

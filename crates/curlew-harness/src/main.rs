@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Parser;
-use curlew_harness::{byzantine, replay, simulator, workload};
+use curlew_harness::{byzantine, model, replay, simulator, workload};
 
 /// Test tools for Curlew.
 #[derive(Parser)]
@@ -15,6 +15,8 @@ enum Command {
     Replay(replay::ReplayOptions),
     /// Run seeds of the deterministic simulator.
     Simulate(simulator::SimulateArguments),
+    /// Check the safety rules exhaustively on a small cluster.
+    ModelCheck(model::ModelCheckOptions),
     /// Run a node that `replay` can turn faulty.
     #[command(hide = true)]
     FaultyNode {
@@ -28,6 +30,7 @@ fn main() -> anyhow::Result<()> {
         Command::Generate(options) => workload::generate_workload(&options),
         Command::Replay(options) => replay::run_replay(&options),
         Command::Simulate(arguments) => simulator::run_simulate(arguments),
+        Command::ModelCheck(options) => model::run_model_check(&options),
         Command::FaultyNode { config } => byzantine::process::run_faulty_node(config),
     }
 }

@@ -15,6 +15,8 @@ use serde::Serialize;
 
 /// Violations past this count are counted without a description.
 const MAX_DESCRIBED_VIOLATION_COUNT: usize = 50;
+/// A read extends one of this many latest ranges of its prefix, or starts a new range.
+const SEARCHED_RANGE_COUNT: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub enum Promise {
@@ -41,6 +43,10 @@ pub struct Verdict {
     pub checked_view_count: usize,
     pub checked_read_count: usize,
     pub checked_final_entry_count: usize,
+    /// Replies on a side without a quorum. If this is 0, the run did not test P4.
+    pub checked_isolated_reply_count: usize,
+    /// Requests with a wrong operator signature that ended in `unauthorized`.
+    pub refused_unauthorized_count: usize,
 }
 
 impl Verdict {
@@ -74,12 +80,51 @@ pub enum IsolatedReply {
     Unavailable,
     OtherRefusal(String),
     FailedRead(String),
+    /// A read of a view that may have been certified before the side lost its quorum.
+    LastView,
+    /// A read of a view whose votes were all signed after that.
+    NewView(Height),
+}
+
+/// Reads of one prefix that returned the same entry. Checking the two ends checks them all.
+struct ReadRange {
+    entry: Option<Entry>,
+    lowest_height: Height,
+    highest_height: Height,
 }
 
 #[derive(Default)]
 struct PrefixHistory {
     receipts: Vec<(Height, Entry)>,
-    reads: Vec<(Height, Option<Entry>)>,
+    reads: Vec<ReadRange>,
+}
+
+impl PrefixHistory {
+    fn add_read(&mut self, height: Height, entry: Option<Entry>) {
+        let mut recent = self.reads.iter_mut().rev().take(SEARCHED_RANGE_COUNT);
+        match recent.find(|range| range.entry == entry) {
+            Some(range) => {
+                range.lowest_height = range.lowest_height.min(height);
+                range.highest_height = range.highest_height.max(height);
+            }
+            None => self.reads.push(ReadRange {
+                entry,
+                lowest_height: height,
+                highest_height: height,
+            }),
+        }
+    }
+
+    /// Returns both ends of each range, by height.
+    fn list_reads(&self) -> Vec<(Height, Option<Entry>)> {
+        let get_ends = |range: &ReadRange| {
+            [range.lowest_height, range.highest_height].map(|height| (height, range.entry.clone()))
+        };
+        let mut reads: Vec<_> = self.reads.iter().flat_map(get_ends).collect();
+        reads.dedup();
+        reads.sort_by_key(|(height, _)| *height);
+        reads
+    }
 }
 
 pub struct History {
@@ -187,22 +232,28 @@ impl History {
             );
         }
         for (prefix, entry) in entries {
+            self.verdict.checked_read_count += 1;
             self.watched_histories
                 .entry(prefix)
                 .or_default()
-                .reads
-                .push((height, entry));
+                .add_read(height, entry);
         }
     }
 
     /// Records a reply to a client in `region`, whose side had no quorum from request to reply.
     pub fn record_isolated_reply(&mut self, region: usize, reply: &IsolatedReply) {
-        if !matches!(reply, IsolatedReply::Unavailable) {
+        self.verdict.checked_isolated_reply_count += 1;
+        if !matches!(reply, IsolatedReply::Unavailable | IsolatedReply::LastView) {
             self.verdict.add_violation(
                 Promise::Partitions,
                 format!("region {region} had no quorum and answered {reply:?}"),
             );
         }
+    }
+
+    /// Records that a request with a wrong operator signature ended in `unauthorized`.
+    pub fn record_unauthorized_refusal(&mut self) {
+        self.verdict.refused_unauthorized_count += 1;
     }
 
     /// Checks the history and `final_entries`, the table of a view at or above every receipt.
@@ -246,20 +297,12 @@ impl History {
         }
     }
 
-    fn check_reads(
-        &mut self,
-        prefix: Prefix,
-        PrefixHistory {
-            mut receipts,
-            mut reads,
-        }: PrefixHistory,
-    ) {
+    fn check_reads(&mut self, prefix: Prefix, history: PrefixHistory) {
+        let (reads, mut receipts) = (history.list_reads(), history.receipts);
         if reads.is_empty() {
             return;
         }
         receipts.sort_by_key(|(height, _)| *height);
-        reads.sort_by_key(|(height, _)| *height);
-        self.verdict.checked_read_count += reads.len();
         let saved_fingerprints: HashSet<u64> = receipts
             .iter()
             .map(|(_, entry)| compute_update_fingerprint(&prefix, entry))

@@ -105,6 +105,19 @@ fn detect_incomparable_views() {
 }
 
 #[test]
+fn detect_violation_between_equal_reads() {
+    let equal_reads = [("a", 22, Some(2)), ("a", 24, Some(2)), ("b", 20, Some(2))];
+    let check_with = |read| check_reads(&[&equal_reads[..], &[read]].concat());
+    assert_eq!(check_with(("c", 25, Some(3))), []);
+    assert_eq!(check_with(("c", 23, Some(3))), [Comparability]);
+    assert_eq!(check_with(("c", 21, Some(1))), [Durability, Comparability]);
+    assert_eq!(
+        check_reads(&[("a", 19, Some(1)), ("a", 20, Some(1))]),
+        [Durability]
+    );
+}
+
+#[test]
 fn detect_backward_read() {
     assert_eq!(
         check_reads(&[("a", 22, Some(2)), ("a", 21, Some(2))]),
@@ -131,6 +144,7 @@ fn detect_unsigned_update() {
 fn detect_wrong_reply_without_quorum() {
     for reply in [
         IsolatedReply::Receipt(build_height(20)),
+        IsolatedReply::NewView(build_height(21)),
         IsolatedReply::OtherRefusal("overloaded".into()),
         IsolatedReply::FailedRead("timeout".into()),
     ] {

@@ -7,6 +7,7 @@ mod recorder;
 mod report;
 mod sampler;
 mod timeline;
+mod unauthorized;
 mod writers;
 
 use std::path::{Path, PathBuf};
@@ -244,6 +245,10 @@ async fn measure_workload(
     readers.spawn(readers::run_pinned_reader(
         run.clone(),
         directory.join("pinned-reader"),
+    ));
+    readers.spawn(unauthorized::run_unauthorized_writer(
+        run.clone(),
+        directory.join("unauthorized-writer"),
     ));
     let monitor = Client::from_config(&testnet.get_direct_client_config(0), None)?;
     wait_for_stable_proposer(run, &monitor, Duration::from_secs(options.warm_up_s)).await?;

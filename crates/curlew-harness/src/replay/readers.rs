@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use curlew_client::{Client, ClientConfig, Error};
+use curlew_client::{Client, ClientConfig, Error, get_unix_time_us};
 use curlew_table::{Entry, Prefix};
 use curlew_types::{Certificate, Height, NodeIndex, View, WireRequest};
 use parking_lot::Mutex;
@@ -17,6 +17,8 @@ use super::Run;
 use crate::history::{IsolatedReply, WatchedPrefixes};
 
 const READ_INTERVAL: Duration = Duration::from_millis(200);
+/// No honest node votes for a timestamp further ahead of its clock (`docs/protocol.md` section 4).
+const MAX_TIMESTAMP_LEAD: Duration = Duration::from_millis(500);
 const RECENT_PREFIX_COUNT: usize = 256;
 const PREFIXES_PER_READ: usize = 16;
 
@@ -67,18 +69,40 @@ fn record_read(
     });
 }
 
-async fn read_recent_prefixes(run: &Run, reader: String, client: &Client) -> Result<(), Error> {
+/// Returns the certificate of the read, or `None` if no watched prefix has been updated yet.
+async fn read_recent_prefixes(
+    run: &Run,
+    reader: String,
+    client: &Client,
+) -> Result<Option<Certificate>, Error> {
     let prefixes = run.recent_prefixes.sample_prefixes();
-    if !prefixes.is_empty() {
-        let read = client.read_prefixes(&prefixes).await?;
-        record_read(
-            run,
-            reader,
-            &read.certificate,
-            prefixes.into_iter().zip(read.value).collect(),
-        );
+    if prefixes.is_empty() {
+        return Ok(None);
     }
-    Ok(())
+    let read = client.read_prefixes(&prefixes).await?;
+    record_read(
+        run,
+        reader,
+        &read.certificate,
+        prefixes.into_iter().zip(read.value).collect(),
+    );
+    Ok(Some(read.certificate))
+}
+
+/// Classifies a view that a client in `region` read while its side had no quorum.
+fn classify_isolated_view(run: &Run, region: usize, certificate: &Certificate) -> IsolatedReply {
+    let (now, age) = (Instant::now(), certificate.get_age(get_unix_time_us()));
+    let earliest_vote_time = now.checked_sub(age + MAX_TIMESTAMP_LEAD);
+    if earliest_vote_time.is_some_and(|time| {
+        run.timeline
+            .lock()
+            .get_access_since(region, time)
+            .is_isolated
+    }) {
+        IsolatedReply::NewView(certificate.get_height())
+    } else {
+        IsolatedReply::LastView
+    }
 }
 
 /// Reads as a client in `region`, with failover, until the task is aborted.
@@ -99,13 +123,18 @@ pub async fn run_regional_reader(
         let result =
             read_recent_prefixes(&run, format!("the client in region {region}"), &client).await;
         let access = run.timeline.lock().get_access_since(region, started_at);
-        // A client that read from another region just before the cut is right to refuse its own side's view.
-        if let Err(error) = result
-            && access.is_isolated
-            && access.has_stable_node
-            && !matches!(error, Error::Behind { .. })
-        {
-            let reply = IsolatedReply::FailedRead(error.to_string());
+        let reply = match result {
+            _ if !access.is_isolated => None,
+            Ok(certificate) => {
+                certificate.map(|certificate| classify_isolated_view(&run, region, &certificate))
+            }
+            // A client that read from another region just before the cut is right to refuse its own side's view.
+            Err(Error::Behind { .. }) => None,
+            Err(error) => access
+                .has_stable_node
+                .then(|| IsolatedReply::FailedRead(error.to_string())),
+        };
+        if let Some(reply) = reply {
             run.recorder
                 .record_event(move |history| history.record_isolated_reply(region, &reply));
         }

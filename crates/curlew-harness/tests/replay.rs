@@ -1,0 +1,118 @@
+//! Replays on real node processes. They run the `curlew` binary beside the harness, which
+//! `cargo test --workspace` builds.
+
+use std::fs;
+use std::process::Command;
+
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+
+/// One cluster at a time, so that clusters do not starve each other's timers.
+static CLUSTER_LOCK: Mutex<()> = Mutex::new(());
+
+/// Replays a light workload under `faults`, checks what holds in every scenario, and returns the report.
+fn run_replay(node_count: usize, duration_s: u32, faults: Value) -> Value {
+    let _guard = CLUSTER_LOCK.lock();
+    let directory = tempfile::tempdir().unwrap();
+    let run_harness = |arguments: String| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_curlew-harness"));
+        let output = command
+            .args(arguments.split(' '))
+            .current_dir(&directory)
+            .output()
+            .unwrap();
+        print!("{}", String::from_utf8_lossy(&output.stdout));
+        assert!(
+            output.status.success(),
+            "{arguments}: {}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+    };
+    run_harness(format!(
+        "generate --output-directory . --prefixes 2000 --rate 200 --batch-size 10 --duration-s {duration_s}"
+    ));
+    fs::write(directory.path().join("faults.json"), faults.to_string()).unwrap();
+    run_harness(format!(
+        "replay . --nodes {node_count} --edge-relays 2 --warm-up-s 1 --report report.json"
+    ));
+
+    let report: Value =
+        serde_json::from_slice(&fs::read(directory.path().join("report.json")).unwrap()).unwrap();
+    assert_eq!(report["violation_count"], 0);
+    assert_eq!(report["failed_count"], 0);
+    assert_eq!(report["checked_final_entry_count"], 2000);
+    assert_positive(&report, "checked_read_count");
+    assert_positive(&report, "refused_unauthorized_count");
+    assert!(
+        report["edge_latency_ms"]["max"].is_number(),
+        "a relay did not install every update"
+    );
+    let last_interval = report["intervals"].as_array().unwrap().last().unwrap();
+    assert_positive(last_interval, "committed_count");
+    report
+}
+
+fn assert_positive(object: &Value, field: &str) {
+    assert!(
+        object[field].as_u64() > Some(0),
+        "{field} is {}, expected more than 0",
+        object[field]
+    );
+}
+
+#[test]
+fn keep_promises_during_partitions() {
+    let report = run_replay(
+        4,
+        17,
+        json!([
+            {"at_s": 1, "action": "partition", "sides": [["proposer_region"], ["other_regions"]]},
+            {"at_s": 6, "action": "heal"},
+            {"at_s": 9, "action": "partition", "sides": [[0, 1], [2, 3]], "one_way": true},
+            {"at_s": 14, "action": "heal"},
+        ]),
+    );
+    assert_positive(&report, "checked_isolated_reply_count");
+    assert_positive(&report["intervals"][1], "committed_count");
+    assert_positive(&report["intervals"][3], "unavailable_count");
+}
+
+#[test]
+fn keep_promises_with_old_and_empty_disks() {
+    run_replay(
+        7,
+        10,
+        json!([
+            {"at_s": 1, "action": "save_disk", "nodes": [1]},
+            {"at_s": 3, "action": "restart", "nodes": [1], "disk": "old"},
+            {"at_s": 3, "action": "restart", "nodes": [2], "disk": "empty"},
+            // Every later quorum needs both restarted nodes.
+            {"at_s": 8, "action": "kill", "nodes": [3, 4]},
+        ]),
+    );
+}
+
+#[test]
+fn keep_receipts_after_killing_every_node() {
+    let report = run_replay(
+        4,
+        7,
+        json!([
+            {"at_s": 2, "action": "kill", "nodes": ["all"]},
+            {"at_s": 3, "action": "restart", "nodes": ["all"], "disk": "kept"},
+        ]),
+    );
+    assert_positive(&report["intervals"][0], "committed_count");
+}
+
+#[test]
+fn keep_promises_with_mixed_byzantine_nodes() {
+    let report = run_replay(
+        16,
+        10,
+        json!([
+            {"at_s": 1, "action": "byzantine", "behavior": "mixed", "nodes": ["proposer_region", "random:3"]},
+        ]),
+    );
+    assert_eq!(report["byzantine"].as_array().unwrap().len(), 5);
+}

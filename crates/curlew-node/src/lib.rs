@@ -8,6 +8,7 @@ mod error;
 mod http;
 mod inbox;
 mod jobs;
+mod membership;
 mod mesh;
 mod metrics;
 mod node;
@@ -18,4 +19,5 @@ mod threads;
 
 pub use config::NodeConfig;
 pub use error::Error;
+pub use membership::Membership;
 pub use node::{Hooks, create_genesis_directory, run_node, run_node_with};

@@ -72,7 +72,7 @@ pub fn run_node_with(config: NodeConfig, hooks: Hooks) -> Result<(), Error> {
         cluster.verify_keys().map(|()| cluster)
     })?);
     let (node, keys) = parse_file("key_file", &config.key_file, |text| {
-        let keys = NodeKeys::from_toml(text)?;
+        let keys = NodeKeys::from_toml(text)?.with_share_from(cluster.get_file())?;
         cluster
             .check_node_keys(&keys)
             .map(|node| (node, Arc::new(keys)))

@@ -150,6 +150,7 @@ pub fn generate_cluster(spec: &Spec, rng: &mut impl CryptoRng) -> Result<Generat
         beacon,
         nodes: nodes.collect(),
         operators: operators.collect(),
+        encrypted_beacon_shares: Vec::new(),
         signatures: Vec::new(),
     };
     let cluster = sign_cluster(file, &administrator_keys)?;

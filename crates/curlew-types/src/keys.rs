@@ -116,6 +116,10 @@ impl NodeKeys {
         bls::get_public_key(&self.vote)
     }
 
+    pub(crate) fn prove_possession(&self) -> BlsSignature {
+        bls::prove_possession(&self.vote)
+    }
+
     /// Builds this node's entry of the cluster file, with its proof of possession.
     pub fn build_node_info(
         &self,
@@ -131,7 +135,7 @@ impl NodeKeys {
             api_address,
             identity_key: self.get_identity_key(),
             vote_key: self.get_vote_key(),
-            proof_of_possession: bls::prove_possession(&self.vote),
+            proof_of_possession: self.prove_possession(),
             boot_nonce: None,
         }
     }

@@ -6,12 +6,14 @@
 mod certificate;
 mod cluster;
 mod crypto;
+mod epoch;
 mod error;
 mod evidence;
 pub mod frame;
 pub mod genesis;
 mod history;
 mod keys;
+mod node_public_keys;
 mod node_set;
 mod proposal;
 mod receipt;
@@ -24,17 +26,19 @@ pub use certificate::{
     Certificate, Header, PartialCertificate, Vote, WireCertificate, verify_certificate,
 };
 pub use cluster::{
-    AdministratorSignature, Beacon, Cluster, ClusterFile, DerCertificate, NodeInfo, OperatorInfo,
-    compute_max_faulty_count, compute_quorum,
+    AdministratorSignature, Beacon, Cluster, ClusterFile, DerCertificate, EncryptedShare, NodeInfo,
+    OperatorInfo, compute_max_faulty_count, compute_quorum,
 };
 pub use crypto::{
     BlsPublicKey, BlsSignature, Domain, OperatorSignature, PublicKey, Signature, Signer, Verifier,
 };
 pub use curlew_table::{Hash, Height, NodeKey};
+pub use epoch::{CoordinatorToken, Seal, SealReply};
 pub use error::{Error, Result};
 pub use evidence::Evidence;
 pub use history::ViewHistory;
 pub use keys::{AdministratorKey, BeaconShare, NodeKeys, OperatorKey, deal_beacon};
+pub use node_public_keys::NodePublicKeys;
 pub use node_set::NodeSet;
 pub use proposal::{SignedProposal, compute_batch_hash};
 pub use receipt::{Outcome, Receipt, VerifiedReceipt};
@@ -45,7 +49,7 @@ pub use request::{
 pub use term::{
     TermCertificate, TermVote, WireTermCertificate, combine_term_votes, verify_term_certificate,
 };
-pub use text::FORMAT_VERSION;
+pub use text::{FORMAT_VERSION, format_toml, parse_toml};
 pub use view::{Adoption, Change, View, merge_changes};
 
 /// Index into [`ClusterFile::nodes`].

@@ -56,8 +56,9 @@ impl Receipt {
         }
     }
 
-    /// Checks the request, the certificate and the proof.
+    /// Checks the request, the certificate and the proof, in the certificate's epoch.
     pub fn verify(&self, cluster: &Cluster) -> Result<VerifiedReceipt> {
+        let cluster = cluster.select_epoch(self.certificate.header.cluster_hash);
         let certificate = verify_certificate(self.certificate.clone(), cluster)?;
         verify_request(self.request.clone(), cluster)?;
         self.verify_with_certificate(&certificate)

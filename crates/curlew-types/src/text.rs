@@ -22,7 +22,7 @@ pub(crate) fn check_version(format: &'static str, version: u32) -> Result<()> {
 
 /// Checks `format_version` before any other field. Errors give a line number and never quote the
 /// line, which may hold a secret key.
-pub(crate) fn parse_toml<T: DeserializeOwned>(format: &'static str, text: &str) -> Result<T> {
+pub fn parse_toml<T: DeserializeOwned>(format: &'static str, text: &str) -> Result<T> {
     let convert_error = |error: toml::de::Error| {
         let offset = error.span().map_or(0, |span| span.start);
         let line = 1 + text
@@ -49,7 +49,8 @@ pub(crate) fn parse_json<T: DeserializeOwned>(format: &'static str, text: &str) 
     serde_json::from_str(text).map_err(convert_error)
 }
 
-pub(crate) fn format_toml(value: &impl Serialize) -> String {
+/// `value` must serialize as a table with string keys.
+pub fn format_toml(value: &impl Serialize) -> String {
     toml::to_string(value).expect("file types are tables with string keys")
 }
 

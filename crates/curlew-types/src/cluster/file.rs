@@ -9,8 +9,11 @@ use serde::{Deserialize, Serialize};
 use crate::text::{format_toml, parse_toml};
 use crate::{
     AdministratorKey, BlsPublicKey, BlsSignature, Domain, Hash, NodeKey, OperatorId, PublicKey,
-    RegionIndex, Result, Signature, encode_borsh,
+    RegionIndex, Result, Seal, Signature, encode_borsh,
 };
+
+/// The `starting_root` of a plan.
+const UNKNOWN_ROOT: Hash = Hash([0; 32]);
 
 /// The membership and keys of one epoch, not yet validated: see [`crate::Cluster`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -40,6 +43,9 @@ pub struct ClusterFile {
     pub beacon: Beacon,
     pub nodes: Vec<NodeInfo>,
     pub operators: Vec<OperatorInfo>,
+    /// By node index. Empty if the node key files hold the shares, as on a testnet.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub encrypted_beacon_shares: Vec<EncryptedShare>,
     /// Signatures on the hash of all preceding fields.
     #[serde(default)]
     pub signatures: Vec<AdministratorSignature>,
@@ -83,6 +89,10 @@ pub struct Beacon {
     pub share_keys: Vec<BlsPublicKey>,
 }
 
+/// A beacon share that only its node can decrypt: see [`crate::NodePublicKeys::encrypt_share`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct EncryptedShare(#[serde(with = "hex::serde")] pub Vec<u8>);
+
 /// An X.509 certificate, which this crate does not parse.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct DerCertificate(#[serde(with = "hex::serde")] pub Vec<u8>);
@@ -99,19 +109,53 @@ impl ClusterFile {
         parse_toml("cluster file", text)
     }
 
+    /// Checks every field and key, but not the signatures.
+    pub fn check_contents(&self) -> Result<()> {
+        super::validation::check_fields(self)?;
+        super::validation::verify_keys(self)
+    }
+
     pub fn to_toml(&self) -> String {
         format_toml(self)
     }
 
-    /// SHA-256 of the borsh encoding without `signatures`, the last field.
+    /// SHA-256 of the borsh encoding without `signatures`, and without
+    /// `encrypted_beacon_shares` if that is empty.
     pub fn compute_hash(&self) -> Hash {
         let bytes = encode_borsh(self);
-        Hash::compute(&bytes[..bytes.len() - encode_borsh(&self.signatures).len()])
+        let mut length = bytes.len() - encode_borsh(&self.signatures).len();
+        if self.encrypted_beacon_shares.is_empty() {
+            length -= encode_borsh(&self.encrypted_beacon_shares).len();
+        }
+        Hash::compute(&bytes[..length])
     }
 
-    /// Signs the current contents, replacing any earlier signature of `key`.
+    /// Whether this file is the plan of an epoch change, which lacks the starting table's root.
+    pub fn is_plan(&self) -> bool {
+        self.starting_root == UNKNOWN_ROOT
+    }
+
+    /// Returns the unsigned plan from which an epoch change derives this file.
+    pub fn to_plan(&self) -> Self {
+        let mut plan = self.clone();
+        plan.starting_root = UNKNOWN_ROOT;
+        plan.signatures.clear();
+        for node in &mut plan.nodes {
+            node.boot_nonce = None;
+        }
+        plan
+    }
+
+    /// Signs the current contents, replacing any earlier signature of `key`. A signature on a plan
+    /// authorizes the [`Seal`] of the previous epoch, and never makes the plan a valid cluster file.
     pub fn add_signature(&mut self, key: &AdministratorKey) {
-        let signed = key.sign_message(Domain::ClusterFile, &self.compute_hash().0);
+        let hash = self.compute_hash();
+        let signed = match self.previous_hash.filter(|_| self.is_plan()) {
+            Some(previous_hash) => {
+                key.sign_message(Domain::Seal, &Seal::build_message(previous_hash, hash))
+            }
+            None => key.sign_message(Domain::ClusterFile, &hash.0),
+        };
         self.signatures
             .retain(|other| other.public_key != signed.public_key);
         self.signatures.push(signed);

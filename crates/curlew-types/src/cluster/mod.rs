@@ -8,7 +8,8 @@ use std::fmt;
 use std::sync::Arc;
 
 pub use file::{
-    AdministratorSignature, Beacon, ClusterFile, DerCertificate, NodeInfo, OperatorInfo,
+    AdministratorSignature, Beacon, ClusterFile, DerCertificate, EncryptedShare, NodeInfo,
+    OperatorInfo,
 };
 use validation::check_range;
 pub(crate) use validation::{build_field_error, check_node_count};
@@ -38,6 +39,7 @@ pub struct Cluster {
     region_nodes: Vec<NodeSet>,
     operator_indexes: HashMap<OperatorId, usize>,
     verifier: Arc<dyn Verifier>,
+    previous: Option<Arc<Cluster>>,
 }
 
 impl Cluster {
@@ -60,6 +62,7 @@ impl Cluster {
                 .collect(),
             verifier: Arc::new(ClusterVerifier::new(&file)?),
             file: Arc::new(file),
+            previous: None,
         };
         cluster.verify_file_signatures(&cluster)?;
         Ok(cluster)
@@ -159,6 +162,26 @@ impl Cluster {
             epoch,
         )?;
         self.verify_file_signatures(next)
+    }
+
+    /// Validates `file` as the following epoch's. The result remembers this epoch.
+    pub fn build_successor(self: &Arc<Self>, file: ClusterFile) -> Result<Self> {
+        let mut next = Self::new(file)?;
+        self.verify_successor(&next)?;
+        next.previous = Some(self.clone());
+        Ok(next)
+    }
+
+    /// This epoch and the earlier ones that it was built from, newest first.
+    pub fn iter_epochs(&self) -> impl Iterator<Item = &Self> {
+        std::iter::successors(Some(self), |cluster| cluster.previous.as_deref())
+    }
+
+    /// Returns the epoch whose file has `cluster_hash`, or else this one, which then refuses the hash.
+    pub fn select_epoch(&self, cluster_hash: Hash) -> &Self {
+        self.iter_epochs()
+            .find(|cluster| cluster.hash == cluster_hash)
+            .unwrap_or(self)
     }
 
     /// Checks that a message's `cluster_hash` names this file.

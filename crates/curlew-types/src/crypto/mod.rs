@@ -62,6 +62,7 @@ pub enum Domain {
     BootRequest,
     ClusterFile,
     Seal,
+    Coordinator,
     ProofOfPossession,
 }
 
@@ -78,6 +79,7 @@ impl Domain {
             Self::OperatorRequest => b"CURLEW-V1-REQUEST:",
             Self::BootRequest => b"CURLEW-V1-BOOT:",
             Self::ClusterFile => b"CURLEW-V1-CLUSTER:",
+            Self::Coordinator => b"CURLEW-V1-COORDINATOR:",
             Self::Seal => b"CURLEW-V1-SEAL:",
         }
     }

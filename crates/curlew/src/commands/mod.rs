@@ -1,5 +1,6 @@
 //! One module per subcommand.
 
+mod admin;
 mod edge;
 mod node;
 mod route;
@@ -26,6 +27,9 @@ pub enum Command {
     Edge(edge::EdgeArguments),
     /// Run a voting node; --config names its configuration file, and --json makes its logs JSON
     Node,
+    /// Create keys, cluster files and credentials, and change the membership
+    #[command(subcommand)]
+    Admin(admin::AdminCommand),
 }
 
 /// Runs `command`. No async runtime exists yet: a command that needs one calls [`block_on`].
@@ -36,6 +40,7 @@ pub fn run_command(command: Command, options: &GlobalOptions) -> anyhow::Result<
         Command::Verify(arguments) => verify::run_verify(arguments, options),
         Command::Status(arguments) => status::run_status(arguments, options),
         Command::Edge(arguments) => edge::run_edge(arguments, options),
+        Command::Admin(command) => admin::run_admin(command, options),
         Command::Node => node::run_node(options),
     }
 }

@@ -10,8 +10,13 @@ pub fn run_node(options: &GlobalOptions) -> anyhow::Result<()> {
     start_logging(options.json);
     NodeConfig::load(options.get_config_path()?)
         .and_then(curlew_node::run_node)
-        .map_err(|error| match error {
-            Error::InvalidFile(_) => Failure::InvalidInput.with_message(error),
-            _ => error.into(),
-        })
+        .map_err(convert_error)
+}
+
+/// Gives `error` its exit code.
+pub fn convert_error(error: Error) -> anyhow::Error {
+    match error {
+        Error::InvalidFile(_) => Failure::InvalidInput.with_message(error),
+        _ => error.into(),
+    }
 }

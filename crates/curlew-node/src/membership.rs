@@ -1,0 +1,48 @@
+//! Which node of an epoch a host is.
+
+use std::path::{Path, PathBuf};
+
+use curlew_client::files::parse_file;
+use curlew_types::{Cluster, ClusterFile, NodeIndex, NodeKeys};
+
+use crate::Error;
+
+/// A host's keys for one epoch.
+pub struct Membership {
+    pub keys: NodeKeys,
+    /// `None` if the cluster file does not list `keys`.
+    pub node: Option<NodeIndex>,
+}
+
+impl Membership {
+    /// Reads `key_file`, or `KEY_FILE.next` if `cluster` lists those keys: they rotate the node's keys.
+    pub fn load(key_file: &Path, cluster: &Cluster) -> Result<Self, Error> {
+        let path = select_key_file(key_file, cluster.get_file())?;
+        Ok(parse_file("key_file", &path, |text| {
+            let keys = NodeKeys::from_toml(text)?.with_share_from(cluster.get_file())?;
+            let node = is_listed(&keys, cluster.get_file()).then(|| cluster.check_node_keys(&keys));
+            node.transpose().map(|node| Self { keys, node })
+        })?)
+    }
+}
+
+fn is_listed(keys: &NodeKeys, file: &ClusterFile) -> bool {
+    let identity_key = keys.get_identity_key();
+    file.nodes
+        .iter()
+        .any(|node| node.identity_key == identity_key)
+}
+
+fn select_key_file(key_file: &Path, file: &ClusterFile) -> Result<PathBuf, Error> {
+    let next_key_file = key_file.with_added_extension("next");
+    let is_rotated = next_key_file.exists()
+        && is_listed(
+            &parse_file("key_file", &next_key_file, NodeKeys::from_toml)?,
+            file,
+        );
+    Ok(if is_rotated {
+        next_key_file
+    } else {
+        key_file.to_owned()
+    })
+}

@@ -1,0 +1,144 @@
+//! `curlew admin generate-key` and `issue-credential`, and the public key files.
+
+use std::path::PathBuf;
+
+use clap::{Args, Subcommand};
+use curlew_client::files;
+use curlew_client::tls::ClientAuthority;
+use curlew_types::{
+    AdministratorKey, DerCertificate, FORMAT_VERSION, NodeKeys, OperatorId, OperatorKey, PublicKey,
+    format_toml,
+};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::{Report, check_absent};
+
+#[derive(Subcommand)]
+pub enum KeyKind {
+    /// The identity and vote keys of a voting node
+    Node(KeyFile),
+    /// A key that signs route updates
+    Operator {
+        #[command(flatten)]
+        key_file: KeyFile,
+        /// A number that no other operator has
+        #[arg(long)]
+        id: OperatorId,
+    },
+    /// A key that signs cluster files
+    Administrator(KeyFile),
+    /// A certificate authority that issues client credentials
+    Authority(KeyFile),
+}
+
+#[derive(Args)]
+pub struct KeyFile {
+    /// The secret key file to create
+    file: PathBuf,
+}
+
+#[derive(Args)]
+pub struct CredentialArguments {
+    /// The credential file to create; it holds a private key
+    file: PathBuf,
+    /// The secret file from `generate-key authority`
+    #[arg(long, value_name = "FILE")]
+    authority: PathBuf,
+    /// The holder, as the certificate's common name
+    #[arg(long)]
+    name: String,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OperatorPublicFile {
+    format_version: u32,
+    pub operator_id: OperatorId,
+    pub operator_key: PublicKey,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AdministratorPublicFile {
+    format_version: u32,
+    pub administrator_key: PublicKey,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AuthorityPublicFile {
+    format_version: u32,
+    pub authority_certificate: DerCertificate,
+}
+
+pub(super) fn generate_key(kind: KeyKind) -> anyhow::Result<Report> {
+    let (rng, format_version) = (&mut rand::rng(), FORMAT_VERSION);
+    let (KeyFile { file }, secret, public) = match kind {
+        KeyKind::Node(key_file) => {
+            let keys = NodeKeys::generate(rng);
+            (
+                key_file,
+                keys.to_toml(),
+                format_toml(&keys.to_public_keys()),
+            )
+        }
+        KeyKind::Operator { key_file, id } => {
+            let key = OperatorKey::generate(id, rng);
+            let public = OperatorPublicFile {
+                format_version,
+                operator_id: id,
+                operator_key: key.get_public_key(),
+            };
+            (key_file, key.to_toml(), format_toml(&public))
+        }
+        KeyKind::Administrator(key_file) => {
+            let key = AdministratorKey::generate(rng);
+            let public = AdministratorPublicFile {
+                format_version,
+                administrator_key: key.get_public_key(),
+            };
+            (key_file, key.to_toml(), format_toml(&public))
+        }
+        KeyKind::Authority(key_file) => {
+            let authority = ClientAuthority::generate()?;
+            let public = AuthorityPublicFile {
+                format_version,
+                authority_certificate: authority.get_certificate_der(),
+            };
+            (key_file, authority.to_pem(), format_toml(&public))
+        }
+    };
+    let public_file = file.with_added_extension("pub");
+    check_absent(&file)?;
+    check_absent(&public_file)?;
+    files::write_secret(&file, secret)?;
+    files::write_atomically(&public_file, public)?;
+    let (file, public_file) = (
+        file.display().to_string(),
+        public_file.display().to_string(),
+    );
+    Ok(Report {
+        text: format!("wrote secret key {file} and public key {public_file}"),
+        fields: json!({ "secret_key_file": file, "public_key_file": public_file }),
+    })
+}
+
+pub(super) fn issue_credential(arguments: &CredentialArguments) -> anyhow::Result<Report> {
+    check_absent(&arguments.file)?;
+    let authority = files::parse_file(
+        "--authority",
+        &arguments.authority,
+        ClientAuthority::from_pem,
+    )?;
+    let credential = authority.issue_credential(&arguments.name)?;
+    files::write_secret(&arguments.file, credential.to_pem())?;
+    let (file, fingerprint) = (
+        arguments.file.display().to_string(),
+        credential.get_fingerprint(),
+    );
+    Ok(Report {
+        text: format!("wrote {file}; keep the fingerprint to revoke it: {fingerprint}"),
+        fields: json!({ "credential_file": file, "fingerprint": fingerprint }),
+    })
+}

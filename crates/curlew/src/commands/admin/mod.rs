@@ -1,0 +1,73 @@
+//! `curlew admin`: keys, cluster files, credentials and epoch changes.
+
+mod assemble;
+mod check;
+mod keys;
+mod sign;
+
+use std::path::Path;
+
+use clap::Subcommand;
+use serde_json::Value;
+
+use crate::exit::Failure;
+use crate::{GlobalOptions, output};
+
+#[derive(Subcommand)]
+pub enum AdminCommand {
+    /// Generate a secret key file and its public FILE.pub, on the host that will use the key
+    #[command(subcommand)]
+    GenerateKey(keys::KeyKind),
+    /// Issue the credential with which a client or an edge relay connects
+    IssueCredential(keys::CredentialArguments),
+    /// Build an unsigned cluster file from a specification and public keys
+    Assemble(assemble::AssembleArguments),
+    /// Add one administrator's signature to a cluster file
+    Sign(sign::SignArguments),
+    /// Create the data directory of a new cluster's node; --config names the node's configuration
+    InitNode,
+    /// Check a cluster file, or a node or client configuration and the files that it names
+    Check(check::CheckArguments),
+}
+
+/// The result of a subcommand, as text and as JSON.
+struct Report {
+    text: String,
+    fields: Value,
+}
+
+pub fn run_admin(command: AdminCommand, options: &GlobalOptions) -> anyhow::Result<()> {
+    let report = match command {
+        AdminCommand::GenerateKey(kind) => keys::generate_key(kind),
+        AdminCommand::IssueCredential(arguments) => keys::issue_credential(&arguments),
+        AdminCommand::Assemble(arguments) => assemble::assemble_cluster(&arguments, options),
+        AdminCommand::Sign(arguments) => sign::sign_file(&arguments),
+        AdminCommand::InitNode => check::initialize_node(options.get_config_path()?),
+        AdminCommand::Check(arguments) => check::check_file(&arguments),
+    };
+    let report = report.map_err(|error| match error.downcast() {
+        Ok(error) => super::node::convert_error(error),
+        Err(error) => error,
+    })?;
+    if options.json {
+        output::print_json(&report.fields)?;
+    } else {
+        output::print_line(report.text)?;
+    }
+    Ok(())
+}
+
+fn build_input_error(message: impl std::fmt::Display) -> anyhow::Error {
+    Failure::InvalidInput.with_message(message)
+}
+
+/// A key or a signed cluster file cannot be recreated, so no subcommand overwrites one.
+fn check_absent(path: &Path) -> anyhow::Result<()> {
+    match path.symlink_metadata() {
+        Ok(_) => Err(build_input_error(format!(
+            "{} exists already, expected a new file",
+            path.display()
+        ))),
+        Err(_) => Ok(()),
+    }
+}

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use curlew_types::{Cluster, OperatorKey, RegionIndex};
 use serde::{Deserialize, Serialize};
 
+use crate::chain::ClusterChain;
 use crate::{Error, Result, files};
 
 /// The contents of `client.toml`. In the file, paths are relative to its directory.
@@ -17,7 +18,7 @@ pub struct ClientConfig {
     pub credential_file: PathBuf,
     /// Needed for writes only.
     pub operator_key_file: Option<PathBuf>,
-    /// Holds the highest height that this client has seen. Processes may share it.
+    /// Holds the highest height that this client has seen, and later cluster files. Processes may share it.
     pub state_directory: PathBuf,
     /// Name of the cluster file's region whose nodes this client tries first.
     pub region: String,
@@ -39,7 +40,13 @@ impl ClientConfig {
         Ok(config)
     }
 
+    /// Returns the newest epoch that this client has stored.
     pub fn load_cluster(&self) -> Result<Cluster> {
+        let chain = ClusterChain::load(self.load_trusted_cluster()?, &self.state_directory);
+        Ok(Cluster::clone(&chain.get_newest()))
+    }
+
+    pub(crate) fn load_trusted_cluster(&self) -> Result<Cluster> {
         files::parse_file("cluster_file", &self.cluster_file, Cluster::from_toml)
     }
 

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_types::{Cluster, NodeIndex, NodeSet, RegionIndex};
+use curlew_types::{Cluster, NodeIndex, NodeKey, NodeSet, RegionIndex};
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::ServerName;
 use tokio::io::AsyncReadExt;
@@ -19,6 +19,7 @@ use tonic::transport::{Channel, Endpoint, Uri};
 use tower::Service;
 use tower::util::BoxService;
 
+use crate::chain::ClusterChain;
 use crate::tls::{self, Credential, ServerIdentity};
 use crate::{ClientConfig, Error, Result};
 
@@ -33,10 +34,11 @@ const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 /// HTTP/2 receive window of one connection.
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 
-/// Opens authenticated channels to the nodes of one cluster.
+/// Opens authenticated channels to the nodes of one epoch.
 #[derive(Clone, Debug)]
 pub struct Connector {
     cluster: Arc<Cluster>,
+    chain: ClusterChain,
     credential: Credential,
     addresses: Arc<[SocketAddr]>,
     nodes: NodeSet,
@@ -66,6 +68,7 @@ impl Connector {
         Ok(Self {
             nodes: cluster.get_all_nodes(),
             region: 0,
+            chain: ClusterChain::new(Arc::clone(&cluster)),
             cluster,
             credential,
             addresses: addresses.into(),
@@ -74,14 +77,26 @@ impl Connector {
 
     /// Loads the files that `config` names. With `pinned_node`, uses only that node, at its `api_address`.
     pub fn from_config(config: &ClientConfig, pinned_node: Option<NodeIndex>) -> Result<Self> {
-        let cluster = Arc::new(config.load_cluster()?);
+        let trusted = config.load_trusted_cluster()?;
         let credential = Credential::load(&config.credential_file)?;
-        let region = config.find_region(&cluster)?;
+        let addresses = config
+            .node_addresses
+            .clone()
+            .filter(|_| pinned_node.is_none());
+        let connector = Self {
+            chain: ClusterChain::load(trusted.clone(), &config.state_directory),
+            ..Self::new(Arc::new(trusted), credential, addresses)?
+        };
+        let newest = connector.to_newest_epoch();
+        // A client keeps working after an epoch change has removed its region.
+        let region = (config.find_region(&newest.cluster)).or_else(|_| {
+            config
+                .find_region(&connector.cluster)
+                .map(|_| newest.region)
+        })?;
         match pinned_node {
-            Some(node) => Self::new(cluster, credential, None)?.with_pinned_node(node),
-            None => Ok(
-                Self::new(cluster, credential, config.node_addresses.clone())?.with_region(region),
-            ),
+            Some(node) => newest.with_pinned_node(node),
+            None => Ok(newest.with_region(region)),
         }
     }
 
@@ -108,6 +123,49 @@ impl Connector {
         &self.cluster
     }
 
+    /// Shared by all clones of this connector, in all epochs.
+    pub fn get_chain(&self) -> &ClusterChain {
+        &self.chain
+    }
+
+    /// Whether the chain holds a later epoch than this connector's.
+    pub fn is_outdated(&self) -> bool {
+        self.chain.get_newest().get_epoch() > self.cluster.get_epoch()
+    }
+
+    pub async fn wait_until_outdated(&self) {
+        self.chain
+            .wait_for_epoch_after(self.cluster.get_epoch())
+            .await;
+    }
+
+    /// Returns the connector of the chain's newest epoch. Addresses, the pinned node and the region
+    /// carry over if that epoch still has their node or region.
+    pub fn to_newest_epoch(&self) -> Self {
+        let cluster = self.chain.get_newest();
+        let addresses = cluster.get_file().nodes.iter().map(|node| {
+            (self.cluster.find_node(&node.identity_key))
+                .filter(|&index| self.cluster.get_node(index).api_address == node.api_address)
+                .map_or(node.api_address, |index| self.addresses[usize::from(index)])
+        });
+        let pinned_node = (self.nodes.iter().next())
+            .filter(|_| self.nodes.len() == 1)
+            .and_then(|node| cluster.find_node(&self.cluster.get_node(node).identity_key));
+        let region_name = self.cluster.get_file().regions.get(self.region);
+        let region = cluster
+            .get_file()
+            .regions
+            .iter()
+            .position(|name| Some(name) == region_name);
+        Self {
+            addresses: addresses.collect(),
+            nodes: pinned_node.map_or(cluster.get_all_nodes(), NodeSet::from_node),
+            region: region.unwrap_or(0),
+            cluster,
+            ..self.clone()
+        }
+    }
+
     pub fn get_credential(&self) -> &Credential {
         &self.credential
     }
@@ -131,6 +189,12 @@ impl Connector {
     /// Like [`Self::connect_node`], for an edge relay at `address` (`HOST:PORT`) that serves other relays.
     pub fn connect_relay(&self, address: impl ToString) -> Result<Channel> {
         let dialer = self.build_dialer(address.to_string(), ServerIdentity::Relay)?;
+        Ok(build_endpoint().connect_with_connector_lazy(dialer))
+    }
+
+    /// Like [`Self::connect_node`], for a node that this epoch need not list.
+    pub fn connect_identity(&self, address: SocketAddr, identity_key: NodeKey) -> Result<Channel> {
+        let dialer = self.build_dialer(address.to_string(), ServerIdentity::Node(identity_key))?;
         Ok(build_endpoint().connect_with_connector_lazy(dialer))
     }
 

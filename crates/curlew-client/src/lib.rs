@@ -1,5 +1,6 @@
 //! The gRPC API and the client library that signs, submits, fails over, reads and verifies.
 
+pub mod chain;
 mod client;
 mod config;
 pub mod connection;

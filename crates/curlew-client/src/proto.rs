@@ -5,6 +5,9 @@ tonic::include_proto!("curlew.v1");
 /// Encoded `FileDescriptorSet` of the whole API, for gRPC reflection.
 pub const FILE_DESCRIPTOR_SET: &[u8] = tonic::include_file_descriptor_set!("descriptors");
 
+/// The metadata entry that holds a [`curlew_types::CoordinatorToken`].
+pub const COORDINATOR_TOKEN_KEY: &str = "curlew-coordinator-bin";
+
 /// Largest response that a client decodes. It fits the receipt of a maximal request whose
 /// prefixes each lie in a different leaf.
 pub const MAX_RESPONSE_BYTES: usize = 64 << 20;

@@ -3,7 +3,9 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
+use curlew_client::chain::ClusterChain;
 use curlew_client::files::parse_file;
+use curlew_types::Cluster;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -48,6 +50,15 @@ impl NodeConfig {
             *field = base_directory.join(&*field);
         }
         Ok(config)
+    }
+
+    /// Reads `cluster_file`, and the other epochs' files in `data_directory`.
+    pub fn load_chain(&self) -> Result<ClusterChain, Error> {
+        let trusted = parse_file("cluster_file", &self.cluster_file, |text| {
+            let cluster = Cluster::from_toml(text)?;
+            cluster.verify_keys().map(|()| cluster)
+        })?;
+        Ok(ClusterChain::load(trusted, &self.data_directory))
     }
 }
 

@@ -7,12 +7,15 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
 use curlew_protocol::catch_up::Job;
-use curlew_protocol::{Action, Event, StateMachine};
+use curlew_protocol::{Action, Event, Role, StateMachine};
+use curlew_table::Table;
+use curlew_types::{Adoption, Change};
 
+use crate::handover::Handover;
 use crate::mesh::Mesh;
 use crate::shared::{Shared, StatusSnapshot};
 use crate::status_log::log_status_changes;
-use crate::storage::StorageThread;
+use crate::storage::{Storage, StorageThread};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -26,11 +29,39 @@ pub(crate) struct Driver {
     pub storage: StorageThread,
     pub jobs: Sender<Job>,
     pub shared: Arc<Shared>,
+    /// The decided table until the epoch's first view. It is emptied then, to free its memory.
+    pub starting_table: Table,
 }
 
 impl Driver {
-    /// Runs until the inbox is closed.
-    pub fn run(mut self) {
+    /// Runs until the inbox is closed. Every log record is then durable.
+    pub fn run(mut self) -> (Storage, Handover) {
+        self.process_events();
+        let status = self.machine.get_status(self.shared.clock.get_now());
+        let handover = Handover {
+            table: status
+                .view
+                .map_or(self.starting_table, |view| view.get_table().clone()),
+            is_lost: status.role == Role::Lost,
+        };
+        (self.storage.stop(), handover)
+    }
+
+    /// Links an epoch's first view to the last one of the previous epoch, which spares each
+    /// subscriber a table transfer.
+    fn link_epochs(&self, adoption: Adoption) -> Adoption {
+        let view = &adoption.view;
+        match self.shared.publisher.get_view() {
+            Some(previous) if previous.get_height().epoch < view.get_height().epoch => Adoption {
+                base: previous.get_height(),
+                change: Change::Delta(Arc::new(view.get_table().diff(previous.get_table()))),
+                ..adoption
+            },
+            _ => adoption,
+        }
+    }
+
+    fn process_events(&mut self) {
         let mut next_status_at = Instant::now();
         let mut yield_until = Instant::now();
         loop {
@@ -100,10 +131,14 @@ impl Driver {
                     .view_latency
                     .observe(self.shared.get_view_age(&adoption.view));
                 self.storage.publish(&adoption.view);
-                self.shared.publisher.publish(adoption);
+                self.shared.publisher.publish(self.link_epochs(adoption));
             }
             Action::Reply { request_id, result } => {
                 self.shared.pending_replies.send_reply(request_id, &result)
+            }
+            Action::AnswerSeal(reply) => {
+                // Without a receiver, the call has timed out and will be repeated.
+                self.shared.seal_replies.send(reply).ok();
             }
             Action::RunJob(job) => self
                 .jobs
@@ -120,8 +155,11 @@ impl Driver {
         }
     }
 
-    fn publish_status(&self) {
+    fn publish_status(&mut self) {
         let protocol = self.machine.get_status(self.shared.clock.get_now());
+        if protocol.view.is_some() {
+            self.starting_table = Table::default();
+        }
         self.shared.inbox.set_proposer(protocol.proposer);
         log_status_changes(&self.shared, &self.shared.get_status().protocol, &protocol);
         let storage = self.storage.get_statistics();

@@ -25,6 +25,8 @@ pub enum Error {
     PeerSocket(io::Error),
     #[error("cannot start the api_listen server: {0}")]
     ApiServer(io::Error),
+    #[error("cannot start the http_listen server: {0}")]
+    HttpServer(io::Error),
     #[error("cannot start thread {name}: {cause}")]
     Thread {
         name: &'static str,

@@ -26,6 +26,36 @@ impl Membership {
     }
 }
 
+/// Checks that this host could run the node at `index` of the cluster file that `plan` leads to.
+pub(crate) fn check_plan_keys(
+    key_file: &Path,
+    plan: &ClusterFile,
+    index: usize,
+) -> Result<(), Error> {
+    Ok(parse_file(
+        "key_file",
+        &select_key_file(key_file, plan)?,
+        |text| {
+            let keys = NodeKeys::from_toml(text)?.with_share_from(plan)?;
+            let actual = keys.get_beacon_share().map(|share| {
+                (
+                    keys.get_identity_key(),
+                    keys.get_vote_key(),
+                    share.get_public_key(),
+                )
+            });
+            let expected = (plan.nodes.get(index).zip(plan.beacon.share_keys.get(index)))
+                .map(|(node, share_key)| (node.identity_key, node.vote_key, *share_key));
+            if actual.is_none() || actual != expected {
+                return Err(curlew_types::Error::KeyMismatch(format!(
+                    "neither this file nor KEY_FILE.next holds the keys of nodes[{index}]"
+                )));
+            }
+            Ok(())
+        },
+    )?)
+}
+
 fn is_listed(keys: &NodeKeys, file: &ClusterFile) -> bool {
     let identity_key = keys.get_identity_key();
     file.nodes

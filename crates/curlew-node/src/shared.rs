@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use curlew_edge::ViewPublisher;
 use curlew_protocol::Status;
-use curlew_types::{Cluster, NodeIndex, View};
+use curlew_types::{Cluster, NodeIndex, SealReply, View};
 use parking_lot::Mutex;
+use tokio::sync::broadcast;
 
 use crate::api::PendingReplies;
 use crate::clock::Clock;
@@ -29,6 +30,7 @@ pub(crate) struct Shared {
     /// Holds the newest durable view.
     pub publisher: ViewPublisher,
     pub pending_replies: PendingReplies,
+    pub seal_replies: broadcast::Sender<Box<SealReply>>,
     pub status: Mutex<Arc<StatusSnapshot>>,
 }
 

@@ -33,10 +33,10 @@ pub(crate) fn install_panic_hook() {
 }
 
 /// Runs `body` on a new thread. An error stops the process.
-pub(crate) fn spawn_thread(
+pub(crate) fn spawn_thread<T: Send + 'static>(
     name: &'static str,
-    body: impl FnOnce() -> Result<(), Error> + Send + 'static,
-) -> Result<JoinHandle<()>, Error> {
+    body: impl FnOnce() -> Result<T, Error> + Send + 'static,
+) -> Result<JoinHandle<T>, Error> {
     std::thread::Builder::new()
         .name(name.to_owned())
         .spawn(move || body().unwrap_or_else(|error| exit_with_failure(&error)))

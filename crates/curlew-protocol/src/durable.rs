@@ -32,6 +32,15 @@ pub enum LogRecord {
     /// The disk was found to be old (`true`), or the node has passed the fence since (`false`).
     Lost(bool),
     Evidence(Box<Evidence>),
+    /// The node casts no more votes in this epoch.
+    Seal,
+    /// The node entered the epoch of `cluster_hash`. Of its state, only the table, joined with
+    /// `change`, remains.
+    Epoch {
+        cluster_hash: Hash,
+        change: LoggedChange,
+        is_lost: bool,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -63,6 +72,7 @@ pub struct Checkpoint {
     pub signed_height: Height,
     pub term_certificate: Option<WireTermCertificate>,
     pub is_lost: bool,
+    pub is_sealed: bool,
     pub evidence: Vec<Evidence>,
 }
 
@@ -75,13 +85,15 @@ pub struct DurableState {
     pub signed_height: Height,
     pub term_certificate: Option<TermCertificate>,
     pub is_lost: bool,
+    pub is_sealed: bool,
     pub evidence: Vec<Evidence>,
 }
 
 /// The newest decided table that a node holds.
 #[derive(Clone, Debug)]
 pub enum Decided {
-    /// The table at height `(epoch, 0, 0)`, which has no certificate.
+    /// The table at height `(epoch, 0, 0)`, which has no certificate. In epoch 0 it is any part
+    /// of the starting table, held by a lost node.
     Starting {
         epoch: u64,
         table: Table,
@@ -90,6 +102,12 @@ pub enum Decided {
 }
 
 impl Decided {
+    fn new_starting(cluster: &Cluster, table: Table) -> Self {
+        let is_complete = table.get_root() == cluster.get_file().starting_root;
+        let epoch = if is_complete { cluster.get_epoch() } else { 0 };
+        Self::Starting { epoch, table }
+    }
+
     pub fn get_height(&self) -> Height {
         match self {
             Self::Starting { epoch, .. } => Height {
@@ -123,26 +141,26 @@ impl Decided {
 impl DurableState {
     /// Returns the state that cluster creation writes.
     pub fn new_genesis(cluster: &Cluster) -> Self {
+        Self::new_epoch(cluster, Table::default(), false)
+    }
+
+    /// Returns the state at the start of an epoch. Unless `is_lost`, `table` is the starting table.
+    pub fn new_epoch(cluster: &Cluster, table: Table, is_lost: bool) -> Self {
         Self {
             cluster_hash: cluster.get_hash(),
-            decided: Decided::Starting {
-                epoch: cluster.get_epoch(),
-                table: Table::default(),
-            },
+            decided: Decided::new_starting(cluster, table),
             pending: Vec::new(),
             signed_height: Height::default(),
             term_certificate: None,
-            is_lost: false,
+            is_lost,
+            is_sealed: false,
             evidence: Vec::new(),
         }
     }
 
     /// Returns the state of a node whose disk is empty or corrupt.
     pub fn new_lost(cluster: &Cluster) -> Self {
-        Self {
-            is_lost: true,
-            ..Self::new_genesis(cluster)
-        }
+        Self::new_epoch(cluster, Table::default(), true)
     }
 
     pub fn to_checkpoint(&self) -> LogRecord {
@@ -153,6 +171,7 @@ impl DurableState {
             signed_height: self.signed_height,
             term_certificate: self.term_certificate.as_ref().map(TermCertificate::to_wire),
             is_lost: self.is_lost,
+            is_sealed: self.is_sealed,
             evidence: self.evidence.clone(),
         })
     }
@@ -200,10 +219,6 @@ impl Recovery {
     pub fn apply_record(&mut self, record: LogRecord) -> Result<(), RecoveryError> {
         match (record, &mut self.state) {
             (LogRecord::Checkpoint(mut checkpoint), _) => {
-                let (actual, expected) = (checkpoint.cluster_hash, self.cluster.get_hash());
-                if actual != expected {
-                    return Err(RecoveryError::OtherCluster { actual, expected });
-                }
                 self.pending = checkpoint
                     .pending
                     .drain(..)
@@ -240,6 +255,23 @@ impl Recovery {
             }
             (LogRecord::Lost(is_lost), Some(state)) => state.is_lost = is_lost,
             (LogRecord::Evidence(evidence), Some(state)) => state.evidence.push(*evidence),
+            (LogRecord::Seal, Some(state)) => state.is_sealed = true,
+            (
+                LogRecord::Epoch {
+                    cluster_hash,
+                    change,
+                    is_lost,
+                },
+                Some(_),
+            ) => {
+                self.apply_change(Height::default(), change)?;
+                let state = DurableState {
+                    cluster_hash,
+                    is_lost,
+                    ..DurableState::new_genesis(&self.cluster)
+                };
+                self.apply_record(state.to_checkpoint())?;
+            }
         }
         Ok(())
     }
@@ -266,10 +298,15 @@ impl Recovery {
         Ok(())
     }
 
-    /// Verifies the replayed state: the table's root, and every signature.
+    /// Verifies the replayed state: the table's root, and every signature. The state may be of
+    /// an earlier epoch than the cluster's.
     pub fn finish(self) -> Result<DurableState, RecoveryError> {
-        let cluster = &*self.cluster;
         let state = self.state.ok_or(RecoveryError::MissingCheckpoint)?;
+        let cluster = self.cluster.select_epoch(state.cluster_hash);
+        let (actual, expected) = (state.cluster_hash, cluster.get_hash());
+        if actual != expected {
+            return Err(RecoveryError::OtherCluster { actual, expected });
+        }
         let table = self.table.join_records(self.unjoined_records);
         let pending = self
             .pending
@@ -283,10 +320,7 @@ impl Recovery {
                 if actual != expected && !state.is_lost {
                     return Err(RecoveryError::WrongStartingRoot { actual, expected });
                 }
-                Decided::Starting {
-                    epoch: cluster.get_epoch(),
-                    table,
-                }
+                Decided::new_starting(cluster, table)
             }
         };
         Ok(DurableState {
@@ -299,6 +333,7 @@ impl Recovery {
                 .map(|wire| verify_term_certificate(wire, cluster))
                 .transpose()?,
             is_lost: state.is_lost,
+            is_sealed: state.is_sealed,
             evidence: state.evidence,
         })
     }

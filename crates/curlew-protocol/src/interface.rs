@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_types::{
-    Adoption, Cluster, Evidence, Height, NodeIndex, NodeSet, Request, RequestId, Signer, View,
+    Adoption, Cluster, Evidence, Height, NodeIndex, NodeSet, Request, RequestId, SealReply, Signer,
+    View,
 };
 
 use crate::catch_up::{Job, JobOutput, Progress};
@@ -63,6 +64,8 @@ pub enum Event {
     /// Asks for a [`LogRecord::Checkpoint`], which follows once the node has published a view.
     CheckpointRequested,
     JobFinished(JobOutput),
+    /// A verified seal of this epoch. Only a voting node answers it, with [`Action::AnswerSeal`].
+    Seal,
 }
 
 #[derive(Debug)]
@@ -84,6 +87,8 @@ pub enum Action {
     },
     /// Call [`Job::run`] in the background, then report [`Event::JobFinished`].
     RunJob(Job),
+    /// The node has durably stopped voting in this epoch.
+    AnswerSeal(Box<SealReply>),
     /// Close the connection to `peer` and refuse it for `duration`.
     Disconnect {
         peer: NodeIndex,
@@ -129,6 +134,8 @@ pub enum Role {
 #[derive(Clone, Debug)]
 pub struct Status {
     pub role: Role,
+    /// Whether the node has stopped voting in this epoch.
+    pub is_sealed: bool,
     /// Height of the decided table.
     pub height: Height,
     /// The decided view; `None` before the epoch's first certificate.

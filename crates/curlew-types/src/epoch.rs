@@ -1,12 +1,14 @@
 //! The messages of an epoch change (`docs/protocol.md` section 10).
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use curlew_table::BootRecord;
+use curlew_table::{BootRecord, Table};
 
 use crate::crypto::ed25519;
 use crate::{
-    AdministratorKey, AdministratorSignature, Cluster, ClusterFile, Domain, Error, Hash, NodeKey,
-    Result, WireCertificate, WireRequest,
+    AdministratorKey, AdministratorSignature, Cluster, ClusterFile, Domain, Error, Hash, Height,
+    NodeIndex, NodeKey, Result, View, WireRequest,
 };
 
 /// The administrators' order to stop voting in an epoch.
@@ -38,11 +40,66 @@ impl Seal {
 /// The state of an acceptor that has durably stopped voting, not verified.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct SealReply {
-    /// `None` if the node has decided only the starting table.
-    pub certificate: Option<WireCertificate>,
+    pub decided_height: Height,
     pub pending: Vec<WireRequest>,
     /// The record that the node's current process submitted last.
     pub boot_record: BootRecord,
+}
+
+/// A table that dominates every view that a sealed epoch can ever certify.
+pub struct StartingTable {
+    pub view: View,
+    /// Joined into the table of `view`, these give `table`.
+    pub pending: Vec<WireRequest>,
+    pub table: Table,
+}
+
+/// The replies that count toward a starting table.
+#[derive(Default)]
+pub struct SealReplies(BTreeMap<NodeIndex, SealReply>);
+
+impl SealReplies {
+    /// The caller has verified the requests of `reply`, and holds a view at or above its height.
+    pub fn insert(&mut self, node: NodeIndex, reply: SealReply) {
+        self.0.insert(node, reply);
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Returns the starting table if a quorum has replied. `view` must reach every reply's height.
+    ///
+    /// A reply from an outdated process is removed, and its sender is passed to `on_discard`: a
+    /// later process of that node may have lost the seal with its disk, and voted.
+    pub fn build_starting_table(
+        &mut self,
+        cluster: &Cluster,
+        view: View,
+        mut on_discard: impl FnMut(NodeIndex),
+    ) -> Option<StartingTable> {
+        while self.0.len() >= cluster.get_quorum() {
+            let requests = self.0.values().flat_map(|reply| &reply.pending);
+            let pending: BTreeMap<_, _> = requests
+                .map(|request| (request.get_id(), request.clone()))
+                .collect();
+            let table = view
+                .get_table()
+                .join_records(pending.values().flat_map(WireRequest::iter_records));
+            let outdated = self.0.extract_if(.., |node, reply| {
+                table.get_boot_record(&cluster.get_node(*node).identity_key)
+                    > Some(reply.boot_record)
+            });
+            if outdated.inspect(|(node, _)| on_discard(*node)).count() == 0 {
+                return Some(StartingTable {
+                    view,
+                    pending: pending.into_values().collect(),
+                    table,
+                });
+            }
+        }
+        None
+    }
 }
 
 /// Proves to one node that its caller holds an administrator key of one epoch. It is bound to the

@@ -33,7 +33,7 @@ pub use crypto::{
     BlsPublicKey, BlsSignature, Domain, OperatorSignature, PublicKey, Signature, Signer, Verifier,
 };
 pub use curlew_table::{Hash, Height, NodeKey};
-pub use epoch::{CoordinatorToken, Seal, SealReply};
+pub use epoch::{CoordinatorToken, Seal, SealReplies, SealReply, StartingTable};
 pub use error::{Error, Result};
 pub use evidence::Evidence;
 pub use history::ViewHistory;

@@ -28,7 +28,10 @@ impl CertificateCache {
         let cell = self.get_cell(wire.header);
         let verify = || {
             let cluster = Arc::clone(cluster);
-            run_computation(move || verify_certificate(wire, &cluster))
+            run_computation(move || {
+                let cluster = cluster.select_epoch(wire.header.cluster_hash);
+                verify_certificate(wire, cluster)
+            })
         };
         // Concurrent callers wait for one verification. If it fails, the next verifies its own bytes.
         cell.get_or_try_init(verify).await.cloned()

@@ -2,6 +2,7 @@
 
 mod attempts;
 pub(crate) mod certificates;
+mod epochs;
 pub(crate) mod failure;
 mod floor;
 mod pool;
@@ -20,8 +21,9 @@ use certificates::{CertificateCache, run_computation};
 use curlew_table::{Entry, Prefix, Proof, Route, Update};
 use curlew_types::{
     Certificate, Cluster, Height, MAX_REQUEST_UPDATE_COUNT, NodeIndex, OperatorKey, Outcome,
-    WireRequest, sign_request, verify_request,
+    WireCertificate, WireRequest, sign_request, verify_request,
 };
+use epochs::EpochState;
 use failure::{FailureKind, NodeFailure};
 use floor::{Durability, HeightFloor};
 use parking_lot::Mutex;
@@ -59,24 +61,34 @@ struct SharedState {
     versions: Mutex<VersionTracker>,
     submits: SubmitState,
     reads: ReadState,
+    epochs: EpochState,
 }
 
 impl Client {
     /// Opens the height file in `state_directory`. Connections open at their first use.
     pub fn new(connector: Connector, state_directory: &Path) -> Result<Self> {
+        let floor = HeightFloor::open(
+            state_directory,
+            connector.get_cluster().get_file().cluster_id,
+        )?;
+        Ok(Self::from_parts(connector, floor))
+    }
+
+    fn from_parts(connector: Connector, floor: Arc<HeightFloor>) -> Self {
         let cluster = connector.get_cluster();
         let region_nodes = cluster.get_region_nodes(connector.get_region());
         let build_selector =
             || NodeSelector::new(connector.get_nodes(), region_nodes, Instant::now());
-        Ok(Self(Arc::new(SharedState {
+        Self(Arc::new(SharedState {
             pool: ConnectionPool::new(connector.clone()),
             certificates: CertificateCache::default(),
-            floor: HeightFloor::open(state_directory, cluster.get_file().cluster_id)?,
+            floor,
             versions: Mutex::default(),
             submits: SubmitState::new(build_selector()),
             reads: ReadState::new(build_selector()),
+            epochs: EpochState::default(),
             connector,
-        })))
+        }))
     }
 
     /// With `pinned_node` the client talks to that node only, and believes its refusals.
@@ -87,12 +99,13 @@ impl Client {
         )
     }
 
+    /// The newest epoch that this client knows. Any read or receipt can advance it.
     pub fn get_cluster(&self) -> &Arc<Cluster> {
-        self.0.connector.get_cluster()
+        self.get_connector().get_cluster()
     }
 
     pub fn get_connector(&self) -> &Connector {
-        &self.0.connector
+        &self.get_newest().0.connector
     }
 
     /// The highest height of any read or receipt, by any process with this `state_directory`.
@@ -104,6 +117,7 @@ impl Client {
     /// the highest version that this client has seen for the prefix, plus 1.
     pub fn sign_changes(&self, key: &OperatorKey, changes: &[RouteChange]) -> Result<WireRequest> {
         let updates = self
+            .get_newest()
             .0
             .versions
             .lock()
@@ -113,7 +127,7 @@ impl Client {
 
     /// Makes later updates outrank `entries`. Reads with proof and receipts do this by themselves.
     pub fn observe_entries<'a>(&self, entries: impl IntoIterator<Item = (Prefix, &'a Entry)>) {
-        let (mut versions, now_us) = (self.0.versions.lock(), get_unix_time_us());
+        let (mut versions, now_us) = (self.get_newest().0.versions.lock(), get_unix_time_us());
         for (prefix, entry) in entries {
             // Rank starts with the epoch, so any version outranks an entry of an earlier one.
             if entry.epoch == self.get_cluster().get_epoch() {
@@ -146,14 +160,16 @@ impl Client {
         Ok(())
     }
 
-    /// Returns what `node` claims about itself. Panics if `node` is out of range.
+    /// Returns what `node` claims about itself.
     pub async fn get_status(&self, node: NodeIndex) -> Result<NodeStatus> {
+        let newest = self.get_newest();
+        (newest.0.connector.get_cluster().check_node(node)).map_err(Error::from_invalid_request)?;
         let call = |channel| async {
             MonitorClient::new(channel)
                 .get_status(GetStatusRequest {})
                 .await
         };
-        match tokio::time::timeout(STATUS_TIMEOUT, self.0.pool.call_node(node, call)).await {
+        match tokio::time::timeout(STATUS_TIMEOUT, newest.0.pool.call_node(node, call)).await {
             Ok(Ok(status)) => Ok(status),
             Ok(Err(NodeFailure {
                 kind: FailureKind::Unauthorized,
@@ -169,18 +185,25 @@ impl Client {
         }
     }
 
-    /// Decodes and verifies the canonical bytes of a certificate.
-    pub async fn verify_certificate(&self, bytes: &[u8]) -> Result<Certificate> {
-        self.decode_certificate(bytes)
+    /// Decodes and verifies the canonical bytes of a certificate that `node` sent.
+    pub async fn verify_certificate(&self, node: NodeIndex, bytes: &[u8]) -> Result<Certificate> {
+        self.get_newest()
+            .decode_certificate(node, bytes)
             .await
             .map_err(|failure| Error::VerificationFailed(failure.message))
     }
 
-    async fn decode_certificate(&self, bytes: &[u8]) -> Result<Certificate, NodeFailure> {
-        let wire = borsh::from_slice(bytes).map_err(NodeFailure::from_invalid_response)?;
+    async fn decode_certificate(
+        &self,
+        node: NodeIndex,
+        bytes: &[u8],
+    ) -> Result<Certificate, NodeFailure> {
+        let wire: WireCertificate =
+            borsh::from_slice(bytes).map_err(NodeFailure::from_invalid_response)?;
+        let cluster = self.resolve_cluster(node, &wire.header).await?;
         self.0
             .certificates
-            .verify_certificate(wire, self.get_cluster())
+            .verify_certificate(wire, &cluster)
             .await
             .map_err(NodeFailure::from_invalid_response)
     }
@@ -188,11 +211,12 @@ impl Client {
     /// Verifies `certificate`, and passes it to `verify_proof` with the decoded `proof`.
     async fn verify_response<T: Send + 'static>(
         &self,
+        node: NodeIndex,
         certificate: &[u8],
         proof: Bytes,
         verify_proof: impl FnOnce(Certificate, Proof) -> curlew_types::Result<T> + Send + 'static,
     ) -> Result<T, NodeFailure> {
-        let certificate = self.decode_certificate(certificate).await?;
+        let certificate = self.decode_certificate(node, certificate).await?;
         let is_small = proof.len() <= MAX_INLINE_PROOF_BYTES;
         let verify = move || {
             let proof = borsh::from_slice(&proof).map_err(NodeFailure::from_invalid_response)?;

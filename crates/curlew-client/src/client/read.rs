@@ -98,6 +98,7 @@ impl Client {
                     let response = client.0.pool.call_node(node, call).await?;
                     client
                         .verify_response(
+                            node,
                             &response.certificate,
                             response.proof,
                             move |certificate, proof| {
@@ -140,6 +141,7 @@ impl Client {
                 let response = client.0.pool.call_node(node, call).await?;
                 client
                     .verify_response(
+                        node,
                         &response.certificate,
                         response.proof,
                         move |certificate, proof| {
@@ -171,7 +173,9 @@ impl Client {
             let response = client.0.pool.call_node(node, call).await?;
             Ok(Read {
                 value: (),
-                certificate: client.decode_certificate(&response.certificate).await?,
+                certificate: client
+                    .decode_certificate(node, &response.certificate)
+                    .await?,
                 node,
             })
         })
@@ -188,16 +192,27 @@ impl Client {
         F: Future<Output = Result<Read<T>, NodeFailure>> + Send + 'static,
     {
         let minimum_height = self.get_minimum_height()?;
-        let search = Search {
-            client: self,
-            fetch: |node| fetch(self.clone(), node, minimum_height),
-            minimum_height,
-            attempts: Attempts::new(Instant::now() + READ_TIMEOUT),
-            failures: FailureTally::new(&self.0.connector),
-            lagging_nodes: NodeSet::default(),
-            newest: None,
+        let read = loop {
+            let client = self.get_newest();
+            let search = Search {
+                client,
+                fetch: |node| fetch(client.clone(), node, minimum_height),
+                minimum_height,
+                attempts: Attempts::new(Instant::now() + READ_TIMEOUT),
+                failures: FailureTally::new(&client.0.connector),
+                lagging_nodes: NodeSet::default(),
+                newest: None,
+            };
+            let result = search.find_answer().await;
+            // Removed nodes serve no views, but they hold the next cluster file.
+            if result.is_ok()
+                || !client
+                    .poll_epochs(Instant::now() + FAILOVER_DELAY * 2)
+                    .await
+            {
+                break result?;
+            }
         };
-        let read = search.find_answer().await?;
         self.0
             .floor
             .raise_height(read.certificate.get_height(), Durability::Synced)

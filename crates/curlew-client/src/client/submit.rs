@@ -101,6 +101,23 @@ impl Client {
         request: WireRequest,
         deadline: Instant,
     ) -> Result<Commit> {
+        let client = self.get_newest();
+        let mut result = client.submit_in_epoch(request.clone(), deadline).await;
+        // An epoch change closes all connections, and its nodes refuse until they reach a quorum.
+        while matches!(result, Err(Error::Unavailable(_)))
+            && Instant::now() + POSTPONE_INTERVAL < deadline
+            && Box::pin(client.poll_epochs(deadline.min(Instant::now() + FAILOVER_DELAY))).await
+        {
+            tokio::time::sleep(POSTPONE_INTERVAL).await;
+            result = self
+                .get_newest()
+                .submit_in_epoch(request.clone(), deadline)
+                .await;
+        }
+        result
+    }
+
+    async fn submit_in_epoch(&self, request: WireRequest, deadline: Instant) -> Result<Commit> {
         let started_at = Instant::now();
         let Selection { primary, probe } =
             self.0.submits.selector.lock().select_primary(started_at);
@@ -143,6 +160,7 @@ impl Client {
         };
         let response = self.0.pool.call_node(node, call).await?;
         self.verify_response(
+            node,
             &response.certificate,
             response.proof,
             move |certificate, proof| {

@@ -23,7 +23,7 @@ impl Client {
     /// Like [`Self::read_view`], but keeps following later views.
     pub async fn watch_views(&self) -> Result<ViewWatch> {
         let start = self.read_certificate().await?;
-        let mut config = FollowerConfig::new(self.0.connector.clone());
+        let mut config = FollowerConfig::new(self.get_connector().clone());
         config.minimum_height = start.certificate.get_height();
         config.first_node = Some(start.node);
         let mut follower = Follower::start(config, None);

@@ -48,6 +48,11 @@ impl<R: Replica> Driver<R> {
     /// Runs until the task is aborted.
     pub async fn follow_sources(mut self) {
         loop {
+            let config = &mut self.context.config;
+            if config.connector.is_outdated() {
+                (config.connector, config.first_node) = (config.connector.to_newest_epoch(), None);
+                (self.sources, self.backoff) = (Sources::new(config.clone()), Backoff::default());
+            }
             let mut sources = self.sources.list_sources();
             sources.truncate(MAX_SEARCH_SOURCE_COUNT);
             let minimum_height = self
@@ -64,6 +69,9 @@ impl<R: Replica> Driver<R> {
                     Err(error) => (error, true),
                 };
             self.record_error(error.to_string());
+            if self.context.config.connector.is_outdated() {
+                continue;
+            }
             if is_reported {
                 self.outputs.try_send(Err(error)).ok();
             }
@@ -123,6 +131,9 @@ impl<R: Replica> Driver<R> {
             // A source is not behind while its updates wait for this follower.
             let update = tokio::select! {
                 biased;
+                () = self.context.config.connector.wait_until_outdated() => {
+                    return Err(NodeFailure::new(FailureKind::Unavailable, "its epoch has ended"));
+                }
                 result = subscription.receive_or_fail() => result?,
                 replacement = monitor.find_replacement() => return Ok(replacement),
             };

@@ -59,7 +59,7 @@ impl FollowerConfig {
     async fn verify_certificate(&self, wire: WireCertificate) -> Result<Certificate, NodeFailure> {
         let result = self
             .certificates
-            .verify_certificate(wire, self.connector.get_cluster())
+            .verify_certificate(wire, &self.connector.get_chain().get_newest())
             .await;
         result.map_err(NodeFailure::from_invalid_response)
     }

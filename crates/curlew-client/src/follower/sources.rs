@@ -5,7 +5,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_types::{Height, NodeIndex};
+use curlew_types::{Height, NodeIndex, WireCertificate};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -203,10 +203,23 @@ impl Sources {
                     FailureKind::Unreachable,
                     format!("no response within {PROBE_TIMEOUT:?}"),
                 )
-            })??;
-        let wire = borsh::from_slice(&response.get_ref().certificate)
-            .map_err(NodeFailure::from_invalid_response)?;
-        let height = self.config.verify_certificate(wire).await?.get_height();
+            })?;
+        let wire = response.map_err(NodeFailure::from).and_then(|response| {
+            borsh::from_slice::<WireCertificate>(&response.get_ref().certificate)
+                .map_err(NodeFailure::from_invalid_response)
+        });
+        let chain = self.config.connector.get_chain();
+        let may_hold_later_epoch = match &wire {
+            Ok(wire) => wire.header.height.epoch > chain.get_newest().get_epoch(),
+            // A removed node serves no view.
+            Err(failure) => failure.kind == FailureKind::Unavailable,
+        };
+        if may_hold_later_epoch {
+            timeout(PROBE_TIMEOUT, chain.fetch_files(channel.clone()))
+                .await
+                .ok();
+        }
+        let height = self.config.verify_certificate(wire?).await?.get_height();
         Ok(Candidate {
             source: source.clone(),
             channel,

@@ -9,7 +9,7 @@ mod verifier;
 use std::sync::{Arc, LazyLock};
 
 pub use credential::{ClientAuthority, Credential};
-use curlew_types::{Cluster, NodeKey};
+use curlew_types::{Cluster, NodeKey, NodeKeys};
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::server::{NoServerSessionStorage, VerifierBuilderError};
@@ -50,6 +50,23 @@ pub fn build_server_config(
     build_server_config_with(
         PeerVerifier::for_credentials(cluster)?,
         credential,
+        HTTP2_PROTOCOL,
+    )
+}
+
+/// Like [`build_server_config`], for a node. Its peers may connect too, to fetch cluster files.
+pub fn build_node_server_config(
+    cluster: &Cluster,
+    keys: &NodeKeys,
+) -> Result<rustls::ServerConfig, Error> {
+    let node_keys = cluster
+        .get_file()
+        .nodes
+        .iter()
+        .map(|node| node.identity_key);
+    build_server_config_with(
+        PeerVerifier::for_credentials_and_nodes(cluster.get_file(), node_keys.collect())?,
+        &Credential::from_node_keys(keys)?,
         HTTP2_PROTOCOL,
     )
 }

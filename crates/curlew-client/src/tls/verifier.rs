@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use curlew_types::{Cluster, Hash, NodeKey};
+use curlew_types::{Cluster, ClusterFile, Hash, NodeKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
@@ -36,6 +36,8 @@ enum Policy {
     Issued {
         chain_verifier: Arc<dyn ClientCertVerifier>,
         revoked: HashSet<Hash>,
+        /// Accepted without an issuer.
+        node_keys: Vec<NodeKey>,
     },
 }
 
@@ -47,7 +49,14 @@ impl PeerVerifier {
 
     /// Accepts a credential that an authority of `cluster` issued and that is not revoked.
     pub fn for_credentials(cluster: &Cluster) -> Result<Arc<Self>, Error> {
-        let file = cluster.get_file();
+        Self::for_credentials_and_nodes(cluster.get_file(), Vec::new())
+    }
+
+    /// Accepts whom [`Self::for_credentials`] or [`Self::for_nodes`] accepts.
+    pub fn for_credentials_and_nodes(
+        file: &ClusterFile,
+        node_keys: Vec<NodeKey>,
+    ) -> Result<Arc<Self>, Error> {
         let mut roots = RootCertStore::empty();
         for certificate in &file.client_ca_certificates {
             roots.add(certificate.0.as_slice().into())?;
@@ -59,6 +68,7 @@ impl PeerVerifier {
         Ok(Arc::new(Self(Policy::Issued {
             chain_verifier,
             revoked,
+            node_keys,
         })))
     }
 
@@ -80,7 +90,11 @@ impl PeerVerifier {
             Policy::Issued {
                 chain_verifier,
                 revoked,
+                node_keys,
             } => {
+                if get_identity_key(certificate).is_some_and(|key| node_keys.contains(&key)) {
+                    return Ok(());
+                }
                 chain_verifier.verify_client_cert(certificate, &[], now)?;
                 if revoked.contains(&compute_fingerprint(certificate)?) {
                     return Err(CertificateError::Revoked.into());

@@ -1,6 +1,7 @@
 //! Starts and stops an edge relay.
 
 mod forwarding;
+mod grpc;
 mod health;
 mod http;
 mod installer;
@@ -15,14 +16,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_client::follower::{Follower, FollowerConfig, FollowerStatus};
-use curlew_client::{Connector, get_unix_time_us, tls};
+use curlew_client::{Connector, get_unix_time_us};
 use curlew_types::View;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio_util::sync::CancellationToken;
-use tonic::service::Routes;
 
 pub use self::forwarding::{ForwardingTable, RouteMatch};
 use self::health::{Checker, Health};
@@ -30,7 +30,7 @@ use self::installer::Installer;
 pub use self::kernel::KernelConfig;
 use self::metrics::RelayMetrics;
 use self::store::Store;
-use crate::{Error, GrpcServer, Result, ServerOptions, ViewPublisher};
+use crate::{Error, Result, ViewPublisher};
 
 #[derive(Clone)]
 pub struct RelayConfig {
@@ -104,7 +104,7 @@ fn get_view_age(view: &View) -> Duration {
 pub struct Relay {
     state: Arc<State>,
     http_address: Option<SocketAddr>,
-    grpc_server: Option<(GrpcServer, SocketAddr)>,
+    grpc_address: Option<SocketAddr>,
     tasks: JoinSet<io::Result<()>>,
     shutdown: CancellationToken,
 }
@@ -132,7 +132,7 @@ impl Relay {
         let mut relay = Self {
             state: Arc::clone(&state),
             http_address: None,
-            grpc_server: None,
+            grpc_address: None,
             tasks: JoinSet::new(),
             shutdown: CancellationToken::new(),
         };
@@ -143,16 +143,10 @@ impl Relay {
             relay.tasks.spawn(synchronizer.await?);
         }
         if let Some((listener, address)) = grpc_listener {
-            let tls_config =
-                tls::build_server_config(connector.get_cluster(), connector.get_credential())?;
-            let server = GrpcServer::start(
-                listener.into_std()?,
-                tls_config,
-                &state.publisher,
-                Routes::default(),
-                ServerOptions::default(),
-            )?;
-            relay.grpc_server = Some((server, address));
+            let server =
+                grpc::start_server(listener.into_std()?, connector, state.publisher.clone())?;
+            relay.spawn_task(server);
+            relay.grpc_address = Some(address);
         }
         let installer = Installer::new(Arc::clone(&state), store).await?;
         relay
@@ -201,7 +195,7 @@ impl Relay {
     }
 
     pub fn get_grpc_address(&self) -> Option<SocketAddr> {
-        self.grpc_server.as_ref().map(|(_, address)| *address)
+        self.grpc_address
     }
 
     /// Returns once the data directory is unlocked.

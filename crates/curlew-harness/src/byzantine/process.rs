@@ -28,7 +28,9 @@ pub fn run_faulty_node(config_path: PathBuf) -> Result<()> {
     });
     Ok(run_node_with(
         config,
-        Hooks::new(|replica, config| Box::new(FaultyNode::new(replica, config, control))),
+        Hooks::new(move |replica, config| {
+            Box::new(FaultyNode::new(replica, config, control.clone()))
+        }),
     )?)
 }
 

@@ -154,6 +154,7 @@ impl Simulator {
                         self.replies.insert(request_id, result);
                     }
                 }
+                Action::AnswerSeal(_) => unreachable!("the simulator sends no seal"),
                 Action::RunJob(job) => {
                     let delay = self.draw_delay(MAX_JOB_DELAY);
                     self.schedule_task(index, delay, Task::RunJob(Box::new(job)));

@@ -1,28 +1,29 @@
 //! The gRPC API. `curlew_edge` adds the `Views` service, which runs on threads of lower priority.
 
+mod epochs;
 mod monitor;
 mod pending_replies;
 mod rate_limits;
 mod updates;
 
 use std::net::TcpListener;
-use std::sync::Arc;
 
 use bytes::Bytes;
+use curlew_client::chain::ClusterChain;
+use curlew_client::proto::cluster_files_server::ClusterFilesServer;
 use curlew_client::proto::monitor_server::MonitorServer;
 use curlew_client::proto::updates_server::UpdatesServer;
-use curlew_client::tls::{Credential, build_server_config};
-use curlew_edge::{GrpcServer, ServerOptions};
+use curlew_client::tls::build_node_server_config;
+use curlew_edge::{GrpcServer, ServerOptions, ViewPublisher};
 use curlew_types::{MAX_REQUEST_BYTES, NodeKeys};
 use tokio::runtime::Runtime;
-use tonic::service::Routes;
 
+pub(crate) use self::epochs::{EpochsService, Participant};
 use self::monitor::MonitorService;
 pub(crate) use self::monitor::build_node_status;
 pub(crate) use self::pending_replies::PendingReplies;
 use self::updates::UpdatesService;
 use crate::Error;
-use crate::shared::Shared;
 use crate::threads::build_runtime;
 
 /// Threads that verify requests and build receipts.
@@ -40,19 +41,27 @@ pub(crate) struct ApiServer {
 impl ApiServer {
     pub fn start(
         listener: TcpListener,
-        shared: &Arc<Shared>,
         keys: &NodeKeys,
+        chain: &ClusterChain,
+        epochs: EpochsService,
     ) -> Result<Self, Error> {
-        let tls_config = build_server_config(&shared.cluster, &Credential::from_node_keys(keys)?)?;
-        let updates = UpdatesServer::new(UpdatesService::new(shared.clone()));
-        let routes = Routes::new(updates.max_decoding_message_size(MAX_SUBMIT_BYTES))
-            .add_service(MonitorServer::new(MonitorService(shared.clone())));
+        let tls_config = build_node_server_config(&epochs.cluster, keys)?;
+        let mut routes = (epochs.clone().into_routes(keys.get_identity_key()))
+            .add_service(ClusterFilesServer::new(chain.clone()));
+        let mut publisher = ViewPublisher::new();
+        if let Participant::Member(shared) = epochs.participant {
+            let updates = UpdatesServer::new(UpdatesService::new(shared.clone()));
+            routes = routes
+                .add_service(updates.max_decoding_message_size(MAX_SUBMIT_BYTES))
+                .add_service(MonitorServer::new(MonitorService(shared.clone())));
+            publisher = shared.publisher.clone();
+        }
         let runtime = build_runtime("api", MAX_API_THREAD_COUNT, 0)?;
         let _context = runtime.enter();
         let server = GrpcServer::start(
             listener,
             tls_config,
-            &shared.publisher,
+            &publisher,
             routes,
             ServerOptions::default(),
         );

@@ -7,7 +7,7 @@ mod status;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::http::header;
+use axum::http::{StatusCode, header};
 use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get};
@@ -28,6 +28,12 @@ async fn add_common_headers(response: Response) -> impl IntoResponse {
         (header::CACHE_CONTROL, "no-store"),
     ];
     (headers, response)
+}
+
+/// A standby has no status, and is ready for nothing.
+pub(crate) fn build_standby_router(epoch: u64) -> Router {
+    let body = axum::Json(serde_json::json!({ "state": "standby", "epoch": epoch }));
+    Router::new().fallback((StatusCode::SERVICE_UNAVAILABLE, body))
 }
 
 pub(crate) fn build_router(shared: Arc<Shared>) -> Router {

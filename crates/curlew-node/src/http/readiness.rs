@@ -41,6 +41,9 @@ pub(super) fn check_writes(shared: &Shared, status: &Status) -> Result<(), Strin
             "reachable_count is {reachable_count}, expected at least quorum {quorum}"
         ));
     }
+    if status.is_sealed {
+        return Err("the epoch is sealed, and the next cluster file has not arrived".into());
+    }
     if status.role != Role::Voting {
         return Err("the node has not passed its restart fence".to_owned());
     }

@@ -23,11 +23,17 @@ pub(super) struct Probe {
 }
 
 impl Probe {
-    pub fn encode(&self) -> Vec<u8> {
-        borsh::to_vec(&(PROBE_MAGIC, self)).expect("writing to a Vec cannot fail")
+    pub fn encode(&self, epoch: u64) -> Vec<u8> {
+        borsh::to_vec(&(PROBE_MAGIC, epoch, self)).expect("writing to a Vec cannot fail")
     }
 
-    pub fn decode(datagram: &[u8]) -> Option<Self> {
-        borsh::from_slice(datagram.strip_prefix(&PROBE_MAGIC)?).ok()
+    /// Ignores a probe of another `epoch`: its handshake would fail, and delay the next one.
+    pub fn decode(datagram: &[u8], epoch: u64) -> Option<Self> {
+        borsh::from_slice(
+            datagram
+                .strip_prefix(&PROBE_MAGIC)?
+                .strip_prefix(&epoch.to_le_bytes())?,
+        )
+        .ok()
     }
 }

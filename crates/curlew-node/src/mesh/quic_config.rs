@@ -112,12 +112,17 @@ impl QuicConfig {
         })
     }
 
+    /// The name includes the cluster hash, so nodes of different epochs exchange no message.
+    fn build_protocol_name(&self) -> Vec<u8> {
+        format!("{ALPN_PROTOCOL}/{}", self.cluster.get_hash()).into_bytes()
+    }
+
     /// Builds an endpoint that accepts every node of the cluster.
     pub fn build_endpoint(&self) -> Result<Endpoint, Error> {
         let nodes = &self.cluster.get_file().nodes;
         let verifier = PeerVerifier::for_nodes(nodes.iter().map(|node| node.identity_key));
         let tls =
-            tls::build_server_config_with(verifier, &self.credential, ALPN_PROTOCOL.as_bytes())?;
+            tls::build_server_config_with(verifier, &self.credential, &self.build_protocol_name())?;
         let mut server = ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(tls)?));
         server
             .transport_config(self.transport.clone())
@@ -137,7 +142,7 @@ impl QuicConfig {
     pub fn build_client_config(&self, peer: NodeIndex) -> Result<ClientConfig, Error> {
         let verifier = PeerVerifier::for_nodes([self.cluster.get_node(peer).identity_key]);
         let tls =
-            tls::build_client_config_with(verifier, &self.credential, ALPN_PROTOCOL.as_bytes())?;
+            tls::build_client_config_with(verifier, &self.credential, &self.build_protocol_name())?;
         let mut client = ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls)?));
         client.transport_config(self.transport.clone());
         Ok(client)

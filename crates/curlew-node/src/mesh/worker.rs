@@ -62,6 +62,7 @@ pub(super) struct Worker {
     config: QuicConfig,
     endpoint: Endpoint,
     handshakes: Handshakes,
+    epoch: u64,
     other_nodes: NodeSet,
     peers: Vec<Peer>,
     peers_by_handle: BTreeMap<ConnectionHandle, NodeIndex>,
@@ -101,6 +102,7 @@ impl Worker {
             },
             config,
             handshakes: Handshakes::default(),
+            epoch: cluster.get_epoch(),
             other_nodes: cluster.get_all_nodes() - NodeSet::from_node(node),
             peers: (0..)
                 .zip(nodes)
@@ -172,7 +174,7 @@ impl Worker {
         datagram: &[u8],
         now: Instant,
     ) -> Result<(), Error> {
-        if let Some(probe) = Probe::decode(datagram) {
+        if let Some(probe) = Probe::decode(datagram, self.epoch) {
             return self.handle_probe(probe, now);
         }
         let Endpoint { quic, buffer, .. } = &mut self.endpoint;
@@ -221,7 +223,7 @@ impl Worker {
         if let Some(response) = outcome.response {
             self.endpoint
                 .socket
-                .send_datagram(peer.address, &response.encode());
+                .send_datagram(peer.address, &response.encode(self.epoch));
         }
         if outcome.should_dial {
             let config = self.config.build_client_config(index)?;
@@ -398,7 +400,7 @@ impl Worker {
             if let Some(probe) = peer.poll_probe(now) {
                 self.endpoint
                     .socket
-                    .send_datagram(peer.address, &probe.encode());
+                    .send_datagram(peer.address, &probe.encode(self.epoch));
             }
         }
         let backlog_bytes: usize = Class::ALL

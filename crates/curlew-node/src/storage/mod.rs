@@ -13,8 +13,8 @@ use std::io;
 use std::sync::Arc;
 
 use curlew_protocol::{DurableState, LogRecord, RecoveryError};
-use curlew_types::Cluster;
 use curlew_types::frame::HeaderError;
+use curlew_types::{Cluster, Height};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
@@ -224,6 +224,25 @@ impl Storage {
             .disk
             .open_file(self.segment.id.get_next().get_file_name())?
             .truncate(max_length)?)
+    }
+
+    /// Prepares for a new driver: records are counted from zero, and an abandoned snapshot or
+    /// checkpoint request is due again. The driver must publish only views above the log's.
+    pub fn reset_driver(&mut self) {
+        self.statistics.record_count = 0;
+        match &mut self.phase {
+            Phase::CheckpointRequested => self.phase = Phase::Appending,
+            Phase::Snapshotting(writer @ None) => {
+                let (disk, height) = (self.disk.clone(), Height::default());
+                *writer = Some(SnapshotWriter::new(
+                    disk,
+                    self.segment.id,
+                    height,
+                    &self.options,
+                ));
+            }
+            _ => {}
+        }
     }
 
     pub fn get_statistics(&self) -> StorageStatistics {

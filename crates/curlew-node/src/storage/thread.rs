@@ -47,12 +47,13 @@ pub struct StorageThread {
     /// `None` once a record has been dropped, since the log must have no gap.
     records: Mutex<Option<Sender<Box<LogRecord>>>>,
     threads: Vec<JoinHandle<()>>,
+    stopped_storage: Receiver<Storage>,
 }
 
 impl StorageThread {
     /// `report_event` must not block.
     pub fn start(
-        storage: Storage,
+        mut storage: Storage,
         report_event: impl Fn(StorageEvent) + Send + Sync + 'static,
     ) -> Result<Self> {
         let shared = Arc::new(Shared {
@@ -64,13 +65,20 @@ impl StorageThread {
         let (record_sender, records) = bounded(MAX_QUEUED_RECORD_COUNT);
         let (writer_sender, writers) = bounded(1);
         let (result_sender, results) = bounded(1);
+        let (storage_sender, stopped_storage) = bounded(1);
         let (log_shared, snapshot_shared) = (shared.clone(), shared.clone());
         let threads = vec![
             thread::Builder::new().name("log".into()).spawn(move || {
-                if let Err(error) =
-                    run_log(storage, &log_shared, &records, &writer_sender, &results)
-                {
+                if let Err(error) = run_log(
+                    &mut storage,
+                    &log_shared,
+                    &records,
+                    &writer_sender,
+                    &results,
+                ) {
                     (log_shared.report_event)(StorageEvent::Failed(error));
+                } else {
+                    storage_sender.send(storage).ok();
                 }
             })?,
             thread::Builder::new()
@@ -85,7 +93,17 @@ impl StorageThread {
             shared,
             records: Mutex::new(Some(record_sender)),
             threads,
+            stopped_storage,
         })
+    }
+
+    /// Like dropping this value, but returns the storage. Panics after [`StorageEvent::Failed`].
+    pub fn stop(self) -> Storage {
+        let stopped_storage = self.stopped_storage.clone();
+        drop(self);
+        stopped_storage
+            .recv()
+            .expect("a storage failure stops the process")
     }
 
     /// Queues `record` without blocking.
@@ -125,7 +143,7 @@ impl Drop for StorageThread {
 }
 
 fn run_log(
-    mut storage: Storage,
+    storage: &mut Storage,
     shared: &Shared,
     records: &Receiver<Box<LogRecord>>,
     writers: &Sender<SnapshotWriter>,

@@ -6,6 +6,7 @@ mod misbehavior;
 mod peers;
 mod proposing;
 mod requests;
+mod sealing;
 mod startup;
 mod voting;
 
@@ -53,6 +54,7 @@ pub struct Replica {
 
     acceptor: Acceptor,
     fence: Fence,
+    is_sealed: bool,
     startup: Startup,
     stream: Stream,
     proposals: ProposalStore,
@@ -93,6 +95,7 @@ impl Replica {
                 state.signed_height.max(decided_height),
                 now.monotonic,
             ),
+            is_sealed: state.is_sealed,
             startup: Startup::new(now.monotonic),
             stream: Stream::new(decided_height, state.decided.get_table().clone()),
             proposals: ProposalStore::default(),
@@ -152,6 +155,7 @@ impl Replica {
             Event::Submit { request, escalate } => self.submit_request(request, escalate),
             Event::Synced { record_count } => self.outbox.release_synced(record_count),
             Event::CheckpointRequested => self.is_checkpoint_requested = true,
+            Event::Seal => self.handle_seal(),
             Event::JobFinished(output) => {
                 self.run_catch_up(|catch_up, context| catch_up.handle_job(context, output))
             }
@@ -202,6 +206,7 @@ impl Replica {
             signed_height: self.acceptor.get_signed_height(),
             term_certificate: self.terms.get_certificate().cloned(),
             is_lost: self.fence.get_role() == crate::Role::Lost,
+            is_sealed: self.is_sealed,
             evidence: self.evidence.values().cloned().collect(),
         };
         self.outbox.persist_record(state.to_checkpoint());
@@ -239,6 +244,7 @@ impl StateMachine for Replica {
         let decided = self.acceptor.get_decided();
         Status {
             role: self.fence.get_role(),
+            is_sealed: self.is_sealed,
             height: decided.get_height(),
             view: decided.get_view().cloned(),
             signed_height: self.acceptor.get_signed_height(),

@@ -48,7 +48,9 @@ impl Replica {
     }
 
     pub(super) fn may_propose(&self) -> bool {
-        self.fence.get_role() == Role::Voting && self.synced_term == self.terms.get_term()
+        self.fence.get_role() == Role::Voting
+            && !self.is_sealed
+            && self.synced_term == self.terms.get_term()
     }
 
     pub(super) fn poll_proposer(&mut self) {

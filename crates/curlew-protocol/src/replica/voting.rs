@@ -291,6 +291,7 @@ impl Replica {
         if header.height <= self.certificates.get_newest_height() {
             self.adopt_from_stream();
         } else if self.fence.get_role() == Role::Voting
+            && !self.is_sealed
             && header.height.term == self.terms.get_term()
             && header.timestamp_us <= self.now.unix_us.saturating_add(MAX_CLOCK_LEAD_US)
         {

@@ -63,10 +63,12 @@ fn check_address(text: &str) -> Result<String, &'static str> {
 
 pub fn run_edge(arguments: EdgeArguments, options: &GlobalOptions) -> anyhow::Result<()> {
     output::start_logging(options.json);
-    let connector = Connector::from_config(
-        &ClientConfig::load(options.get_config_path()?)?,
-        options.node,
-    )?;
+    // The stored view and the cluster files that verify it share one directory.
+    let client_config = ClientConfig {
+        state_directory: arguments.data_directory.clone(),
+        ..ClientConfig::load(options.get_config_path()?)?
+    };
+    let connector = Connector::from_config(&client_config, options.node)?;
     let mut config = RelayConfig {
         http_listen: Some(arguments.listen),
         grpc_listen: arguments.grpc_listen,

@@ -37,9 +37,16 @@ struct ClusterReport<'a> {
 
 pub fn run_status(arguments: StatusArguments, options: &GlobalOptions) -> anyhow::Result<()> {
     let (client, _) = options.open_client()?;
-    let indexes = client.get_connector().get_nodes();
-    let mut reports = block_on(async {
-        Ok(join_all(indexes.iter().map(|node| fetch_report(&client, node))).await)
+    let (indexes, mut reports) = block_on(async {
+        loop {
+            let connector = client.get_connector();
+            let indexes = connector.get_nodes();
+            let reports = join_all(indexes.iter().map(|node| fetch_report(&client, node))).await;
+            // A certificate may have revealed a later epoch, which has other nodes.
+            if !connector.is_outdated() {
+                return Ok((indexes, reports));
+            }
+        }
     })?;
     if reports.iter().all(Result::is_err) {
         reports.swap_remove(0)?;
@@ -66,7 +73,7 @@ async fn fetch_report(client: &Client, node: NodeIndex) -> curlew_client::Result
     let status = client.get_status(node).await?;
     let certificate = match &status.certificate[..] {
         [] => None,
-        bytes => Some(client.verify_certificate(bytes).await?),
+        bytes => Some(client.verify_certificate(node, bytes).await?),
     };
     Ok(NodeReport {
         age_ms: certificate.as_ref().map(output::get_age_ms),

@@ -103,6 +103,11 @@ fn verify_receipt(text: &str, cluster: &Cluster, json: bool) -> anyhow::Result<(
 
 fn verify_evidence(text: &str, cluster: &Cluster, json: bool) -> anyhow::Result<()> {
     let evidence = Evidence::from_json(text).map_err(build_failure)?;
+    let epoch = evidence.get_height().epoch;
+    let cluster = (cluster
+        .iter_epochs()
+        .find(|cluster| cluster.get_epoch() == epoch))
+    .unwrap_or(cluster);
     let (node, height) = (
         evidence.verify(cluster).map_err(build_failure)?,
         evidence.get_height(),

@@ -1,4 +1,5 @@
 //! Real node processes that are set up as `docs/deployment.md` describes, without a testnet.
 
+mod epochs;
 mod fixture;
 mod setup;

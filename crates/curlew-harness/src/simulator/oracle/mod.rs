@@ -277,6 +277,7 @@ impl Oracle {
                 let run = &mut self.nodes[index].run;
                 (run.is_lost, run.lost_record_number) = (*is_lost, run.record_count);
             }
+            LogRecord::Seal | LogRecord::Epoch { .. } => {}
             LogRecord::Evidence(evidence) => {
                 ensure!(
                     self.ledger.faulty_nodes.contains(evidence.get_node()),

@@ -96,7 +96,7 @@ fn check_secret_mode(parameter: &str, path: &Path) -> anyhow::Result<()> {
 }
 
 fn check_node(config: &NodeConfig) -> anyhow::Result<String> {
-    let cluster = files::parse_file("cluster_file", &config.cluster_file, Cluster::from_toml)?;
+    let cluster = config.load_chain()?.get_newest();
     check_cluster(&cluster)?;
     let Membership { keys, node } = Membership::load(&config.key_file, &cluster)?;
     check_secret_mode("key_file", &config.key_file)?;
@@ -135,7 +135,7 @@ fn check_client(config: &ClientConfig) -> anyhow::Result<String> {
     let connector = Connector::from_config(config, None)?;
     let cluster = connector.get_cluster();
     check_cluster(cluster)?;
-    check_credential(connector.get_credential(), cluster)?;
+    check_credential(connector.get_credential(), cluster.get_file())?;
     check_secret_mode("credential_file", &config.credential_file)?;
     let epoch = cluster.get_epoch();
     let Some(key_file) = &config.operator_key_file else {
@@ -156,14 +156,14 @@ fn check_client(config: &ClientConfig) -> anyhow::Result<String> {
     }
 }
 
-fn check_credential(credential: &Credential, cluster: &Cluster) -> anyhow::Result<()> {
-    PeerVerifier::for_credentials(cluster)?
+pub(super) fn check_credential(credential: &Credential, file: &ClusterFile) -> anyhow::Result<()> {
+    PeerVerifier::for_credentials_and_nodes(file, Vec::new())?
         .verify_credential(credential)
         .map_err(|error| {
             build_input_error(format!(
                 "credential_file has fingerprint {}, which epoch {} does not accept: {error}",
                 credential.get_fingerprint(),
-                cluster.get_epoch()
+                file.epoch
             ))
         })
 }
@@ -171,7 +171,7 @@ fn check_credential(credential: &Credential, cluster: &Cluster) -> anyhow::Resul
 pub(super) fn initialize_node(config_path: &Path) -> anyhow::Result<Report> {
     let config = NodeConfig::load(config_path)?;
     check_node(&config)?;
-    let cluster = files::parse_file("cluster_file", &config.cluster_file, Cluster::from_toml)?;
+    let cluster = config.load_chain()?.get_newest();
     if cluster.get_epoch() != 1 {
         return Err(build_input_error(format!(
             "cluster_file has epoch {}, expected 1: a node that joins later starts with an empty data_directory",

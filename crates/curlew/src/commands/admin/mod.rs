@@ -2,6 +2,7 @@
 
 mod assemble;
 mod check;
+mod epoch;
 mod keys;
 mod sign;
 
@@ -28,6 +29,8 @@ pub enum AdminCommand {
     InitNode,
     /// Check a cluster file, or a node or client configuration and the files that it names
     Check(check::CheckArguments),
+    /// Move the cluster that --config names to a planned epoch; run it again after an interruption
+    ChangeEpoch(epoch::ChangeEpochArguments),
 }
 
 /// The result of a subcommand, as text and as JSON.
@@ -43,6 +46,7 @@ pub fn run_admin(command: AdminCommand, options: &GlobalOptions) -> anyhow::Resu
         AdminCommand::Assemble(arguments) => assemble::assemble_cluster(&arguments, options),
         AdminCommand::Sign(arguments) => sign::sign_file(&arguments),
         AdminCommand::InitNode => check::initialize_node(options.get_config_path()?),
+        AdminCommand::ChangeEpoch(arguments) => epoch::change_epoch(&arguments, options),
         AdminCommand::Check(arguments) => check::check_file(&arguments),
     };
     let report = report.map_err(|error| match error.downcast() {

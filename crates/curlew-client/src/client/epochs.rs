@@ -1,0 +1,92 @@
+//! Moves a client to later epochs.
+//!
+//! Node indexes belong to one epoch, so each epoch has its own connections and node selection. An
+//! operation stays in the epoch in which it started, and verifies certificates of any known epoch.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use curlew_types::{Cluster, Header, NodeIndex};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
+use tokio::time::{Instant, sleep_until};
+use tonic::Response;
+
+use super::Client;
+use super::failure::NodeFailure;
+
+/// Nodes that are asked for a later cluster file after an operation has failed.
+const POLLED_NODE_COUNT: usize = 4;
+/// Shortest time between two such polls.
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub struct EpochState {
+    successor: OnceLock<Client>,
+    polled_at: Mutex<Option<Instant>>,
+}
+
+impl Client {
+    /// Returns this client in the newest epoch that it knows.
+    pub(super) fn get_newest(&self) -> &Self {
+        let mut client = self;
+        while client.0.connector.is_outdated() {
+            let state = &client.0;
+            let build =
+                || Self::from_parts(state.connector.to_newest_epoch(), Arc::clone(&state.floor));
+            client = state.epochs.successor.get_or_init(build);
+        }
+        client
+    }
+
+    /// Asks a few nodes for later cluster files, and waits for them until `deadline` at most.
+    /// Returns whether this client's epoch has ended.
+    pub(super) async fn poll_epochs(&self, deadline: Instant) -> bool {
+        let connector = &self.0.connector;
+        if !connector.is_outdated() && self.claim_poll() {
+            let nodes = connector
+                .get_nodes()
+                .iter()
+                .sample(&mut rand::rng(), POLLED_NODE_COUNT);
+            let fetches = nodes.into_iter().map(|node| self.fetch_cluster_files(node));
+            tokio::select! {
+                _ = join_all(fetches) => {}
+                () = connector.wait_until_outdated() => {}
+                () = sleep_until(deadline) => {}
+            }
+        }
+        connector.is_outdated()
+    }
+
+    fn claim_poll(&self) -> bool {
+        let mut polled_at = self.0.epochs.polled_at.lock();
+        let is_due = polled_at.is_none_or(|time| time.elapsed() >= POLL_INTERVAL);
+        if is_due {
+            *polled_at = Some(Instant::now());
+        }
+        is_due
+    }
+
+    /// Returns the newest cluster, after fetching the epoch of `header` from `node` if it is unknown.
+    pub(super) async fn resolve_cluster(
+        &self,
+        node: NodeIndex,
+        header: &Header,
+    ) -> Result<Arc<Cluster>, NodeFailure> {
+        let chain = self.0.connector.get_chain();
+        if header.height.epoch > chain.get_newest().get_epoch() {
+            Box::pin(self.fetch_cluster_files(node)).await?;
+        }
+        Ok(chain.get_newest())
+    }
+
+    async fn fetch_cluster_files(&self, node: NodeIndex) -> Result<(), NodeFailure> {
+        let connector = &self.0.connector;
+        // A caller of `verify_certificate` may hold an index of an earlier epoch.
+        (connector.get_cluster().check_node(node)).map_err(NodeFailure::from_invalid_response)?;
+        let chain = connector.get_chain();
+        let call = |channel| async { chain.fetch_files(channel).await.map(Response::new) };
+        self.0.pool.call_node(node, call).await
+    }
+}

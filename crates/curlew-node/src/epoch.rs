@@ -1,0 +1,255 @@
+//! Runs a node for one epoch. The replica, the mesh and the servers start anew in each.
+
+use std::io;
+use std::net::{TcpListener, UdpSocket};
+use std::sync::Arc;
+
+use axum::Router;
+use curlew_client::Connector;
+use curlew_client::chain::ClusterChain;
+use curlew_client::tls::Credential;
+use curlew_edge::ViewPublisher;
+use curlew_protocol::{DurableState, Event, Replica, ReplicaConfig};
+use curlew_types::{Cluster, NodeIndex, NodeKeys, PublicKey};
+use parking_lot::Mutex;
+use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::broadcast;
+
+use crate::api::{ApiServer, EpochsService, Participant, PendingReplies};
+use crate::clock::Clock;
+use crate::driver::Driver;
+use crate::epoch_poller::poll_cluster_files;
+use crate::handover::{BootNonce, Handover};
+use crate::inbox::Inbox;
+use crate::jobs::start_job_threads;
+use crate::mesh::{Mesh, MeshConfig};
+use crate::metrics::Metrics;
+use crate::node::build_storage_error;
+use crate::shared::{Shared, StatusSnapshot};
+use crate::standby::Standby;
+use crate::storage::{Storage, StorageEvent, StorageThread};
+use crate::threads::{build_runtime, exit_with_failure, spawn_thread};
+use crate::{Error, Hooks, Membership, NodeConfig, http};
+
+/// The HTTP server runs below the priority of votes and receipts.
+const HTTP_NICE_INCREMENT: i32 = 5;
+
+/// SIGTERM and SIGINT.
+pub(crate) struct StopSignals {
+    terminate: Signal,
+    interrupt: Signal,
+    runtime: Runtime,
+}
+
+impl StopSignals {
+    pub fn install() -> io::Result<Self> {
+        let runtime = Builder::new_current_thread().enable_io().build()?;
+        let [terminate, interrupt] = [SignalKind::terminate(), SignalKind::interrupt()]
+            .map(|kind| runtime.block_on(async { signal(kind) }));
+        Ok(Self {
+            terminate: terminate?,
+            interrupt: interrupt?,
+            runtime,
+        })
+    }
+
+    /// Returns `None` if a signal arrives before `future` completes.
+    fn run_until_signal<T>(&mut self, future: impl Future<Output = T>) -> Option<T> {
+        self.runtime.block_on(async {
+            tokio::select! {
+                _ = self.terminate.recv() => None,
+                _ = self.interrupt.recv() => None,
+                output = future => Some(output),
+            }
+        })
+    }
+}
+
+/// What a process keeps across epochs. The ports stay bound, so connections wait during a change.
+pub(crate) struct Host {
+    pub config: Arc<NodeConfig>,
+    pub hooks: Hooks,
+    pub chain: ClusterChain,
+    pub signals: StopSignals,
+    pub socket: UdpSocket,
+    pub api_listener: TcpListener,
+    pub http_listener: TcpListener,
+    pub metrics: Arc<Metrics>,
+    pub publisher: ViewPublisher,
+    pub boot_nonce: BootNonce,
+}
+
+impl Host {
+    /// Runs until the chain holds a later epoch than `cluster`. Returns `None` after a stop signal.
+    pub fn run_epoch(
+        &mut self,
+        cluster: Arc<Cluster>,
+        Membership { keys, node }: Membership,
+        storage: Storage,
+        state: DurableState,
+    ) -> Result<Option<(Storage, Handover)>, Error> {
+        let Some(node) = node else {
+            return self.run_standby(
+                cluster,
+                &keys,
+                Standby {
+                    storage,
+                    decided: state.decided,
+                },
+            );
+        };
+        let driver = self.build_driver(cluster.clone(), node, &keys, storage, state)?;
+        let shared = driver.shared.clone();
+        let _api_server = self.start_api(&cluster, &keys, Participant::Member(shared.clone()))?;
+        let driver_thread = spawn_thread("protocol", move || Ok(driver.run()))?;
+        let runtime = self.start_http(http::build_router(shared.clone()))?;
+        let connector = Connector::new(cluster.clone(), Credential::from_node_keys(&keys)?, None)?;
+        runtime.spawn(poll_cluster_files(
+            shared.clone(),
+            connector,
+            self.chain.clone(),
+        ));
+
+        let end = self
+            .signals
+            .run_until_signal(self.chain.wait_for_epoch_after(cluster.get_epoch()));
+        shared.inbox.close();
+        let stopped = driver_thread.join().expect("a panic stops the process");
+        Ok(end.map(|()| stopped))
+    }
+
+    fn run_standby(
+        &mut self,
+        cluster: Arc<Cluster>,
+        keys: &NodeKeys,
+        standby: Standby,
+    ) -> Result<Option<(Storage, Handover)>, Error> {
+        let (epoch, identity_key) = (cluster.get_epoch(), PublicKey(keys.get_identity_key()));
+        tracing::warn!(epoch, %identity_key, "standby: the cluster file does not list this node's key");
+        self.publisher = ViewPublisher::new();
+        let standby = Arc::new(Mutex::new(Some(standby)));
+        let _api_server = self.start_api(&cluster, keys, Participant::Standby(standby.clone()))?;
+        let _runtime = self.start_http(http::build_standby_router(epoch))?;
+        let end = self
+            .signals
+            .run_until_signal(self.chain.wait_for_epoch_after(epoch));
+        let standby = end.and(standby.lock().take());
+        Ok(standby.map(|Standby { storage, decided }| {
+            let table = decided.get_table().clone();
+            (
+                storage,
+                Handover {
+                    table,
+                    is_lost: true,
+                },
+            )
+        }))
+    }
+
+    fn start_api(
+        &self,
+        cluster: &Arc<Cluster>,
+        keys: &NodeKeys,
+        participant: Participant,
+    ) -> Result<ApiServer, Error> {
+        let epochs = EpochsService {
+            config: self.config.clone(),
+            cluster: cluster.clone(),
+            boot_nonce: self.boot_nonce,
+            participant,
+        };
+        let listener = self.api_listener.try_clone().map_err(Error::ApiServer)?;
+        ApiServer::start(listener, keys, &self.chain, epochs)
+    }
+
+    /// Dropping the result stops the server.
+    fn start_http(&self, router: Router) -> Result<Runtime, Error> {
+        let runtime = build_runtime("http", 1, HTTP_NICE_INCREMENT)?;
+        let listener = runtime.block_on(async {
+            self.http_listener.set_nonblocking(true)?;
+            tokio::net::TcpListener::from_std(self.http_listener.try_clone()?)
+        });
+        runtime.spawn(axum::serve(listener.map_err(Error::HttpServer)?, router).into_future());
+        Ok(runtime)
+    }
+
+    fn start_storage(&self, storage: Storage, inbox: Arc<Inbox>) -> Result<StorageThread, Error> {
+        let (config, metrics) = (self.config.clone(), self.metrics.clone());
+        let thread = StorageThread::start(storage, move |event| match event {
+            StorageEvent::Synced {
+                record_count,
+                duration,
+            } => {
+                inbox.push_event(Event::Synced { record_count });
+                metrics.sync_duration.observe(duration.as_secs_f64());
+            }
+            StorageEvent::CheckpointRequested => inbox.push_event(Event::CheckpointRequested),
+            StorageEvent::Failed(cause) => {
+                exit_with_failure(&build_storage_error(&config.data_directory, cause))
+            }
+        });
+        thread.map_err(|cause| build_storage_error(&self.config.data_directory, cause))
+    }
+
+    fn build_driver(
+        &self,
+        cluster: Arc<Cluster>,
+        node: NodeIndex,
+        keys: &NodeKeys,
+        storage: Storage,
+        state: DurableState,
+    ) -> Result<Driver, Error> {
+        let inbox = Arc::new(Inbox::new(cluster.get_node_count()));
+        let storage = self.start_storage(storage, inbox.clone())?;
+        let clock = Clock::start();
+        let replica_config = ReplicaConfig {
+            cluster: cluster.clone(),
+            node,
+            signer: Arc::new(keys.clone()),
+            seed: rand::random(),
+        };
+        let starting_table = state.decided.get_table().clone();
+        let skips_fence =
+            !state.is_lost && cluster.get_node(node).boot_nonce == Some(self.boot_nonce);
+        let mut replica = Replica::new(replica_config.clone(), state, clock.get_now());
+        if skips_fence {
+            replica.skip_fence();
+        }
+        let machine = (self.hooks.wrap_replica)(replica, replica_config);
+        let status = StatusSnapshot {
+            protocol: machine.get_status(clock.get_now()),
+            storage: storage.get_statistics(),
+        };
+        tracing::info!(node, role = ?status.protocol.role, height = %status.protocol.height, version = env!("CARGO_PKG_VERSION"), "node started");
+
+        let mesh = Mesh::start(MeshConfig {
+            cluster: cluster.clone(),
+            node,
+            keys,
+            socket: self.socket.try_clone().map_err(Error::PeerSocket)?,
+            inbox: inbox.clone(),
+            metrics: self.metrics.clone(),
+        })?;
+        let jobs = start_job_threads(&inbox)?;
+        let shared = Arc::new(Shared {
+            cluster,
+            node,
+            clock,
+            inbox,
+            metrics: self.metrics.clone(),
+            publisher: self.publisher.clone(),
+            pending_replies: PendingReplies::default(),
+            seal_replies: broadcast::Sender::new(1),
+            status: Mutex::new(Arc::new(status)),
+        });
+        Ok(Driver {
+            machine,
+            mesh,
+            storage,
+            jobs,
+            shared,
+            starting_table,
+        })
+    }
+}

@@ -1,0 +1,332 @@
+//! The steps from a plan to the next epoch's unsigned cluster file.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use curlew_client::proto::epochs_client::EpochsClient;
+use curlew_client::proto::{self, COORDINATOR_TOKEN_KEY, CertifiedDelta, MAX_RESPONSE_BYTES};
+use curlew_client::{Client, ViewWatch};
+use curlew_table::Table;
+use curlew_types::{
+    Cluster, ClusterFile, CoordinatorToken, NodeIndex, NodeKey, Seal, SealReplies, SealReply,
+    StartingTable, View, encode_borsh, verify_requests,
+};
+use futures::StreamExt;
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use tokio::sync::watch;
+use tokio::time::Instant;
+use tonic::metadata::BinaryMetadataValue;
+use tonic::service::Interceptor;
+use tonic::service::interceptor::InterceptedService;
+use tonic::transport::Channel;
+
+use super::calls::{
+    RETRY_INTERVAL, build_quorum_error, collect_quorum, describe_failure, retry_call,
+};
+use super::signers::Signers;
+use crate::commands::admin::build_input_error;
+use crate::commands::admin::check::check_credential;
+use crate::output;
+
+/// Time that members beyond the quorum get to check the plan.
+const CHECK_GRACE_PERIOD: Duration = Duration::from_secs(3);
+/// Time that members beyond the quorum get to store the starting table. It adds to the commit gap.
+const STORE_GRACE_PERIOD: Duration = Duration::from_millis(300);
+
+#[derive(Clone)]
+struct Token(BinaryMetadataValue);
+
+impl Interceptor for Token {
+    fn call(
+        &mut self,
+        mut request: tonic::Request<()>,
+    ) -> Result<tonic::Request<()>, tonic::Status> {
+        request
+            .metadata_mut()
+            .insert_bin(COORDINATOR_TOKEN_KEY, self.0.clone());
+        Ok(request)
+    }
+}
+
+type NodeClient = EpochsClient<InterceptedService<Channel, Token>>;
+
+struct Member {
+    client: NodeClient,
+    is_standby: bool,
+}
+
+pub struct Coordinator {
+    cluster: Arc<Cluster>,
+    plan: ClusterFile,
+    /// By index in `cluster`.
+    nodes: Vec<NodeClient>,
+    /// By index in `plan`.
+    members: Vec<Member>,
+    views: watch::Receiver<View>,
+    /// A table that the members already hold. They get only the difference from it.
+    base_table: Table,
+    timeout: Duration,
+}
+
+async fn forward_views(mut watch: ViewWatch, views: watch::Sender<View>) {
+    while !views.is_closed() {
+        match watch.wait_for_view().await {
+            Ok(()) => drop(views.send_replace(watch.get_view().clone())),
+            Err(_) => tokio::time::sleep(RETRY_INTERVAL).await,
+        }
+    }
+}
+
+impl Coordinator {
+    /// Downloads the table and keeps following it.
+    pub async fn connect(
+        client: &Client,
+        plan: &ClusterFile,
+        signers: &Signers,
+        timeout: Duration,
+    ) -> anyhow::Result<Self> {
+        check_credential(client.get_connector().get_credential(), plan)?;
+        let view_watch = client.watch_views().await?;
+        let connector = client.get_connector();
+        let cluster = connector.get_cluster().clone();
+        if plan.previous_hash != Some(cluster.get_hash()) {
+            return Err(build_input_error(format!(
+                "the plan of epoch {} does not follow the current epoch {}: assemble it again",
+                plan.epoch,
+                cluster.get_epoch()
+            )));
+        }
+        let key = signers.find_key(&cluster)?;
+        let build_client = |channel, identity_key: &NodeKey| {
+            let token = encode_borsh(&CoordinatorToken::sign(key, &cluster, identity_key));
+            EpochsClient::with_interceptor(channel, Token(BinaryMetadataValue::from_bytes(&token)))
+                .max_decoding_message_size(MAX_RESPONSE_BYTES)
+        };
+        let (mut nodes, mut members) = (Vec::new(), Vec::new());
+        for node in cluster.get_all_nodes().iter() {
+            nodes.push(build_client(
+                connector.connect_node(node)?,
+                &cluster.get_node(node).identity_key,
+            ));
+        }
+        for member in &plan.nodes {
+            // A new key at a current address is a key rotation.
+            let node = cluster
+                .find_node(&member.identity_key)
+                .map(usize::from)
+                .or_else(|| {
+                    cluster
+                        .get_file()
+                        .nodes
+                        .iter()
+                        .position(|node| node.api_address == member.api_address)
+                });
+            let client = match node {
+                Some(node) => nodes[node].clone(),
+                None => build_client(
+                    connector.connect_identity(member.api_address, member.identity_key)?,
+                    &member.identity_key,
+                ),
+            };
+            members.push(Member {
+                client,
+                is_standby: node.is_none(),
+            });
+        }
+        let (sender, views) = watch::channel(view_watch.get_view().clone());
+        tokio::spawn(forward_views(view_watch, sender));
+        Ok(Self {
+            cluster,
+            plan: plan.clone(),
+            nodes,
+            members,
+            views,
+            base_table: Table::default(),
+            timeout,
+        })
+    }
+
+    fn build_delta(&self, view: &View) -> CertifiedDelta {
+        CertifiedDelta {
+            certificate: encode_borsh(view.get_certificate()).into(),
+            delta: view.get_table().diff(&self.base_table).encode().into(),
+        }
+    }
+
+    /// Checks the members' keys and gives the table to the new ones, while writes go on.
+    pub async fn prepare_members(&mut self) -> anyhow::Result<()> {
+        let plan = proto::CheckPlanRequest {
+            plan: encode_borsh(&self.plan).into(),
+            node: 0,
+        };
+        let checks = self.members.iter().zip(0..).map(|(member, node)| {
+            let (mut client, request) = (
+                member.client.clone(),
+                proto::CheckPlanRequest {
+                    node,
+                    ..plan.clone()
+                },
+            );
+            let timeout = self.timeout;
+            async move { Ok(tokio::time::timeout(timeout, client.check_plan(request)).await??) }
+        });
+        let results =
+            collect_quorum("accepted the plan", &self.plan, CHECK_GRACE_PERIOD, checks).await?;
+        // An unchanged member may be down. A failure of a new key would cost fault tolerance unnoticed.
+        let is_new =
+            |node: &&curlew_types::NodeInfo| self.cluster.find_node(&node.identity_key).is_none();
+        let failed = self
+            .plan
+            .nodes
+            .iter()
+            .zip(results)
+            .filter(|(_, result)| result.is_none());
+        if let Some(node) = failed.map(|(node, _)| node).find(is_new) {
+            anyhow::bail!(
+                "node {:?} has a new key, and did not accept the plan at api_address {}",
+                node.name,
+                node.api_address
+            );
+        }
+
+        let starting_height = self.cluster.get_starting_height();
+        let first_view = self
+            .views
+            .wait_for(|view| view.get_height() > starting_height);
+        tokio::time::timeout(self.timeout, first_view)
+            .await
+            .context("the current epoch has certified no view")??;
+        // The second pass sends what changed during the first.
+        for _ in 0..2 {
+            let view = self.views.borrow().clone();
+            if self.members.iter().any(|member| member.is_standby) {
+                self.load_standbys(&self.build_delta(&view)).await?;
+            }
+            self.base_table = view.get_table().clone();
+        }
+        Ok(())
+    }
+
+    async fn load_standbys(&self, delta: &CertifiedDelta) -> anyhow::Result<()> {
+        let standbys = self
+            .members
+            .iter()
+            .zip(&self.plan.nodes)
+            .filter(|(member, _)| member.is_standby);
+        let loads = standbys.map(|(member, node)| async move {
+            let load = || async { Ok(member.client.clone().load_table(delta.clone()).await?) };
+            (retry_call(self.timeout, load).await)
+                .with_context(|| format!("node {:?} did not load the table", node.name))
+        });
+        try_join_all(loads).await.map(drop)
+    }
+
+    /// Seals the epoch, and has a quorum of the next one store the starting table.
+    pub async fn close_epoch(&self, seal: &Seal) -> anyhow::Result<ClusterFile> {
+        let StartingTable {
+            view,
+            pending,
+            table,
+        } = self.seal_nodes(seal).await?;
+        let request = &proto::StoreStartingTableRequest {
+            decided: Some(self.build_delta(&view)),
+            pending: encode_borsh(&pending).into(),
+            starting_root: encode_borsh(&table.get_root()).into(),
+        };
+        let stores = self.members.iter().map(|member| {
+            retry_call(self.timeout, move || async move {
+                let response = member
+                    .client
+                    .clone()
+                    .store_starting_table(request.clone())
+                    .await?;
+                Ok(<[u8; 16]>::try_from(&response.get_ref().boot_nonce[..])?)
+            })
+        });
+        let boot_nonces = collect_quorum(
+            "stored the starting table",
+            &self.plan,
+            STORE_GRACE_PERIOD,
+            stores,
+        )
+        .await?;
+        let mut file = ClusterFile {
+            starting_root: table.get_root(),
+            ..self.plan.to_plan()
+        };
+        for (node, boot_nonce) in file.nodes.iter_mut().zip(boot_nonces) {
+            node.boot_nonce = boot_nonce;
+        }
+        Ok(file)
+    }
+
+    async fn seal_nodes(&self, seal: &Seal) -> anyhow::Result<StartingTable> {
+        let (started_at, request) = (
+            Instant::now(),
+            &proto::SealRequest {
+                seal: encode_borsh(seal).into(),
+            },
+        );
+        let ask_node = |node, delay| async move {
+            tokio::time::sleep(delay).await;
+            let timeout = self.timeout.saturating_sub(started_at.elapsed());
+            (
+                node,
+                retry_call(timeout, || self.fetch_reply(node, request.clone())).await,
+            )
+        };
+        let mut calls: FuturesUnordered<_> = self
+            .cluster
+            .get_all_nodes()
+            .iter()
+            .map(|node| ask_node(node, Duration::ZERO))
+            .collect();
+        let (mut replies, mut failures) = (SealReplies::default(), Vec::new());
+        while let Some((node, result)) = calls.next().await {
+            match result {
+                Ok(reply) => replies.insert(node, reply),
+                Err(error) => failures.push(format!(
+                    "{:?}: {}",
+                    self.cluster.get_node(node).name,
+                    describe_failure(&error)
+                )),
+            }
+            let view = self.views.borrow().clone();
+            let discard = |node| calls.push(ask_node(node, RETRY_INTERVAL));
+            if let Some(starting_table) = replies.build_starting_table(&self.cluster, view, discard)
+            {
+                output::print_notice(format!(
+                    "a quorum is sealed after {} ms",
+                    started_at.elapsed().as_millis()
+                ));
+                return Ok(starting_table);
+            }
+        }
+        Err(build_quorum_error(
+            "answered the seal",
+            self.cluster.get_file(),
+            replies.get_count(),
+            &failures,
+        ))
+    }
+
+    /// Returns the verified reply of `node`, once `views` has reached its certificate.
+    async fn fetch_reply(
+        &self,
+        node: NodeIndex,
+        request: proto::SealRequest,
+    ) -> anyhow::Result<SealReply> {
+        let response = self.nodes[usize::from(node)].clone().seal(request).await?;
+        let reply: SealReply = borsh::from_slice(&response.get_ref().reply)?;
+        let (cluster, pending) = (self.cluster.clone(), reply.pending.clone());
+        tokio::task::spawn_blocking(move || verify_requests(pending, &cluster)).await??;
+        // A forged height only delays this reply: the view that reaches it is verified.
+        self.views
+            .clone()
+            .wait_for(|view| view.get_height() >= reply.decided_height)
+            .await?;
+        Ok(reply)
+    }
+}

@@ -1,0 +1,297 @@
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use curlew_client::{Client, ClientConfig, Commit, Error};
+use curlew_table::{Prefix, Route};
+use curlew_types::OperatorKey;
+use serde_json::json;
+use tokio::runtime::Runtime;
+use tokio::task::JoinSet;
+
+use crate::fixture::{Deployment, PROGRAM, wait_until};
+
+const WRITER_COUNT: u32 = 8;
+const RELAY_HOST: u16 = 20;
+const CHANGE_EPOCH: &str = "admin change-epoch plan.toml --config noc.toml --key alice.key";
+
+/// Writers that keep announcing new prefixes through one long-lived client.
+struct Load {
+    client: Client,
+    is_stopped: Arc<AtomicBool>,
+    writers: JoinSet<Vec<Commit>>,
+    runtime: Runtime,
+}
+
+async fn write_routes(
+    client: Client,
+    key: OperatorKey,
+    writer: u32,
+    is_stopped: Arc<AtomicBool>,
+) -> Vec<Commit> {
+    let route = Route::new(&[[192, 0, 2, 1].into()], 0).unwrap();
+    let mut commits = Vec::new();
+    while !is_stopped.load(Ordering::Relaxed) {
+        let address = Ipv4Addr::from_bits(10 << 24 | writer << 20 | commits.len() as u32);
+        let change = (
+            Prefix::new(address.into(), 32).unwrap(),
+            Some(route.clone()),
+        );
+        match client
+            .submit_request(client.sign_changes(&key, &[change]).unwrap())
+            .await
+        {
+            Ok(commit) => commits.push(commit),
+            Err(Error::Unavailable(_) | Error::Overloaded(_)) => {}
+            Err(error) => panic!("{error}"),
+        }
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    commits
+}
+
+impl Load {
+    fn start(deployment: &Deployment) -> Self {
+        let config = ClientConfig {
+            state_directory: deployment.get_path("load-state"),
+            ..ClientConfig::load(&deployment.get_path("noc.toml")).unwrap()
+        };
+        let mut load = Self {
+            client: Client::from_config(&config, None).unwrap(),
+            is_stopped: Arc::default(),
+            writers: JoinSet::new(),
+            runtime: Runtime::new().unwrap(),
+        };
+        for writer in 0..WRITER_COUNT {
+            let key = config.load_operator_key().unwrap();
+            let task = write_routes(load.client.clone(), key, writer, load.is_stopped.clone());
+            load.writers.spawn_on(task, load.runtime.handle());
+        }
+        load.wait_for_commit(1);
+        load
+    }
+
+    fn wait_for_commit(&self, epoch: u64) {
+        wait_until(|| self.client.get_minimum_height().unwrap().epoch == epoch);
+    }
+
+    /// Checks that a view of `epoch` holds every update that has a receipt.
+    fn stop_and_verify(self, epoch: u64) {
+        self.wait_for_commit(epoch);
+        self.is_stopped.store(true, Ordering::Relaxed);
+        let commits = self.runtime.block_on(self.writers.join_all());
+        let mut view = None;
+        wait_until(|| {
+            view = self.runtime.block_on(self.client.read_view()).ok();
+            view.is_some()
+        });
+        for Commit { receipt, .. } in commits.iter().flatten() {
+            assert!(
+                receipt
+                    .request
+                    .is_dominated_by(view.as_ref().unwrap().get_table()),
+                "lost {receipt:?}"
+            );
+        }
+    }
+}
+
+impl Deployment {
+    fn assemble_plan(&self) {
+        std::fs::remove_file(self.get_path("plan.toml")).ok();
+        self.run_json(
+            "admin assemble specification.toml --next-epoch --output plan.toml --config noc.toml",
+        );
+    }
+
+    fn change_epoch(&self) {
+        self.assemble_plan();
+        self.run_json(&format!("{CHANGE_EPOCH} --key bob.key"));
+    }
+
+    fn start_standby(&mut self, host: u16) {
+        self.configure_node(host);
+        self.start_node(host);
+        self.wait_until_standby(host);
+    }
+
+    fn wait_until_standby(&self, host: u16) {
+        wait_until(|| self.fetch_json(host, "/v1/status")["state"] == "standby");
+    }
+
+    fn restart_nodes(&mut self, hosts: std::ops::Range<u16>) {
+        hosts.clone().for_each(|host| self.kill_process(host));
+        hosts.clone().for_each(|host| self.start_node(host));
+        hosts.for_each(|host| wait_until(|| !self.fetch_json(host, "/v1/status").is_null()));
+    }
+
+    fn start_relay(&mut self) {
+        let [_, grpc, http] = self.get_addresses(RELAY_HOST);
+        self.start_process(
+            RELAY_HOST,
+            &format!(
+                "edge --config noc.toml --data-directory relay --listen {http} --grpc-listen {grpc}"
+            ),
+        );
+    }
+
+    /// Announces the host route of `address`.
+    fn add_route(&self, address: &str, options: &str) {
+        self.run_json(&format!(
+            "route add {address}/32 --next-hop 198.51.100.1 {options}"
+        ));
+    }
+
+    fn wait_for_route(&self, host: u16, address: &str) {
+        wait_until(|| {
+            self.fetch_json(host, &format!("/v1/lookup/{address}"))["prefix"]
+                == format!("{address}/32")
+        });
+    }
+}
+
+#[test]
+fn replace_three_nodes_and_revoke_operator_under_load() {
+    let mut deployment = Deployment::start();
+    deployment.add_route("192.0.2.1", "--receipt receipt.json --config lab.toml");
+    deployment.start_relay();
+    deployment.wait_for_route(RELAY_HOST, "192.0.2.1");
+    let load = Load::start(&deployment);
+
+    (4..7).for_each(|host| deployment.start_standby(host));
+    deployment.configure_client("new", 3);
+    deployment.write_specification(&[4, 5, 6, 0], &["noc", "new"]);
+    deployment.change_epoch();
+    load.stop_and_verify(2);
+
+    for host in 1..4 {
+        deployment.wait_until_standby(host);
+        deployment.kill_process(host);
+    }
+    deployment.expect_error(
+        6,
+        "route withdraw 192.0.2.1/32 --config lab.toml",
+        "operator_id 2",
+    );
+    deployment.add_route("192.0.2.2", "--config new.toml");
+    deployment.wait_for_route(RELAY_HOST, "192.0.2.2");
+    assert_eq!(
+        deployment.run_json("route get 192.0.2.1/32 --config lab.toml")["height"][0],
+        2
+    );
+    assert_eq!(
+        deployment.run_json("verify receipt.json --config new.toml")["height"][0],
+        1
+    );
+
+    // Both kinds of disk recover across the epoch boundary, also under the newer cluster file.
+    deployment.write_file("cluster.toml", &deployment.read_file("plan.toml"));
+    for host in [0, 4, 5, 6, RELAY_HOST] {
+        deployment.kill_process(host);
+    }
+    deployment.start_relay();
+    deployment.wait_for_route(RELAY_HOST, "192.0.2.2");
+    for host in [0, 4, 5] {
+        deployment.start_node(host);
+    }
+    deployment.add_route("192.0.2.3", "--config noc.toml");
+    deployment.run_json("verify receipt.json --config new.toml");
+}
+
+#[test]
+fn follow_missed_epochs_and_rotate_keys() {
+    let mut deployment = Deployment::start();
+    let fingerprint = deployment.configure_client("leaked", 3);
+    deployment.add_route("192.0.2.1", "--config noc.toml");
+    deployment.run_json("route get 192.0.2.1/32 --config leaked.toml");
+    deployment.kill_process(3);
+    deployment.add_route("192.0.2.2", "--config noc.toml");
+
+    deployment.edit_file(
+        "specification.toml",
+        "credentials = []",
+        &format!("credentials = [{fingerprint}]"),
+    );
+    deployment.run_json("admin generate-key administrator dave.key");
+    deployment.edit_file("specification.toml", "bob.key", "dave.key");
+    deployment.assemble_plan();
+    deployment.expect_error(
+        2,
+        &format!("{CHANGE_EPOCH} --key bob.key"),
+        "1 administrator_keys of epoch 2",
+    );
+    deployment.expect_error(
+        2,
+        &format!("{CHANGE_EPOCH} --key dave.key"),
+        "1 administrator_keys of epoch 1",
+    );
+    deployment.run_json(&format!("{CHANGE_EPOCH} --key carol.key"));
+
+    deployment.run_json("admin generate-key node node-1.key.next");
+    deployment.edit_file("specification.toml", "node-1.key", "node-1.key.next");
+    deployment.assemble_plan();
+    deployment.run_json(&format!("{CHANGE_EPOCH} --key dave.key"));
+
+    deployment.start_node(3);
+    deployment.wait_until_voting(3, 3);
+    deployment.wait_for_route(3, "192.0.2.2");
+    // The quorum now needs the node that was down and the node with the new key.
+    deployment.kill_process(0);
+    deployment.add_route("192.0.2.3", "--config lab.toml");
+    deployment.run_json("status --config lab.toml");
+    deployment.expect_error(
+        6,
+        "route get 192.0.2.1/32 --config leaked.toml",
+        "credential_file",
+    );
+}
+
+#[test]
+fn rerun_interrupted_replacement_of_all_nodes() {
+    let mut deployment = Deployment::start();
+    deployment.add_route("192.0.2.1", "--config lab.toml");
+    let load = Load::start(&deployment);
+    (4..7).for_each(|host| deployment.start_standby(host));
+    deployment.configure_node(7);
+    deployment.write_specification(&[4, 5, 6, 7], &["noc", "lab"]);
+    deployment.assemble_plan();
+    let plan = deployment.read_file("plan.toml");
+    deployment.write_file("reviewed.toml", &plan);
+    // While `interrupt` exists, this signer signs only the plan, which has no boot nonces.
+    let script = format!(
+        "cat > input.toml\nif [ -e interrupt ] && grep -q boot_nonce input.toml; then exit 1; fi\n\
+         exec {} admin sign - --key bob.key --plan reviewed.toml < input.toml\n",
+        shlex::try_quote(PROGRAM).unwrap()
+    );
+    deployment.write_file("signer.sh", &script);
+    deployment.write_file("interrupt", "");
+    let change = format!("{CHANGE_EPOCH} --signer 'sh signer.sh'");
+
+    deployment.expect_error(1, &change, "this run has sealed no node: node \"node-7\"");
+    deployment.add_route("192.0.2.2", "--config noc.toml");
+    deployment.start_node(7);
+    deployment.wait_until_standby(7);
+
+    // Interrupted before the plan file was replaced. The seal outlasts a restart of all nodes.
+    deployment.expect_error(1, &change, "--signer");
+    deployment.write_file("plan.toml", &plan);
+    deployment.restart_nodes(0..8);
+    (0..4).for_each(|host| deployment.wait_until_voting(host, 1));
+    deployment.expect_exit_code(4, "route withdraw 192.0.2.2/32 --config noc.toml");
+
+    // Interrupted after that. The starting table outlasts a restart of all nodes.
+    deployment.expect_error(1, &change, "--signer");
+    deployment.restart_nodes(0..8);
+    std::fs::remove_file(deployment.get_path("interrupt")).unwrap();
+    let hash = deployment.run_json(&change)["hash"].clone();
+    assert_eq!(deployment.run_json(&change)["hash"], hash);
+
+    load.stop_and_verify(2);
+    // This client knows only removed nodes.
+    let read = deployment.run_json("route get 192.0.2.1/32 --config lab.toml");
+    assert_eq!(
+        (&read["height"][0], &read["next_hops"]),
+        (&json!(2), &json!(["198.51.100.1"]))
+    );
+}

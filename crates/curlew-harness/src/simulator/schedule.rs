@@ -29,6 +29,9 @@ pub struct SeedOptions {
     /// Use BLS and Ed25519 in every seed, instead of in one of 500
     #[arg(long = "real-signatures")]
     pub has_real_signatures: bool,
+    /// Simulated seconds that each step after the heal may take. Lower it to find slow recoveries [default: 30]
+    #[arg(long, value_name = "SECONDS")]
+    pub progress_timeout_s: Option<u16>,
     /// Print every fault, event and action to stderr
     #[arg(long = "trace")]
     pub is_traced: bool,
@@ -94,6 +97,7 @@ struct Schedule {
     simulator: Simulator,
     rng: ChaCha8Rng,
     mean_request_interval: Duration,
+    progress_timeout: Duration,
     prefix_count: u32,
     requests: Vec<Request>,
 }
@@ -140,6 +144,11 @@ impl Schedule {
             simulator,
             mean_request_interval: Duration::from_millis(rng.random_range(30..300)),
             prefix_count: rng.random_range(4..64),
+            progress_timeout: options
+                .progress_timeout_s
+                .map_or(PROGRESS_TIMEOUT, |seconds| {
+                    Duration::from_secs(seconds.into())
+                }),
             requests: Vec::new(),
             rng,
         })
@@ -379,7 +388,7 @@ impl Schedule {
         );
         let view = self
             .simulator
-            .commit_updates(ingress, &[update], PROGRESS_TIMEOUT)?;
+            .commit_updates(ingress, &[update], self.progress_timeout)?;
         for request in confirmed {
             ensure!(
                 request.is_dominated_by(view.get_table()),
@@ -389,7 +398,7 @@ impl Schedule {
             );
         }
         self.simulator
-            .wait_until_current(nodes, view.get_height(), PROGRESS_TIMEOUT)
+            .wait_until_current(nodes, view.get_height(), self.progress_timeout)
     }
 
     fn check_quorum_progress(&mut self) -> Result<()> {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use curlew_types::NodeIndex;
+use curlew_types::{NodeIndex, NodeSet};
 
 use super::step::Step;
 use super::{Message, Output, Query, Reply, Request};
@@ -83,6 +83,11 @@ impl Calls {
     /// Whether a request is in flight and not overdue.
     pub fn is_waiting(&self) -> bool {
         self.0.iter().any(|call| !call.is_overdue)
+    }
+
+    /// The peers that have not answered yet.
+    pub fn get_peers(&self) -> NodeSet {
+        self.0.iter().map(|call| call.peer).collect()
     }
 
     /// Drops the requests to disconnected peers, and penalizes the peers that became overdue.

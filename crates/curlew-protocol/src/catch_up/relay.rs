@@ -35,13 +35,17 @@ struct Download {
 
 impl Download {
     /// Asks another source when one is due. Returns `false` if none is left.
+    /// A source whose answer is overdue is asked again only if there is no other.
     fn poll(&mut self, step: &mut Step) -> bool {
         self.calls.check_deadlines(step, &self.query);
         if !self.calls.is_waiting()
             && self.attempt_count < MAX_CALL_COUNT
-            && let Some(peer) =
-                step.sources
-                    .select_upstream(step.context, &self.query, self.excluded)
+            && let Some(peer) = [self.excluded | self.calls.get_peers(), self.excluded]
+                .into_iter()
+                .find_map(|excluded| {
+                    step.sources
+                        .select_upstream(step.context, &self.query, excluded)
+                })
         {
             self.calls.send_request(step, peer, &self.query, false);
             self.attempt_count += 1;

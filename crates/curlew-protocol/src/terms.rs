@@ -156,6 +156,13 @@ impl Terms {
             && !self.is_proposer_silent(now)
     }
 
+    /// Returns whether certificates keep arriving although this node does not hear the proposer.
+    /// Its complaint alone cannot end such a term.
+    pub fn is_excluded(&self, now: Duration) -> bool {
+        let heard_at = self.timers.heard_at.unwrap_or(self.timers.entered_at);
+        self.timers.progress_at >= Some(heard_at + PROGRESS_TIMEOUT) && !self.is_stalled(now)
+    }
+
     /// Returns `true` if a standing complaint must be broadcast now.
     pub fn poll_complaint_timer(&mut self, now: Duration) -> bool {
         let is_due = now >= self.timers.next_complaint_at;

@@ -1,4 +1,4 @@
-//! Attacks on the proposer change, one for each defect in `journal/004-proposer-change.md`.
+//! Attacks on progress, including each defect in `journal/004-proposer-change.md`.
 
 use std::time::Duration;
 
@@ -278,4 +278,23 @@ fn replace_proposer_with_complaints_of_fenced_nodes() -> Result<()> {
     // A cold start takes 2 s, so the restarted nodes are still fenced when the term changes.
     simulator.wait_until(3 * SECOND / 2, |simulator| get_term(simulator) > term)?;
     commit_update(&mut simulator, first, 5 * SECOND).map(drop)
+}
+
+#[test]
+fn commit_through_ingress_that_alone_has_banned_proposer() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(16, 7))?;
+    let [ingress] = select_others(&simulator, proposer);
+    let keys = simulator.get_keys();
+    let invalid_vote = TermVote::sign(&keys.cluster, 0, ingress, &*keys.get_signer(proposer));
+    simulator.inject_message(
+        proposer,
+        NodeSet::from_node(ingress),
+        &Message::TermVote(invalid_vote),
+    )?;
+    simulator.run_for(SECOND)?;
+    assert_eq!(simulator.get_statistics().counts["bans"], 1);
+    for _ in 0..3 {
+        commit_update(&mut simulator, ingress, COMMIT_TIMEOUT)?;
+    }
+    Ok(())
 }

@@ -43,6 +43,7 @@ pub struct Connector {
     addresses: Arc<[SocketAddr]>,
     nodes: NodeSet,
     region: RegionIndex,
+    is_low_priority: bool,
 }
 
 impl Connector {
@@ -69,6 +70,7 @@ impl Connector {
             nodes: cluster.get_all_nodes(),
             region: 0,
             chain: ClusterChain::new(Arc::clone(&cluster)),
+            is_low_priority: false,
             cluster,
             credential,
             addresses: addresses.into(),
@@ -102,6 +104,14 @@ impl Connector {
 
     pub fn with_region(self, region: RegionIndex) -> Self {
         Self { region, ..self }
+    }
+
+    /// Asks servers to run this connector's handshakes after those of writers.
+    pub(crate) fn with_low_priority(self) -> Self {
+        Self {
+            is_low_priority: true,
+            ..self
+        }
     }
 
     /// Restricts [`Self::get_nodes`] to `node`.
@@ -232,11 +242,13 @@ impl Connector {
     }
 
     fn build_dialer(&self, address: String, server: ServerIdentity) -> Result<Dialer> {
-        let config = Arc::new(tls::build_client_config(
-            &self.cluster,
-            &self.credential,
-            server,
-        )?);
+        let mut config = tls::build_client_config(&self.cluster, &self.credential, server)?;
+        if self.is_low_priority {
+            config
+                .alpn_protocols
+                .push(tls::LOW_PRIORITY_PROTOCOL.to_vec());
+        }
+        let config = Arc::new(config);
         Ok(BoxService::new(tower::service_fn(move |_: Uri| {
             open_stream(address.clone(), Arc::clone(&config))
         })))

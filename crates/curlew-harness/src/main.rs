@@ -17,6 +17,9 @@ enum Command {
     Simulate(simulator::SimulateArguments),
     /// Check the safety rules exhaustively on a small cluster.
     ModelCheck(model::ModelCheckOptions),
+    /// Run some of the lightweight subscribers of `replay`.
+    #[command(hide = true)]
+    Subscribers(replay::SubscriberProcessOptions),
     /// Run a node that `replay` can turn faulty.
     #[command(hide = true)]
     FaultyNode {
@@ -31,6 +34,7 @@ fn main() -> anyhow::Result<()> {
         Command::Replay(options) => replay::run_replay(&options),
         Command::Simulate(arguments) => simulator::run_simulate(arguments),
         Command::ModelCheck(options) => model::run_model_check(&options),
+        Command::Subscribers(options) => replay::run_subscribers(&options),
         Command::FaultyNode { config } => byzantine::process::run_faulty_node(config),
     }
 }

@@ -13,7 +13,7 @@ mod transfer;
 
 use std::sync::Arc;
 
-use curlew_types::{Adoption, Certificate, Height, NodeIndex, View, WireCertificate};
+use curlew_types::{Adoption, Certificate, Height, NodeIndex, RegionIndex, View, WireCertificate};
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -44,12 +44,18 @@ pub struct FollowerConfig {
 impl FollowerConfig {
     pub fn new(connector: Connector) -> Self {
         Self {
-            connector,
+            connector: connector.with_low_priority(),
             certificates: Arc::default(),
             minimum_height: Height::default(),
             first_node: None,
             upstream_relays: Vec::new(),
         }
+    }
+
+    /// Prefers the nodes of `region`.
+    pub fn with_region(mut self, region: RegionIndex) -> Self {
+        self.connector = self.connector.with_region(region);
+        self
     }
 
     pub fn get_connector(&self) -> &Connector {

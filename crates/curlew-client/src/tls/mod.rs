@@ -20,6 +20,8 @@ pub use verifier::{PeerVerifier, compute_fingerprint, get_identity_key};
 pub const SERVER_NAME: &str = "curlew";
 
 const HTTP2_PROTOCOL: &[u8] = b"h2";
+/// An ALPN name that is never selected. A client that offers it lets other handshakes go first.
+pub const LOW_PRIORITY_PROTOCOL: &[u8] = b"curlew-low-priority";
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

@@ -1,6 +1,6 @@
 //! Accepts connections, and keeps those of readers off the writers' runtime.
 //!
-//! A connection starts on the reader threads, and moves to the writers' runtime at its first call
+//! An established connection starts on the reader threads, and moves to the writers' runtime at its first call
 //! outside the `Views` service. `Views` calls always run on the reader threads.
 
 use std::convert::Infallible;
@@ -19,7 +19,6 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
@@ -28,14 +27,14 @@ use tonic::body::Body;
 use tonic::service::Routes;
 use tower::ServiceExt;
 
+use super::handshake::Handshaker;
 use super::metrics::{GaugePermit, ServerMetrics};
 
 const VIEWS_PATH_PREFIX: &str = "/curlew.v1.Views/";
 const SUBSCRIBE_PATH: &str = "/curlew.v1.Views/Subscribe";
 
-/// Most TLS handshakes in progress. Further connections wait in the listen backlog.
+/// Most TLS handshakes on the handshake thread. Further connections wait in the listen backlog.
 const MAX_HANDSHAKE_COUNT: usize = 1024;
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Pause after a failed `accept`, which would otherwise fail again at once.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A silent peer is pinged after this long, and disconnected after as long again.
@@ -57,7 +56,7 @@ const MAX_UNSENT_RESPONSE_BYTES: usize = 96 << 20;
 const LARGE_RESPONSE_BYTES: usize = 16 << 10;
 
 pub(super) struct Acceptor {
-    tls: TlsAcceptor,
+    handshaker: Arc<Handshaker>,
     routes: Routes,
     writer_runtime: Handle,
     reader_runtime: Handle,
@@ -77,7 +76,7 @@ impl Acceptor {
         shutdown: CancellationToken,
     ) -> Self {
         Self {
-            tls: Arc::new(tls_config).into(),
+            handshaker: Handshaker::new(tls_config, reader_runtime.clone()),
             routes,
             writer_runtime: Handle::current(),
             reader_runtime,
@@ -92,6 +91,7 @@ impl Acceptor {
         self: Arc<Self>,
         listener: TcpListener,
         max_connection_count: usize,
+        handshake_runtime: Handle,
     ) {
         let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
         while let Ok(handshake_permit) = Arc::clone(&handshakes).acquire_owned().await {
@@ -110,9 +110,8 @@ impl Acceptor {
                 continue;
             };
             let acceptor = Arc::clone(&self);
-            self.reader_runtime.spawn(async move {
-                let _handshake_permit = handshake_permit;
-                match acceptor.run_handshake(stream).await {
+            handshake_runtime.spawn(async move {
+                match acceptor.run_handshake(stream, handshake_permit).await {
                     Ok(stream) => acceptor.spawn_connection(stream, permit),
                     Err(error) => {
                         acceptor.metrics.failed_handshakes.inc();
@@ -123,27 +122,16 @@ impl Acceptor {
         }
     }
 
-    async fn run_handshake(&self, stream: TcpStream) -> io::Result<TlsStream<TcpStream>> {
+    async fn run_handshake(
+        &self,
+        stream: TcpStream,
+        permit: OwnedSemaphorePermit,
+    ) -> io::Result<TlsStream<TcpStream>> {
         stream.set_nodelay(true)?;
         socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
-        let handshake = async {
-            match self.tls.accept(stream).into_fallible().await {
-                Ok(stream) => Ok(stream),
-                Err((error, stream)) => {
-                    // Closing with unread input sends a reset, which can discard the alert that
-                    // tells a client why its credential is rejected.
-                    let mut input = tokio::io::AsyncReadExt::take(stream, MAX_UNSENT_BYTES.into());
-                    tokio::io::AsyncWriteExt::shutdown(input.get_mut())
-                        .await
-                        .ok();
-                    tokio::io::copy(&mut input, &mut tokio::io::sink())
-                        .await
-                        .ok();
-                    Err(error)
-                }
-            }
-        };
-        timeout(HANDSHAKE_TIMEOUT, handshake).await?
+        Arc::clone(&self.handshaker)
+            .run_handshake(stream, permit)
+            .await
     }
 
     fn spawn_connection(self: Arc<Self>, stream: TlsStream<TcpStream>, permit: GaugePermit) {

@@ -5,6 +5,7 @@
 mod connection;
 mod delta_cache;
 mod feed;
+mod handshake;
 mod metrics;
 mod service;
 mod subscriber;
@@ -62,7 +63,7 @@ impl Default for ServerOptions {
 /// A running server. Dropping it closes the listener and every connection.
 pub struct GrpcServer {
     shutdown: CancellationToken,
-    reader_runtime: Option<Runtime>,
+    runtimes: Vec<Runtime>,
 }
 
 impl GrpcServer {
@@ -89,6 +90,11 @@ impl GrpcServer {
         let routes = add_standard_services(routes).map_err(io::Error::other)?;
 
         let reader_runtime = build_reader_runtime(options.reader_thread_count)?;
+        let handshake_runtime = Builder::new_multi_thread()
+            .thread_name("handshakes")
+            .worker_threads(1)
+            .enable_time()
+            .build()?;
         let feed = Feed::start(publisher, options, reader_runtime.handle());
         let shutdown = CancellationToken::new();
         let acceptor = Acceptor::new(
@@ -100,12 +106,15 @@ impl GrpcServer {
             publisher.get_metrics().clone(),
             shutdown.clone(),
         );
-        let accept_loop =
-            Arc::new(acceptor).accept_connections(listener, options.max_connection_count);
+        let accept_loop = Arc::new(acceptor).accept_connections(
+            listener,
+            options.max_connection_count,
+            handshake_runtime.handle().clone(),
+        );
         tokio::spawn(shutdown.clone().run_until_cancelled_owned(accept_loop));
         Ok(Self {
             shutdown,
-            reader_runtime: Some(reader_runtime),
+            runtimes: vec![reader_runtime, handshake_runtime],
         })
     }
 }
@@ -113,14 +122,14 @@ impl GrpcServer {
 impl Drop for GrpcServer {
     fn drop(&mut self) {
         self.shutdown.cancel();
-        if let Some(runtime) = self.reader_runtime.take() {
+        for runtime in self.runtimes.drain(..) {
             runtime.shutdown_background();
         }
     }
 }
 
 /// Raises the soft limit on open files to the hard limit, and returns it.
-fn raise_descriptor_limit() -> io::Result<u64> {
+pub fn raise_descriptor_limit() -> io::Result<u64> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(
         Resource::Nofile,

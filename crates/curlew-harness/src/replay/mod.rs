@@ -6,6 +6,7 @@ mod readers;
 mod recorder;
 mod report;
 mod sampler;
+mod subscribers;
 mod timeline;
 mod unauthorized;
 mod writers;
@@ -32,6 +33,8 @@ use self::faults::{ScheduledAction, apply_fault, play_faults, read_faults};
 use self::readers::{RecentPrefixes, RelayLog};
 use self::recorder::Recorder;
 use self::report::{AttackReport, Details, Measurements, Report};
+use self::subscribers::{SubscriberOptions, Subscribers};
+pub use self::subscribers::{SubscriberProcessOptions, run_subscribers};
 use self::timeline::Timeline;
 use crate::byzantine::process::read_counts;
 use crate::history::WatchedPrefixes;
@@ -77,6 +80,8 @@ pub struct ReplayOptions {
     /// Reserve this many cores for the faulty nodes, which then share none with honest nodes.
     #[arg(long, default_value_t = 0)]
     faulty_cores: usize,
+    #[command(flatten)]
+    subscribers: SubscriberOptions,
 }
 
 /// What the tasks of one replay share.
@@ -250,6 +255,7 @@ async fn measure_workload(
         run.clone(),
         directory.join("unauthorized-writer"),
     ));
+    let subscribers = Subscribers::start(testnet, &options.subscribers, &mut readers).await?;
     let monitor = Client::from_config(&testnet.get_direct_client_config(0), None)?;
     wait_for_stable_proposer(run, &monitor, Duration::from_secs(options.warm_up_s)).await?;
 
@@ -259,6 +265,8 @@ async fn measure_workload(
     let sampler = tokio::spawn(sampler::collect_samples(
         run.clone(),
         monitor,
+        subscribers,
+        options.subscribers.subscriber_node,
         start,
         stop_sampler.clone(),
     ));
@@ -268,7 +276,8 @@ async fn measure_workload(
     })?;
     let applied = faults.await??;
     stop_sampler.cancel();
-    let (samples, proxy) = (sampler.await??, testnet.get_status()?.proxy);
+    let (mut samples, proxy) = (sampler.await??, testnet.get_status()?.proxy);
+    sampler::set_bytes_per_update(&mut samples, &outcomes, options.subscribers.subscribers);
 
     let highest_height = run
         .recorder

@@ -12,11 +12,13 @@ use serde::Serialize;
 use tokio_util::sync::CancellationToken;
 
 use super::Run;
+use super::subscribers::{SubscriberTotals, Subscribers};
+use super::writers::{Outcome, Status};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 /// A node whose view is older than this counts as stale.
-const STALE_AGE_MS: u64 = 2000;
+pub const STALE_AGE_MS: u64 = 2000;
 const MIB: f64 = (1 << 20) as f64;
 
 /// Node figures cover the honest nodes that the faults have not stopped.
@@ -35,10 +37,15 @@ pub struct Sample {
     pub stale_node_count: usize,
     pub term: u64,
     pub proposer: NodeIndex,
+    pub subscribers: SubscriberTotals,
+    /// Bytes that a subscriber received per committed update, since the first sample.
+    pub subscriber_bytes_per_update: f64,
+    /// CPU time of `--subscriber-node` since the first sample.
+    pub subscriber_node_cpu_s: f64,
 }
 
 /// Returns CPU seconds and resident MiB, or `None` if the process has ended.
-fn read_process_usage(pid: u32) -> Option<(f64, f64)> {
+pub fn read_process_usage(pid: u32) -> Option<(f64, f64)> {
     let stat = Process::new(pid.cast_signed())
         .and_then(|process| process.stat())
         .ok()?;
@@ -68,10 +75,33 @@ pub async fn poll_statuses(run: &Run, monitor: &Client) -> usize {
     stale_node_count
 }
 
+/// Fills in `subscriber_bytes_per_update`, once the requests' outcomes are known.
+pub fn set_bytes_per_update(samples: &mut [Sample], outcomes: &[Outcome], subscriber_count: usize) {
+    let mut update_counts = vec![0; samples.len() + 1];
+    for outcome in outcomes {
+        if let Status::Committed(_) = outcome.status {
+            let time_s = outcome.finished_at.as_secs_f64();
+            update_counts[samples.partition_point(|sample| sample.time_s < time_s)] +=
+                outcome.update_count;
+        }
+    }
+    let (mut first_bytes, mut delivery_count) = (None, 0);
+    for (sample, update_count) in samples.iter_mut().zip(update_counts) {
+        let total_bytes = sample.subscribers.received_bytes;
+        let byte_count = total_bytes - *first_bytes.get_or_insert(total_bytes);
+        delivery_count += update_count * subscriber_count as u64;
+        if delivery_count > 0 {
+            sample.subscriber_bytes_per_update = byte_count as f64 / delivery_count as f64;
+        }
+    }
+}
+
 /// Samples until `stop` is cancelled, and once more then.
 pub async fn collect_samples(
     run: Arc<Run>,
     monitor: Client,
+    subscribers: Subscribers,
+    subscriber_node: Option<NodeIndex>,
     start: Instant,
     stop: CancellationToken,
 ) -> Result<Vec<Sample>> {
@@ -101,6 +131,10 @@ pub async fn collect_samples(
                         .map_or(0.0, |(cpu_s, _)| get_cpu_increase(own_pid, cpu_s)),
                 wide_area_bytes: wide_area_bytes
                     - *first_wide_area_bytes.get_or_insert(wide_area_bytes),
+                subscribers: subscribers.get_totals(),
+                subscriber_node_cpu_s: samples
+                    .last()
+                    .map_or(0.0, |last| last.subscriber_node_cpu_s),
                 ..Sample::default()
             };
             let nodes = run.get_honest_running_nodes();
@@ -118,7 +152,11 @@ pub async fn collect_samples(
                 let disk_bytes: u64 = files
                     .filter_map(|file| Some(file.ok()?.metadata().ok()?.len()))
                     .sum();
-                sample.node_cpu_s += get_cpu_increase(pid, cpu_s);
+                let cpu_increase_s = get_cpu_increase(pid, cpu_s);
+                sample.node_cpu_s += cpu_increase_s;
+                if Some(node) == subscriber_node {
+                    sample.subscriber_node_cpu_s += cpu_increase_s;
+                }
                 sample.max_node_rss_mib = sample.max_node_rss_mib.max(rss_mib);
                 sample.mean_node_rss_mib += rss_mib / nodes.len() as f64;
                 sample.max_node_disk_mib = sample.max_node_disk_mib.max(disk_bytes as f64 / MIB);

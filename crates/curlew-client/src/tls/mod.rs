@@ -124,7 +124,13 @@ pub fn build_client_config_with(
     reason = "ring lacks post-quantum key exchange; Curlew uses X25519"
 )]
 pub fn get_crypto_provider() -> Arc<CryptoProvider> {
-    static PROVIDER: LazyLock<Arc<CryptoProvider>> =
-        LazyLock::new(|| Arc::new(ring::default_provider()));
+    static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+        use ring::kx_group::{SECP256R1, SECP384R1, X25519};
+        Arc::new(CryptoProvider {
+            // A client uses the first group. The library's is P-384, by far the slowest.
+            kx_groups: vec![X25519, SECP256R1, SECP384R1],
+            ..ring::default_provider()
+        })
+    });
     Arc::clone(&PROVIDER)
 }

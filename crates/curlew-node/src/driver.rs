@@ -39,6 +39,7 @@ impl Driver {
         self.process_events();
         let status = self.machine.get_status(self.shared.clock.get_now());
         let handover = Handover {
+            cluster_hash: self.shared.cluster.get_hash(),
             table: status
                 .view
                 .map_or(self.starting_table, |view| view.get_table().clone()),
@@ -48,11 +49,13 @@ impl Driver {
     }
 
     /// Links an epoch's first view to the last one of the previous epoch, which spares each
-    /// subscriber a table transfer.
+    /// subscriber a table transfer. A delta cannot express a tombstone collection.
     fn link_epochs(&self, adoption: Adoption) -> Adoption {
         let view = &adoption.view;
+        let joinable_epochs =
+            self.shared.cluster.get_file().minimum_request_epoch..view.get_height().epoch;
         match self.shared.publisher.get_view() {
-            Some(previous) if previous.get_height().epoch < view.get_height().epoch => Adoption {
+            Some(previous) if joinable_epochs.contains(&previous.get_height().epoch) => Adoption {
                 base: previous.get_height(),
                 change: Change::Delta(Arc::new(view.get_table().diff(previous.get_table()))),
                 ..adoption

@@ -140,6 +140,7 @@ impl Host {
             (
                 storage,
                 Handover {
+                    cluster_hash: cluster.get_hash(),
                     table,
                     is_lost: true,
                 },

@@ -8,10 +8,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use curlew_client::files;
-use curlew_protocol::{DurableState, LogRecord, LoggedChange};
+use curlew_protocol::{DurableState, EpochChange, LogRecord};
 use curlew_table::{Delta, Table};
 use curlew_types::frame::{FileFormat, Framing, HeaderError};
-use curlew_types::{Cluster, NodeIndex};
+use curlew_types::{Cluster, ClusterFile, Hash, NodeIndex};
 
 use crate::storage::{self, Storage};
 
@@ -66,6 +66,7 @@ fn read_starting_delta(directory: &Path) -> storage::Result<Option<(BootNonce, D
 
 /// What a node keeps from the epoch that it leaves.
 pub(crate) struct Handover {
+    pub cluster_hash: Hash,
     /// The decided table at the end of the log.
     pub table: Table,
     pub is_lost: bool,
@@ -74,6 +75,7 @@ pub(crate) struct Handover {
 impl Handover {
     pub fn from_state(state: &DurableState) -> Self {
         Self {
+            cluster_hash: state.cluster_hash,
             table: state.decided.get_table().clone(),
             is_lost: state.is_lost,
         }
@@ -88,23 +90,39 @@ impl Handover {
         cluster: &Cluster,
         node: Option<NodeIndex>,
     ) -> storage::Result<DurableState> {
-        let starting_root = cluster.get_file().starting_root;
-        let (mut table, mut delta, mut is_lost) = (self.table, Delta::default(), self.is_lost);
-        if let Some((boot_nonce, stored_delta)) = read_starting_delta(directory)? {
-            let starting_table = table.join_delta(&stored_delta);
-            if starting_table.get_root() == starting_root {
-                (table, delta) = (starting_table, stored_delta);
+        let ClusterFile {
+            starting_root,
+            minimum_request_epoch,
+            ..
+        } = *cluster.get_file();
+        let previous = cluster.select_epoch(self.cluster_hash).get_file();
+        let raised_epoch =
+            Some(minimum_request_epoch).filter(|epoch| *epoch > previous.minimum_request_epoch);
+        let stored = read_starting_delta(directory)?
+            .map(|(boot_nonce, delta)| (boot_nonce, build_change(&self.table, delta, raised_epoch)))
+            .filter(|(_, (_, table))| table.get_root() == starting_root);
+        let mut is_lost = self.is_lost;
+        let (change, table) = match stored {
+            Some((boot_nonce, stored)) => {
                 // A named disk is the member's first in this epoch, like a genesis disk.
                 is_lost &=
                     node.and_then(|node| cluster.get_node(node).boot_nonce) != Some(boot_nonce);
+                stored
             }
-        }
+            None if raised_epoch.is_some() => (EpochChange::Discard, Table::default()),
+            None => build_change(&self.table, Delta::default(), None),
+        };
         is_lost |= node.is_none() || table.get_root() != starting_root;
         storage.commit_records(&[LogRecord::Epoch {
             cluster_hash: cluster.get_hash(),
-            change: LoggedChange::Delta(Arc::new(delta)),
+            change,
             is_lost,
         }])?;
+        // Its boot nonce must not vouch for this disk again after a later loss.
+        if directory.join(FILE_NAME).exists() {
+            std::fs::remove_file(directory.join(FILE_NAME))?;
+            files::sync_directory(directory)?;
+        }
         storage.reset_driver();
         tracing::info!(
             epoch = cluster.get_epoch(),
@@ -113,5 +131,56 @@ impl Handover {
             "entered a new epoch"
         );
         Ok(DurableState::new_epoch(cluster, table, is_lost))
+    }
+}
+
+/// Returns the change that joins `delta` into `table` and collects tombstones, and its result.
+fn build_change(
+    table: &Table,
+    mut delta: Delta,
+    minimum_request_epoch: Option<u64>,
+) -> (EpochChange, Table) {
+    let mut table = table.join_delta(&delta);
+    if let Some(epoch) = minimum_request_epoch {
+        let collected = table.remove_tombstones(epoch);
+        // An unfinished snapshot will lack these tombstones, while its log may still hold
+        // announcements that they superseded.
+        delta = delta.merge(&table.diff(&collected));
+        table = collected;
+    }
+    (
+        EpochChange::Join {
+            delta: Arc::new(delta),
+            minimum_request_epoch,
+        },
+        table,
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use curlew_table::{Entry, Record, Route};
+
+    use super::*;
+
+    #[test]
+    fn keep_route_withdrawn_when_log_replays_over_collected_snapshot() {
+        let build_table = |version, route| {
+            let entry = Entry {
+                epoch: 1,
+                version,
+                operator_id: 0,
+                route,
+            };
+            Table::from_iter([Record::Route("192.0.2.0/24".parse().unwrap(), entry)])
+        };
+        let (change, starting_table) =
+            build_change(&build_table(2, None), Delta::default(), Some(2));
+        assert_eq!(starting_table.get_entry_count(), 0);
+        let replayed = build_table(1, Some(Route::new(&[[192, 0, 2, 1].into()], 0).unwrap()));
+        assert_eq!(
+            change.apply(&replayed).get_root(),
+            starting_table.get_root()
+        );
     }
 }

@@ -24,4 +24,4 @@ mod threads;
 pub use config::NodeConfig;
 pub use error::Error;
 pub use membership::Membership;
-pub use node::{Hooks, create_genesis_directory, run_node, run_node_with};
+pub use node::{Hooks, create_genesis_directory, restore_directory, run_node, run_node_with};

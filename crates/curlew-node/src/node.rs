@@ -8,11 +8,12 @@ use std::sync::Arc;
 use curlew_client::chain;
 use curlew_edge::ViewPublisher;
 use curlew_protocol::{DurableState, Replica, ReplicaConfig, StateMachine};
-use curlew_types::Cluster;
+use curlew_types::{Cluster, View};
 
 use crate::epoch::{Host, StopSignals};
 use crate::handover::Handover;
 use crate::metrics::Metrics;
+use crate::standby::Standby;
 use crate::storage::{FileDisk, Storage, StorageOptions};
 use crate::threads::install_panic_hook;
 use crate::{Error, Membership, NodeConfig, storage};
@@ -44,6 +45,28 @@ pub fn create_genesis_directory(directory: &Path, cluster: &Cluster) -> Result<(
             Storage::create_genesis(Arc::new(disk), cluster, StorageOptions::new(rand::random()))
         })
         .map_err(|cause| build_storage_error(directory, cause))
+}
+
+/// Writes a data directory that holds `view`. It has no votes, so the disk is lost: the node serves
+/// nothing before its fence, but fetches only what has changed since `view`.
+pub fn restore_directory(
+    directory: &Path,
+    cluster: &Arc<Cluster>,
+    view: View,
+) -> Result<(), Error> {
+    let restore = || {
+        let disk = Arc::new(FileDisk::open(directory)?);
+        storage::check_empty(&*disk)?;
+        let (storage, state) = Storage::open(disk, cluster, StorageOptions::new(rand::random()))?;
+        let delta = view.get_table().diff(state.decided.get_table());
+        Standby {
+            storage,
+            decided: state.decided,
+        }
+        .adopt_view(view, delta)
+    };
+    restore().map_err(|cause| build_storage_error(directory, cause))?;
+    Ok(chain::save_files(cluster, directory)?)
 }
 
 /// Runs a node until SIGTERM or SIGINT. A storage error or a panic on any thread exits the process.

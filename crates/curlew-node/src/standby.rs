@@ -6,8 +6,7 @@ use curlew_protocol::{Decided, LogRecord, LoggedChange};
 use curlew_table::Delta;
 use curlew_types::View;
 
-use crate::storage::Storage;
-use crate::threads::exit_with_failure;
+use crate::storage::{self, Storage};
 
 pub(crate) struct Standby {
     pub storage: Storage,
@@ -16,14 +15,13 @@ pub(crate) struct Standby {
 
 impl Standby {
     /// Stores `view`, which is the decided table joined with `delta`.
-    pub fn adopt_view(&mut self, view: View, delta: Delta) {
+    pub fn adopt_view(&mut self, view: View, delta: Delta) -> storage::Result<()> {
         let record = LogRecord::Adoption {
             certificate: view.get_certificate().to_wire(),
             change: LoggedChange::Delta(Arc::new(delta)),
         };
-        if let Err(error) = self.storage.commit_records(&[record]) {
-            exit_with_failure(&error);
-        }
+        self.storage.commit_records(&[record])?;
         self.decided = Decided::Certified(view);
+        Ok(())
     }
 }

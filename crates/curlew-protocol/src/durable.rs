@@ -34,11 +34,10 @@ pub enum LogRecord {
     Evidence(Box<Evidence>),
     /// The node casts no more votes in this epoch.
     Seal,
-    /// The node entered the epoch of `cluster_hash`. Of its state, only the table, joined with
-    /// `change`, remains.
+    /// The node entered the epoch of `cluster_hash`. Of its state, only the table remains.
     Epoch {
         cluster_hash: Hash,
-        change: LoggedChange,
+        change: EpochChange,
         is_lost: bool,
     },
 }
@@ -51,6 +50,33 @@ pub enum LoggedChange {
         requests: Vec<WireRequest>,
     },
     Delta(#[borsh(serialize_with = "write_delta", deserialize_with = "read_delta")] Arc<Delta>),
+}
+
+/// What happens to the decided table at the start of an epoch.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum EpochChange {
+    /// Join `delta`, then remove the tombstones below a raised `minimum_request_epoch`.
+    Join {
+        #[borsh(serialize_with = "write_delta", deserialize_with = "read_delta")]
+        delta: Arc<Delta>,
+        minimum_request_epoch: Option<u64>,
+    },
+    /// The table may hold routes whose tombstones have been collected.
+    Discard,
+}
+
+impl EpochChange {
+    pub fn apply(&self, table: &Table) -> Table {
+        let Self::Join {
+            delta,
+            minimum_request_epoch,
+        } = self
+        else {
+            return Table::default();
+        };
+        let table = table.join_delta(delta);
+        minimum_request_epoch.map_or(table.clone(), |epoch| table.remove_tombstones(epoch))
+    }
 }
 
 fn write_delta<W: io::Write>(delta: &Arc<Delta>, writer: &mut W) -> io::Result<()> {
@@ -264,7 +290,8 @@ impl Recovery {
                 },
                 Some(_),
             ) => {
-                self.apply_change(Height::default(), change)?;
+                self.table =
+                    change.apply(&self.table.join_records(self.unjoined_records.drain(..)));
                 let state = DurableState {
                     cluster_hash,
                     is_lost,

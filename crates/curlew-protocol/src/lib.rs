@@ -28,7 +28,8 @@ mod terms;
 mod token_bucket;
 
 pub use durable::{
-    Checkpoint, Decided, DurableState, LogRecord, LoggedChange, Recovery, RecoveryError,
+    Checkpoint, Decided, DurableState, EpochChange, LogRecord, LoggedChange, Recovery,
+    RecoveryError,
 };
 pub use interface::{
     Action, Counters, Event, MAX_MESSAGE_BYTES, Now, PeerStatus, Priority, Refusal, ReplicaConfig,

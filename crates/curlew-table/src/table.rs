@@ -177,6 +177,16 @@ impl Table {
         Delta::from_sorted(iter_undominated(&self.root, &older.root))
     }
 
+    /// Returns the prefixes whose entry differs from `other`'s, or exists in only one table.
+    pub fn list_changed_prefixes(&self, other: &Table) -> Vec<Prefix> {
+        let changes = self.diff(other).merge(&other.diff(self));
+        let prefixes = changes.iter().filter_map(|record| match record {
+            Record::Route(prefix, _) => Some(prefix),
+            Record::Boot(..) => None,
+        });
+        prefixes.collect()
+    }
+
     /// Omits the tombstones of epochs below `minimum_epoch` (`docs/protocol.md` section 10).
     #[must_use]
     pub fn remove_tombstones(&self, minimum_epoch: u64) -> Table {

@@ -68,17 +68,19 @@ impl SealReplies {
         self.0.len()
     }
 
-    /// Returns the starting table if a quorum has replied. `view` must reach every reply's height.
+    /// Returns the starting table if `quorum` nodes have replied. Only a forced recovery passes
+    /// less than the cluster's quorum. `view` must reach every reply's height.
     ///
     /// A reply from an outdated process is removed, and its sender is passed to `on_discard`: a
     /// later process of that node may have lost the seal with its disk, and voted.
     pub fn build_starting_table(
         &mut self,
         cluster: &Cluster,
+        quorum: usize,
         view: View,
         mut on_discard: impl FnMut(NodeIndex),
     ) -> Option<StartingTable> {
-        while self.0.len() >= cluster.get_quorum() {
+        while self.0.len() >= quorum {
             let requests = self.0.values().flat_map(|reply| &reply.pending);
             let pending: BTreeMap<_, _> = requests
                 .map(|request| (request.get_id(), request.clone()))

@@ -104,7 +104,7 @@ impl Client {
         let client = self.get_newest();
         let mut result = client.submit_in_epoch(request.clone(), deadline).await;
         // An epoch change closes all connections, and its nodes refuse until they reach a quorum.
-        while matches!(result, Err(Error::Unavailable(_)))
+        while matches!(result, Err(Error::Unavailable(_) | Error::Refused(_)))
             && Instant::now() + POSTPONE_INTERVAL < deadline
             && Box::pin(client.poll_epochs(deadline.min(Instant::now() + FAILOVER_DELAY))).await
         {

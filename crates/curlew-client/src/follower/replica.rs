@@ -87,15 +87,19 @@ impl Replica for TableReplica {
         context: &Context,
     ) -> Result<(Certificate, Adoption), NodeFailure> {
         let mut batch = Batch::collect_updates(update, subscription, context)?;
-        let mut table = self
-            .view
-            .as_ref()
-            .map(View::get_table)
-            .cloned()
-            .unwrap_or_default();
-        let mut base = self.get_height();
+        // An older table may hold routes whose tombstones have been collected.
+        let newest = context.config.connector.get_chain().get_newest();
+        let cluster = newest.select_epoch(batch.certificate.header.cluster_hash);
+        let minimum_epoch = cluster.get_file().minimum_request_epoch;
+        self.transfer
+            .take_if(|transfer| transfer.minimum_epoch != minimum_epoch);
+        let view = (self.view.as_ref()).filter(|view| view.get_height().epoch >= minimum_epoch);
+        let mut table = view.map(View::get_table).cloned().unwrap_or_default();
+        let mut base = view.map(View::get_height);
         if batch.transfer_id.is_some() {
-            let transfer = self.transfer.get_or_insert_with(|| Transfer::new(table));
+            let transfer = self
+                .transfer
+                .get_or_insert_with(|| Transfer::new(table, minimum_epoch));
             table = transfer
                 .fetch_table(&mut batch, subscription, context)
                 .await?;

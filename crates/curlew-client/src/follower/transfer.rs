@@ -27,13 +27,16 @@ pub(super) struct Transfer {
     table: Table,
     /// The greatest height of those chunks.
     height: Height,
+    /// A chunk of an earlier epoch may hold routes whose tombstones have been collected.
+    pub minimum_epoch: u64,
 }
 
 impl Transfer {
-    pub fn new(table: Table) -> Self {
+    pub fn new(table: Table, minimum_epoch: u64) -> Self {
         Self {
             table,
             height: Height::default(),
+            minimum_epoch,
         }
     }
 
@@ -54,6 +57,7 @@ impl Transfer {
             client: client.clone(),
             transfer_id,
             table: self.table.clone(),
+            minimum_epoch: self.minimum_epoch,
             context,
         };
         tokio::select! {
@@ -128,6 +132,7 @@ async fn extend_batch(
 struct ChunkFetcher<'a> {
     client: ViewsClient<Channel>,
     transfer_id: u64,
+    minimum_epoch: u64,
     /// The table that queries describe.
     table: Table,
     context: &'a Context,
@@ -187,6 +192,12 @@ impl ChunkFetcher<'_> {
             .verify_certificate(wire)
             .await?
             .get_header();
+        if header.height.epoch < self.minimum_epoch {
+            return Err(NodeFailure::from_invalid_response(format!(
+                "chunk height is {}, expected at least epoch {}",
+                header.height, self.minimum_epoch
+            )));
+        }
         let table = self.table.clone();
         run_computation(move || {
             let chunk: Chunk =

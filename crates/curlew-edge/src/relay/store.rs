@@ -146,7 +146,12 @@ impl Store {
         {
             self.join_snapshot_thread()?;
         }
-        let (Some(stored), Some(snapshot_bytes)) = (&self.view, self.snapshot_bytes) else {
+        // A tombstone collection removes records, which the log cannot express.
+        let stored = self.view.as_ref().filter(|stored| {
+            stored.get_height().epoch == view.get_height().epoch
+                || view.get_table().dominates(stored.get_table())
+        });
+        let (Some(stored), Some(snapshot_bytes)) = (stored, self.snapshot_bytes) else {
             self.start_snapshot_thread(view)?;
             return self.join_snapshot_thread();
         };

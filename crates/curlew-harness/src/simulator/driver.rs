@@ -154,7 +154,10 @@ impl Simulator {
                         self.replies.insert(request_id, result);
                     }
                 }
-                Action::AnswerSeal(_) => unreachable!("the simulator sends no seal"),
+                Action::AnswerSeal(reply) => {
+                    let view = self.get_published_view(index).cloned();
+                    self.seal_replies.insert(node, (*reply, view));
+                }
                 Action::RunJob(job) => {
                     let delay = self.draw_delay(MAX_JOB_DELAY);
                     self.schedule_task(index, delay, Task::RunJob(Box::new(job)));

@@ -12,7 +12,7 @@ use curlew_protocol::catch_up::Job;
 use curlew_protocol::{
     DurableState, Event, Now, Refusal, ReplicaConfig, Role, StateMachine, Status,
 };
-use curlew_types::{Height, NodeIndex, NodeSet, RequestId, View};
+use curlew_types::{Height, NodeIndex, NodeSet, RequestId, SealReply, View};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -77,6 +77,8 @@ pub struct Simulator {
     pub(super) oracle: Oracle,
     /// A receipt from any honest node, or else the latest refusal.
     pub(super) replies: HashMap<RequestId, Result<View, Refusal>>,
+    /// Each node's latest seal reply, and the view that it had decided then.
+    pub(super) seal_replies: BTreeMap<NodeIndex, (SealReply, Option<View>)>,
     pub(super) event_hasher: DefaultHasher,
     /// By due time and task number: the process, its `start_count`, and the task.
     tasks: BTreeMap<(Duration, u64), (ProcessIndex, u64, Task)>,
@@ -121,6 +123,7 @@ impl Simulator {
             processes,
             oracle,
             replies: HashMap::new(),
+            seal_replies: BTreeMap::new(),
             event_hasher: DefaultHasher::new(),
             tasks: BTreeMap::new(),
             task_count: 0,

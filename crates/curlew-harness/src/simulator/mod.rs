@@ -15,6 +15,7 @@ mod network;
 mod oracle;
 mod process;
 mod schedule;
+mod sealing;
 
 pub use clients::{build_prefix, build_update};
 pub use command::{SimulateArguments, run_simulate};

@@ -21,6 +21,7 @@ use crate::handover::{BootNonce, decode_delta, write_starting_delta};
 use crate::membership::check_plan_keys;
 use crate::shared::Shared;
 use crate::standby::Standby;
+use crate::threads::exit_with_failure;
 
 /// Fits a whole table. Only an administrator's messages are decoded.
 const MAX_MESSAGE_BYTES: usize = 1 << 30;
@@ -162,7 +163,9 @@ impl Epochs for EpochsService {
             let mut standby = standby.lock();
             let standby = standby.as_mut().ok_or("the epoch has ended")?;
             if let Some((view, delta)) = service.build_view(&standby.decided, request.get_ref())? {
-                standby.adopt_view(view, delta);
+                standby
+                    .adopt_view(view, delta)
+                    .unwrap_or_else(|error| exit_with_failure(&error));
             }
             Ok(proto::LoadTableResponse {})
         })
@@ -191,8 +194,10 @@ impl Epochs for EpochsService {
             let pending = verify_requests(borsh::from_slice(&message.pending)?, &service.cluster)?;
             let table =
                 table.join_records(pending.iter().flat_map(|request| request.iter_records()));
+            let starting_table = (message.raised_minimum_request_epoch)
+                .map_or(table.clone(), |epoch| table.remove_tombstones(epoch));
             let (actual, expected) = (
-                table.get_root(),
+                starting_table.get_root(),
                 borsh::from_slice::<curlew_types::Hash>(&message.starting_root)?,
             );
             if actual != expected {

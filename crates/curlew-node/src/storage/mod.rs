@@ -111,11 +111,7 @@ impl Storage {
         cluster: &Cluster,
         options: StorageOptions,
     ) -> Result<()> {
-        for file_name in recovery::FILE_NAMES {
-            if disk.has_file(file_name)? {
-                return Err(Error::NotEmpty { file_name });
-            }
-        }
+        check_empty(&*disk)?;
         let id = SegmentId::new(ChaCha12Rng::seed_from_u64(options.seed).random(), &options);
         recovery::replace_files(&*disk, id, &DurableState::new_genesis(cluster), &options)?;
         Ok(())
@@ -257,6 +253,16 @@ impl Storage {
             .min_log_limit_bytes
             .max(entry_count as u64 * self.options.log_limit_bytes_per_entry)
     }
+}
+
+/// Checks that `disk` holds no node data.
+pub(crate) fn check_empty(disk: &dyn Disk) -> Result<()> {
+    for file_name in recovery::FILE_NAMES {
+        if disk.has_file(file_name)? {
+            return Err(Error::NotEmpty { file_name });
+        }
+    }
+    Ok(())
 }
 
 fn draw_threshold_percent(rng: &mut ChaCha12Rng) -> u64 {

@@ -155,12 +155,15 @@ impl Cluster {
             self.hash,
             self.hash,
         )?;
-        check_range(
-            "minimum_request_epoch",
-            file.minimum_request_epoch,
-            self.file.minimum_request_epoch,
-            epoch,
-        )?;
+        // So a table needs replacing exactly if its epoch is below `minimum_request_epoch`.
+        if file.minimum_request_epoch != self.file.minimum_request_epoch {
+            check_range(
+                "minimum_request_epoch",
+                file.minimum_request_epoch,
+                epoch,
+                epoch,
+            )?;
+        }
         self.verify_file_signatures(next)
     }
 

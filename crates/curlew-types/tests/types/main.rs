@@ -1,5 +1,6 @@
 mod certificates;
 mod cluster;
+mod epochs;
 mod history;
 mod receipts;
 mod requests;

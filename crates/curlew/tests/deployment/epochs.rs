@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use curlew_client::{Client, ClientConfig, Commit, Error};
 use curlew_table::{Prefix, Route};
-use curlew_types::OperatorKey;
+use curlew_types::{OperatorKey, Receipt};
 use serde_json::json;
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
@@ -52,7 +52,7 @@ async fn write_routes(
 }
 
 impl Load {
-    fn start(deployment: &Deployment) -> Self {
+    fn start(deployment: &Deployment, epoch: u64) -> Self {
         let config = ClientConfig {
             state_directory: deployment.get_path("load-state"),
             ..ClientConfig::load(&deployment.get_path("noc.toml")).unwrap()
@@ -68,7 +68,7 @@ impl Load {
             let task = write_routes(load.client.clone(), key, writer, load.is_stopped.clone());
             load.writers.spawn_on(task, load.runtime.handle());
         }
-        load.wait_for_commit(1);
+        load.wait_for_commit(epoch);
         load
     }
 
@@ -76,8 +76,9 @@ impl Load {
         wait_until(|| self.client.get_minimum_height().unwrap().epoch == epoch);
     }
 
-    /// Checks that a view of `epoch` holds every update that has a receipt.
-    fn stop_and_verify(self, epoch: u64) {
+    /// Checks that a view of `epoch` holds every update that has a receipt. Returns the longest
+    /// interval between the timestamps of consecutive receipts' views.
+    fn stop_and_verify(self, epoch: u64) -> Duration {
         self.wait_for_commit(epoch);
         self.is_stopped.store(true, Ordering::Relaxed);
         let commits = self.runtime.block_on(self.writers.join_all());
@@ -94,14 +95,31 @@ impl Load {
                 "lost {receipt:?}"
             );
         }
+        let mut times_us: Vec<_> = commits
+            .iter()
+            .flatten()
+            .map(|commit| commit.certificate.get_header().timestamp_us)
+            .collect();
+        times_us.sort();
+        Duration::from_micros(
+            times_us
+                .windows(2)
+                .map(|pair| pair[1] - pair[0])
+                .max()
+                .unwrap(),
+        )
     }
 }
 
 impl Deployment {
     fn assemble_plan(&self) {
+        self.assemble_plan_with("");
+    }
+
+    fn assemble_plan_with(&self, options: &str) {
         std::fs::remove_file(self.get_path("plan.toml")).ok();
         self.run_json(
-            "admin assemble specification.toml --next-epoch --output plan.toml --config noc.toml",
+            &format!("admin assemble specification.toml --next-epoch --output plan.toml --config noc.toml {options}"),
         );
     }
 
@@ -157,7 +175,7 @@ fn replace_three_nodes_and_revoke_operator_under_load() {
     deployment.add_route("192.0.2.1", "--receipt receipt.json --config lab.toml");
     deployment.start_relay();
     deployment.wait_for_route(RELAY_HOST, "192.0.2.1");
-    let load = Load::start(&deployment);
+    let load = Load::start(&deployment, 1);
 
     (4..7).for_each(|host| deployment.start_standby(host));
     deployment.configure_client("new", 3);
@@ -251,7 +269,7 @@ fn follow_missed_epochs_and_rotate_keys() {
 fn rerun_interrupted_replacement_of_all_nodes() {
     let mut deployment = Deployment::start();
     deployment.add_route("192.0.2.1", "--config lab.toml");
-    let load = Load::start(&deployment);
+    let load = Load::start(&deployment, 1);
     (4..7).for_each(|host| deployment.start_standby(host));
     deployment.configure_node(7);
     deployment.write_specification(&[4, 5, 6, 7], &["noc", "lab"]);
@@ -294,4 +312,165 @@ fn rerun_interrupted_replacement_of_all_nodes() {
         (&read["height"][0], &read["next_hops"]),
         (&json!(2), &json!(["198.51.100.1"]))
     );
+}
+
+#[test]
+fn keep_route_withdrawn_after_tombstone_collection() {
+    let mut deployment = Deployment::start();
+    deployment.add_route("192.0.2.1", "--receipt receipt.json --config noc.toml");
+    deployment.start_relay();
+    for host in [3, RELAY_HOST] {
+        deployment.wait_for_route(host, "192.0.2.1");
+        deployment.kill_process(host);
+    }
+    deployment.run_json("route withdraw 192.0.2.1/32 --config noc.toml");
+    deployment.assemble_plan_with("--collect-tombstones");
+    deployment.run_json(&format!("{CHANGE_EPOCH} --key bob.key"));
+
+    let config = ClientConfig::load(&deployment.get_path("lab.toml")).unwrap();
+    let (client, runtime) = (
+        Client::from_config(&config, None).unwrap(),
+        Runtime::new().unwrap(),
+    );
+    let request = Receipt::from_json(&deployment.read_file("receipt.json"))
+        .unwrap()
+        .request;
+    wait_until(|| {
+        let error = runtime
+            .block_on(client.submit_request(request.clone()))
+            .unwrap_err();
+        error.to_string().contains("expired")
+    });
+
+    // The second pass checks what the first left on the disks.
+    for (entry_count, address) in [(1, "192.0.2.2"), (2, "192.0.2.3")] {
+        deployment.start_node(3);
+        deployment.start_relay();
+        deployment.add_route(address, "--config noc.toml");
+        for host in [0, 3, RELAY_HOST] {
+            deployment.wait_for_route(host, address);
+            assert_eq!(
+                deployment.fetch_json(host, "/v1/lookup/192.0.2.1")["prefix"],
+                json!(null)
+            );
+        }
+        assert_eq!(
+            deployment.fetch_json(3, "/v1/status")["entry_count"],
+            entry_count
+        );
+        deployment.kill_process(3);
+        deployment.kill_process(RELAY_HOST);
+        deployment.restart_nodes(0..3);
+    }
+    for host in [0, 3, RELAY_HOST] {
+        let log = deployment.read_file(&format!("{host}.log"));
+        assert!(
+            !log.contains("disk is lost") && !log.contains("damaged"),
+            "{log}"
+        );
+    }
+}
+
+#[test]
+fn restore_backup_as_lost_disk() {
+    let mut deployment = Deployment::start();
+    deployment.add_route("192.0.2.1", "--config noc.toml");
+    assert_eq!(
+        deployment.run_json("admin backup backup --config noc.toml")["route_count"],
+        1
+    );
+    deployment.add_route("192.0.2.2", "--config noc.toml");
+    (0..4).for_each(|host| deployment.kill_process(host));
+
+    deployment.expect_error(
+        1,
+        "admin restore backup --config node-3.toml",
+        "already contains",
+    );
+    std::fs::remove_dir_all(deployment.get_path("data-3")).unwrap();
+    let bytes = std::fs::read(deployment.get_path("backup")).unwrap();
+    std::fs::write(deployment.get_path("truncated"), &bytes[..bytes.len() - 1]).unwrap();
+    deployment.expect_error(
+        7,
+        "admin restore truncated --config node-3.toml",
+        "checksum",
+    );
+    deployment.run_json("admin restore backup --config node-3.toml");
+    deployment.start_node(3);
+    wait_until(|| deployment.fetch_json(3, "/v1/status")["state"] == "lost");
+    (0..3).for_each(|host| deployment.start_node(host));
+    deployment.wait_for_route(3, "192.0.2.2");
+}
+
+#[test]
+fn force_recovery_from_survivor_and_from_backup() {
+    let mut deployment = Deployment::start();
+    deployment.add_route("192.0.2.1", "--config noc.toml");
+    deployment.wait_for_route(0, "192.0.2.1");
+    (1..4).for_each(|host| deployment.kill_process(host));
+    (4..7).for_each(|host| deployment.start_standby(host));
+    deployment.write_specification(&[0, 4, 5, 6], &["noc"]);
+    deployment.assemble_plan_with("--collect-tombstones");
+    let change = format!("{CHANGE_EPOCH} --key bob.key");
+    deployment.expect_error(
+        4,
+        &format!("{change} --timeout-s 5"),
+        "1 nodes of epoch 1 answered the seal",
+    );
+    deployment.run_json(&format!("{change} --force"));
+
+    deployment.run_json("admin backup backup --config noc.toml");
+    deployment.add_route("192.0.2.2", "--config noc.toml");
+    deployment.start_relay();
+    deployment.wait_for_route(RELAY_HOST, "192.0.2.2");
+    for host in [0, 4, 5, 6, RELAY_HOST] {
+        deployment.kill_process(host);
+    }
+    deployment.write_file("cluster.toml", &deployment.read_file("plan.toml"));
+    (7..11).for_each(|host| deployment.start_standby(host));
+    deployment.write_specification(&[7, 8, 9, 10], &["noc"]);
+    deployment.assemble_plan();
+    deployment.expect_error(2, &format!("{change} --force"), "--collect-tombstones");
+    deployment.assemble_plan_with("--collect-tombstones");
+    deployment.run_json(&format!("{change} --force --backup backup"));
+
+    deployment.write_file("cluster.toml", &deployment.read_file("plan.toml"));
+    deployment.start_relay();
+    deployment.add_route("192.0.2.3", "--config noc.toml");
+    deployment.wait_for_route(RELAY_HOST, "192.0.2.3");
+    deployment.wait_for_route(RELAY_HOST, "192.0.2.1");
+    assert_eq!(
+        deployment.fetch_json(RELAY_HOST, "/v1/lookup/192.0.2.2")["prefix"],
+        json!(null)
+    );
+}
+
+#[test]
+#[ignore = "a benchmark: run it with --ignored --nocapture"]
+fn measure_commit_gap_at_two_million_prefixes() {
+    let mut deployment = Deployment::start();
+    let rows = (0..2_000_000).map(|index| {
+        format!(
+            "{}/24,198.51.100.{},0\n",
+            Ipv4Addr::from_bits((16 << 24) + (index << 8)),
+            rand::random_range(1..250)
+        )
+    });
+    deployment.write_file(
+        "routes.csv",
+        &format!("prefix,next_hops,metric\n{}", rows.collect::<String>()),
+    );
+    deployment.run_json("route import routes.csv --config noc.toml");
+    (4..7).for_each(|host| deployment.start_standby(host));
+    for (epoch, hosts) in [(2, [4, 5, 6, 0]), (3, [4, 5, 6, 0]), (4, [0, 1, 2, 3])] {
+        deployment.write_specification(&hosts, &["noc"]);
+        deployment.assemble_plan();
+        let load = Load::start(&deployment, epoch - 1);
+        let output = deployment.run_once(&format!("{CHANGE_EPOCH} --key bob.key"));
+        println!("{}", String::from_utf8_lossy(&output.stderr));
+        println!(
+            "hosts {hosts:?}: commit gap {:?}",
+            load.stop_and_verify(epoch)
+        );
+    }
 }

@@ -9,7 +9,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_table::{Prefix, Record, Route, Table};
+use curlew_table::{Prefix, Route, Table};
 use futures::StreamExt;
 use futures::future::{OptionFuture, join_all};
 use tokio::sync::oneshot;
@@ -257,11 +257,8 @@ impl Synchronizer {
     }
 
     fn change_table(&mut self, table: &Table) {
-        for record in table.diff(&self.target.table).iter() {
-            if let Record::Route(prefix, _) = record {
-                self.pending[Reason::ViewChanged as usize].insert(prefix);
-            }
-        }
+        self.pending[Reason::ViewChanged as usize]
+            .extend(table.list_changed_prefixes(&self.target.table));
         self.target.table = table.clone();
     }
 

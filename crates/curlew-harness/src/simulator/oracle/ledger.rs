@@ -161,6 +161,15 @@ impl Ledger {
         })
     }
 
+    pub fn get_certifiable_table(&self) -> Result<&ModelTable> {
+        self.get_decided_table(
+            self.certifiable
+                .values()
+                .next_back()
+                .context("no header is certifiable")?,
+        )
+    }
+
     pub fn get_certifiable_height(&self) -> Option<Height> {
         self.certifiable.keys().next_back().copied()
     }

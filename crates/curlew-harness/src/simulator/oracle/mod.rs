@@ -100,6 +100,10 @@ impl Oracle {
         self.ledger.mark_faulty(node)
     }
 
+    pub fn get_certifiable_table(&self) -> Result<&ModelTable> {
+        self.ledger.get_certifiable_table()
+    }
+
     pub fn get_certifiable_height(&self) -> Option<Height> {
         self.ledger.get_certifiable_height()
     }

@@ -30,6 +30,9 @@ pub struct AssembleArguments {
     /// Plan the next epoch of the cluster that --config names, instead of creating a cluster
     #[arg(long)]
     next_epoch: bool,
+    /// Drop all tombstones. Requests of earlier epochs expire, and relays download the table again
+    #[arg(long, requires = "next_epoch")]
+    collect_tombstones: bool,
 }
 
 #[derive(Deserialize)]
@@ -78,6 +81,9 @@ pub(super) fn assemble_cluster(
     if arguments.next_epoch {
         let current = ClientConfig::load(options.get_config_path()?)?.load_cluster()?;
         file = build_plan(file, &current);
+    }
+    if arguments.collect_tombstones {
+        file.minimum_request_epoch = file.epoch;
     }
     file.check_contents().map_err(build_input_error)?;
     files::write_atomically(&arguments.output, file.to_toml())?;

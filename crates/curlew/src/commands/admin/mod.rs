@@ -1,6 +1,7 @@
 //! `curlew admin`: keys, cluster files, credentials and epoch changes.
 
 mod assemble;
+mod backup;
 mod check;
 mod epoch;
 mod keys;
@@ -31,6 +32,10 @@ pub enum AdminCommand {
     Check(check::CheckArguments),
     /// Move the cluster that --config names to a planned epoch; run it again after an interruption
     ChangeEpoch(epoch::ChangeEpochArguments),
+    /// Save a certified view of the cluster that --config names
+    Backup(backup::BackupArguments),
+    /// Fill a node's empty data directory from a backup; --config names the node's configuration
+    Restore(backup::BackupArguments),
 }
 
 /// The result of a subcommand, as text and as JSON.
@@ -47,6 +52,10 @@ pub fn run_admin(command: AdminCommand, options: &GlobalOptions) -> anyhow::Resu
         AdminCommand::Sign(arguments) => sign::sign_file(&arguments),
         AdminCommand::InitNode => check::initialize_node(options.get_config_path()?),
         AdminCommand::ChangeEpoch(arguments) => epoch::change_epoch(&arguments, options),
+        AdminCommand::Backup(arguments) => backup::write_backup(&arguments, options),
+        AdminCommand::Restore(arguments) => {
+            backup::restore_backup(&arguments, options.get_config_path()?)
+        }
         AdminCommand::Check(arguments) => check::check_file(&arguments),
     };
     let report = report.map_err(|error| match error.downcast() {

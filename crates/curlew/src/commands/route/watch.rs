@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use clap::Args;
 use curlew_client::Error;
-use curlew_table::{Prefix, Record, Table};
+use curlew_table::{Prefix, Table};
 use curlew_types::View;
 use serde_json::json;
 
@@ -55,17 +55,15 @@ fn print_changes(
 ) -> io::Result<()> {
     let view_fields = output::add_certificate(json!({}), view.get_certificate());
     let mut writer = io::BufWriter::new(io::stdout());
-    for record in view.get_table().diff(previous).iter() {
-        let Record::Route(prefix, entry) = record else {
-            continue;
-        };
-        let is_unchanged = entry.route == previous.get_entry(&prefix).and_then(|entry| entry.route);
-        if is_unchanged || scope.is_some_and(|scope| !scope.contains(&prefix)) {
+    for prefix in view.get_table().list_changed_prefixes(previous) {
+        let [route, previous_route] =
+            [view.get_table(), previous].map(|table| table.get_entry(&prefix)?.route);
+        if route == previous_route || scope.is_some_and(|scope| !scope.contains(&prefix)) {
             continue;
         }
         if json {
-            let mut fields = describe_route(Some(prefix), entry.route.as_ref());
-            fields["action"] = json!(if entry.route.is_some() {
+            let mut fields = describe_route(Some(prefix), route.as_ref());
+            fields["action"] = json!(if route.is_some() {
                 "announce"
             } else {
                 "withdraw"
@@ -77,7 +75,7 @@ fn print_changes(
                 writer,
                 "{} {}",
                 view.get_height(),
-                format_route(prefix, entry.route.as_ref())
+                format_route(prefix, route.as_ref())
             )?;
         }
     }

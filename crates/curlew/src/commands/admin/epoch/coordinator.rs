@@ -22,10 +22,12 @@ use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::Channel;
 
+use super::ChangeEpochArguments;
 use super::calls::{
     RETRY_INTERVAL, build_quorum_error, collect_quorum, describe_failure, retry_call,
 };
 use super::signers::Signers;
+use crate::commands::admin::backup::read_backup;
 use crate::commands::admin::build_input_error;
 use crate::commands::admin::check::check_credential;
 use crate::output;
@@ -34,6 +36,9 @@ use crate::output;
 const CHECK_GRACE_PERIOD: Duration = Duration::from_secs(3);
 /// Time that members beyond the quorum get to store the starting table. It adds to the commit gap.
 const STORE_GRACE_PERIOD: Duration = Duration::from_millis(300);
+
+/// A forced change waits this long for seal replies before it continues without a quorum.
+const FORCED_SEAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 struct Token(BinaryMetadataValue);
@@ -67,6 +72,7 @@ pub struct Coordinator {
     views: watch::Receiver<View>,
     /// A table that the members already hold. They get only the difference from it.
     base_table: Table,
+    is_forced: bool,
     timeout: Duration,
 }
 
@@ -85,10 +91,18 @@ impl Coordinator {
         client: &Client,
         plan: &ClusterFile,
         signers: &Signers,
-        timeout: Duration,
+        arguments: &ChangeEpochArguments,
     ) -> anyhow::Result<Self> {
         check_credential(client.get_connector().get_credential(), plan)?;
-        let view_watch = client.watch_views().await?;
+        let views = match &arguments.backup {
+            Some(path) => watch::channel(read_backup(path, client.get_cluster())?).1,
+            None => {
+                let view_watch = client.watch_views().await?;
+                let (sender, views) = watch::channel(view_watch.get_view().clone());
+                tokio::spawn(forward_views(view_watch, sender));
+                views
+            }
+        };
         let connector = client.get_connector();
         let cluster = connector.get_cluster().clone();
         if plan.previous_hash != Some(cluster.get_hash()) {
@@ -112,16 +126,14 @@ impl Coordinator {
             ));
         }
         for member in &plan.nodes {
-            // A new key at a current address is a key rotation.
+            // A new key with a current name and address is a key rotation.
             let node = cluster
                 .find_node(&member.identity_key)
                 .map(usize::from)
                 .or_else(|| {
-                    cluster
-                        .get_file()
-                        .nodes
-                        .iter()
-                        .position(|node| node.api_address == member.api_address)
+                    cluster.get_file().nodes.iter().position(|node| {
+                        node.name == member.name && node.api_address == member.api_address
+                    })
                 });
             let client = match node {
                 Some(node) => nodes[node].clone(),
@@ -135,8 +147,6 @@ impl Coordinator {
                 is_standby: node.is_none(),
             });
         }
-        let (sender, views) = watch::channel(view_watch.get_view().clone());
-        tokio::spawn(forward_views(view_watch, sender));
         Ok(Self {
             cluster,
             plan: plan.clone(),
@@ -144,7 +154,8 @@ impl Coordinator {
             members,
             views,
             base_table: Table::default(),
-            timeout,
+            timeout: Duration::from_secs(arguments.timeout_s),
+            is_forced: arguments.force,
         })
     }
 
@@ -230,7 +241,11 @@ impl Coordinator {
             pending,
             table,
         } = self.seal_nodes(seal).await?;
+        let raised_epoch =
+            Some(self.plan.minimum_request_epoch).filter(|epoch| *epoch == self.plan.epoch);
+        let table = raised_epoch.map_or(table.clone(), |epoch| table.remove_tombstones(epoch));
         let request = &proto::StoreStartingTableRequest {
+            raised_minimum_request_epoch: raised_epoch,
             decided: Some(self.build_delta(&view)),
             pending: encode_borsh(&pending).into(),
             starting_root: encode_borsh(&table.get_root()).into(),
@@ -269,9 +284,14 @@ impl Coordinator {
                 seal: encode_borsh(seal).into(),
             },
         );
+        let timeout = if self.is_forced {
+            FORCED_SEAL_TIMEOUT
+        } else {
+            self.timeout
+        };
         let ask_node = |node, delay| async move {
             tokio::time::sleep(delay).await;
-            let timeout = self.timeout.saturating_sub(started_at.elapsed());
+            let timeout = timeout.saturating_sub(started_at.elapsed());
             (
                 node,
                 retry_call(timeout, || self.fetch_reply(node, request.clone())).await,
@@ -295,14 +315,30 @@ impl Coordinator {
             }
             let view = self.views.borrow().clone();
             let discard = |node| calls.push(ask_node(node, RETRY_INTERVAL));
-            if let Some(starting_table) = replies.build_starting_table(&self.cluster, view, discard)
-            {
+            if let Some(starting_table) = replies.build_starting_table(
+                &self.cluster,
+                self.cluster.get_quorum(),
+                view,
+                discard,
+            ) {
                 output::print_notice(format!(
                     "a quorum is sealed after {} ms",
                     started_at.elapsed().as_millis()
                 ));
                 return Ok(starting_table);
             }
+        }
+        let view = self.views.borrow().clone();
+        if self.is_forced
+            && let Some(starting_table) = replies.build_starting_table(&self.cluster, 0, view, drop)
+        {
+            output::print_notice(format!(
+                "warning: forced with {} of {} seal replies: updates saved after height {} may be lost",
+                replies.get_count(),
+                self.cluster.get_quorum(),
+                starting_table.view.get_height()
+            ));
+            return Ok(starting_table);
         }
         Err(build_quorum_error(
             "answered the seal",

@@ -40,6 +40,12 @@ pub struct ChangeEpochArguments {
     /// How long each step waits for its nodes
     #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u64).range(1..=86_400))]
     timeout_s: u64,
+    /// Disaster recovery: continue without a quorum of the current epoch. This can lose saved updates
+    #[arg(long)]
+    force: bool,
+    /// With --force, start from this backup of the current epoch, because no node serves a view
+    #[arg(long, value_name = "FILE", requires = "force")]
+    backup: Option<PathBuf>,
 }
 
 pub(super) fn change_epoch(
@@ -53,6 +59,11 @@ pub(super) fn change_epoch(
         .with_context(|| format!("another process is using {}", path.display()))?;
     let mut file = files::parse_file("plan", path, ClusterFile::from_toml)?;
     file.check_contents().map_err(build_input_error)?;
+    if arguments.force && file.minimum_request_epoch != file.epoch {
+        return Err(build_input_error(
+            "--force needs a plan assembled with --collect-tombstones, which makes readers replace their tables",
+        ));
+    }
     let signers = Signers::load(&arguments.keys, &arguments.signers)?;
     let (client, _) = options.open_client()?;
     let timeout = Duration::from_secs(arguments.timeout_s);
@@ -61,7 +72,7 @@ pub(super) fn change_epoch(
         if file.is_plan() {
             let prepare = async {
                 let mut coordinator =
-                    Coordinator::connect(&client, &file, &signers, timeout).await?;
+                    Coordinator::connect(&client, &file, &signers, arguments).await?;
                 let seal = Seal::from_plan(&signers.sign_file(&file, client.get_cluster())?);
                 coordinator.prepare_members().await?;
                 anyhow::Ok((coordinator, seal))

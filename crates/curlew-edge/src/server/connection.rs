@@ -5,11 +5,11 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt};
 use http_body_util::{BodyStream, StreamBody};
 use hyper::body::{Frame, Incoming};
 use hyper::server::conn::http2;
@@ -27,6 +27,7 @@ use tonic::body::Body;
 use tonic::service::Routes;
 use tower::ServiceExt;
 
+use super::Runtimes;
 use super::handshake::Handshaker;
 use super::metrics::{GaugePermit, ServerMetrics};
 
@@ -60,6 +61,7 @@ pub(super) struct Acceptor {
     routes: Routes,
     writer_runtime: Handle,
     reader_runtime: Handle,
+    runtimes: Weak<Runtimes>,
     metrics: ServerMetrics,
     shutdown: CancellationToken,
     reads: Semaphore,
@@ -72,6 +74,7 @@ impl Acceptor {
         tls_config: rustls::ServerConfig,
         routes: Routes,
         reader_runtime: Handle,
+        runtimes: Weak<Runtimes>,
         metrics: ServerMetrics,
         shutdown: CancellationToken,
     ) -> Self {
@@ -80,6 +83,7 @@ impl Acceptor {
             routes,
             writer_runtime: Handle::current(),
             reader_runtime,
+            runtimes,
             metrics,
             shutdown,
             reads: Semaphore::new(MAX_READ_COUNT),
@@ -167,12 +171,19 @@ impl Acceptor {
                 .await
                 .is_none()
             {
-                executor.acceptor.writer_runtime.spawn(async move {
+                executor.acceptor.spawn_writer_task(async move {
                     let _permit = permit;
                     connection.await
                 });
             }
         });
+    }
+
+    /// Drops `task` if the server has stopped.
+    fn spawn_writer_task(&self, task: impl Future + Send + 'static) {
+        if let Some(owner) = self.runtimes.upgrade() {
+            self.writer_runtime.spawn(task.map(|_| drop(owner)));
+        }
     }
 
     async fn serve_read(
@@ -273,16 +284,10 @@ impl Executor {
 
 impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Executor {
     fn execute(&self, call: F) {
-        let Acceptor {
-            writer_runtime,
-            reader_runtime,
-            ..
-        } = &*self.acceptor;
-        let runtime = if self.is_writer.is_cancelled() {
-            writer_runtime
+        if self.is_writer.is_cancelled() {
+            self.acceptor.spawn_writer_task(call);
         } else {
-            reader_runtime
-        };
-        runtime.spawn(call);
+            self.acceptor.reader_runtime.spawn(call);
+        }
     }
 }

@@ -63,7 +63,19 @@ impl Default for ServerOptions {
 /// A running server. Dropping it closes the listener and every connection.
 pub struct GrpcServer {
     shutdown: CancellationToken,
-    runtimes: Vec<Runtime>,
+    _runtimes: Arc<Runtimes>,
+}
+
+/// A task that has moved to the writers' runtime keeps its timers in these, and polling a timer of a
+/// stopped runtime panics. So such tasks share their ownership.
+struct Runtimes(Vec<Runtime>);
+
+impl Drop for Runtimes {
+    fn drop(&mut self) {
+        for runtime in self.0.drain(..) {
+            runtime.shutdown_background();
+        }
+    }
 }
 
 impl GrpcServer {
@@ -97,24 +109,28 @@ impl GrpcServer {
             .build()?;
         let feed = Feed::start(publisher, options, reader_runtime.handle());
         let shutdown = CancellationToken::new();
+        let reader_handle = reader_runtime.handle().clone();
+        let handshake_handle = handshake_runtime.handle().clone();
+        let runtimes = Arc::new(Runtimes(vec![reader_runtime, handshake_runtime]));
         let acceptor = Acceptor::new(
             tls_config,
             routes
                 .add_service(ViewService::build_server(feed))
                 .prepare(),
-            reader_runtime.handle().clone(),
+            reader_handle,
+            Arc::downgrade(&runtimes),
             publisher.get_metrics().clone(),
             shutdown.clone(),
         );
         let accept_loop = Arc::new(acceptor).accept_connections(
             listener,
             options.max_connection_count,
-            handshake_runtime.handle().clone(),
+            handshake_handle,
         );
         tokio::spawn(shutdown.clone().run_until_cancelled_owned(accept_loop));
         Ok(Self {
             shutdown,
-            runtimes: vec![reader_runtime, handshake_runtime],
+            _runtimes: runtimes,
         })
     }
 }
@@ -122,9 +138,6 @@ impl GrpcServer {
 impl Drop for GrpcServer {
     fn drop(&mut self) {
         self.shutdown.cancel();
-        for runtime in self.runtimes.drain(..) {
-            runtime.shutdown_background();
-        }
     }
 }
 

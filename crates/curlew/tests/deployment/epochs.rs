@@ -218,6 +218,17 @@ fn replace_three_nodes_and_revoke_operator_under_load() {
 }
 
 #[test]
+fn keep_all_nodes_running_through_consecutive_changes() {
+    let deployment = Deployment::start();
+    let load = Load::start(&deployment, 1);
+    for epoch in 2..=12 {
+        deployment.change_epoch();
+        (0..4).for_each(|host| deployment.wait_until_voting(host, epoch));
+    }
+    load.stop_and_verify(12);
+}
+
+#[test]
 fn follow_missed_epochs_and_rotate_keys() {
     let mut deployment = Deployment::start();
     let fingerprint = deployment.configure_client("leaked", 3);
@@ -462,15 +473,39 @@ fn measure_commit_gap_at_two_million_prefixes() {
     );
     deployment.run_json("route import routes.csv --config noc.toml");
     (4..7).for_each(|host| deployment.start_standby(host));
-    for (epoch, hosts) in [(2, [4, 5, 6, 0]), (3, [4, 5, 6, 0]), (4, [0, 1, 2, 3])] {
-        deployment.write_specification(&hosts, &["noc"]);
-        deployment.assemble_plan();
+    deployment.write_specification(&[4, 5, 6, 0], &["noc"]);
+    // The first change replaces three nodes, and the others keep the members.
+    for epoch in 2..6 {
         let load = Load::start(&deployment, epoch - 1);
-        let output = deployment.run_once(&format!("{CHANGE_EPOCH} --key bob.key"));
-        println!("{}", String::from_utf8_lossy(&output.stderr));
+        deployment.change_epoch();
         println!(
-            "hosts {hosts:?}: commit gap {:?}",
+            "epoch {epoch}: commit gap {:?}",
             load.stop_and_verify(epoch)
         );
     }
+
+    let routes = deployment.read_file("routes.csv");
+    deployment.write_file(
+        "routes.csv",
+        &routes.split_inclusive('\n').step_by(10).collect::<String>(),
+    );
+    deployment.run_json("route import --replace routes.csv --config noc.toml");
+    println!(
+        "with 1.8 million tombstones: {}",
+        deployment.read_resident_memory(0)
+    );
+    deployment.assemble_plan_with("--collect-tombstones");
+    let output = deployment.run_once(&format!("{CHANGE_EPOCH} --key bob.key"));
+    print!("{}", String::from_utf8_lossy(&output.stderr));
+    std::thread::sleep(Duration::from_secs(15));
+    println!(
+        "15 s after their collection: {}",
+        deployment.read_resident_memory(0)
+    );
+    assert_eq!(
+        deployment.fetch_json(0, "/v1/status")["entry_count"]
+            .as_u64()
+            .unwrap(),
+        200_000
+    );
 }

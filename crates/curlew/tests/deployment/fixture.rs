@@ -178,6 +178,16 @@ impl Deployment {
         self.processes.remove(&host).unwrap();
     }
 
+    pub fn read_resident_memory(&self, host: u16) -> String {
+        let status =
+            fs::read_to_string(format!("/proc/{}/status", self.processes[&host].0.id())).unwrap();
+        status
+            .lines()
+            .find(|line| line.starts_with("VmRSS"))
+            .unwrap()
+            .to_owned()
+    }
+
     pub fn run_once(&self, arguments: &str) -> Output {
         self.build_command(arguments)
             .arg("--json")

@@ -23,6 +23,7 @@ The gap is the longest interval between the timestamps of consecutive receipts.
 | Replace 3 of 4 nodes and revoke an operator | 185, 313, 168 ms |
 | Same members | 142 to 493 ms in 7 changes |
 
+A fourth run, at load average 68 and with mimalloc, gave 674 ms for the replacement and 292 to 655 ms for the others.
 In the first run, the seal took 61 ms, storing 10 ms and sending the file 30 ms. Wide-area delays and 120 nodes are not measured: they add three round trips from the coordinator, a full mesh of handshakes and an election.
 
 **What failed.** The process tests passed, and then the benchmark's second change killed a node. Restarting the gRPC server stopped the reader runtime while a writer's

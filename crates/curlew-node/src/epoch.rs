@@ -23,6 +23,7 @@ use crate::epoch_poller::poll_cluster_files;
 use crate::handover::{BootNonce, Handover};
 use crate::inbox::Inbox;
 use crate::jobs::start_job_threads;
+use crate::memory::release_collected_memory;
 use crate::mesh::{Mesh, MeshConfig};
 use crate::metrics::Metrics;
 use crate::node::build_storage_error;
@@ -104,6 +105,10 @@ impl Host {
         let _api_server = self.start_api(&cluster, &keys, Participant::Member(shared.clone()))?;
         let driver_thread = spawn_thread("protocol", move || Ok(driver.run()))?;
         let runtime = self.start_http(http::build_router(shared.clone()))?;
+        let epoch = cluster.get_epoch();
+        if epoch > 1 && cluster.get_file().minimum_request_epoch == epoch {
+            runtime.spawn(release_collected_memory(self.publisher.clone(), epoch));
+        }
         let connector = Connector::new(cluster.clone(), Credential::from_node_keys(&keys)?, None)?;
         runtime.spawn(poll_cluster_files(
             shared.clone(),

@@ -12,6 +12,7 @@ mod http;
 mod inbox;
 mod jobs;
 mod membership;
+mod memory;
 mod mesh;
 mod metrics;
 mod node;

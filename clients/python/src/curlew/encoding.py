@@ -1,0 +1,77 @@
+"""Primitives shared by the formats of docs/formats.md and docs/table-format.md."""
+
+import hashlib
+import struct
+from collections.abc import Sequence
+
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+FORMAT_VERSION = 1
+MAX_ONE_BYTE_INTEGER = 247
+
+
+class VerificationError(Exception):
+    """Bytes are malformed, or do not prove what they claim."""
+
+
+def compute_hash(data: bytes) -> bytes:
+    return hashlib.sha256(data).digest()
+
+
+def check_format_version(name: str, version: int) -> None:
+    if version != FORMAT_VERSION:
+        raise VerificationError(f"{name} format version is {version}, expected {FORMAT_VERSION}")
+
+
+def is_signature_valid(public_key: bytes, message: bytes, signature: bytes) -> bool:
+    try:
+        Ed25519PublicKey.from_public_bytes(public_key).verify(signature, message)
+    except InvalidSignature:
+        return False
+    return True
+
+
+def encode_bytes(data: bytes) -> bytes:
+    """Encodes a Borsh list of bytes."""
+    return struct.pack("<I", len(data)) + data
+
+
+def encode_list(items: Sequence[bytes]) -> bytes:
+    """Encodes a Borsh list of already encoded `items`."""
+    return struct.pack("<I", len(items)) + b"".join(items)
+
+
+def encode_integer(value: int) -> bytes:
+    """Encodes the order-preserving integer of table records."""
+    if value <= MAX_ONE_BYTE_INTEGER:
+        return bytes([value])
+    size = (value.bit_length() + 7) // 8
+    return bytes([MAX_ONE_BYTE_INTEGER + size]) + value.to_bytes(size)
+
+
+class Reader:
+    """A bounds-checked cursor over untrusted bytes."""
+
+    def __init__(self, data: bytes) -> None:
+        self._data = data
+        self._offset = 0
+
+    @property
+    def remaining_size(self) -> int:
+        return len(self._data) - self._offset
+
+    def read_bytes(self, size: int) -> bytes:
+        if not 0 <= size <= self.remaining_size:
+            raise VerificationError(f"field size is {size}, expected 0 to {self.remaining_size}")
+        self._offset += size
+        return self._data[self._offset - size : self._offset]
+
+    def read_byte(self) -> int:
+        return self.read_bytes(1)[0]
+
+    def read_integer(self) -> int:
+        first_byte = self.read_byte()
+        if first_byte <= MAX_ONE_BYTE_INTEGER:
+            return first_byte
+        return int.from_bytes(self.read_bytes(first_byte - MAX_ONE_BYTE_INTEGER))

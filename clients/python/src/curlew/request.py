@@ -1,0 +1,118 @@
+"""Operator-signed requests (docs/formats.md)."""
+
+import struct
+import tomllib
+from collections.abc import Iterable
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import Self
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from curlew.cluster import Cluster
+from curlew.encoding import (
+    FORMAT_VERSION,
+    VerificationError,
+    check_format_version,
+    compute_hash,
+    is_signature_valid,
+)
+from curlew.table import Entry, Prefix, Route, encode_key
+
+REQUEST_TAG = b"CURLEW-V1-REQUEST:"
+OPERATOR_REQUEST_KIND = 0
+IPV6_FLAG = 0x10
+VERSION_FLAG = 0x20
+
+
+@dataclass(frozen=True)
+class Update:
+    """An announcement, or a withdrawal if `route` is None."""
+
+    prefix: Prefix
+    version: int
+    route: Route | None
+
+    def encode(self, previous_version: int) -> bytes:
+        flags = len(self.route.next_hops) if self.route else 0
+        if self.prefix.version == 6:
+            flags |= IPV6_FLAG
+        data = self.prefix.network_address.packed[: (self.prefix.prefixlen + 7) // 8]
+        if self.version != previous_version:
+            flags |= VERSION_FLAG
+            data += struct.pack("<Q", self.version)
+        if self.route:
+            next_hops = self.route.next_hops
+            families = sum((hop.version == 6) << index for index, hop in enumerate(next_hops))
+            data += struct.pack("<IB", self.route.metric, families)
+            data += b"".join(hop.packed for hop in next_hops)
+        return bytes([flags, self.prefix.prefixlen]) + data
+
+
+@dataclass(frozen=True)
+class Request:
+    epoch: int
+    operator_id: int
+    updates: tuple[Update, ...]
+    signature: bytes
+
+    def encode_body(self) -> bytes:
+        parts = [
+            struct.pack("<BQB", FORMAT_VERSION, self.epoch, OPERATOR_REQUEST_KIND),
+            struct.pack("<IH", self.operator_id, len(self.updates)),
+        ]
+        previous_version = 0
+        for update in self.updates:
+            parts.append(update.encode(previous_version))
+            previous_version = update.version
+        return b"".join(parts)
+
+    def encode(self) -> bytes:
+        return self.encode_body() + self.signature
+
+    def build_signed_message(self, cluster: Cluster) -> bytes:
+        return REQUEST_TAG + cluster.cluster_id + compute_hash(self.encode_body())
+
+    def build_records(self) -> list[tuple[bytes, bytes]]:
+        """Returns the table key and value of each update."""
+        return [
+            (
+                encode_key(update.prefix),
+                Entry(self.epoch, update.version, self.operator_id, update.route).encode(),
+            )
+            for update in self.updates
+        ]
+
+    def verify(self, cluster: Cluster) -> None:
+        if not cluster.minimum_request_epoch <= self.epoch <= cluster.epoch:
+            raise VerificationError(
+                f"request epoch is {self.epoch}, "
+                f"expected {cluster.minimum_request_epoch} to {cluster.epoch}"
+            )
+        operator = cluster.operators.get(self.operator_id)
+        if operator is None or not is_signature_valid(
+            operator.public_key, self.build_signed_message(cluster), self.signature
+        ):
+            raise VerificationError(f"request is not signed by operator_id {self.operator_id}")
+        for update in self.updates:
+            if not operator.is_in_scope(update.prefix):
+                raise VerificationError(
+                    f"prefix {update.prefix} is out of scope for operator_id {self.operator_id}"
+                )
+
+
+@dataclass(frozen=True)
+class OperatorKey:
+    operator_id: int
+    secret: Ed25519PrivateKey
+
+    @classmethod
+    def load(cls, path: Path) -> Self:
+        fields = tomllib.loads(path.read_text(encoding="utf-8"))
+        check_format_version("operator key file", fields["format_version"])
+        secret = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(fields["operator_secret"]))
+        return cls(fields["operator_id"], secret)
+
+    def sign_request(self, cluster: Cluster, updates: Iterable[Update]) -> Request:
+        request = Request(cluster.epoch, self.operator_id, tuple(updates), b"")
+        return replace(request, signature=self.secret.sign(request.build_signed_message(cluster)))

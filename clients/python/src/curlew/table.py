@@ -1,0 +1,154 @@
+"""Records and Merkle proofs (docs/table-format.md)."""
+
+from dataclasses import dataclass
+from ipaddress import IPv4Address, IPv4Network, IPv6Address, IPv6Network, ip_address, ip_network
+from typing import Self
+
+from curlew.encoding import (
+    Reader,
+    VerificationError,
+    check_format_version,
+    compute_hash,
+    encode_integer,
+)
+
+Address = IPv4Address | IPv6Address
+Prefix = IPv4Network | IPv6Network
+
+MAX_NEXT_HOP_COUNT = 8
+MAX_DIGIT_COUNT = 131
+# By the key's first byte: IPv4 prefix, IPv6 prefix, boot record.
+KEY_SIZES = {0: 6, 1: 18, 2: 33}
+
+
+@dataclass(frozen=True)
+class Route:
+    next_hops: tuple[Address, ...]
+    metric: int = 0
+
+    def __post_init__(self) -> None:
+        if not 1 <= len(self.next_hops) <= MAX_NEXT_HOP_COUNT:
+            raise ValueError(
+                f"next_hops has {len(self.next_hops)} items, expected 1 to {MAX_NEXT_HOP_COUNT}"
+            )
+        if not 0 <= self.metric < 2**32:
+            raise ValueError(f"metric is {self.metric}, expected 0 to {2**32 - 1}")
+
+
+@dataclass(frozen=True)
+class Entry:
+    """The value of a prefix. `route` is None in a tombstone."""
+
+    epoch: int
+    version: int
+    operator_id: int
+    route: Route | None
+
+    def encode(self) -> bytes:
+        """Returns the record value, whose byte order is the rank order."""
+        value = b"".join(map(encode_integer, (self.epoch, self.version, self.operator_id)))
+        if self.route is None:
+            return value + encode_integer(1)
+        family_bits = 1
+        for next_hop in self.route.next_hops:
+            family_bits = family_bits << 1 | (next_hop.version == 6)
+        next_hops = b"".join(next_hop.packed for next_hop in self.route.next_hops)
+        return value + encode_integer(family_bits) + next_hops + encode_integer(self.route.metric)
+
+    @classmethod
+    def decode(cls, value: bytes) -> Self:
+        reader = Reader(value)
+        epoch, version, operator_id, family_bits = (reader.read_integer() for _ in range(4))
+        next_hops = tuple(
+            ip_address(reader.read_bytes(16 if bit == "1" else 4)) for bit in f"{family_bits:b}"[1:]
+        )
+        route = Route(next_hops, reader.read_integer()) if next_hops else None
+        return cls(epoch, version, operator_id, route)
+
+
+def encode_key(prefix: Prefix) -> bytes:
+    return bytes([prefix.version == 6]) + prefix.network_address.packed + bytes([prefix.prefixlen])
+
+
+def format_bits(data: bytes) -> str:
+    return "".join(f"{byte:08b}" for byte in data)
+
+
+class Proof:
+    """The part of a table that a proof discloses. The constructor verifies it against `root`.
+
+    `records` maps keys to values. `pruned_paths` holds the leading key bits of each undisclosed
+    subtree. Every other key is absent from the table.
+    """
+
+    def __init__(self, data: bytes, root: bytes) -> None:
+        self.records: dict[bytes, bytes] = {}
+        self.pruned_paths: set[str] = set()
+        reader = Reader(data)
+        size = int.from_bytes(reader.read_bytes(4), "little")
+        if size != reader.remaining_size:
+            raise VerificationError(f"proof size is {size}, expected {reader.remaining_size}")
+        check_format_version("proof", reader.read_byte())
+        proof_root = self._read_node(reader, "")
+        if reader.remaining_size:
+            raise VerificationError(f"proof has {reader.remaining_size} trailing bytes")
+        if proof_root != root:
+            raise VerificationError(f"proof root is {proof_root.hex()}, expected {root.hex()}")
+
+    def get_value(self, key: bytes) -> bytes:
+        """Returns the value of `key`. An absent key has the empty value, which ranks lowest."""
+        if key in self.records:
+            return self.records[key]
+        bits = format_bits(key)
+        if any(bits[:size] in self.pruned_paths for size in range(0, len(bits) + 1, 2)):
+            raise VerificationError(f"proof does not cover key {key.hex()}")
+        return b""
+
+    def get_entry(self, prefix: Prefix) -> Entry | None:
+        value = self.get_value(encode_key(prefix))
+        return Entry.decode(value) if value else None
+
+    def find_longest_match(self, address: Address) -> tuple[Prefix, Entry] | None:
+        for length in range(address.max_prefixlen, -1, -1):
+            prefix = ip_network((address, length), strict=False)
+            entry = self.get_entry(prefix)
+            if entry and entry.route:
+                return prefix, entry
+        return None
+
+    def _read_node(self, reader: Reader, path: str) -> bytes:
+        """Returns the hash of the node whose keys start with the bits `path`."""
+        match reader.read_byte():
+            case 0:
+                return self._read_branch(reader, path)
+            case 1:
+                return self._read_leaf(reader.read_bytes(reader.read_integer()))
+            case 2:
+                self.pruned_paths.add(path)
+                return reader.read_bytes(32)
+            case tag:
+                raise VerificationError(f"proof node tag is {tag}, expected 0 to 2")
+
+    def _read_branch(self, reader: Reader, parent_path: str) -> bytes:
+        digit_count, child_bitmap = reader.read_bytes(2)
+        path_bytes = reader.read_bytes((digit_count + 3) // 4)
+        path = format_bits(path_bytes)[: 2 * digit_count]
+        if digit_count > MAX_DIGIT_COUNT or not path.startswith(parent_path):
+            raise VerificationError(f"branch path {path} is invalid below path {parent_path}")
+        hashed_bytes = bytes([0, digit_count, child_bitmap]) + path_bytes
+        for digit in range(4):
+            if child_bitmap >> digit & 1:
+                hashed_bytes += self._read_node(reader, f"{path}{digit:02b}")
+        return compute_hash(hashed_bytes)
+
+    def _read_leaf(self, leaf: bytes) -> bytes:
+        offset = 0
+        while offset < len(leaf):
+            end = offset + leaf[offset]
+            record = leaf[offset + 1 : end]
+            key_size = KEY_SIZES.get(record[0]) if record else None
+            if key_size is None or len(record) <= key_size or end > len(leaf):
+                raise VerificationError(f"leaf has no whole record at offset {offset}")
+            self.records[record[:key_size]] = record[key_size:]
+            offset = end
+        return compute_hash(leaf)

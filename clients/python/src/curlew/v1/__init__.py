@@ -1,0 +1,1 @@
+"""Message classes of the gRPC API, which `setup.py` generates."""

@@ -1,0 +1,83 @@
+"""Checks the client against the test vectors, which it reads from docs/."""
+
+import re
+from dataclasses import replace
+from ipaddress import ip_address, ip_network
+from pathlib import Path
+
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from curlew import Entry, Receipt, Route, VerificationError
+from curlew.certificate import verify_certificate
+from curlew.cluster import Cluster
+from curlew.encoding import compute_hash, encode_bytes
+from curlew.request import OperatorKey
+from curlew.table import Proof
+
+DOCS = Path(__file__).parents[3] / "docs"
+VECTORS = {
+    name: bytes.fromhex(text)
+    for name, text in re.findall(r"(\w+):\n((?:  [0-9a-f]+\n)+)", (DOCS / "formats.md").read_text())
+}
+CLUSTER = Cluster.load(DOCS / "vectors/cluster.toml")
+RECEIPT = Receipt.load(DOCS / "vectors/receipt.json")
+OPERATOR_KEY = OperatorKey(0, Ed25519PrivateKey.from_private_bytes(VECTORS["operator_secret"]))
+
+
+def test_encodings_equal_the_vectors():
+    request = OPERATOR_KEY.sign_request(CLUSTER, RECEIPT.request.updates)
+    assert request.encode() == VECTORS["request"]
+    assert compute_hash(request.encode()) == VECTORS["request_id"]
+    assert CLUSTER.cluster_hash == VECTORS["cluster_hash"]
+    assert RECEIPT.certificate == VECTORS["certificate"]
+
+
+def test_receipt_verifies():
+    assert RECEIPT.verify(CLUSTER) == ["applied", "applied", "superseded"]
+
+
+@pytest.mark.parametrize("field", ["certificate", "proof"])
+def test_every_changed_byte_is_refused(field):
+    for index in range(len(getattr(RECEIPT, field))):
+        data = bytearray(getattr(RECEIPT, field))
+        data[index] ^= 1 << index % 8
+        with pytest.raises(VerificationError):
+            replace(RECEIPT, **{field: bytes(data)}).verify(CLUSTER)
+
+
+def test_receipt_of_an_undominated_update_is_refused():
+    request = OPERATOR_KEY.sign_request(CLUSTER, [replace(RECEIPT.request.updates[0], version=6)])
+    with pytest.raises(VerificationError, match="does not dominate"):
+        replace(RECEIPT, request=request).verify(CLUSTER)
+
+
+def test_receipt_of_a_changed_request_is_refused():
+    request = replace(RECEIPT.request, updates=RECEIPT.request.updates[:1])
+    with pytest.raises(VerificationError, match="not signed"):
+        replace(RECEIPT, request=request).verify(CLUSTER)
+
+
+def test_valid_signature_below_the_quorum_is_refused():
+    with pytest.raises(VerificationError, match="at least 6 of 8"):
+        verify_certificate(RECEIPT.certificate, replace(CLUSTER, nodes=CLUSTER.nodes * 2))
+
+
+def test_changed_cluster_file_is_refused(tmp_path):
+    path = tmp_path / "cluster.toml"
+    path.write_text((DOCS / "vectors/cluster.toml").read_text().replace(":7401", ":7402"))
+    with pytest.raises(VerificationError, match="0 valid signatures"):
+        Cluster.load(path)
+
+
+def test_proof_shows_presence_and_absence_only_where_it_covers():
+    page = (DOCS / "table-format.md").read_text()
+    root = bytes.fromhex(re.search(r"\| 0 to 32 \| `(\w+)`", page)[1])
+    data = bytes.fromhex(re.search(r"(?:\n    [0-9a-f]+)+\n", page)[0])
+    proof = Proof(encode_bytes(data), root)
+    expected_entry = Entry(1, 1000, 7, Route((ip_address("192.0.2.1"),), 10))
+    expected_match = (ip_network("10.32.0.0/16"), expected_entry)
+    assert proof.find_longest_match(ip_address("10.32.1.1")) == expected_match
+    assert proof.get_entry(ip_network("10.48.0.0/16")) is None
+    with pytest.raises(VerificationError, match="does not cover"):
+        proof.get_entry(ip_network("10.1.0.0/16"))

@@ -2,7 +2,7 @@
 
 import struct
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import lru_cache
 from typing import Any, NamedTuple
 
@@ -32,6 +32,7 @@ class Certificate:
     timestamp_us: int
     root: bytes
     signers: tuple[int, ...]
+    data: bytes = field(repr=False)
 
     def get_age_ms(self) -> int:
         return max(0, time.time_ns() // 1000 - self.timestamp_us) // 1000
@@ -62,7 +63,7 @@ def verify_certificate(data: bytes, cluster: Cluster) -> Certificate:
         [-signature, G1Point.hash_to_curve(header, VOTE_TAG)], [G2Point(), public_key]
     ):
         raise VerificationError(f"certificate signature is invalid for signers {signers}")
-    return Certificate(Height(epoch, term, sequence), timestamp_us, root, signers)
+    return Certificate(Height(epoch, term, sequence), timestamp_us, root, signers, data)
 
 
 def encode_json_certificate(fields: dict[str, Any]) -> bytes:

@@ -1,0 +1,1 @@
+"""A black-box audit of docs/promises.md that shares no code with the Rust crates."""

@@ -1,0 +1,83 @@
+"""What clients sent and received, unverified, and the faults that were in effect."""
+
+import time
+from dataclasses import dataclass, field
+
+from curlew.table import Route
+
+Record = tuple[bytes, bytes]
+
+
+def get_time_us() -> int:
+    """Returns Unix time, which the nodes on this machine also put in certificates."""
+    return time.time_ns() // 1000
+
+
+@dataclass(kw_only=True)
+class Interval:
+    start_us: int = field(default_factory=get_time_us)
+    end_us: int = 2**63
+
+    def contains(self, other: "Interval") -> bool:
+        return self.start_us <= other.start_us and other.end_us <= self.end_us
+
+    def overlaps(self, other: "Interval") -> bool:
+        return self.start_us <= other.end_us and other.start_us <= self.end_us
+
+
+@dataclass(kw_only=True)
+class Call(Interval):
+    """One gRPC call to `node`, without failover and without `minimum_height`."""
+
+    node: int
+    # The name of a gRPC status or of a transport error.
+    status: str = "PENDING"
+    certificate: bytes = b""
+    proof: bytes = b""
+
+
+@dataclass(kw_only=True)
+class Write(Call):
+    records: list[Record]
+    is_authorized: bool = True
+
+
+@dataclass(kw_only=True)
+class TableRead(Call):
+    # Whether the read named every prefix that was submitted before it ended.
+    is_complete: bool = True
+
+
+@dataclass(kw_only=True)
+class SessionRead(Interval):
+    """What a verifying client reported to its user. The reads of one `session` are sequential."""
+
+    session: str
+    key: bytes
+    route: Route | None
+    certificate: bytes
+    age_ms: int
+
+
+@dataclass(kw_only=True)
+class Fault(Interval):
+    nodes: list[int]
+
+
+@dataclass
+class History:
+    writes: list[Write] = field(default_factory=list)
+    table_reads: list[TableRead] = field(default_factory=list)
+    session_reads: list[SessionRead] = field(default_factory=list)
+    # Routes given to `curlew route add`, which chooses their versions.
+    command_routes: set[tuple[bytes, Route | None]] = field(default_factory=set)
+    # Pairs of keys that every request sets together, to one value.
+    paired_keys: dict[bytes, bytes] = field(default_factory=dict)
+    # These nodes could not reach a quorum of voting nodes.
+    isolations: list[Fault] = field(default_factory=list)
+    # These nodes were Byzantine.
+    attacks: list[Fault] = field(default_factory=list)
+    # These nodes were down at `start_us`, and then started with an empty disk.
+    disk_losses: list[Fault] = field(default_factory=list)
+    # The same, with an old disk.
+    disk_rollbacks: list[Fault] = field(default_factory=list)

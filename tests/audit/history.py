@@ -77,7 +77,8 @@ class History:
     isolations: list[Fault] = field(default_factory=list)
     # These nodes were Byzantine.
     attacks: list[Fault] = field(default_factory=list)
-    # These nodes were down at `start_us`, and then started with an empty disk.
+    # These nodes were down at `start_us`, and then started with an empty disk. At `end_us` they
+    # got another disk.
     disk_losses: list[Fault] = field(default_factory=list)
     # The same, with an old disk.
     disk_rollbacks: list[Fault] = field(default_factory=list)

@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator, Iterable, Sequence
 from contextlib import asynccontextmanager
 from pathlib import Path
 
-from audit.deployment import NODE_COUNT, Deployment, wait_until
+from audit.deployment import NODE_COUNT, Deployment, run_curlew, wait_until
 from audit.history import Call, Fault, get_time_us
 from audit.workload import Workload
 from curlew.connection import CALL_ERRORS
@@ -191,5 +191,8 @@ async def start_scenario(directory: Path) -> AsyncIterator[Scenario]:
                 task.cancel()
         for connection in workload.connections:
             connection.close()
+    except ExceptionGroup:
+        print(await run_curlew("status", "--config", deployment.config_path))
+        raise
     finally:
         await deployment.stop()

@@ -76,6 +76,7 @@ def build_history():
     )
     history.writes.append(replace(history.writes[0], node=3, proof=b"invalid"))
     add_table_read(history, 1, 13, 4, SAVED_TABLE)
+    add_table_read(history, 1, 5, 4, SAVED_TABLE)
     add_table_read(history, 0, 5, 4, SAVED_TABLE)
     add_table_read(history, 0, 25, 25, FULL_TABLE)
     history.table_reads.append(TableRead(node=2, status="UNAVAILABLE", **build_interval(14)))

@@ -139,7 +139,7 @@ fn read_resident_kib() -> Result<i64> {
 }
 
 /// Sums the reader threads and the runtime that polls the sockets, but not the publishing thread.
-fn read_server_cpu_s() -> Result<f64> {
+pub fn read_server_cpu_s() -> Result<f64> {
     let mut total_ns = 0.0;
     for entry in fs::read_dir("/proc/self/task")? {
         let path = entry?.path();

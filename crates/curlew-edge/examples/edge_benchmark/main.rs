@@ -4,6 +4,7 @@ mod fan_out;
 #[path = "../../tests/edge/fixture.rs"]
 mod fixture;
 mod relay;
+mod storm;
 mod workload;
 
 use std::path::PathBuf;
@@ -29,10 +30,19 @@ enum Command {
         #[arg(long)]
         update_interval_ms: Option<u64>,
     },
+    /// Time until followers that all connect at once are subscribed
+    Storm {
+        #[arg(long, default_value_t = 1000)]
+        subscribers: usize,
+    },
     /// One relay: load, lookups, a burst and a restart
     Relay,
     /// Kernel routes: install and fail over. Run it under `unshare --map-root-user --net`
-    Kernel,
+    Kernel {
+        /// The namespace's net.ipv4.nexthop_compat_mode: 0 enables nexthop objects
+        #[arg(long, default_value_t = 0)]
+        nexthop_compat_mode: u8,
+    },
     /// The subscriber process of `fan-out`
     #[command(hide = true)]
     Subscribe { directory: PathBuf, count: usize },
@@ -54,7 +64,10 @@ async fn main() -> anyhow::Result<()> {
             .await
         }
         Command::Relay => relay::measure_relay(prefixes).await,
-        Command::Kernel => relay::measure_kernel(prefixes).await,
+        Command::Kernel {
+            nexthop_compat_mode,
+        } => relay::measure_kernel(prefixes, nexthop_compat_mode).await,
+        Command::Storm { subscribers } => storm::measure_storm(prefixes, subscribers).await,
         Command::Subscribe { directory, count } => {
             fan_out::run_subscribers(&directory, count).await
         }

@@ -127,7 +127,7 @@ fn run_ip(arguments: &str) -> Result<String> {
 }
 
 /// Every route has the same primary next hop, so one report moves the whole table.
-pub async fn measure_kernel(prefix_count: usize) -> Result<()> {
+pub async fn measure_kernel(prefix_count: usize, nexthop_compat_mode: u8) -> Result<()> {
     ensure!(
         run_ip("link show up")?.is_empty(),
         "a link is up, expected a new network namespace"
@@ -140,10 +140,17 @@ pub async fn measure_kernel(prefix_count: usize) -> Result<()> {
     ] {
         run_ip(arguments)?;
     }
-    let next_hops: [IpAddr; 2] = ["fd00::1".parse()?, "fd00::2".parse()?];
+    std::fs::write(
+        "/proc/sys/net/ipv4/nexthop_compat_mode",
+        nexthop_compat_mode.to_string(),
+    )?;
+    let get_next_hop = |index| IpAddr::from([0xfd00, 0, 0, 0, 0, 0, 1, index]);
+    let next_hops = [get_next_hop(0), get_next_hop(1)];
+    // The worst case: every route of 4,096 distinct lists moves.
+    let build_route = |index| Route::new(&[next_hops[0], next_hops[1], get_next_hop(index)], 0);
     let workload = Workload {
         prefix_count,
-        routes: [Route::new(&next_hops, 0)?].into(),
+        routes: (2..4098).map(build_route).collect::<Result<_, _>>()?,
     };
     let (mut fixture, directory) = (Fixture::new(), tempfile::tempdir()?);
     let server = fixture.start_server(0, ServerOptions::default());
@@ -154,22 +161,35 @@ pub async fn measure_kernel(prefix_count: usize) -> Result<()> {
     config.kernel = Some(KernelConfig::new(254));
     let relay = Relay::start(config).await?;
     let table = wait_for_table(&relay, |_| true).await?;
-    // Routes are written in key order.
-    let last_address = table
+    // One prefix of each list and family, and in key order the last, which is written last.
+    let samples: std::collections::HashMap<_, _> = table
         .iter_routes()
-        .last()
-        .context("the table is empty")?
-        .0
-        .get_address();
+        .map(|(prefix, route)| (prefix.get_address(), route))
+        .filter(|(address, _)| !address.is_loopback())
+        .map(|(address, route)| ((route, address.is_ipv6()), address))
+        .collect();
+    let last_address = samples.values().max().context("the table is empty")?;
+    let commands: String = samples
+        .values()
+        .map(|address| format!("route get {address}\n"))
+        .collect();
+    let commands_path = directory.path().join("commands");
+    std::fs::write(&commands_path, commands)?;
+    let checks = [
+        (format!("route get {last_address}"), 1),
+        (format!("-batch {}", commands_path.display()), samples.len()),
+    ];
 
     for (name, is_healthy) in [("install", true), ("fail over", false), ("fail back", true)] {
         let start = Instant::now();
         relay.report_next_hop(next_hops[0], is_healthy)?;
         let expected = format!("via {} ", next_hops[usize::from(!is_healthy)]);
-        while !run_ip(&format!("route get {last_address}"))
-            .is_ok_and(|route| route.contains(&expected))
-        {
-            tokio::time::sleep(Duration::from_millis(20)).await;
+        for (arguments, expected_count) in &checks {
+            while !run_ip(arguments)
+                .is_ok_and(|routes| routes.matches(&expected).count() == *expected_count)
+            {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
         }
         println!(
             "{name} {prefix_count} kernel routes: {:.2?}",

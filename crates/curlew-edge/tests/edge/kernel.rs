@@ -1,60 +1,20 @@
 //! Kernel routes, in a network namespace that the test creates.
 
 use std::collections::BTreeSet;
-use std::process::Command;
 
 use curlew_edge::{KernelConfig, Relay};
 use serde_json::Value;
 
+use crate::namespace::{enter_namespace, run_ip, set_up_link};
 use crate::support::*;
 
-const NAMESPACE_VARIABLE: &str = "CURLEW_TEST_IN_NAMESPACE";
-
-/// Runs the current test again in a new namespace, and returns whether this is that second run.
-fn enter_namespace() -> bool {
-    if std::env::var_os(NAMESPACE_VARIABLE).is_some() {
-        return true;
+fn get_gateway(route: &Value) -> String {
+    if let Some(gateway) = route["gateway"].as_str().or(route["via"]["host"].as_str()) {
+        return gateway.to_owned();
     }
-    let build_command = || {
-        let mut command = Command::new("unshare");
-        command
-            .args(["--map-root-user", "--net"])
-            .env(NAMESPACE_VARIABLE, "1");
-        command
-    };
-    let trial = build_command()
-        .args("ip link add v0 type veth peer name v1".split(' '))
-        .output();
-    if !trial.as_ref().is_ok_and(|output| output.status.success()) {
-        eprintln!("skipped: cannot create a network namespace with a veth pair: {trial:?}");
-        return false;
-    }
-    let test_name = std::thread::current().name().unwrap().to_owned();
-    let output = build_command()
-        .arg(std::env::current_exe().unwrap())
-        .args(["--exact", &test_name])
-        .output()
-        .unwrap();
-    let text = String::from_utf8_lossy(&output.stdout);
-    assert!(text.contains("ok. 1 passed"), "{text}");
-    false
-}
-
-fn run_ip(arguments: &str) -> Vec<Value> {
-    let output = Command::new("ip")
-        .arg("-json")
-        .args(arguments.split(' '))
-        .output()
-        .unwrap();
-    assert!(output.status.success(), "ip {arguments}: {output:?}");
-    serde_json::from_slice(&output.stdout).unwrap_or_default()
-}
-
-fn get_gateway(route: &Value) -> &str {
-    route["gateway"]
-        .as_str()
-        .or(route["via"]["host"].as_str())
-        .unwrap()
+    let objects = run_ip("nexthop show");
+    let object = objects.iter().find(|object| object["id"] == route["nhid"]);
+    object.map(get_gateway).unwrap_or_default()
 }
 
 fn list_routes(protocol: &str) -> BTreeSet<String> {
@@ -74,18 +34,23 @@ fn wait_for_routes(expected: &[&str]) -> impl Future<Output = ()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn synchronize_only_own_routes() {
+    check_synchronization(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn synchronize_with_nexthop_objects() {
+    check_synchronization(true).await;
+}
+
+async fn check_synchronization(has_objects: bool) {
     if !enter_namespace() {
         return;
     }
+    set_up_link(has_objects);
     for arguments in [
-        "link set lo up",
-        "link add v0 type veth peer name v1",
-        "link set v1 up",
-        "link set v0 up",
-        "address add 10.0.0.100/24 dev v0",
-        "address add fd00::100/64 dev v0 nodad",
         "route add 100.64.0.0/24 via 10.0.0.9 proto static",
         "route add 100.64.1.0/24 via 10.0.0.9 proto static metric 2030",
+        "nexthop add id 4000000000 via 10.0.0.9 dev v0 proto 203",
     ] {
         run_ip(arguments);
     }
@@ -114,6 +79,9 @@ async fn synchronize_only_own_routes() {
         "100.64.0.0/24 10.0.0.1",
     ])
     .await;
+    let get_object_id = || run_ip("route show 192.0.2.0/24")[0]["nhid"].as_u64();
+    let object_id = get_object_id();
+    assert_eq!(object_id.is_some(), has_objects);
     for address in ["192.0.2.1", "192.0.2.200"] {
         let found = relay
             .build_forwarding_table()
@@ -161,6 +129,7 @@ async fn synchronize_only_own_routes() {
                 .unwrap();
         }
         wait_for_routes(&expected).await;
+        assert_eq!(get_object_id(), object_id);
     }
 
     relay.stop().await;
@@ -173,6 +142,14 @@ async fn synchronize_only_own_routes() {
     let _relay = Relay::start(config).await.unwrap();
     wait_for_routes(&["192.0.2.0/24 10.0.0.4", "2001:db8::/32 fd00::1"]).await;
     assert_eq!(list_routes("static"), foreign_routes);
+
+    // An address change starts an audit, which deletes the objects of the previous run.
+    run_ip("address add 10.0.1.100/24 dev v0");
+    wait_until(async || run_ip("nexthop show").len() == 1 + usize::from(has_objects)).await;
+    assert_eq!(
+        get_gateway(&run_ip("nexthop show id 4000000000")[0]),
+        "10.0.0.9"
+    );
 
     // The kernel removes every route and the IPv6 address of a link that goes down.
     run_ip("link set v0 down");

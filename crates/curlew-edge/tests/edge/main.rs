@@ -4,6 +4,7 @@ mod faulty_server;
 mod fixture;
 mod follower;
 mod kernel;
+mod namespace;
 mod relay;
 mod server;
 mod storage;

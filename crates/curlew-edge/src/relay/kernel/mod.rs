@@ -1,6 +1,7 @@
 //! Keeps a Linux routing table equal to the view, with each route's first usable next hop.
 
 mod netlink;
+mod nexthops;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -16,7 +17,8 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
-use self::netlink::{Gateways, Netlink, watch_interfaces};
+use self::netlink::{KernelNextHop, KernelRoutes, Netlink, watch_interfaces};
+use self::nexthops::NexthopObjects;
 use super::State;
 use super::health::DownNextHops;
 use crate::{Error, Result};
@@ -118,31 +120,54 @@ fn spawn_thread<T: Send + 'static>(
 }
 
 /// What the kernel should hold.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 struct Target {
+    objects: NexthopObjects,
     table: Table,
     down_next_hops: DownNextHops,
 }
 
+/// In order of preference. Linux has no IPv6 route through an IPv4 gateway.
+fn list_gateways(
+    prefix: Prefix,
+    route: &Route,
+    down_next_hops: &DownNextHops,
+) -> impl Iterator<Item = IpAddr> {
+    down_next_hops
+        .order_next_hops(route)
+        .filter(move |gateway| gateway.is_ipv6() || prefix.get_address().is_ipv4())
+}
+
 impl Target {
-    /// In order of preference. Linux has no IPv6 route through an IPv4 gateway.
-    fn list_gateways(&self, prefix: Prefix, route: &Route) -> impl Iterator<Item = IpAddr> {
-        self.down_next_hops
-            .order_next_hops(route)
-            .filter(move |gateway| gateway.is_ipv6() || prefix.get_address().is_ipv4())
+    /// In order of preference.
+    fn list_next_hops(&self, prefix: Prefix, route: &Route) -> impl Iterator<Item = KernelNextHop> {
+        let object = self
+            .objects
+            .get_id(prefix, route)
+            .map(KernelNextHop::Object);
+        let gateways = list_gateways(prefix, route, &self.down_next_hops);
+        object
+            .into_iter()
+            .chain(gateways.map(KernelNextHop::Gateway))
     }
 
-    fn find_differences(&self, installed: &Gateways) -> BTreeSet<Prefix> {
+    fn get_route(&self, prefix: Prefix) -> Option<Route> {
+        self.table.get_entry(&prefix)?.route
+    }
+
+    fn find_differences(&self, installed: &KernelRoutes) -> BTreeSet<Prefix> {
         let mut installed = installed.iter().peekable();
         let mut differences = Vec::new();
         for (prefix, route) in self.table.iter_routes() {
             while let Some((extra_prefix, _)) = installed.next_if(|(other, _)| **other < prefix) {
                 differences.push(*extra_prefix);
             }
-            let gateway = installed
+            let next_hop = installed
                 .next_if(|(other, _)| **other == prefix)
-                .map(|(_, gateway)| *gateway);
-            if gateway != self.list_gateways(prefix, &route).next() {
+                .map(|(_, next_hop)| *next_hop);
+            if next_hop != self.list_next_hops(prefix, &route).next()
+                || self.objects.needs_object(prefix, &route)
+            {
                 differences.push(prefix);
             }
         }
@@ -154,7 +179,7 @@ impl Target {
 }
 
 /// The relay's routes as the kernel lists them, and the prefixes in which they differ from a target.
-type Audit = (Gateways, BTreeSet<Prefix>);
+type Audit = (KernelRoutes, BTreeSet<Prefix>);
 
 /// Why a prefix waits, in order of urgency.
 enum Reason {
@@ -169,7 +194,7 @@ struct Synchronizer {
     netlink: Netlink,
     target: Target,
     /// `None` until the first audit has ended.
-    installed: Option<Gateways>,
+    installed: Option<KernelRoutes>,
     /// By [`Reason`]. A set holds a prefix once however often it changes.
     pending: [BTreeSet<Prefix>; 3],
     audit: Option<oneshot::Receiver<io::Result<Audit>>>,
@@ -185,7 +210,11 @@ impl Synchronizer {
             config,
             state,
             netlink: Netlink::open(config)?,
-            target: Target::default(),
+            target: Target {
+                objects: NexthopObjects::new(),
+                table: Table::default(),
+                down_next_hops: DownNextHops::default(),
+            },
             installed: None,
             pending: Default::default(),
             audit: None,
@@ -204,12 +233,10 @@ impl Synchronizer {
             .map_err(io::Error::other)?
             .clone();
         let mut health = self.state.health.watch_down_next_hops();
-        self.target = Target {
-            table: first_view
-                .map(|view| view.get_table().clone())
-                .unwrap_or_default(),
-            down_next_hops: health.borrow_and_update().clone(),
-        };
+        self.target.table = first_view
+            .map(|view| view.get_table().clone())
+            .unwrap_or_default();
+        self.target.down_next_hops = health.borrow_and_update().clone();
         let mut interface_changes = pin!(watch_interfaces()?);
         loop {
             let pending_count: usize = self.pending.iter().map(BTreeSet::len).sum();
@@ -220,33 +247,40 @@ impl Synchronizer {
             self.state
                 .metrics
                 .kernel_routes
-                .set(self.installed.as_ref().map_or(0, Gateways::len) as i64);
+                .set(self.installed.as_ref().map_or(0, KernelRoutes::len) as i64);
             tokio::select! {
                 biased;
                 Ok(()) = health.changed() => {
                     let down_next_hops = health.borrow_and_update().clone();
-                    self.change_health(down_next_hops);
+                    self.change_health(down_next_hops).await;
                 }
                 Ok(()) = views.changed() => {
                     let view = views.borrow_and_update().clone();
                     view.into_iter().for_each(|view| self.change_table(view.get_table()));
                 }
-                Some(result) = OptionFuture::from(self.audit.as_mut()) => self.finish_audit(result.map_err(io::Error::other)?),
-                () = sleep_until(self.audit_at), if self.audit.is_none() => self.start_audit()?,
+                Some(result) = OptionFuture::from(self.audit.as_mut()) => self.finish_audit(result.map_err(io::Error::other)?).await,
+                () = sleep_until(self.audit_at), if self.audit.is_none() => self.start_audit().await?,
                 Some(()) = interface_changes.next() => self.schedule_audit(),
                 () = async {}, if pending_count > 0 && self.installed.is_some() => self.write_batch().await,
             }
         }
     }
 
-    fn change_health(&mut self, down_next_hops: DownNextHops) {
+    async fn change_health(&mut self, down_next_hops: DownNextHops) {
+        self.target
+            .objects
+            .apply_health(&self.netlink, &down_next_hops)
+            .await;
         let previous = std::mem::replace(&mut self.target.down_next_hops, down_next_hops.clone());
         if !down_next_hops.is_subset(&previous) {
             let routes = self
                 .installed
                 .iter()
                 .flatten()
-                .filter(|(_, gateway)| down_next_hops.contains(gateway));
+                .filter(|(_, next_hop)| match next_hop {
+                    KernelNextHop::Gateway(gateway) => down_next_hops.contains(gateway),
+                    KernelNextHop::Object(_) => false,
+                });
             self.pending[Reason::NextHopDown as usize]
                 .append(&mut routes.map(|(prefix, _)| *prefix).collect());
         }
@@ -266,26 +300,42 @@ impl Synchronizer {
         self.audit_at = self.audit_at.min(Instant::now() + AUDIT_DELAY);
     }
 
-    fn start_audit(&mut self) -> io::Result<()> {
+    async fn start_audit(&mut self) -> io::Result<()> {
+        let Target {
+            objects,
+            down_next_hops,
+            ..
+        } = &mut self.target;
+        if let Err(error) = objects.repair_objects(&self.netlink, down_next_hops).await {
+            self.report_error(format!("cannot list the addresses: {error}"));
+        }
         let (config, target) = (self.config, self.target.clone());
         self.audit_at = Instant::now() + AUDIT_INTERVAL;
         self.audit = Some(spawn_thread("kernel-audit", async move || {
-            let gateways = Netlink::open(config)?.list_gateways().await?;
-            let differences = target.find_differences(&gateways);
-            Ok((gateways, differences))
+            let routes = Netlink::open(config)?.list_routes().await?;
+            let differences = target.find_differences(&routes);
+            Ok((routes, differences))
         })?);
         Ok(())
     }
 
-    fn finish_audit(&mut self, result: io::Result<Audit>) {
+    async fn finish_audit(&mut self, result: io::Result<Audit>) {
         self.audit = None;
         let written_prefixes = std::mem::take(&mut self.written_during_audit);
         match result {
-            Ok((mut gateways, differences)) => {
+            Ok((mut routes, differences)) => {
                 for prefix in written_prefixes {
-                    set_gateway(&mut gateways, prefix, self.get_gateway(prefix));
+                    set_next_hop(&mut routes, prefix, self.get_next_hop(prefix));
                 }
-                self.installed = Some(gateways);
+                if let Err(error) = self
+                    .target
+                    .objects
+                    .delete_unused(&self.netlink, &routes)
+                    .await
+                {
+                    self.report_error(format!("cannot delete a nexthop object: {error}"));
+                }
+                self.installed = Some(routes);
                 self.pending[Reason::Repair as usize] = differences;
             }
             Err(error) => {
@@ -300,9 +350,20 @@ impl Synchronizer {
             std::iter::from_fn(|| self.pending.iter_mut().find_map(BTreeSet::pop_first))
                 .take(BATCH_SIZE)
                 .collect();
+        let target = &mut self.target;
+        for &prefix in &prefixes {
+            if let Some(route) = target.get_route(prefix)
+                && target.objects.needs_object(prefix, &route)
+            {
+                target
+                    .objects
+                    .create_object(&self.netlink, prefix, route, &target.down_next_hops)
+                    .await;
+            }
+        }
         let results = join_all(prefixes.iter().map(|prefix| self.write_prefix(*prefix))).await;
-        for (prefix, (gateway, error)) in prefixes.into_iter().zip(results) {
-            if set_gateway(self.installed.get_or_insert_default(), prefix, gateway) != gateway
+        for (prefix, (next_hop, error)) in prefixes.into_iter().zip(results) {
+            if set_next_hop(self.installed.get_or_insert_default(), prefix, next_hop) != next_hop
                 && self.audit.is_some()
             {
                 self.written_during_audit.insert(prefix);
@@ -313,31 +374,26 @@ impl Synchronizer {
         }
     }
 
-    /// Installs the first gateway that the kernel accepts, or else deletes the route: an outdated
-    /// one misdelivers traffic. Returns the gateway that `prefix` has afterward, and the last error.
-    async fn write_prefix(&self, prefix: Prefix) -> (Option<IpAddr>, Option<String>) {
-        let installed = self.get_gateway(prefix);
-        let route = self
-            .target
-            .table
-            .get_entry(&prefix)
-            .and_then(|entry| entry.route);
+    /// Installs the first next hop that the kernel accepts, or else deletes the route: an outdated
+    /// one misdelivers traffic. Returns the next hop that `prefix` has afterward, and the last error.
+    async fn write_prefix(&self, prefix: Prefix) -> (Option<KernelNextHop>, Option<String>) {
+        let (installed, route) = (self.get_next_hop(prefix), self.target.get_route(prefix));
         let mut last_error = None;
-        for gateway in route
+        for next_hop in route
             .iter()
-            .flat_map(|route| self.target.list_gateways(prefix, route))
+            .flat_map(|route| self.target.list_next_hops(prefix, route))
         {
-            if installed == Some(gateway) {
+            if installed == Some(next_hop) {
                 return (installed, last_error);
             }
             match self
                 .netlink
-                .write_route(prefix, gateway, installed.is_some())
+                .write_route(prefix, next_hop, installed.is_some())
                 .await
             {
-                Ok(()) => return (Some(gateway), last_error),
+                Ok(()) => return (Some(next_hop), last_error),
                 Err(error) => {
-                    last_error = Some(format!("cannot route {prefix} via {gateway}: {error}"))
+                    last_error = Some(format!("cannot route {prefix} via {next_hop:?}: {error}"))
                 }
             }
         }
@@ -349,7 +405,7 @@ impl Synchronizer {
         (None, last_error)
     }
 
-    fn get_gateway(&self, prefix: Prefix) -> Option<IpAddr> {
+    fn get_next_hop(&self, prefix: Prefix) -> Option<KernelNextHop> {
         self.installed.as_ref()?.get(&prefix).copied()
     }
 
@@ -367,10 +423,14 @@ impl Synchronizer {
     }
 }
 
-/// Returns the previous gateway.
-fn set_gateway(gateways: &mut Gateways, prefix: Prefix, gateway: Option<IpAddr>) -> Option<IpAddr> {
-    match gateway {
-        Some(gateway) => gateways.insert(prefix, gateway),
-        None => gateways.remove(&prefix),
+/// Returns the previous next hop.
+fn set_next_hop(
+    routes: &mut KernelRoutes,
+    prefix: Prefix,
+    next_hop: Option<KernelNextHop>,
+) -> Option<KernelNextHop> {
+    match next_hop {
+        Some(next_hop) => routes.insert(prefix, next_hop),
+        None => routes.remove(&prefix),
     }
 }

@@ -3,16 +3,18 @@
 //! The server pins no view. If the transfer starts at height H0 and every chunk is from a view in
 //! H0..=Hn, then the local table, the chunks and the deltas from H0 to Hn join to the table at Hn.
 
+use std::time::Duration;
+
 use curlew_table::{Chunk, Delta, KeyRange, Table, VerifiedChunk};
 use curlew_types::Height;
 use futures::future::try_join_all;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 use tonic::transport::Channel;
 
 use super::Context;
 use super::replica::Batch;
-use super::subscription::{CALL_TIMEOUT, Subscription, finish_call};
+use super::subscription::{Subscription, finish_call};
 use crate::client::certificates::run_computation;
 use crate::client::failure::{FailureKind, NodeFailure};
 use crate::proto::views_client::ViewsClient;
@@ -22,6 +24,12 @@ use crate::proto::{EndTransferRequest, GetChunkRequest, SplitKeySpaceRequest};
 /// may wait to be joined.
 const RANGE_COUNT: usize = 32;
 
+/// A source must deliver this many records, or the rest of the transfer, per progress timeout.
+const PROGRESS_RECORD_COUNT: usize = 300_000;
+/// The timeout doubles whenever it expires, so that a transfer gets through a slow link.
+const INITIAL_PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_PROGRESS_TIMEOUT: Duration = Duration::from_secs(200);
+
 pub(super) struct Transfer {
     /// The local table joined with every verified chunk.
     table: Table,
@@ -29,6 +37,7 @@ pub(super) struct Transfer {
     height: Height,
     /// A chunk of an earlier epoch may hold routes whose tombstones have been collected.
     pub minimum_epoch: u64,
+    progress_timeout: Duration,
 }
 
 impl Transfer {
@@ -37,6 +46,7 @@ impl Transfer {
             table,
             height: Height::default(),
             minimum_epoch,
+            progress_timeout: INITIAL_PROGRESS_TIMEOUT,
         }
     }
 
@@ -53,7 +63,10 @@ impl Transfer {
             .send_modify(|status| status.transfer_count += 1);
         let transfer_id = batch.transfer_id.take().unwrap_or_default();
         let mut client = subscription.client.clone();
+        let (record_count, progress) = watch::channel(0);
+        let stall = wait_for_stall(progress, self.progress_timeout);
         let fetcher = ChunkFetcher {
+            record_count,
             client: client.clone(),
             transfer_id,
             table: self.table.clone(),
@@ -63,25 +76,26 @@ impl Transfer {
         tokio::select! {
             result = self.join_chunks(fetcher) => result?,
             Err(failure) = extend_batch(batch, None, subscription, context) => return Err(failure),
+            () = stall => return Err(self.record_stall(format!("fewer than {PROGRESS_RECORD_COUNT} records arrived"))),
         }
         tokio::spawn(async move {
             finish_call(client.end_transfer(EndTransferRequest { transfer_id })).await
         });
         timeout(
-            CALL_TIMEOUT,
+            self.progress_timeout,
             extend_batch(batch, Some(self.height), subscription, context),
         )
         .await
         .map_err(|_| {
-            NodeFailure::new(
-                FailureKind::Unavailable,
-                format!(
-                    "no update reached chunk height {} within {CALL_TIMEOUT:?}",
-                    self.height
-                ),
-            )
+            self.record_stall(format!("no update reached chunk height {}", self.height))
         })??;
         Ok(self.table.clone())
+    }
+
+    fn record_stall(&mut self, reason: String) -> NodeFailure {
+        let message = format!("{reason} within {:?}", self.progress_timeout);
+        self.progress_timeout = MAX_PROGRESS_TIMEOUT.min(self.progress_timeout * 2);
+        NodeFailure::new(FailureKind::Unavailable, message)
     }
 
     async fn join_chunks(&mut self, fetcher: ChunkFetcher<'_>) -> Result<(), NodeFailure> {
@@ -110,6 +124,25 @@ impl Transfer {
     }
 }
 
+/// Returns once `record_count` has grown by less than [`PROGRESS_RECORD_COUNT`] in `limit`.
+async fn wait_for_stall(mut record_count: watch::Receiver<usize>, limit: Duration) {
+    loop {
+        let expected = *record_count.borrow() + PROGRESS_RECORD_COUNT;
+        let progress = async {
+            record_count
+                .wait_for(|count| *count >= expected)
+                .await
+                .is_ok()
+        };
+        match timeout(limit, progress).await {
+            Ok(true) => {}
+            // Every chunk has arrived.
+            Ok(false) => std::future::pending().await,
+            Err(_) => return,
+        }
+    }
+}
+
 /// Adds updates to `batch` until it reaches `end_height`, or without one until a failure.
 async fn extend_batch(
     batch: &mut Batch,
@@ -135,6 +168,8 @@ struct ChunkFetcher<'a> {
     minimum_epoch: u64,
     /// The table that queries describe.
     table: Table,
+    /// Records in the chunks verified so far.
+    record_count: watch::Sender<usize>,
     context: &'a Context,
 }
 
@@ -169,6 +204,8 @@ impl ChunkFetcher<'_> {
         while let Some(range) = remainder {
             let (height, chunk) = self.fetch_chunk(range).await?;
             remainder = chunk.remainder;
+            self.record_count
+                .send_modify(|count| *count += chunk.delta.len());
             chunks.send((height, chunk.delta)).await.ok();
         }
         Ok(())

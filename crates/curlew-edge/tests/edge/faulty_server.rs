@@ -27,6 +27,8 @@ pub enum Fault {
     DominatedRecord,
     /// Answers only this many chunk requests.
     InterruptedTransfer(usize),
+    /// Answers each chunk request correctly, just inside its timeout.
+    SlowTransfer,
     Silence,
 }
 
@@ -109,9 +111,10 @@ impl Views for FaultyServer {
             Fault::DominatedRecord => {
                 update.delta_part = parse_routes(0, &["10.0.0.0/32 192.0.2.66"]).encode().into()
             }
-            Fault::ForgedChunk | Fault::IncompleteRanges | Fault::InterruptedTransfer(_) => {
-                update.transfer_id = 1
-            }
+            Fault::SlowTransfer
+            | Fault::ForgedChunk
+            | Fault::IncompleteRanges
+            | Fault::InterruptedTransfer(_) => update.transfer_id = 1,
         }
         Ok(Response::new(
             stream::iter([Ok(update)]).chain(stream::pending()).boxed(),
@@ -138,6 +141,9 @@ impl Views for FaultyServer {
             .try_acquire()
             .map_err(|_| Status::unavailable("interrupted"))?
             .forget();
+        if self.fault == Fault::SlowTransfer {
+            tokio::time::sleep(std::time::Duration::from_secs(8)).await;
+        }
         let query: ChunkQuery = borsh::from_slice(&request.get_ref().query).unwrap();
         let table = if self.fault == Fault::ForgedChunk {
             &self.forged_table

@@ -197,3 +197,16 @@ async fn load_many_followers_through_one_transfer_slot() {
     }
     assert!(server.publisher.get_metrics().refusals.get() > 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn leave_source_that_sends_chunks_slowly() {
+    let mut fixture = Fixture::new();
+    let adoption = fixture.certify_view(generate_routes(1, 0..20_000));
+    let _faulty_server = start_faulty_server(&fixture, &adoption.view, Fault::SlowTransfer);
+    let mut follower = fixture.start_follower(None);
+    wait_until(async || get_status(&follower).transfer_count == 1).await;
+    let server = fixture.start_server(1, build_options());
+    server.publisher.publish(adoption.clone());
+    follow_to_view(&mut follower, &adoption.view).await;
+    assert!(server.publisher.get_metrics().sent_chunk_bytes.get() > 0);
+}

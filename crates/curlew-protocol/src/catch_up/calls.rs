@@ -104,8 +104,11 @@ impl Calls {
                 && now.saturating_sub(call.sent_at) >= call.get_timeout(step)
             {
                 call.is_overdue = true;
-                step.sources.penalize_peer(call.peer, query, now);
-                if call.is_slow && !step.sources.region.contains(call.peer) {
+                step.sources.penalize_overdue(call.peer, query, now);
+                if call.is_slow && step.sources.region.contains(call.peer) {
+                    step.sources
+                        .skip_member(call.peer, call.get_timeout(step), now);
+                } else if call.is_slow {
                     step.sources.answer_timeout.record_overdue(now);
                 }
             }

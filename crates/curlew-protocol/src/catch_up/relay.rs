@@ -115,6 +115,7 @@ impl Relay {
         };
         match reply {
             Reply::Answer(answer) if answer.payload.len() <= MAX_PAYLOAD_BYTES => {
+                step.sources.responsive.insert(from);
                 // A side delta keeps its source, so that one node is responsible for all of it.
                 if latency > SLOW_ANSWER_LATENCY
                     && !matches!(download.query, Query::SideDelta { .. })

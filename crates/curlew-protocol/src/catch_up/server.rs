@@ -102,7 +102,8 @@ impl Server {
         };
         if !self.queues[class as usize].push_request(from, request) {
             step.send_reply(from, id, Reply::Refused(Refusal::Unavailable), false);
-        } else if class != Class::SmallDelta {
+        } else if class != Class::SmallDelta || !is_member {
+            // Between regions even a small delta can take longer than the reply timeout.
             step.send_reply(from, id, Reply::Pending, false);
         }
     }

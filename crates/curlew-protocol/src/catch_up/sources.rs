@@ -17,6 +17,11 @@ const CLAIM_LIFETIME: Duration = Duration::from_secs(2);
 const MIN_BACKOFF: Duration = Duration::from_secs(2);
 /// Also the time without failures after which the backoff returns to its minimum.
 const MAX_BACKOFF: Duration = Duration::from_secs(128);
+/// A member whose answer is overdue is skipped for this multiple of the timeout, so waiting for the
+/// five faulty members of a region takes a small part of a reader's time.
+const SKIP_FACTOR: u32 = 40;
+/// After an overdue reply, a relay tries no new source for this long while a known one answers.
+const RESPONSIVE_PREFERENCE: Duration = Duration::from_secs(30);
 /// A relay spreads its chunk queries over this many remote nodes.
 const CHUNK_SOURCE_COUNT: usize = 4;
 
@@ -35,6 +40,9 @@ pub(super) struct Sources {
     pub region: NodeSet,
     /// Peers whose cached answers the relay has yet to evict.
     pub newly_blamed: NodeSet,
+    /// Peers that have answered the relay since they were last demoted.
+    pub responsive: NodeSet,
+    prefer_responsive_until: Duration,
     rng: ChaCha12Rng,
     peers: Vec<Peer>,
     pub answer_timeout: AnswerTimeout,
@@ -67,6 +75,8 @@ impl Sources {
             region,
             newly_blamed: NodeSet::default(),
             answer_timeout: AnswerTimeout::default(),
+            responsive: NodeSet::default(),
+            prefer_responsive_until: Duration::ZERO,
             rng,
             orders,
         }
@@ -149,8 +159,17 @@ impl Sources {
             peer.claimed_height >= min_height || peer.claimed_height > context.height
         });
         let remote = context.peers - self.region - excluded;
+        // A side delta stays with the first source of its own order.
+        let responsive = if context.now < self.prefer_responsive_until
+            && !matches!(query, Query::SideDelta { .. })
+        {
+            self.responsive
+        } else {
+            NodeSet::default()
+        };
         let candidates = [
             ahead & self.get_usable_members(context),
+            ahead & remote & responsive,
             ahead & remote,
             remote,
         ]
@@ -170,10 +189,28 @@ impl Sources {
 
     /// Makes `peer` the last choice for queries of the same type as `query`.
     pub fn demote_peer(&mut self, peer: NodeIndex, query: &Query) {
-        let order = &mut self.orders[get_order_index(query)];
+        self.demote_in_order(peer, get_order_index(query));
+    }
+
+    fn demote_in_order(&mut self, peer: NodeIndex, order_index: usize) {
+        self.responsive.remove(peer);
+        let order = &mut self.orders[order_index];
         if let Some(index) = order.iter().position(|&node| node == peer) {
             order[index..].rotate_left(1);
         }
+    }
+
+    /// Makes `peer` the last choice for every type of query, because its reply is overdue.
+    pub fn penalize_overdue(&mut self, peer: NodeIndex, query: &Query, now: Duration) {
+        self.penalize_peer(peer, query, now);
+        (0..self.orders.len()).for_each(|index| self.demote_in_order(peer, index));
+        self.prefer_responsive_until = now + RESPONSIVE_PREFERENCE;
+    }
+
+    /// Skips a member that acknowledged a request and did not answer within `timeout`.
+    pub fn skip_member(&mut self, peer: NodeIndex, timeout: Duration, now: Duration) {
+        let skipped_until = &mut self.peers[usize::from(peer)].skipped_until;
+        *skipped_until = (*skipped_until).max(now + MAX_BACKOFF.min(timeout * SKIP_FACTOR));
     }
 
     /// Penalizes `peer`, and has the relay evict its cached answers.

@@ -17,6 +17,7 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::broadcast;
 
 use crate::api::{ApiServer, EpochsService, Participant, PendingReplies};
+use crate::chunk_file::ChunkFile;
 use crate::clock::Clock;
 use crate::driver::Driver;
 use crate::epoch_poller::poll_cluster_files;
@@ -218,7 +219,15 @@ impl Host {
         let starting_table = state.decided.get_table().clone();
         let skips_fence =
             !state.is_lost && cluster.get_node(node).boot_nonce == Some(self.boot_nonce);
+        let (chunk_file, saved_chunks) = ChunkFile::open(
+            &self.config.data_directory,
+            &cluster,
+            state.decided.get_height(),
+        );
         let mut replica = Replica::new(replica_config.clone(), state, clock.get_now());
+        if let Some(chunks) = saved_chunks {
+            replica.resume_transfer(chunks);
+        }
         if skips_fence {
             replica.skip_fence();
         }
@@ -237,7 +246,7 @@ impl Host {
             inbox: inbox.clone(),
             metrics: self.metrics.clone(),
         })?;
-        let jobs = start_job_threads(&inbox)?;
+        let jobs = start_job_threads(&inbox, chunk_file.into())?;
         let shared = Arc::new(Shared {
             cluster,
             node,

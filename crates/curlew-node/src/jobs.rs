@@ -7,6 +7,7 @@ use curlew_protocol::Event;
 use curlew_protocol::catch_up::Job;
 
 use crate::Error;
+use crate::chunk_file::ChunkFile;
 use crate::inbox::Inbox;
 use crate::threads::{lower_thread_priority, spawn_thread};
 
@@ -15,14 +16,19 @@ const JOB_NICE_INCREMENT: i32 = 5;
 
 /// Starts the job threads, which end when the returned sender is dropped. The protocol bounds the
 /// number of outstanding jobs, and thereby the queue.
-pub(crate) fn start_job_threads(inbox: &Arc<Inbox>) -> Result<Sender<Job>, Error> {
+pub(crate) fn start_job_threads(
+    inbox: &Arc<Inbox>,
+    chunk_file: Arc<ChunkFile>,
+) -> Result<Sender<Job>, Error> {
     let (sender, jobs) = crossbeam_channel::unbounded::<Job>();
     for _ in 0..JOB_THREAD_COUNT {
-        let (jobs, inbox) = (jobs.clone(), inbox.clone());
+        let (jobs, inbox, chunk_file) = (jobs.clone(), inbox.clone(), chunk_file.clone());
         spawn_thread("job", move || {
             lower_thread_priority(JOB_NICE_INCREMENT);
             for job in jobs {
-                inbox.push_event(Event::JobFinished(job.run()));
+                let output = job.run();
+                chunk_file.record_job(&output);
+                inbox.push_event(Event::JobFinished(output));
             }
             Ok(())
         })?;

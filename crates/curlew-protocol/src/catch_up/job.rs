@@ -2,7 +2,8 @@
 
 use std::fmt;
 
-use curlew_types::Adoption;
+use curlew_table::Delta;
+use curlew_types::{Adoption, Certificate, Height};
 
 use super::payload::PayloadError;
 use super::server::Served;
@@ -29,6 +30,34 @@ pub(super) enum Finished {
 impl Job {
     pub fn run(self) -> JobOutput {
         JobOutput(Box::new((self.0)()))
+    }
+}
+
+impl JobOutput {
+    /// A chunk's view and records, which the driver may save for [`super::CatchUp::resume_transfer`].
+    pub fn get_verified_chunk(&self) -> Option<(&Certificate, &Delta)> {
+        match &*self.0 {
+            Finished::Transfer {
+                result: Ok(Verified::Chunk(certificate, chunk)),
+                ..
+            } if !chunk.delta.is_empty() => Some((certificate, &chunk.delta)),
+            _ => None,
+        }
+    }
+
+    /// The height of a complete view. Saved chunks at or below it are no longer needed.
+    pub fn get_completed_height(&self) -> Option<Height> {
+        match &*self.0 {
+            Finished::Follower {
+                result: Ok(adoption),
+                ..
+            }
+            | Finished::Transfer {
+                result: Ok(Verified::Complete(adoption)),
+                ..
+            } => Some(adoption.view.get_height()),
+            _ => None,
+        }
     }
 }
 

@@ -33,6 +33,7 @@ pub use self::message::{Answer, Message, Query, Refusal, Reply, Request};
 use self::server::Server;
 use self::sources::Sources;
 use self::step::Step;
+pub use self::transfer::SavedChunks;
 use self::transfer::Transfer;
 
 /// The state of the node, as of one call.
@@ -85,6 +86,7 @@ pub struct CatchUp {
     sources: Sources,
     follower: Follower,
     transfer: Option<Transfer>,
+    saved_chunks: Option<SavedChunks>,
     server: Server,
 }
 
@@ -98,8 +100,14 @@ impl CatchUp {
             sources: Sources::new(cluster, node, seed),
             follower: Follower::default(),
             transfer: None,
+            saved_chunks: None,
             server: Server::new(),
         }
+    }
+
+    /// Starts the next transfer from `chunks`, which this node verified before it restarted.
+    pub fn resume_transfer(&mut self, chunks: SavedChunks) {
+        self.saved_chunks = Some(chunks);
     }
 
     /// Records the `height` that `peer` claims to hold. A claim only orders the choice of sources.
@@ -162,6 +170,8 @@ impl CatchUp {
 
     fn set_height(&mut self, height: Height) {
         self.height = self.height.max(height);
+        self.saved_chunks
+            .take_if(|chunks| chunks.highest.get_height() <= height);
         if self.height >= self.target {
             self.follower = Follower::default();
             self.transfer = None;
@@ -222,7 +232,7 @@ impl CatchUp {
         self.transfer
             .take_if(|transfer| transfer.check_obsolete(step));
         if self.transfer.is_none() && self.follower.is_beyond_retention() {
-            self.transfer = Some(Transfer::new(context));
+            self.transfer = Some(Transfer::new(context, self.saved_chunks.take()));
         }
         if let Some(transfer) = &mut self.transfer {
             transfer.poll(step);

@@ -34,6 +34,13 @@ const TARGET_LATENCY: Duration = Duration::from_millis(750);
 /// A transfer without progress for this long is stalled.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// Any subset of the chunks that a node has verified.
+pub struct SavedChunks {
+    /// The highest view that one of them is from.
+    pub highest: Certificate,
+    pub deltas: Vec<Delta>,
+}
+
 /// The result of a transfer's job.
 pub(super) enum Verified {
     Plan(Certificate, Vec<KeyRange>),
@@ -107,17 +114,17 @@ pub(super) struct Transfer {
 }
 
 impl Transfer {
-    pub fn new(context: &Context) -> Self {
+    /// With `saved` chunks, the first pass is like the second one of a transfer that was cut off.
+    pub fn new(context: &Context, saved: Option<SavedChunks>) -> Self {
+        let (highest, unjoined) = saved.map(|saved| (saved.highest, saved.deltas)).unzip();
+        let min_height = highest
+            .as_ref()
+            .map_or(get_next_height(context.height), Certificate::get_height);
         Self {
-            phase: Phase::Planning(
-                Fetch::new(Query::Plan {
-                    min_height: get_next_height(context.height),
-                })
-                .into(),
-            ),
+            phase: Phase::Planning(Fetch::new(Query::Plan { min_height }).into()),
             table: context.table.clone(),
-            unjoined: Vec::new(),
-            highest: None,
+            unjoined: unjoined.unwrap_or_default(),
+            highest,
             table_job_id: None,
             max_range_chunk_count: 2 * RANGE_CHUNK_COUNT,
             window: INITIAL_WINDOW,
@@ -200,6 +207,8 @@ impl Transfer {
         self.start_join(step);
         let (pass, highest) = match (&mut self.phase, &self.highest) {
             (Phase::Reading(pass), Some(highest)) => (pass, highest),
+            // The queries of a pass must describe the chunks already received.
+            (Phase::Planning(_), _) if self.table_job_id.is_some() => return,
             (Phase::Planning(fetch), _) => return fetch.poll(step),
             (Phase::Reading(_), None) => return,
         };

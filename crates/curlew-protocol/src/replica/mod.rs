@@ -129,6 +129,11 @@ impl Replica {
         }
     }
 
+    /// See [`CatchUp::resume_transfer`].
+    pub fn resume_transfer(&mut self, chunks: crate::catch_up::SavedChunks) {
+        self.catch_up.resume_transfer(chunks);
+    }
+
     fn get_other_nodes(&self) -> NodeSet {
         self.cluster.get_all_nodes() - NodeSet::from_node(self.config.node)
     }

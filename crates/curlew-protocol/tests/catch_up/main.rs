@@ -85,19 +85,35 @@ fn fill_empty_node_from_its_region() {
 }
 
 /// Region 0 must fetch a whole table over links so slow that it takes several minutes.
-fn create_slow_network() -> Network {
-    let mut network = Network::new(8, 4, 1_000_000, 1);
+fn check_slow_transfer(prefix_count: u32) {
+    let mut network = Network::new(8, 4, prefix_count, 1);
     network.make_region_stale(1);
     network.updates_per_second = 20;
     network.link_bytes_per_second = network.compute_compressed_table_bytes() as f64 / 3.0 / 300.0;
-    network
+    assert!(network.wait_until_current(1200 * SECOND) > 300 * SECOND);
+    assert_eq!(network.counters.plan_count, 1);
+    assert_table_copies(&network, 1.5);
 }
 
 #[test]
 fn outlast_five_retentions_in_one_pass() {
-    let mut network = create_slow_network();
-    assert!(network.wait_until_current(1200 * SECOND) > 300 * SECOND);
-    assert_eq!(network.counters.plan_count, 1);
+    check_slow_transfer(1_000_000);
+}
+
+#[test]
+#[ignore = "fails: hedged requests congest links of 10 kbit/s (journal 025)"]
+fn finish_one_pass_when_each_chunk_takes_most_of_retention() {
+    check_slow_transfer(150_000);
+}
+
+#[test]
+fn resume_after_crash() {
+    let mut network = Network::new(4, 4, 300_000, 1);
+    network.make_region_stale(1);
+    (network.updates_per_second, network.link_bytes_per_second) = (4, 100e3);
+    network.wait_until(30 * SECOND, |network| get_fraction(network) > 0.7);
+    network.restart_node(0);
+    network.wait_until_current(30 * SECOND);
     assert_table_copies(&network, 1.5);
 }
 

@@ -5,7 +5,9 @@ use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use curlew_protocol::catch_up::{CatchUp, Context, JobOutput, Message, Output, Query, Reply};
+use curlew_protocol::catch_up::{
+    CatchUp, Context, JobOutput, Message, Output, Query, Reply, SavedChunks,
+};
 use curlew_table::{Delta, Entry, Prefix, Record, Route, Table};
 use curlew_types::genesis::{Generated, Spec, generate_cluster};
 use curlew_types::*;
@@ -28,6 +30,7 @@ pub struct Node {
     pub is_live: bool,
     pub fault: Option<Fault>,
     busy_until: Duration,
+    saved_chunks: Vec<(Certificate, Delta)>,
 }
 
 enum Event {
@@ -120,6 +123,7 @@ impl Network {
             is_live: true,
             fault: None,
             busy_until: Duration::ZERO,
+            saved_chunks: Vec::new(),
         });
         Self {
             nodes: nodes.collect(),
@@ -149,12 +153,18 @@ impl Network {
             .for_each(|node| self.nodes[usize::from(node)].is_live = false);
     }
 
-    /// Discards the history and all work of `node`.
+    /// Discards the history and all work of `node`, except its verified chunks.
     pub fn restart_node(&mut self, node: NodeIndex) {
         self.nodes[usize::from(node)].catch_up =
             CatchUp::new(self.cluster.clone(), node, self.rng.random());
         self.events
             .retain(|_, event| !matches!(event, Event::Job(owner, _) if *owner == node));
+        let node = &mut self.nodes[usize::from(node)];
+        let (certificates, deltas): (Vec<_>, _) = node.saved_chunks.iter().cloned().unzip();
+        if let Some(highest) = certificates.into_iter().max_by_key(Certificate::get_height) {
+            node.catch_up
+                .resume_transfer(SavedChunks { highest, deltas });
+        }
     }
 
     /// Certifies a view that updates the prefixes at `indexes`, with a timestamp `elapsed` later.
@@ -261,6 +271,9 @@ impl Network {
                 Output::RunJob(job) => {
                     let started_at = Instant::now();
                     let output = job.run();
+                    if let Some((certificate, delta)) = output.get_verified_chunk() {
+                        node.saved_chunks.push((certificate.clone(), delta.clone()));
+                    }
                     let finished_at = node.busy_until.max(self.now)
                         + started_at.elapsed() * u32::from(self.measures_jobs);
                     node.busy_until = finished_at;

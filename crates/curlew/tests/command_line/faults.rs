@@ -70,3 +70,47 @@ fn keep_every_receipt_after_killing_proposer_then_all_nodes() {
         }
     }
 }
+
+#[test]
+fn resume_transfer_after_crash_with_torn_chunk_file() {
+    const ROUTE_COUNT: u32 = 60_000;
+    let cluster = TestCluster::start("--nodes 4");
+    let format_row = |index: u32| {
+        let address = std::net::Ipv4Addr::from_bits(10 << 24 | index);
+        let next_hop = std::net::Ipv6Addr::from_bits(0xfd << 120 | rand::random::<u128>() >> 8);
+        format!("{address}/32,{next_hop},1\n")
+    };
+    let rows: String = (0..ROUTE_COUNT).map(format_row).collect();
+    cluster.write_file("table.csv", format!("prefix,next_hop,metric\n{rows}"));
+    cluster.retry_json("route import table.csv");
+    for node in 0..3 {
+        cluster.retry_json(&format!("route get 10.0.0.0/32 --node {node}"));
+    }
+    // A restart discards the retained deltas, so that an empty node needs chunks.
+    cluster.run_testnet("restart 0 1 2 3");
+    for node in 0..3 {
+        cluster.retry_json(&format!("route withdraw 10.0.0.0/32 --node {node}"));
+        cluster.run_testnet(&format!("set-link {node} 3 --mbit-s 1"));
+    }
+    cluster.run_testnet("restart 3 --disk empty");
+    let path = cluster.get_path("net/nodes/3/data/chunks");
+    wait_until("two chunks of about 130 KB are saved", || {
+        path.metadata().ok().filter(|file| file.len() > 200_000)
+    });
+    cluster.run_testnet("kill 3");
+    let bytes = std::fs::read(&path).unwrap();
+    std::fs::write(&path, &bytes[..bytes.len() - 1]).unwrap();
+
+    cluster.run_testnet("set-link all");
+    cluster.run_testnet("restart 3");
+    assert!(
+        cluster
+            .read_file("net/nodes/3/node.log")
+            .contains("resuming a transfer")
+    );
+    assert_eq!(
+        cluster.retry_json("route export --node 3")["route_count"],
+        ROUTE_COUNT - 1
+    );
+    assert!(!path.exists());
+}

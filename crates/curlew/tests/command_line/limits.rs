@@ -1,0 +1,30 @@
+//! The limit on the table's size.
+
+use crate::support::TestCluster;
+
+#[test]
+fn refuse_only_new_prefixes_in_full_table() {
+    let cluster = TestCluster::start("--nodes 4 --max-entry-count 2");
+    cluster.retry_json("route add 10.1.0.0/16 --next-hop 192.0.2.1");
+    cluster.retry_json("route add 10.2.0.0/16 --next-hop 192.0.2.1");
+    for node in 0..4 {
+        cluster.retry_json(&format!(
+            "route add 10.2.0.0/16 --next-hop 192.0.2.2 --node {node}"
+        ));
+        let refusal = cluster.run_json(
+            &format!("route add 10.3.0.0/16 --next-hop 192.0.2.1 --node {node}"),
+            1,
+        );
+        assert!(
+            refusal
+                .to_string()
+                .contains("entry_count to 3, above max_entry_count 2"),
+            "{refusal}"
+        );
+    }
+    cluster.retry_json("route withdraw 10.1.0.0/16");
+    cluster.run_json("route get 10.3.0.0/16", 3);
+    // A withdrawn prefix keeps its entry.
+    cluster.run_json("route add 10.3.0.0/16 --next-hop 192.0.2.1", 1);
+    cluster.retry_json("route add 10.1.0.0/16 --next-hop 192.0.2.3");
+}

@@ -66,11 +66,13 @@ impl ChunkFile {
         let bytes = fs::read(&self.path)?;
         let frames = FORMAT.strip_header(&bytes).map_err(io::Error::other)?;
         let scan = Framing::PACKED.scan(frames);
-        let chunks: Vec<(WireCertificate, Vec<u8>)> = scan
+        let mut chunks: Vec<(WireCertificate, Vec<u8>)> = scan
             .payloads
             .iter()
             .map(|payload| borsh::from_slice(payload))
             .collect::<Result<_, _>>()?;
+        // A chunk of another epoch may hold routes whose tombstones have been collected.
+        chunks.retain(|(wire, _)| wire.header.cluster_hash == cluster.get_hash());
         let highest = chunks
             .iter()
             .map(|(wire, _)| wire)

@@ -103,14 +103,11 @@ fn resume_transfer_after_crash_with_torn_chunk_file() {
 
     cluster.run_testnet("set-link all");
     cluster.run_testnet("restart 3");
-    assert!(
-        cluster
-            .read_file("net/nodes/3/node.log")
-            .contains("resuming a transfer")
-    );
     assert_eq!(
         cluster.retry_json("route export --node 3")["route_count"],
         ROUTE_COUNT - 1
     );
+    let log = cluster.read_file("net/nodes/3/node.log");
+    assert!(log.contains("resuming a transfer"), "{log}");
     assert!(!path.exists());
 }

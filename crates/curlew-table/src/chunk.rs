@@ -151,6 +151,13 @@ impl Table {
                 "match_bitmap has {bitmap_size} bytes, expected {expected_size}"
             ));
         }
+        let is_matched = |index: usize| chunk.match_bitmap[index / 8] >> (index % 8) & 1 == 1;
+        let fingerprint_count = query.fingerprints.len();
+        if let Some(index) = (fingerprint_count..bitmap_size * 8).find(|index| is_matched(*index)) {
+            return reject_chunk(format!(
+                "match_bitmap sets bit {index}, expected below fingerprint_count {fingerprint_count}"
+            ));
+        }
         let proof = chunk.boundary_proof.verify(root)?;
         let delta = Delta::decode(&chunk.encoded_delta, MAX_CHUNK_RECORD_COUNT)?;
         let min_record_count = MAX_CHUNK_RECORD_COUNT - MAX_SEGMENT_RECORD_COUNT;
@@ -163,7 +170,7 @@ impl Table {
         let matched_records = self
             .iter_segments(range)
             .zip(0..query.fingerprints.len())
-            .filter(|(_, index)| chunk.match_bitmap[index / 8] >> (index % 8) & 1 == 1)
+            .filter(|(_, index)| is_matched(*index))
             .flat_map(|(segment, _)| segment.iter_records(range));
         let records: Vec<_> = merge_records(matched_records, delta.iter_encoded()).collect();
         check_range(&proof, range, &records)?;

@@ -167,6 +167,19 @@ fn join_columns(columns: [Reader; COLUMN_COUNT], record_count: usize) -> Result<
             .iter()
             .for_each(|field| output.extend_from_slice(field));
     }
+    [
+        key_headers,
+        last_key_bytes,
+        keys,
+        integers.index_column,
+        integers.field_column,
+        next_hops.index_column,
+        next_hops.field_column,
+        suffix_sizes,
+        suffixes,
+    ]
+    .iter()
+    .try_for_each(Reader::check_end)?;
     Ok(output)
 }
 
@@ -183,8 +196,8 @@ fn compress_columns(output: Vec<u8>, columns: &[Vec<u8>]) -> io::Result<Vec<u8>>
     encoder.finish()
 }
 
-fn decompress_frame(frame: &[u8], max_size: u64) -> io::Result<Vec<u8>> {
-    let mut decoder = zstd::Decoder::with_buffer(frame)?;
+fn decompress_frame(frame: &mut &[u8], max_size: u64) -> io::Result<Vec<u8>> {
+    let mut decoder = zstd::Decoder::with_buffer(frame)?.single_frame();
     decoder.window_log_max(MAX_WINDOW_LOG)?;
     let mut output = Vec::new();
     decoder.take(max_size).read_to_end(&mut output)?;
@@ -220,17 +233,17 @@ pub(crate) fn decompress_records(bytes: &[u8], max_record_count: usize) -> Resul
         total_size += *size;
     }
     // One more byte than expected reveals a frame that is too long.
-    let content =
-        decompress_frame(reader.0, (total_size as u64).saturating_add(1)).map_err(|error| {
-            Error::Decompression {
-                reason: error.to_string(),
-            }
-        })?;
-    let mut reader = Reader(&content);
+    let content = decompress_frame(&mut reader.0, (total_size as u64).saturating_add(1)).map_err(
+        |error| Error::Decompression {
+            reason: error.to_string(),
+        },
+    )?;
+    let mut content = Reader(&content);
     let mut columns = [const { Reader(&[]) }; COLUMN_COUNT];
     for (column, size) in columns.iter_mut().zip(column_sizes) {
-        column.0 = reader.read_bytes(size)?;
+        column.0 = content.read_bytes(size)?;
     }
+    content.check_end()?;
     reader.check_end()?;
     join_columns(columns, record_count)
 }

@@ -127,7 +127,7 @@ impl Segment {
         self.file.write_at(self.length, &frame)?;
         self.file.sync_data()?;
         self.length = end;
-        self.next_batch_index += 1;
+        self.next_batch_index = self.next_batch_index.wrapping_add(1);
         Ok(())
     }
 }

@@ -210,3 +210,28 @@ async fn leave_source_that_sends_chunks_slowly() {
     follow_to_view(&mut follower, &adoption.view).await;
     assert!(server.publisher.get_metrics().sent_chunk_bytes.get() > 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn move_all_followers_of_stopped_node_to_one_node() {
+    let (mut fixture, first_server) = start_cluster();
+    let view = fixture.publish_view(&[&first_server], generate_routes(1, 0..5_000));
+    let mut followers: Vec<_> = (0..12).map(|_| fixture.start_follower(None)).collect();
+    for follower in &mut followers {
+        follow_to_view(follower, &view).await;
+    }
+    drop(first_server);
+    followers.extend((0..8).map(|_| fixture.start_follower(None)));
+    // The second server lacks this delta, so every follower needs its only transfer slot.
+    fixture.publish_view(&[], generate_routes(2, 0..5_000));
+    let server = fixture.start_server(
+        1,
+        ServerOptions {
+            max_transfer_count: 1,
+            ..build_options()
+        },
+    );
+    let view = fixture.publish_view(&[&server], generate_routes(3, 0..10));
+    for follower in &mut followers {
+        follow_to_view(follower, &view).await;
+    }
+}

@@ -412,3 +412,68 @@ fn resume_after_clock_steps() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn keep_term_when_39_of_120_nodes_step_clocks_and_restart() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(120, 14))?;
+    let nodes = NodeSet::from_iter(select_others::<39>(&simulator, proposer));
+    let term = get_term(&simulator);
+    let offset_us = -3_600_000_000;
+    for fault in [
+        Fault::SetClockOffset { offset_us },
+        Fault::Isolate,
+        Fault::Kill,
+    ] {
+        simulator.apply_fault(nodes, fault)?;
+        commit_update(&mut simulator, proposer, COMMIT_TIMEOUT)?;
+        simulator.run_for(SECOND)?;
+        heal_and_converge(&mut simulator)?;
+        assert_eq!(get_term(&simulator), term, "{fault:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn report_zero_age_to_client_whose_clock_is_behind() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(4, 15))?;
+    let view = commit_update(&mut simulator, proposer, COMMIT_TIMEOUT)?;
+    let certificate = view.get_certificate();
+    let timestamp_us = certificate.get_header().timestamp_us;
+    assert_eq!(
+        certificate.get_age(timestamp_us - 3_600_000_000),
+        Duration::ZERO
+    );
+    assert_eq!(
+        certificate.get_age(timestamp_us + 3_600_000_000),
+        3_600 * SECOND
+    );
+    Ok(())
+}
+
+#[test]
+fn refuse_overload_without_term_change_while_peer_stops_reading() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(7, 16))?;
+    let [ingress, paused] = select_others(&simulator, proposer);
+    let term = get_term(&simulator);
+    simulator.apply_fault(NodeSet::from_node(paused), Fault::Pause)?;
+    let mut requests = Vec::new();
+    for version in 1..=30 {
+        let request = simulator.sign_updates(&vec![build_update(1, version, Some(1)); 5_000])?;
+        simulator.submit_request(ingress, &request, false);
+        requests.push(request);
+    }
+    simulator.run_for(COMMIT_TIMEOUT)?;
+    let (committed, refused): (Vec<_>, Vec<_>) = requests
+        .iter()
+        .map(|request| simulator.get_reply(request))
+        .partition(|reply| matches!(reply, Some(Ok(_))));
+    assert!(!committed.is_empty() && !refused.is_empty());
+    for reply in refused {
+        assert!(
+            matches!(reply, Some(Err(Refusal::Overloaded(_)))),
+            "{reply:?}"
+        );
+    }
+    assert_eq!(get_term(&simulator), term);
+    heal_and_converge(&mut simulator).map(drop)
+}

@@ -9,5 +9,5 @@ mod server;
 
 pub use error::{Error, Result};
 pub use publisher::ViewPublisher;
-pub use relay::{ForwardingTable, KernelConfig, Relay, RelayConfig, RouteMatch, run_edge};
+pub use relay::{ForwardingTable, KernelConfig, Relay, RelayConfig, RouteMatch, Store, run_edge};
 pub use server::{GrpcServer, ServerMetrics, ServerOptions, raise_descriptor_limit};

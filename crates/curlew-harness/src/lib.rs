@@ -1,6 +1,7 @@
 //! Test tools: workload replay, history checker, simulator, model check and Byzantine nodes.
 
 pub mod byzantine;
+pub mod fuzz;
 pub mod history;
 pub mod model;
 pub mod replay;

@@ -2,7 +2,6 @@
 
 mod commands;
 mod exit;
-mod import;
 mod output;
 
 use std::path::{Path, PathBuf};

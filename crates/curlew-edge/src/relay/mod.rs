@@ -29,7 +29,7 @@ use self::health::{Checker, Health};
 use self::installer::Installer;
 pub use self::kernel::KernelConfig;
 use self::metrics::RelayMetrics;
-use self::store::Store;
+pub use self::store::Store;
 use crate::{Error, Result, ViewPublisher};
 
 #[derive(Clone)]

@@ -51,7 +51,8 @@ impl LoadError {
     }
 }
 
-pub(super) struct Store {
+/// A locked data directory of a relay.
+pub struct Store {
     directory: Directory,
     view: Option<View>,
     is_damaged: bool,
@@ -179,7 +180,9 @@ impl Store {
         }
         let path = self.directory.get_segment_path(self.next_segment);
         self.segments.push(self.next_segment);
-        self.next_segment += 1;
+        self.next_segment = self.next_segment.checked_add(1).ok_or_else(|| {
+            io::Error::other(format!("{} has the maximum segment number", path.display()))
+        })?;
         self.open_segment = Some(self.directory.create_file(&path, "log.partial", [frame])?);
         Ok(())
     }

@@ -37,6 +37,14 @@ impl Simulator {
     /// Signs `updates` as a random operator. The oracle treats every other operator request as forged.
     pub fn sign_updates(&mut self, updates: &[Update]) -> Result<Request> {
         let operator_id = self.rng.random_range(0..OPERATOR_COUNT);
+        self.sign_updates_as(operator_id, updates)
+    }
+
+    pub fn sign_updates_as(
+        &mut self,
+        operator_id: curlew_types::OperatorId,
+        updates: &[Update],
+    ) -> Result<Request> {
         let request = verify_request(
             self.keys.sign_request(operator_id, updates)?,
             &self.keys.cluster,

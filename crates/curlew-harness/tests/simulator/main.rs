@@ -2,6 +2,7 @@
 
 mod attacks;
 mod failures;
+mod fuzz;
 mod sealing;
 mod seeds;
 mod storage;

@@ -12,8 +12,8 @@ use serde_json::{Value, json};
 
 use super::{build_route, describe_route, format_route};
 use crate::exit::Failure;
-use crate::import::{ImportOptions, RouteFile, read_route_file};
 use crate::output;
+use curlew_import::{ImportOptions, RouteFile, read_route_file};
 
 /// A file with more routes is compared with a download of the table instead of with proofs.
 const MAX_PROVEN_ROUTE_COUNT: usize = 20_000;

@@ -6,6 +6,7 @@ mod collector;
 mod csv;
 mod json;
 mod mrt;
+pub mod samples;
 #[cfg(test)]
 mod tests;
 
@@ -98,7 +99,8 @@ pub fn read_route_file(
     })
 }
 
-fn read_routes(mut input: impl Read, options: &ImportOptions) -> Result<RouteFile> {
+/// Like [`read_route_file`], for any `input`.
+pub fn read_routes(mut input: impl Read, options: &ImportOptions) -> Result<RouteFile> {
     let raw_head = read_head(&mut input)?;
     let input = raw_head.as_slice().chain(input);
     let mut input: Box<dyn Read> = match raw_head[..] {

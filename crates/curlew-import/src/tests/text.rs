@@ -125,17 +125,7 @@ fn read_json_export() {
 
 #[test]
 fn read_bgpdump_lines() {
-    let text = "\
-TABLE_DUMP2|1|B|192.0.2.1|64500|10.0.0.0/8|64500|IGP|192.0.2.3|0|4||NAG||
-TABLE_DUMP2|1|B|0.0.0.0|0|10.9.0.0/16||INCOMPLETE|255.255.255.255|0|0||NAG||
-BGP4MP|2|STATE|192.0.2.8|64501|6|1
-BGP4MP_ET|2.5|A|192.0.2.1|64500|10.1.0.0/16|64500|IGP|192.0.2.3|100|9|1:2|NAG||
-BGP4MP|3|W|192.0.2.1|64500|10.0.0.0/8
-BGP4MP_AP|4|A|192.0.2.1|64500|::/0|1|64500|IGP|2001:db8::1|0|1||NAG||
-BGP4MP_AP|4|A|192.0.2.1|64500|::/0|2|64500|IGP|2001:db8::2|0|2||NAG||
-BGP4MP_AP|4|A|192.0.2.1|64500|::/0|3|64500|IGP|2001:db8::3|0|3||NAG||
-BGP4MP_AP|5|W|192.0.2.1|64500|::/0|1
-";
+    let text = crate::samples::BGPDUMP_LINES;
     let file = assert_routes(
         text,
         &[

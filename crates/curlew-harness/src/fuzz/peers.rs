@@ -1,0 +1,290 @@
+//! Messages between nodes: on their own, and sent by a faulty node of a simulated cluster.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use curlew_protocol::message::{Envelope, Message};
+use curlew_protocol::{Action, Event, Now, Replica, ReplicaConfig, StateMachine, Status};
+use curlew_types::{
+    Author, NodeIndex, NodeSet, Request, SignedProposal, TermVote, Vote, WireRequest,
+    compute_batch_hash, sign_boot_request,
+};
+use parking_lot::Mutex;
+
+use super::{PART_SEPARATOR, decode_canonical, split_parts};
+use crate::simulator::{Config, DiskFault, Fault, MachineFactory, Simulator, build_update};
+
+/// The larger cluster has regions of two nodes, and so aggregators and catch-up relays.
+const NODE_COUNTS: [NodeIndex; 2] = [4, 10];
+const LAST_PHASE: u32 = 3;
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
+/// The offset of an edit that replaces the whole message.
+const REPLACEMENT_OFFSET: u16 = u16::MAX;
+
+/// Overwrites a part of the outgoing messages whose first byte is `tag`.
+#[derive(Clone)]
+struct Edit {
+    tag: u8,
+    /// The number of such messages that stay unchanged first.
+    skip_count: u8,
+    offset: u16,
+    bytes: Vec<u8>,
+}
+
+impl Edit {
+    fn decode(mut part: &[u8]) -> Option<Self> {
+        let (tag, skip_count, offset) = borsh::BorshDeserialize::deserialize(&mut part).ok()?;
+        Some(Self {
+            tag,
+            skip_count,
+            offset,
+            bytes: part.to_vec(),
+        })
+    }
+
+    fn edit_message(&mut self, message: &mut Vec<u8>) {
+        if message.first() != Some(&self.tag) {
+            return;
+        }
+        if self.skip_count > 0 {
+            self.skip_count -= 1;
+        } else if self.offset == REPLACEMENT_OFFSET {
+            message.clone_from(&self.bytes);
+        } else {
+            let start = usize::from(self.offset) % message.len();
+            let length = self.bytes.len().min(message.len() - start);
+            message[start..][..length].copy_from_slice(&self.bytes[..length]);
+        }
+    }
+}
+
+/// A replica that edits its messages and signs them again. Their other fields fit the state of
+/// the cluster, so an edit reaches the code behind the checks of heights, ids and signatures.
+struct EditingNode {
+    replica: Replica,
+    config: ReplicaConfig,
+    edits: Vec<Edit>,
+}
+
+impl EditingNode {
+    fn sign_boot_requests(&self, requests: &mut [WireRequest]) {
+        let ReplicaConfig {
+            cluster,
+            node,
+            signer,
+            ..
+        } = &self.config;
+        for request in requests {
+            if let Some(record) = request.get_boot_record()
+                && request.get_author() == Author::Node(*node)
+            {
+                *request = sign_boot_request(cluster, *node, &**signer, record).to_wire();
+            }
+        }
+    }
+
+    fn sign_message(&self, message: &mut Message) {
+        let (cluster, signer) = (&self.config.cluster, &*self.config.signer);
+        let sign_term_vote =
+            |vote: &mut TermVote| *vote = TermVote::sign(cluster, vote.term, vote.node, signer);
+        match message {
+            Message::Heartbeat(heartbeat) => {
+                heartbeat.term_votes.iter_mut().for_each(sign_term_vote)
+            }
+            Message::TermVote(vote) => sign_term_vote(vote),
+            Message::Vote(vote) => *vote = Vote::sign(vote.header, vote.node, signer),
+            Message::Forward { requests, .. }
+            | Message::Escalation(requests)
+            | Message::Nack { requests, .. } => self.sign_boot_requests(requests),
+            Message::Proposal(proposal) => {
+                let signed = &mut proposal.signed;
+                if let Some(batch) = &mut proposal.batch {
+                    self.sign_boot_requests(batch);
+                    signed.batch_hash = compute_batch_hash(batch.iter().map(WireRequest::get_id));
+                }
+                *signed = SignedProposal::sign(
+                    signed.header,
+                    signed.parent,
+                    signed.batch_hash,
+                    signed.aggregators,
+                    signed.proposer,
+                    signer,
+                );
+            }
+            Message::Relay(envelope) => {
+                *envelope = Envelope::sign(
+                    cluster,
+                    envelope.origin,
+                    envelope.destination,
+                    &envelope.payload,
+                    signer,
+                )
+            }
+            _ => {}
+        }
+    }
+}
+
+impl StateMachine for EditingNode {
+    fn handle_event(&mut self, now: Now, event: Event) -> Vec<Action> {
+        let mut actions = self.replica.handle_event(now, event);
+        for action in &mut actions {
+            let Action::Send { bytes, .. } = action else {
+                continue;
+            };
+            let mut edited = bytes.to_vec();
+            self.edits
+                .iter_mut()
+                .for_each(|edit| edit.edit_message(&mut edited));
+            if edited != *bytes {
+                *bytes = Message::decode(&edited).map_or(edited.into(), |mut message| {
+                    self.sign_message(&mut message);
+                    message.encode()
+                });
+            }
+        }
+        actions
+    }
+
+    fn get_deadline(&self) -> Duration {
+        self.replica.get_deadline()
+    }
+
+    fn get_status(&self, now: Now) -> Status {
+        self.replica.get_status(now)
+    }
+}
+
+fn sign_request(simulator: &mut Simulator, phase: u32, ingress: NodeIndex) -> Result<Request> {
+    simulator.sign_updates_as(0, &[build_update(phase, u64::from(ingress) + 1, Some(1))])
+}
+
+/// Takes `subject` through a cold start, a cut link and a rejoin, then lets an honest node with
+/// an empty disk catch up. The honest nodes must commit and converge.
+fn run_scenario(simulator: &mut Simulator, subject: NodeIndex) -> Result<()> {
+    let all_nodes = simulator.get_all_processes();
+    let [neighbor, ingress] = [1, 2].map(|step| (subject + step) % all_nodes.len() as NodeIndex);
+    let [subject_only, neighbor_only] = [subject, neighbor].map(NodeSet::from_node);
+    // An input can hold a request that was recorded in another run, so authorize all of them.
+    for phase in 0..=LAST_PHASE {
+        for node in all_nodes.iter() {
+            sign_request(simulator, phase, node)?;
+        }
+    }
+    for (index, fault) in (0..).zip([Fault::Heal, Fault::CutTo(neighbor_only), Fault::Isolate]) {
+        simulator.apply_fault(subject_only, fault)?;
+        simulator.run_for(Duration::from_secs(if index == 0 { 3 } else { 1 }))?;
+        for node in [subject, neighbor, ingress] {
+            let request = sign_request(simulator, index, node)?;
+            simulator.submit_request(node, &request, index == 1);
+        }
+        simulator.run_for(Duration::from_secs(1))?;
+    }
+    simulator.apply_fault(all_nodes, Fault::Heal)?;
+    // Among 4 nodes, a lost disk and a faulty node leave no quorum.
+    let fault = if all_nodes.len() > 4 {
+        Fault::DamageDisk(DiskFault::Empty)
+    } else {
+        Fault::PowerLoss
+    };
+    simulator.apply_fault(neighbor_only, fault)?;
+    simulator.apply_fault(neighbor_only, Fault::Start)?;
+    let request = sign_request(simulator, LAST_PHASE, ingress)?;
+    let view = simulator.commit_request(ingress, &request, PROGRESS_TIMEOUT)?;
+    simulator.wait_until_current(
+        simulator.get_honest_nodes(),
+        view.get_height(),
+        PROGRESS_TIMEOUT,
+    )
+}
+
+/// Returns one message of each kind and size that the scenario sends.
+pub fn build_message_seeds() -> Result<Vec<Vec<u8>>> {
+    let messages = Arc::new(Mutex::new(BTreeMap::new()));
+    for subject in 0..NODE_COUNTS[1] {
+        let mut simulator = Simulator::new(Config::new(NODE_COUNTS[1].into(), 0))?;
+        let messages = messages.clone();
+        simulator.set_message_filter(move |_, _, message| {
+            let bytes = message.encode();
+            messages
+                .lock()
+                .insert((bytes[0], bytes.len()), bytes.to_vec());
+            Some(Duration::ZERO)
+        });
+        run_scenario(&mut simulator, subject)?;
+    }
+    // Honest nodes on reliable links send neither of these.
+    let evidence =
+        super::signed::build_evidence().map(|evidence| Message::Evidence(evidence.into()));
+    let request = sign_request(
+        &mut Simulator::new(Config::new(NODE_COUNTS[0].into(), 0))?,
+        0,
+        0,
+    )?;
+    let nack = Message::Nack {
+        certificate: None,
+        requests: vec![request.to_wire()],
+    };
+    let unsent = evidence
+        .into_iter()
+        .chain([nack])
+        .map(|message| message.encode().to_vec());
+    Ok(messages.lock().values().cloned().chain(unsent).collect())
+}
+
+pub fn check_message(input: &[u8]) -> Result<()> {
+    decode_canonical::<Message>(input).map(drop)
+}
+
+/// For each kind of message: an edit that writes the maximum integer into it, and one that sends
+/// it instead of heartbeats.
+pub fn build_replica_seeds() -> Result<Vec<Vec<u8>>> {
+    let mut messages = build_message_seeds()?;
+    messages.dedup_by_key(|message| message[0]);
+    let edits = messages.iter().flat_map(|message| {
+        [
+            [&[message[0], 0, 1, 0][..], &u64::MAX.to_le_bytes()].concat(),
+            [&[0, 40][..], &REPLACEMENT_OFFSET.to_le_bytes(), message].concat(),
+        ]
+    });
+    Ok((0u8..)
+        .zip(edits)
+        .map(|(index, edit)| [vec![u8::from(index % 5 == 0), 0, index], edit].join(PART_SEPARATOR))
+        .collect())
+}
+
+/// The first part of `input` selects the cluster size, the simulator's seed and the faulty node.
+/// Each other part is an [`Edit`].
+pub fn check_replicas(input: &[u8]) -> Result<()> {
+    let parts = split_parts(input);
+    let [size_index, seed, node, ..] = *parts[0] else {
+        bail!(
+            "the first part has {} bytes, expected at least 3",
+            parts[0].len()
+        );
+    };
+    let edits: Vec<_> = parts[1..]
+        .iter()
+        .copied()
+        .filter_map(Edit::decode)
+        .collect();
+    anyhow::ensure!(!edits.is_empty(), "the input has no edit");
+    let node_count = NODE_COUNTS[usize::from(size_index == 1)];
+    let faulty_node = NodeIndex::from(node) % node_count;
+    let build_machine: MachineFactory = Arc::new(move |_, config, state, now| {
+        Box::new(EditingNode {
+            replica: Replica::new(config.clone(), state, now),
+            config,
+            edits: edits.clone(),
+        })
+    });
+    let config = Config {
+        behaviors: [(faulty_node, build_machine)].into(),
+        is_traced: std::env::var_os("CURLEW_FUZZ_TRACE").is_some(),
+        ..Config::new(node_count.into(), seed.into())
+    };
+    run_scenario(&mut Simulator::new(config).unwrap(), faulty_node).unwrap();
+    Ok(())
+}

@@ -2,6 +2,7 @@
 
 mod admin;
 mod edge;
+mod manual;
 mod node;
 mod route;
 mod status;
@@ -30,6 +31,16 @@ pub enum Command {
     /// Create keys, cluster files and credentials, and change the membership
     #[command(subcommand)]
     Admin(admin::AdminCommand),
+    /// Print the completion script for a shell
+    Completions {
+        /// The shell that will read the script
+        shell: clap_complete::Shell,
+    },
+    /// Write a man page for each command
+    ManPages {
+        /// Created if it is missing; existing pages are replaced
+        output_directory: std::path::PathBuf,
+    },
 }
 
 /// Runs `command`. No async runtime exists yet: a command that needs one calls [`block_on`].
@@ -42,6 +53,8 @@ pub fn run_command(command: Command, options: &GlobalOptions) -> anyhow::Result<
         Command::Edge(arguments) => edge::run_edge(arguments, options),
         Command::Admin(command) => admin::run_admin(command, options),
         Command::Node => node::run_node(options),
+        Command::Completions { shell } => manual::print_completions(shell),
+        Command::ManPages { output_directory } => manual::write_man_pages(&output_directory),
     }
 }
 

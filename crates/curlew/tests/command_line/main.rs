@@ -5,6 +5,7 @@ mod faults;
 mod limits;
 #[path = "../../../curlew-edge/tests/edge/namespace.rs"]
 mod namespace;
+mod packaging;
 mod receipts;
 mod support;
 mod tables;

@@ -24,7 +24,8 @@ No violation of P1 to P4 in any run. Three other things:
 1. **A node with an old disk served a withdrawn route while it was catching up.** The small audit table hid this: catch-up beat the 2 s read timeout. We
    found it by asking whether the `node_monotonic` check could fail on a slower machine. With 150,000 routes to fetch over 1 Mbit/s links, the node
    answered from its old view from 2.5 s after its start until we stopped at 7 s, with every peer reachable. The view had its true certificate and age.
-   The cause was a read timeout counted from the start of the node, whatever the progress of its catch-up.
+   The cause was a read timeout counted from the start of the node, whatever the progress of its catch-up. With the timeout counted from the last
+   progress, the same experiment gave `UNAVAILABLE` for all 22 reads over 16 s. No test of the audit covers so slow a catch-up.
 2. **A compromised node cannot be reinstalled with its old key.** The first Byzantine schedule reinstalled the liars after each behavior. After `flood` they
    stayed `lost` for the whole 120 s timeout. Our first guess, doubling bans, was wrong: the ban counters were 0 in a reproduction. The flood signs a boot record with the
    maximum term, which no honest record outranks. The protocol never promised to take a compromised key back, so the schedule now ends with `flood`,
@@ -49,5 +50,5 @@ With development binaries at a load average of 80 to 90, the same tests passed i
 against 113 and 88 above.
 
 As a control, all 8 nodes were restarted with disks a few seconds old, which is beyond the fault bound. The cluster resumed without any error and lost
-receipted updates: the checker reported 36 to 61 tables that lacked one, in 5 of 5 runs. In one of them `curlew route add` accepted a receipt below the height of its own
+receipted updates: the checker reported 36 to 61 tables that lacked one, in 6 of 6 runs. In at least one of them `curlew route add` accepted a receipt below the height of its own
 last read. A newly signed request cannot have such a receipt in a correct cluster, so the client could use that to report a rollback.

@@ -200,11 +200,16 @@ impl Ingress {
     pub fn take_escalations(
         &mut self,
         escalated: &EscalatedRequests,
+        lag_allowance: Duration,
         now: Duration,
     ) -> Vec<WireRequest> {
         let mut requests = Vec::new();
         for (id, entry) in &mut self.entries {
-            if entry.escalate_at.is_some_and(|time| now >= time) && !escalated.is_recent(id, now) {
+            if entry
+                .escalate_at
+                .is_some_and(|time| now >= time + lag_allowance)
+                && !escalated.is_recent(id, now)
+            {
                 if !self.escalation_quota.try_take(&entry.request, now) {
                     break;
                 }

@@ -62,9 +62,16 @@ pub(crate) struct Links {
 
 impl Links {
     pub fn new(cluster: Arc<Cluster>, node: NodeIndex, now: Duration, rng: &mut impl Rng) -> Self {
-        let links = (0..cluster.get_node_count())
-            .map(|_| Link {
-                next_heartbeat_at: now + HEARTBEAT_INTERVAL.mul_f64(rng.random()),
+        // One phase per region: its heartbeats leave in one wake-up, and their acknowledgments return in one.
+        let phases: Vec<f64> = (0..cluster.get_region_count())
+            .map(|_| rng.random())
+            .collect();
+        let links = cluster
+            .get_all_nodes()
+            .iter()
+            .map(|peer| Link {
+                next_heartbeat_at: now
+                    + HEARTBEAT_INTERVAL.mul_f64(phases[cluster.get_region(peer)]),
                 ..Link::default()
             })
             .collect();

@@ -16,8 +16,17 @@ pub const PROGRESS_TIMEOUT: Duration = Duration::from_millis(600);
 pub const FRESH_CERTIFICATE_AGE: Duration = Duration::from_secs(2);
 const COMPLAINT_INTERVAL: Duration = Duration::from_millis(500);
 const COMPLAINT_LIFETIME: Duration = Duration::from_secs(1);
-/// Each consecutive term without a certificate adds an eighth to the timeouts, up to this count.
+/// Each recent failed term adds an eighth to the timeouts, up to this count.
 const MAX_FAILED_TERM_COUNT: u32 = 64;
+/// A term has failed if its last certificate came less than this long after its entry.
+/// Progress halves the count of failed terms at the same interval.
+const MIN_USEFUL_TERM_DURATION: Duration = Duration::from_secs(2);
+/// Timeouts grow by this multiple of the node's own recent timer lateness: a commit passes through
+/// about this many threads that wait for the processor as long as this node does.
+const LAG_FACTOR: u32 = 12;
+/// Lateness up to this is normal scheduling, and does not count.
+const TOLERATED_LAG: Duration = Duration::from_millis(10);
+const MAX_LAG: Duration = Duration::from_millis(150);
 
 /// The timers of one term. All restart at term entry.
 struct Timers {
@@ -53,6 +62,8 @@ pub(crate) struct Terms {
     current: Option<(TermCertificate, NodeIndex)>,
     timers: Timers,
     failed_term_count: u32,
+    /// A decaying maximum of this node's timer lateness.
+    lag: Duration,
     elections: BTreeMap<u64, Election>,
 }
 
@@ -63,6 +74,7 @@ impl Terms {
             current: None,
             timers: Timers::new(now),
             failed_term_count: 0,
+            lag: Duration::ZERO,
             elections: BTreeMap::new(),
         };
         if let Some(certificate) = certificate {
@@ -88,7 +100,9 @@ impl Terms {
     }
 
     pub fn enter_term(&mut self, certificate: TermCertificate, now: Duration) {
-        if self.timers.progress_at.is_none() && self.current.is_some() {
+        if self.timers.progress_at < Some(self.timers.entered_at + MIN_USEFUL_TERM_DURATION)
+            && self.current.is_some()
+        {
             self.failed_term_count = (self.failed_term_count + 1).min(MAX_FAILED_TERM_COUNT);
         }
         self.timers = Timers::new(now);
@@ -106,19 +120,34 @@ impl Terms {
 
     /// Records a new, fresh certificate of the current term.
     pub fn note_progress(&mut self, now: Duration) {
+        let get_interval_index =
+            |time: Duration| time.as_secs() / MIN_USEFUL_TERM_DURATION.as_secs();
         if self
             .timers
             .progress_at
-            .is_some_and(|previous| previous.as_secs() != now.as_secs())
+            .is_some_and(|previous| get_interval_index(previous) != get_interval_index(now))
         {
             self.failed_term_count /= 2;
         }
         self.timers.progress_at = Some(now);
     }
 
-    /// Extends `timeout` according to the number of recent terms without a certificate.
+    /// Records how late a periodic timer fired. A node that is short of processor time cannot
+    /// tell a slow proposer from its own delay, and a term change would only add work.
+    pub fn note_timer_lateness(&mut self, lateness: Duration) {
+        self.lag = lateness
+            .saturating_sub(TOLERATED_LAG)
+            .min(MAX_LAG)
+            .max(self.lag * 31 / 32);
+    }
+
+    pub fn get_lag_allowance(&self) -> Duration {
+        self.lag * LAG_FACTOR
+    }
+
+    /// Extends `timeout` according to the recent failed terms and this node's lag.
     pub fn scale_timeout(&self, timeout: Duration) -> Duration {
-        timeout + timeout * self.failed_term_count / 8
+        timeout + timeout * self.failed_term_count / 8 + self.get_lag_allowance()
     }
 
     /// A term's first event gets half as long again, since nodes enter a term at different times.

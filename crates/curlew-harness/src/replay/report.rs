@@ -57,6 +57,8 @@ pub struct Summary {
     pub overloaded_count: u64,
     pub commit_latency_ms: Percentiles,
     pub edge_latency_ms: Percentiles,
+    /// From submission to the refusal, for the updates in `unavailable_count`.
+    pub unavailable_latency_ms: Percentiles,
 }
 
 #[derive(Serialize)]
@@ -165,6 +167,16 @@ impl Measurements {
             overloaded_count: count_updates(|status| status == Status::Overloaded),
             commit_latency_ms: compute_percentiles(commit_latencies),
             edge_latency_ms: compute_percentiles(edge_latencies),
+            unavailable_latency_ms: compute_percentiles(
+                iter_regional()
+                    .filter(|outcome| outcome.status == Status::Unavailable)
+                    .map(|outcome| {
+                        (
+                            outcome.finished_at - outcome.scheduled_at,
+                            outcome.update_count,
+                        )
+                    }),
+            ),
         }
     }
 

@@ -168,7 +168,14 @@ async fn play_request(run: Arc<Run>, request: TraceRequest, start: Instant) -> R
 
     let get_access = || run.timeline.lock().get_access_since(region, scheduled_at);
     let is_dropped = |error: &Error| run.drop_overloaded && matches!(error, Error::Overloaded(_));
-    let is_final = |error: &Error| is_dropped(error) || !get_access().has_quorum;
+    let is_final = |error: &Error| {
+        is_dropped(error)
+            || !run
+                .timeline
+                .lock()
+                .get_access_since(region, Instant::now())
+                .has_quorum
+    };
     let result = submit_with_retries(
         &run,
         region,

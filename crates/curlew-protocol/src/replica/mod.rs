@@ -173,6 +173,7 @@ impl Replica {
         self.handle_aggregation_outputs();
         self.advance_stream();
         if now >= self.next_poll_at {
+            self.terms.note_timer_lateness(now - self.next_poll_at);
             self.next_poll_at = now + POLL_INTERVAL;
             self.poll_certificates();
             self.poll_startup();

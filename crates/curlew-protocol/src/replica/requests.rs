@@ -128,7 +128,9 @@ impl Replica {
 
         // Without certificates every request is late, and the complaint about that needs no escalation.
         if self.terms.is_progressing(now) || self.terms.is_excluded(now) {
-            let requests = self.ingress.take_escalations(&self.escalated, now);
+            let requests =
+                self.ingress
+                    .take_escalations(&self.escalated, self.terms.get_lag_allowance(), now);
             if !requests.is_empty() {
                 self.counters.escalated_request_count += requests.len() as u64;
                 self.outbox

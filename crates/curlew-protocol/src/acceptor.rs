@@ -24,11 +24,14 @@ pub(crate) struct UnsyncedVote {
 }
 
 impl UnsyncedVote {
-    pub fn send_after_sync(self, to: NodeSet, outbox: &mut Outbox) {
+    pub fn send_after_sync(self, to: NodeSet, is_awaited: bool, outbox: &mut Outbox) {
         outbox.persist_record(self.record);
         outbox.push_after_sync(Effect::Send {
             to,
-            message: Message::Vote(self.vote),
+            message: Message::Vote {
+                vote: self.vote,
+                is_awaited,
+            },
         });
     }
 }

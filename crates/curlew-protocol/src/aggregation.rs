@@ -42,6 +42,8 @@ struct Round {
     opened_at: Duration,
     votes: BTreeMap<NodeIndex, PartialCertificate>,
     voters: NodeSet,
+    /// Voters with a client that waits for this certificate.
+    waiters: NodeSet,
     partials: BTreeMap<NodeIndex, PartialCertificate>,
     /// Where to publish the region's votes; `Some` if the proposal names this node as aggregator.
     recipients: Option<NodeSet>,
@@ -133,7 +135,7 @@ impl Aggregation {
     }
 
     /// Adds a vote that `vote.node` sent itself.
-    pub fn add_vote(&mut self, vote: Vote, now: Duration) {
+    pub fn add_vote(&mut self, vote: Vote, is_awaited: bool, now: Duration) {
         let (header, node) = (vote.header, vote.node);
         self.voted_at[usize::from(node)] = Some(now);
         let mut rounds = self.rounds.get(&header.height).into_iter().flatten();
@@ -150,6 +152,9 @@ impl Aggregation {
         } else if let Some(round) = self.open_round(header, node, now) {
             round.votes.insert(node, vote.to_partial());
             round.voters.insert(node);
+            if is_awaited {
+                round.waiters.insert(node);
+            }
             self.advance_round(header, now);
         }
     }
@@ -166,6 +171,14 @@ impl Aggregation {
             round.partials.insert(sender, partial);
             self.advance_round(header, now);
         }
+    }
+
+    /// Returns the nodes that wait for a certificate at `height` or below.
+    pub fn get_waiters(&self, height: Height) -> NodeSet {
+        self.rounds
+            .range(..=height)
+            .flat_map(|(_, rounds)| rounds)
+            .fold(NodeSet::default(), |waiters, round| waiters | round.waiters)
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
@@ -222,6 +235,7 @@ impl Aggregation {
                 opened_at: now,
                 votes: BTreeMap::new(),
                 voters: NodeSet::default(),
+                waiters: NodeSet::default(),
                 partials: BTreeMap::new(),
                 recipients: None,
                 publish_at: None,

@@ -3,15 +3,15 @@
 
 use std::time::Duration;
 
-use curlew_table::Table;
 use curlew_types::{NodeIndex, Request, RequestId, WireRequest};
 use indexmap::IndexMap;
 use rand::{Rng, RngExt};
 
+use crate::stream::Stream;
 use crate::token_bucket::TokenBucket;
 
 /// An escalated request is overdue if it is still undecided after this long in one term.
-pub const OVERDUE_TIMEOUT: Duration = Duration::from_millis(900);
+pub const OVERDUE_TIMEOUT: Duration = Duration::from_millis(700);
 /// What all nodes together may escalate: about twice the peak load, which a proposer can serve.
 const CLUSTER_BYTES_PER_SECOND: usize = 1_200_000;
 /// Each request counts as at least this size, for the cost of its signature.
@@ -19,7 +19,7 @@ const MIN_REQUEST_COST_BYTES: usize = 256;
 /// The expected number of nodes that forward an escalated request at once.
 const EARLY_FORWARDER_COUNT: u32 = 8;
 /// The other nodes forward it after this delay, unless a proposal holds it by then.
-const FORWARD_DELAY: Duration = Duration::from_millis(300);
+const FORWARD_DELAY: Duration = Duration::from_millis(250);
 /// An escalated request is dropped after this long, which with the quotas bounds the memory.
 const LIFETIME: Duration = Duration::from_secs(10);
 
@@ -104,8 +104,8 @@ impl EscalatedRequests {
         }
     }
 
-    /// Drops expired requests, and returns those to forward now because `tip_table` lacks them.
-    pub fn poll(&mut self, tip_table: &Table, now: Duration) -> Vec<WireRequest> {
+    /// Drops expired requests, and returns those to forward now because `stream` lacks them.
+    pub fn poll(&mut self, stream: &Stream, now: Duration) -> Vec<WireRequest> {
         self.entries
             .retain(|_, entry| now < entry.received_at + LIFETIME);
         self.entries
@@ -116,14 +116,14 @@ impl EscalatedRequests {
                     .take_if(|time| now >= *time)
                     .map(|_| &entry.request)
             })
-            .filter(|request| !request.is_dominated_by(tip_table))
+            .filter(|request| !stream.is_proposed(request))
             .map(Request::to_wire)
             .collect()
     }
 
-    pub fn remove_decided(&mut self, table: &Table) {
+    pub fn remove_decided(&mut self, stream: &Stream) {
         self.entries
-            .retain(|_, entry| !entry.request.is_dominated_by(table));
+            .retain(|_, entry| !stream.is_decided(&entry.request));
     }
 
     pub fn get_oldest_arrival(&self) -> Option<Duration> {

@@ -14,6 +14,9 @@ use crate::interface::Refusal;
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 /// A request is escalated if it is undecided this long after it was forwarded in the current term.
 pub const ESCALATION_TIMEOUT: Duration = Duration::from_millis(500);
+/// A request that a proposal holds is escalated this much later: it is rarely censored, and an
+/// escalation adds load just when certificates are late.
+const PROPOSED_ESCALATION_DELAY: Duration = Duration::from_millis(250);
 /// A request that no proposal holds is forwarded again at this interval.
 const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(700);
 /// Requests that arrive within this interval share one message to the proposer.
@@ -160,14 +163,17 @@ impl Ingress {
         }
     }
 
-    /// Records that the table at `height` holds `batch`.
-    pub fn note_batch(&mut self, batch: &[Request], height: Height) {
+    /// Records that the table at `height` holds `batch`. Returns whether a request of this node is in it.
+    pub fn note_batch(&mut self, batch: &[Request], height: Height) -> bool {
+        let mut is_awaited = false;
         for request in batch {
             if let Some(entry) = self.entries.get_mut(&request.get_id()) {
                 entry.proposed_height = Some(height);
                 self.awaited_height.get_or_insert(height);
+                is_awaited = true;
             }
         }
+        is_awaited
     }
 
     /// Forgets the proposed heights, since the stream has been cleared.
@@ -205,9 +211,11 @@ impl Ingress {
     ) -> Vec<WireRequest> {
         let mut requests = Vec::new();
         for (id, entry) in &mut self.entries {
-            if entry
-                .escalate_at
-                .is_some_and(|time| now >= time + lag_allowance)
+            let delay = lag_allowance
+                + entry
+                    .proposed_height
+                    .map_or(Duration::ZERO, |_| PROPOSED_ESCALATION_DELAY);
+            if entry.escalate_at.is_some_and(|time| now >= time + delay)
                 && !escalated.is_recent(id, now)
             {
                 if !self.escalation_quota.try_take(&entry.request, now) {

@@ -11,9 +11,10 @@ use rand::{Rng, RngExt};
 use crate::interface::{Now, PeerStatus};
 use crate::message::LinkReport;
 
+/// Interval between heartbeats on a link that is down or unmeasured, and during an election.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
-/// A link is down after this long without an acknowledging heartbeat.
-pub(crate) const LINK_TIMEOUT: Duration = Duration::from_millis(2300);
+/// Otherwise a node skips intervals, so that it sends about this many heartbeats in each.
+const STEADY_HEARTBEAT_COUNT: usize = 24;
 /// On a link that is up, one heartbeat in this many asks for an immediate reply.
 const PROBE_PERIOD: u32 = 16;
 /// A link's round trip is the minimum of this many samples.
@@ -25,11 +26,21 @@ const BYPASS_TIMEOUT: Duration = Duration::from_millis(250);
 /// Each relayed message takes this many random paths, since a carrier may be faulty.
 const CARRIER_COUNT: usize = 2;
 
+fn get_steady_interval_count(node_count: usize) -> u32 {
+    node_count.div_ceil(STEADY_HEARTBEAT_COUNT) as u32
+}
+
+/// Returns how long the content of a heartbeat holds: long enough to lose the next one.
+fn get_heartbeat_lifetime(node_count: usize) -> Duration {
+    HEARTBEAT_INTERVAL * get_steady_interval_count(node_count) * 23 / 10
+}
+
 #[derive(Default)]
 struct Link {
     received_at: Option<Duration>,
     acknowledged_at: Duration,
     next_heartbeat_at: Duration,
+    interval_count: u32,
     /// Until then the peer is expected to send steadily, so silence means a cut.
     monitored_until: Duration,
     /// Unanswered probes: nonce and send time.
@@ -72,6 +83,7 @@ impl Links {
             .map(|peer| Link {
                 next_heartbeat_at: now
                     + HEARTBEAT_INTERVAL.mul_f64(phases[cluster.get_region(peer)]),
+                interval_count: (cluster.get_region(peer) + usize::from(node)) as u32,
                 ..Link::default()
             })
             .collect();
@@ -104,6 +116,18 @@ impl Links {
             .fold(direct, |set, peer| set | self.get_link(peer).reported_peers)
     }
 
+    /// Returns the peers heard from in the last half heartbeat interval. Around an election, that is every
+    /// honest peer with a working link.
+    pub fn get_active_peers(&self, now: Duration) -> NodeSet {
+        self.peers
+            .iter()
+            .filter(|peer| {
+                self.get_link(*peer)
+                    .has_received_within(HEARTBEAT_INTERVAL / 2, now)
+            })
+            .collect()
+    }
+
     pub fn note_message(&mut self, peer: NodeIndex, now: Duration) {
         self.links[usize::from(peer)].received_at = Some(now);
     }
@@ -118,16 +142,27 @@ impl Links {
     }
 
     /// Marks timed-out links as down, and returns the peers whose heartbeat is due.
-    pub fn poll(&mut self, now: Duration) -> NodeSet {
+    pub fn poll(&mut self, is_steady: bool, now: Duration) -> NodeSet {
+        let node_count = self.links.len();
         let mut due = NodeSet::default();
         for (peer, link) in (0..).zip(&mut self.links) {
-            if now >= link.acknowledged_at + LINK_TIMEOUT {
+            if now >= link.acknowledged_at + get_heartbeat_lifetime(node_count) {
                 self.peers.remove(peer);
             }
             // Whole intervals keep the peers' heartbeats spread out after a pause.
             while now >= link.next_heartbeat_at {
                 link.next_heartbeat_at += HEARTBEAT_INTERVAL;
-                due.insert(peer);
+                link.interval_count += 1;
+                let may_skip = is_steady
+                    && self.peers.contains(peer)
+                    && link.round_trips.len() == ROUND_TRIP_SAMPLE_COUNT;
+                if !may_skip
+                    || link
+                        .interval_count
+                        .is_multiple_of(get_steady_interval_count(node_count))
+                {
+                    due.insert(peer);
+                }
             }
         }
         due - NodeSet::from_node(self.node)
@@ -151,7 +186,10 @@ impl Links {
             push_sample(&mut link.probes, (nonce, now.monotonic));
         }
         LinkReport {
-            is_acknowledged: link.has_received_within(LINK_TIMEOUT, now.monotonic),
+            is_acknowledged: link.has_received_within(
+                get_heartbeat_lifetime(self.cluster.get_node_count()),
+                now.monotonic,
+            ),
             probe,
             echo,
             peers: self.peers,
@@ -190,10 +228,11 @@ impl Links {
     }
 
     /// Returns whether messages for `peer` should also take a path through another node.
-    pub fn needs_bypass(&self, peer: NodeIndex, now: Duration) -> bool {
+    pub fn needs_bypass(&self, peer: NodeIndex, lag_allowance: Duration, now: Duration) -> bool {
         let link = self.get_link(peer);
         !self.peers.contains(peer)
-            || (now < link.monitored_until && !link.has_received_within(BYPASS_TIMEOUT, now))
+            || (now < link.monitored_until
+                && !link.has_received_within(BYPASS_TIMEOUT + lag_allowance, now))
     }
 
     /// Chooses random peers that claim a link to `destination`.

@@ -35,7 +35,11 @@ pub enum Message {
         until: Height,
         held: Vec<Height>,
     },
-    Vote(Vote),
+    /// `is_awaited` asks the aggregator for the certificate at once: a client waits at the sender.
+    Vote {
+        vote: Vote,
+        is_awaited: bool,
+    },
     /// The sender's decided certificate, and pending requests that a proposed table lacks.
     Nack {
         certificate: Option<WireCertificate>,
@@ -176,11 +180,17 @@ impl Message {
                 | Self::Proposal(_)
                 | Self::KeepAlive { .. }
                 | Self::FetchProposals { .. }
-                | Self::Vote(_)
+                | Self::Vote { .. }
                 | Self::Nack { .. }
                 | Self::Partial(_)
         )
     }
+}
+
+/// Returns whether the header at `height` goes from the proposer straight to every node, and each
+/// vote straight back. All other proposals and their votes travel through the aggregators alone.
+pub fn is_direct_height(height: Height) -> bool {
+    height.sequence.is_multiple_of(2)
 }
 
 /// Takes requests from `requests` until they total [`REQUEST_BUNDLE_BYTES`].

@@ -101,7 +101,13 @@ impl Placement {
         self.next_evaluation_at = now + EVALUATION_INTERVAL;
         self.round_trips_ms = links.measure_round_trips_ms();
         self.update_delays(links);
-        let may_move = now >= entered_at + MIN_TERM_DURATION * (1 << self.moves.event_count);
+        // Just after a failure, the next random proposer is more likely to be faulty than usual.
+        let has_recent_failure = self
+            .failures
+            .iter()
+            .any(|failure| failure.event_count > 0 && now < failure.last_event_at + MIN_EXCLUSION);
+        let may_move = !has_recent_failure
+            && now >= entered_at + MIN_TERM_DURATION * (1 << self.moves.event_count);
         self.preferred_term = may_move
             .then(|| self.find_better_term(links, term, now))
             .flatten();

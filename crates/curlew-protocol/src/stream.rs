@@ -3,14 +3,19 @@
 //! A node never builds on the proposer's base. Its own decided table is at least that base, so the
 //! roots are equal exactly if the proposed table dominates the decided one.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 
 use curlew_table::Table;
-use curlew_types::{Adoption, Certificate, Change, Hash, Header, Height, Request, RequestId, View};
+use curlew_types::{
+    Adoption, Certificate, Change, Hash, Header, Height, Request, RequestId, View, WireRequest,
+};
 use indexmap::IndexMap;
 
 /// Upper bound on retained uncertified tables. A certificate for an older one needs a catch-up.
 const MAX_LINK_COUNT: usize = 256;
+
+/// The ids of between this many and twice this many decided requests are kept.
+const DECIDED_ID_COUNT: usize = 2048;
 
 /// `table` is the table with `base_root` joined with `requests`. Its root may differ from `header`'s.
 pub(crate) struct BuiltProposal<'a> {
@@ -34,6 +39,8 @@ pub(crate) struct Stream {
     /// The requests of all links, in link order.
     requests: IndexMap<RequestId, Request>,
     byte_count: usize,
+    /// The previous and the current generation of requests that the base is known to dominate.
+    decided_ids: [HashSet<RequestId>; 2],
 }
 
 impl Stream {
@@ -44,6 +51,7 @@ impl Stream {
             links: VecDeque::new(),
             requests: IndexMap::new(),
             byte_count: 0,
+            decided_ids: Default::default(),
         }
     }
 
@@ -70,6 +78,24 @@ impl Stream {
 
     pub fn get_requests(&self) -> &IndexMap<RequestId, Request> {
         &self.requests
+    }
+
+    fn is_recently_decided(&self, id: &RequestId) -> bool {
+        self.decided_ids.iter().any(|ids| ids.contains(id))
+    }
+
+    /// Returns whether the base dominates `request`. Copies of recent requests are common after a
+    /// delay, and are recognized by id instead of one lookup per update.
+    pub fn is_decided(&self, request: &WireRequest) -> bool {
+        self.is_recently_decided(&request.get_id()) || request.is_dominated_by(&self.base_table)
+    }
+
+    /// Returns whether the tip dominates `request`.
+    pub fn is_proposed(&self, request: &WireRequest) -> bool {
+        let id = request.get_id();
+        self.requests.contains_key(&id)
+            || self.is_recently_decided(&id)
+            || request.is_dominated_by(self.get_tip_table())
     }
 
     /// Returns the size of the uncertified requests.
@@ -148,7 +174,11 @@ impl Stream {
             return false;
         };
         self.links.drain(..=index);
-        for (_, request) in self.requests.drain(..request_count) {
+        for (id, request) in self.requests.drain(..request_count) {
+            if self.decided_ids[1].len() == DECIDED_ID_COUNT {
+                self.decided_ids[0] = std::mem::take(&mut self.decided_ids[1]);
+            }
+            self.decided_ids[1].insert(id);
             self.byte_count -= request.get_bytes().len();
         }
         true

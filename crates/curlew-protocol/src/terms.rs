@@ -6,7 +6,6 @@ use std::time::Duration;
 use curlew_types::{NodeIndex, NodeSet, TermCertificate, TermVote, combine_term_votes};
 
 use crate::interface::ReplicaConfig;
-use crate::links::LINK_TIMEOUT;
 
 /// A node complains after this long without any message from the proposer.
 pub const SILENCE_TIMEOUT: Duration = Duration::from_millis(300);
@@ -16,6 +15,8 @@ pub const PROGRESS_TIMEOUT: Duration = Duration::from_millis(600);
 pub const FRESH_CERTIFICATE_AGE: Duration = Duration::from_secs(2);
 const COMPLAINT_INTERVAL: Duration = Duration::from_millis(500);
 const COMPLAINT_LIFETIME: Duration = Duration::from_secs(1);
+/// A preference arrives in heartbeats, one per second.
+const PREFERENCE_LIFETIME: Duration = Duration::from_millis(2300);
 /// Each recent failed term adds an eighth to the timeouts, up to this count.
 const MAX_FAILED_TERM_COUNT: u32 = 64;
 /// A term has failed if its last certificate came less than this long after its entry.
@@ -169,6 +170,11 @@ impl Terms {
         self.timers.progress_at.is_some()
     }
 
+    /// Returns whether a proposer that took no part in its election has had time to announce itself.
+    pub fn is_first_message_due(&self, now: Duration) -> bool {
+        now >= self.timers.entered_at + self.scale_timeout(SILENCE_TIMEOUT / 2)
+    }
+
     pub fn is_proposer_silent(&self, now: Duration) -> bool {
         self.has_expired(self.timers.heard_at, SILENCE_TIMEOUT, now)
     }
@@ -224,7 +230,7 @@ impl Terms {
 
     /// Records that `node`, which is in the current term, prefers the region of `preferred_term`.
     pub fn add_preference(&mut self, node: NodeIndex, preferred_term: u64, now: Duration) {
-        self.add_supporter(node, preferred_term, now + LINK_TIMEOUT);
+        self.add_supporter(node, preferred_term, now + PREFERENCE_LIFETIME);
     }
 
     pub fn add_vote(&mut self, vote: TermVote) {

@@ -27,7 +27,7 @@ impl Attack for BadSignature {
             .signature
         };
         match &mut message {
-            Message::Vote(vote) => vote.signature = sign_other_header(context, vote.header),
+            Message::Vote { vote, .. } => vote.signature = sign_other_header(context, vote.header),
             Message::Partial(certificate) | Message::Certificate(certificate) => {
                 certificate.signature = sign_other_header(context, certificate.header);
             }

@@ -71,7 +71,10 @@ impl Attack for Equivocate {
             context.count_attack("unchecked_votes", 1);
             context.send_message(
                 NodeSet::from_node(from),
-                &Message::Vote(sign_vote(context, proposal.signed.header)),
+                &Message::Vote {
+                    vote: sign_vote(context, proposal.signed.header),
+                    is_awaited: true,
+                },
             );
         }
         context.deliver_message(from, &message);
@@ -87,13 +90,22 @@ impl Attack for Equivocate {
                 }
                 to -= second_side;
             }
-            Message::Vote(Vote { header, .. }) => {
+            Message::Vote {
+                vote: Vote { header, .. },
+                ..
+            } => {
                 let header = Header {
                     root: Hash(context.rng.random()),
                     ..*header
                 };
                 context.count_attack("conflicting_votes", 1);
-                context.send_message(to, &Message::Vote(sign_vote(context, header)));
+                context.send_message(
+                    to,
+                    &Message::Vote {
+                        vote: sign_vote(context, header),
+                        is_awaited: true,
+                    },
+                );
             }
             Message::Partial(partial) => {
                 context.count_attack("conflicting_partials", 1);

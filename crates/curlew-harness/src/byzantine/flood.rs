@@ -102,13 +102,16 @@ impl Flood {
             ),
             (
                 "unsolicited_votes",
-                Message::Vote(sign_vote(
-                    context,
-                    Header {
-                        height: future_height,
-                        ..header
-                    },
-                )),
+                Message::Vote {
+                    vote: sign_vote(
+                        context,
+                        Header {
+                            height: future_height,
+                            ..header
+                        },
+                    ),
+                    is_awaited: true,
+                },
             ),
             (
                 "fetches",

@@ -19,6 +19,10 @@ const COUNTS_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Runs a node that is honest until `write_attack_config` is called with the same `config_path`.
 pub fn run_faulty_node(config_path: PathBuf) -> Result<()> {
+    tracing_subscriber::fmt()
+        .with_writer(std::io::stderr)
+        .with_ansi(false)
+        .init();
     let config = NodeConfig::load(&config_path)?;
     let control = Arc::new(Control::default());
     let thread_control = control.clone();

@@ -59,7 +59,7 @@ impl Attack for Slow {
                 heartbeat.term_votes.clear();
                 Duration::ZERO
             }
-            Message::Vote(_) => VOTE_DELAY,
+            Message::Vote { .. } => VOTE_DELAY,
             Message::Proposal(proposal) if proposal.signed.proposer != context.config.node => {
                 VOTE_ALLOWANCE / 3
             }

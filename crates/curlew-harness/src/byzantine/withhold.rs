@@ -68,7 +68,7 @@ impl Attack for Withhold {
                 NodeSet::default()
             }
             // The proposer still gets the vote, so the honest aggregator appears to have lost it.
-            Message::Vote(_) => {
+            Message::Vote { .. } => {
                 honest & cluster.get_region_nodes(cluster.get_region(context.config.node))
             }
             Message::Complaint { .. }

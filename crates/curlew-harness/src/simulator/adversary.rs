@@ -78,7 +78,10 @@ pub fn build_unconditional_voter(
                     let vote = Vote::sign(proposal.signed.header, *node, &**signer);
                     vec![build_send(
                         proposal.signed.aggregators | NodeSet::from_node(proposal.signed.proposer),
-                        &Message::Vote(vote),
+                        &Message::Vote {
+                            vote,
+                            is_awaited: true,
+                        },
                     )]
                 }
                 Message::Complaint { term } => {
@@ -106,7 +109,7 @@ pub fn build_forger(
     Box::new(Reactor {
         replica: Replica::new(config.clone(), state, now),
         react: move |replica: &mut Replica, now, message| {
-            if !matches!(message, Message::Proposal(_) | Message::Vote(_))
+            if !matches!(message, Message::Proposal(_) | Message::Vote { .. })
                 || !rng.random_ratio(1, 30)
             {
                 return Vec::new();

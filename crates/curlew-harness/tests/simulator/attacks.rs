@@ -84,7 +84,7 @@ fn commit_in_time_when_proposer_releases_certificates_late() -> Result<()> {
         for delay_ms in (200..=max_delay_ms).step_by(200) {
             simulator.set_message_filter(move |_, _, message| match message {
                 Message::Partial(partial) if partial.header.height.term == term => None,
-                Message::Vote(vote) if vote.header.height.term == term => {
+                Message::Vote { vote, .. } if vote.header.height.term == term => {
                     Some(Duration::from_millis(delay_ms))
                 }
                 _ => Some(Duration::ZERO),

@@ -12,6 +12,9 @@ use parking_lot::Mutex;
 
 use super::{Error, Result, SnapshotProgress, SnapshotWriter, Storage, StorageStatistics};
 
+/// Added to the nice value of the snapshot thread, so that it yields to votes.
+const SNAPSHOT_NICE_INCREMENT: i32 = 9;
+
 /// Upper bound on records that wait for the disk: minutes of traffic. Beyond it the node stops.
 const MAX_QUEUED_RECORD_COUNT: usize = 16_384;
 
@@ -84,6 +87,7 @@ impl StorageThread {
             thread::Builder::new()
                 .name("snapshot".into())
                 .spawn(move || {
+                    crate::threads::lower_thread_priority(SNAPSHOT_NICE_INCREMENT);
                     while let Some(result) = write_next_snapshot(&snapshot_shared, &writers)
                         && result_sender.send(result).is_ok()
                     {}

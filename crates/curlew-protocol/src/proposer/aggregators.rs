@@ -9,6 +9,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 
 use crate::links::Links;
+use crate::message::is_direct_height;
 
 /// A vote is on time if it arrives within the region's round trip plus this allowance.
 pub const VOTE_ALLOWANCE: Duration = Duration::from_millis(80);
@@ -90,7 +91,8 @@ impl Aggregators {
                 .as_mut()
                 .is_none_or(|assignment| self.evaluate_assignment(assignment, members, now))
             {
-                let best = self.choose_aggregator(candidates, now, rng);
+                let best =
+                    self.choose_aggregator(candidates, links.get_active_peers(now), now, rng);
                 if best != current.as_ref().map(|assignment| assignment.aggregator) {
                     current = best.map(|aggregator| Assignment {
                         aggregator,
@@ -101,12 +103,14 @@ impl Aggregators {
             if let Some(assignment) = &mut current {
                 let deadline =
                     now + links.estimate_round_trip(assignment.aggregator) + VOTE_ALLOWANCE;
-                assignment.samples.push_back(Sample {
-                    height,
-                    deadline,
-                    voters: NodeSet::default(),
-                    aggregated: NodeSet::default(),
-                });
+                assignment
+                    .samples
+                    .extend(is_direct_height(height).then_some(Sample {
+                        height,
+                        deadline,
+                        voters: NodeSet::default(),
+                        aggregated: NodeSet::default(),
+                    }));
                 aggregators.insert(assignment.aggregator);
             }
             self.assignments[region] = current;
@@ -152,11 +156,12 @@ impl Aggregators {
         score + 0.5 < voter_count.max(1) as f32
     }
 
-    /// Prefers voters, then untried nodes, then the best score. The proposer, which is busier than
+    /// Prefers voters, then active peers, then untried nodes, then the best score. The proposer, which is busier than
     /// the others, loses ties.
     fn choose_aggregator(
         &self,
         candidates: NodeSet,
+        active: NodeSet,
         now: Duration,
         rng: &mut impl Rng,
     ) -> Option<NodeIndex> {
@@ -168,6 +173,7 @@ impl Aggregators {
                 .filter(|(_, time)| now < *time + SCORE_LIFETIME);
             (
                 self.is_voter(*node, now),
+                active.contains(*node) || *node == self.proposer,
                 score.map_or(u32::MAX, |(score, _)| score.round() as u32),
                 *node != self.proposer,
             )

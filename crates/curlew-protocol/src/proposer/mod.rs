@@ -15,10 +15,10 @@ use self::aggregators::Aggregators;
 use self::pacing::Pacing;
 use self::queue::{FairQueue, get_request_cost};
 use crate::interface::ReplicaConfig;
-use crate::message::REQUEST_BUNDLE_BYTES;
+use crate::message::{REQUEST_BUNDLE_BYTES, is_direct_height};
 
 /// The proposer sends every node something at least this often.
-pub const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(100);
+pub const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(140);
 /// Boot records are proposed together at this interval. A faulty node can sign any number of them,
 /// and each costs every node a verification.
 const BOOT_RECORD_INTERVAL: Duration = Duration::from_millis(150);
@@ -172,10 +172,16 @@ impl Proposer {
             })
     }
 
-    /// Returns the height for a proposal of `batch`.
+    /// Returns the height for a proposal of `batch`: a direct one if it can replace the next keep-alive.
     pub fn allocate_height(&mut self, batch: &[WireRequest], now: Duration) -> Height {
+        let is_direct = now + self.pacing.get_tick() * 2 >= self.keep_alive_at;
         self.height.sequence += 1;
-        self.keep_alive_at = now + KEEP_ALIVE_INTERVAL;
+        if is_direct_height(self.height) != is_direct {
+            self.height.sequence += 1;
+        }
+        if is_direct {
+            self.keep_alive_at = now + KEEP_ALIVE_INTERVAL;
+        }
         self.pacing
             .note_proposal(self.height, batch.iter().map(get_request_cost).sum(), now);
         self.height

@@ -20,15 +20,17 @@ const BASE_LATENCY_INTERVAL: Duration = Duration::from_secs(5);
 /// Upper bound on the base latency, so that lasting overload cannot raise it into the timeouts.
 const MAX_BASE_LATENCY: Duration = Duration::from_millis(300);
 /// Bounds of the window, in the unit of `get_request_cost`.
-const MIN_WINDOW: usize = 16_000;
-const INITIAL_WINDOW: usize = 64_000;
+const MIN_WINDOW: usize = 4_000;
+const INITIAL_WINDOW: usize = 32_000;
 const MAX_WINDOW: usize = 400_000;
+/// The window also closes while the uncertified proposals span this long, which acts before it can shrink.
+const MAX_UNCERTIFIED_SPAN: Duration = Duration::from_millis(600);
 /// One batch takes at most this fraction of the window.
-const BATCHES_PER_WINDOW: usize = 16;
+const BATCHES_PER_WINDOW: usize = 8;
 
 /// Returns the shortest interval between proposals. Each one costs every node a signature and an fsync.
 pub fn get_min_tick(node_count: usize) -> Duration {
-    Duration::from_micros(125 * node_count as u64).max(Duration::from_millis(5))
+    Duration::from_micros(280 * node_count as u64).max(Duration::from_millis(5))
 }
 
 struct Uncertified {
@@ -76,8 +78,18 @@ impl Pacing {
         })
     }
 
+    pub fn get_tick(&self) -> Duration {
+        self.tick
+    }
+
     pub fn is_window_open(&self) -> bool {
+        let span = self
+            .uncertified
+            .front()
+            .zip(self.proposed_at)
+            .map_or(Duration::ZERO, |(oldest, newest)| newest - oldest.sent_at);
         self.uncertified_cost < self.window
+            && (span < MAX_UNCERTIFIED_SPAN || self.uncertified_cost < MIN_WINDOW / 4)
     }
 
     pub fn get_max_batch_cost(&self) -> usize {

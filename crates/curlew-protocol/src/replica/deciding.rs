@@ -21,8 +21,16 @@ const STREAM_TIMEOUT: Duration = Duration::from_millis(300);
 /// A node whose stream advances asks for a certified table once it is this far behind.
 const MAX_STREAM_LAG: Duration = Duration::from_secs(1);
 
+/// A stream whose last proposal is younger than this is expected to bring another soon.
+const BUSY_STREAM_INTERVAL: Duration = Duration::from_millis(40);
+
 impl Replica {
-    pub(super) fn handle_vote(&mut self, sender: NodeIndex, vote: Vote) -> Result<(), Misbehavior> {
+    pub(super) fn handle_vote(
+        &mut self,
+        sender: NodeIndex,
+        vote: Vote,
+        is_awaited: bool,
+    ) -> Result<(), Misbehavior> {
         let now = self.now.monotonic;
         check_author(vote.node, sender)?;
         if let Some(proposer) = &mut self.proposer {
@@ -31,7 +39,7 @@ impl Replica {
                 .note_vote(sender, vote.header.height, now);
         }
         if self.proposer.is_some() || self.get_region_members(self.config.node).contains(sender) {
-            self.aggregation.add_vote(vote, now);
+            self.aggregation.add_vote(vote, is_awaited, now);
             self.handle_aggregation_outputs();
         }
         Ok(())
@@ -149,8 +157,15 @@ impl Replica {
             return;
         }
         if is_aggregator {
+            // The other nodes find the certificate in the next proposal that this node passes on.
+            let is_proposal_expected = now < self.voting.built_at + BUSY_STREAM_INTERVAL;
+            let recipients = if is_proposal_expected {
+                self.aggregation.get_waiters(height)
+            } else {
+                self.get_other_nodes()
+            };
             self.outbox.multicast(
-                self.get_region_peers(),
+                recipients & self.get_region_peers(),
                 Message::Certificate(certificate.to_wire()),
             );
         }
@@ -232,7 +247,7 @@ impl Replica {
         }
         self.voting.has_backlog = self.proposals.find_next(&self.stream).is_some();
         self.complete_requests(&view, is_from_stream);
-        self.escalated.remove_decided(view.get_table());
+        self.escalated.remove_decided(&self.stream);
     }
 
     pub(super) fn poll_certificates(&mut self) {
@@ -241,10 +256,11 @@ impl Replica {
         let newest_height = self.certificates.get_newest_height();
         self.aggregation.remove_finished(newest_height, now);
         if let Some(&(_, behind_since)) = self.certificates.iter_unadopted().last() {
+            let lag_allowance = self.terms.get_lag_allowance();
             let is_outside_stream = !self.voting.has_backlog
                 && (newest_height <= self.stream.get_tip_height()
-                    || now >= self.voting.built_at + STREAM_TIMEOUT);
-            if is_outside_stream || now >= behind_since + MAX_STREAM_LAG {
+                    || now >= self.voting.built_at + STREAM_TIMEOUT + lag_allowance);
+            if is_outside_stream || now >= behind_since + MAX_STREAM_LAG + lag_allowance {
                 self.catch_up.request_height(newest_height);
             }
         }

@@ -27,7 +27,10 @@ impl Replica {
             Some("the proposer has sent conflicting or invalid messages")
         } else if self.terms.is_proposer_silent(now) {
             Some("the proposer is silent")
-        } else if !self.terms.has_heard_proposer() && !self.links.get_reachable().contains(proposer)
+        } else if !self.terms.has_heard_proposer()
+            && (!self.links.get_reachable().contains(proposer)
+                || (self.terms.is_first_message_due(now)
+                    && !self.links.get_active_peers(now).contains(proposer)))
         {
             Some("the proposer is unreachable")
         } else if self.terms.is_stalled(now) {

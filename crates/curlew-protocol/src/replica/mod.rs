@@ -169,6 +169,10 @@ impl Replica {
 
     fn handle_timer(&mut self) {
         let now = self.now.monotonic;
+        // First, so that the role changes only for adoptions that earlier events gave to the log.
+        if now >= self.next_poll_at {
+            self.poll_startup();
+        }
         self.aggregation.publish_due_partials(now);
         self.handle_aggregation_outputs();
         self.advance_stream();
@@ -176,7 +180,7 @@ impl Replica {
             self.terms.note_timer_lateness(now - self.next_poll_at);
             self.next_poll_at = now + POLL_INTERVAL;
             self.poll_certificates();
-            self.poll_startup();
+
             self.poll_stream();
             self.poll_requests();
             self.poll_links();

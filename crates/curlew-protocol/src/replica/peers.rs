@@ -82,7 +82,7 @@ impl Replica {
             Message::FetchProposals { after, until, held } => {
                 self.serve_proposals(source, after, until, &held)?
             }
-            Message::Vote(vote) => self.handle_vote(sender, vote)?,
+            Message::Vote { vote, is_awaited } => self.handle_vote(sender, vote, is_awaited)?,
             Message::Nack {
                 certificate,
                 requests,
@@ -160,7 +160,9 @@ impl Replica {
             return;
         }
         for peer in peers.iter().filter(|peer| {
-            self.links.needs_bypass(*peer, now) && !self.peer_quotas.is_banned(*peer, now)
+            self.links
+                .needs_bypass(*peer, self.terms.get_lag_allowance(), now)
+                && !self.peer_quotas.is_banned(*peer, now)
         }) {
             let carriers = self.links.choose_carriers(peer, &mut self.rng);
             if !carriers.is_empty() {
@@ -196,7 +198,9 @@ impl Replica {
             self.terms.get_entry_time(),
             now,
         );
-        for peer in self.links.poll(now).iter() {
+        let is_steady =
+            self.find_complaint().is_none() && self.placement.get_preferred_term().is_none();
+        for peer in self.links.poll(is_steady, now).iter() {
             self.send_heartbeat(peer, None);
         }
     }

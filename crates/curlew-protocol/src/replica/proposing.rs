@@ -9,7 +9,7 @@ use super::Replica;
 use super::misbehavior::Misbehavior;
 use super::peers::Source;
 use crate::interface::Role;
-use crate::message::{Message, count_request_bytes};
+use crate::message::{Message, count_request_bytes, is_direct_height};
 use crate::proposer::{Class, Proposer};
 
 /// A batch up to this size fits in the header's packet, and goes to every node directly.
@@ -30,7 +30,7 @@ impl Replica {
         };
         let (mut redundant_bytes, mut boot_authors) = (0, NodeSet::default());
         for request in requests {
-            if request.is_dominated_by(self.stream.get_tip_table()) {
+            if self.stream.is_proposed(&request) {
                 redundant_bytes += request.get_bytes().len();
             } else if let Author::Node(author) = request.get_author() {
                 redundant_bytes += BOOT_REQUEST_COST_BYTES;
@@ -129,14 +129,17 @@ impl Replica {
         );
 
         let others = self.get_other_nodes();
-        let is_inline = count_request_bytes(&batch) <= INLINE_BATCH_BYTES;
+        let is_direct = is_direct_height(height);
+        let is_inline = is_direct && count_request_bytes(&batch) <= INLINE_BATCH_BYTES;
         let batch_recipients = if is_inline {
             others
         } else {
             others & (aggregators | proposer.aggregators.get_direct_nodes(now))
         };
         self.send_proposal(batch_recipients, &signed, Some(batch.clone()));
-        self.send_proposal(others - batch_recipients, &signed, None);
+        if is_direct {
+            self.send_proposal(others - batch_recipients, &signed, None);
+        }
         self.counters.proposal_count += 1;
 
         self.store_proposal(&signed, Some(batch));

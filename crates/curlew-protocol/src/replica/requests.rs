@@ -14,7 +14,7 @@ impl Replica {
     pub(super) fn submit_request(&mut self, request: Request, escalate: bool) {
         let request_id = request.get_id();
         if let Some(view) = self.acceptor.get_decided().get_view()
-            && request.is_dominated_by(view.get_table())
+            && self.stream.is_decided(&request)
         {
             self.send_receipt(request_id, view.clone());
         } else if let Err(refusal) = self.check_admission(&request) {
@@ -137,7 +137,7 @@ impl Replica {
                     .multicast(self.cluster.get_all_nodes(), Message::Escalation(requests));
             }
         }
-        let requests = self.escalated.poll(self.stream.get_tip_table(), now);
+        let requests = self.escalated.poll(&self.stream, now);
         self.forward_requests(requests, true);
     }
 
@@ -158,9 +158,9 @@ impl Replica {
         requests: Vec<WireRequest>,
     ) -> Result<(), Misbehavior> {
         let now = self.now.monotonic;
-        let table = self.acceptor.get_decided().get_table();
+
         let (admitted, redundant): (Vec<_>, Vec<_>) = requests.into_iter().partition(|request| {
-            self.escalated.admit_request(sender, request, now) && !request.is_dominated_by(table)
+            self.escalated.admit_request(sender, request, now) && !self.stream.is_decided(request)
         });
         self.charge_peer(sender, count_request_bytes(&redundant));
         for request in self.verify_new_requests(admitted)? {

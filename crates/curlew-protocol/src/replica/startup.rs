@@ -10,14 +10,17 @@ use crate::fence::Step;
 use crate::interface::{Action, Role};
 use crate::outbox::Effect;
 
-/// A node with an intact disk serves its own view if it has not caught up after this long.
+/// A node with an intact disk serves its own view after this long without catch-up progress.
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same timeout once a newer view has begun to arrive.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
 /// A cold start waits this long for the table of a newer certificate to begin arriving.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct Startup {
-    started_at: Duration,
+    read_deadline: Duration,
     has_published: bool,
+    has_reported_misuse: bool,
     /// The catch-up's byte count at the previous poll.
     received_bytes: u64,
 }
@@ -25,8 +28,9 @@ pub(super) struct Startup {
 impl Startup {
     pub fn new(now: Duration) -> Self {
         Self {
-            started_at: now,
+            read_deadline: now + READ_TIMEOUT,
             has_published: false,
+            has_reported_misuse: false,
             received_bytes: 0,
         }
     }
@@ -68,6 +72,11 @@ impl Replica {
             .map_or(0, |progress| progress.received_bytes);
         if std::mem::replace(&mut self.startup.received_bytes, received_bytes) < received_bytes {
             self.fence.postpone_cold_start(now);
+            self.startup.read_deadline = now + TRANSFER_TIMEOUT;
+        }
+        // While fresh certificates arrive, a quorum holds a newer view, however slowly it is delivered.
+        if self.terms.has_progressed() && !self.terms.is_stalled(now) {
+            self.startup.read_deadline = self.startup.read_deadline.max(now + TRANSFER_TIMEOUT);
         }
         let awaited_since = self
             .certificates
@@ -86,7 +95,7 @@ impl Replica {
             Role::Lost => false,
             Role::Fenced => {
                 (has_quorum_answered && awaited_since.is_none())
-                    || now >= self.startup.started_at + READ_TIMEOUT
+                    || now >= self.startup.read_deadline
             }
             Role::Voting => true,
         };
@@ -129,7 +138,14 @@ impl Replica {
                     self.outbox.persist_record(LogRecord::Lost(false));
                 }
             }
-            Some(Step::Submit(_)) | None => {}
+            Some(Step::Submit(record)) => {
+                if decided_record.is_some_and(|decided| decided.height > record.height)
+                    && !std::mem::replace(&mut self.startup.has_reported_misuse, true)
+                {
+                    tracing::error!(?decided_record, %newest_height, "this node's key signed a boot record above every certificate, so it cannot pass the fence: replace its keys");
+                }
+            }
+            None => {}
         }
     }
 }

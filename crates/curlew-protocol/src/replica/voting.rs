@@ -12,7 +12,7 @@ use super::misbehavior::{Misbehavior, check_author};
 use super::peers::Source;
 use crate::acceptor::Rejection;
 use crate::interface::{MAX_MESSAGE_BYTES, Role};
-use crate::message::{Message, Proposal, count_request_bytes};
+use crate::message::{Message, Proposal, count_request_bytes, is_direct_height};
 use crate::proposal_store::MAX_PROPOSAL_COUNT;
 use crate::proposer::pacing::get_min_tick;
 use crate::token_bucket::TokenBucket;
@@ -269,7 +269,7 @@ impl Replica {
         if signed.parent != self.stream.get_tip_height() {
             self.clear_stream();
         }
-        batch.retain(|request| !request.is_dominated_by(self.stream.get_tip_table()));
+        batch.retain(|request| !self.stream.is_proposed(request));
         match self.verify_new_requests(batch) {
             Ok(requests) => {
                 self.stream.append_batch(&requests, |_| signed.header);
@@ -287,7 +287,7 @@ impl Replica {
     pub(super) fn finish_link(&mut self, signed: &SignedProposal, requests: &[Request]) {
         let header = signed.header;
         self.voting.built_at = self.now.monotonic;
-        self.ingress.note_batch(requests, header.height);
+        let is_awaited = self.ingress.note_batch(requests, header.height);
         if header.height <= self.certificates.get_newest_height() {
             self.adopt_from_stream();
         } else if self.fence.get_role() == Role::Voting
@@ -295,11 +295,11 @@ impl Replica {
             && header.height.term == self.terms.get_term()
             && header.timestamp_us <= self.now.unix_us.saturating_add(MAX_CLOCK_LEAD_US)
         {
-            self.vote_for_tip(signed);
+            self.vote_for_tip(signed, is_awaited);
         }
     }
 
-    fn vote_for_tip(&mut self, signed: &SignedProposal) {
+    fn vote_for_tip(&mut self, signed: &SignedProposal, is_awaited: bool) {
         let Some(tip) = self.stream.get_tip() else {
             return;
         };
@@ -307,11 +307,11 @@ impl Replica {
         match self.acceptor.handle_proposal(&tip, &self.config) {
             Ok(vote) => {
                 self.counters.vote_count += 1;
-                let aggregator = signed.aggregators & self.get_region_members(self.config.node);
-                vote.send_after_sync(
-                    aggregator | NodeSet::from_node(signed.proposer),
-                    &mut self.outbox,
-                );
+                let mut recipients = signed.aggregators & self.get_region_members(self.config.node);
+                if is_direct_height(signed.header.height) || recipients.is_empty() {
+                    recipients.insert(signed.proposer);
+                }
+                vote.send_after_sync(recipients, is_awaited, &mut self.outbox);
             }
             Err(Rejection::NotSuperset(requests))
                 if (term, now)
@@ -357,6 +357,8 @@ impl Replica {
             return;
         }
         let after = self.stream.get_tip_height();
+        let lag_allowance = self.terms.get_lag_allowance();
+        let region_timeout = REGION_FETCH_TIMEOUT + lag_allowance;
         let build_fetch = |until| Message::FetchProposals {
             after,
             until,
@@ -364,25 +366,25 @@ impl Replica {
         };
 
         if now >= self.voting.next_region_fetch_at
-            && let Some(until) =
-                self.proposals
-                    .find_stalled_height(after, REGION_FETCH_TIMEOUT, now)
+            && let Some(until) = self
+                .proposals
+                .find_stalled_height(after, region_timeout, now)
             && let Some(peer) = (self.get_region_peers() & self.links.get_peers())
                 .iter()
                 .choose(&mut self.rng)
         {
-            self.voting.next_region_fetch_at = now + REGION_FETCH_TIMEOUT;
+            self.voting.next_region_fetch_at = now + region_timeout;
             self.outbox.send(peer, build_fetch(until));
         }
 
-        let is_bypassed = self.links.needs_bypass(proposer, now);
+        let is_bypassed = self.links.needs_bypass(proposer, lag_allowance, now);
         let is_stalled = self
             .proposals
-            .find_stalled_height(after, REGION_FETCH_TIMEOUT, now)
+            .find_stalled_height(after, region_timeout, now)
             .is_some();
         if now >= self.voting.next_proposer_fetch_at && (is_stalled || is_bypassed) {
             // The transport repairs a lost packet in little more than one round trip.
-            let timeout = self.links.estimate_round_trip(proposer) * 5 / 4 + REGION_FETCH_TIMEOUT;
+            let timeout = self.links.estimate_round_trip(proposer) * 5 / 4 + region_timeout;
             // An empty fetch around a cut link tells the proposer to answer on such a path.
             if let Some(until) = self
                 .proposals

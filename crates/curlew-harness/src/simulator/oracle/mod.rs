@@ -322,7 +322,7 @@ impl Oracle {
         let (signed, requests) = match Message::decode(bytes)
             .context("an honest node sent an undecodable message")?
         {
-            Message::Vote(vote) => (Some(vote.to_partial()), Vec::new()),
+            Message::Vote { vote, .. } => (Some(vote.to_partial()), Vec::new()),
             Message::Partial(signed) | Message::Certificate(signed) => (Some(signed), Vec::new()),
             Message::Heartbeat(heartbeat) => (heartbeat.certificate, Vec::new()),
             Message::Proposal(proposal) => {

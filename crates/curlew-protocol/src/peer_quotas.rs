@@ -1,23 +1,29 @@
 //! Limits the useless work that one peer can cause, and bans peers that send invalid messages.
+//!
+//! Every message and every redundant byte is charged to its sender. The steady allowance is small.
+//! A peer whose role makes it send more, such as a voter to its aggregator, is credited per proposal.
 
 use std::time::Duration;
 
-use curlew_types::NodeIndex;
+use curlew_types::{NodeIndex, NodeSet};
 
 use crate::token_bucket::TokenBucket;
 
-/// Redundant bytes that a peer may send. An honest peer sends some around each term change.
-const REDUNDANT_BYTES_PER_SECOND: usize = 512 << 10;
-const REDUNDANT_BURST_BYTES: usize = 32 << 20;
-/// Every message is charged this much, which limits a peer to about 4,000 messages per second.
-pub(crate) const MESSAGE_COST_BYTES: usize = 128;
-/// A peer's first ban. Each further one lasts twice as long, up to `MAX_BAN_DURATION`.
+/// The steady allowance of all peers together.
+const TOTAL_BYTES_PER_SECOND: usize = 4 << 20;
+/// The burst allowance of all peers together, and its minimum per peer. Around a term change, an
+/// honest peer sends the new proposer many requests that it already has.
+const TOTAL_BURST_BYTES: usize = 512 << 20;
+const MIN_BURST_BYTES: usize = 6 << 20;
+/// Every message is charged this much.
+pub(crate) const MESSAGE_COST_BYTES: usize = 256;
+/// A peer's first ban. Each further one lasts four times as long, up to `MAX_BAN_DURATION`.
 const MIN_BAN_DURATION: Duration = Duration::from_secs(10);
 const MAX_BAN_DURATION: Duration = Duration::from_secs(600);
 
 #[derive(Clone)]
 struct PeerQuota {
-    redundant_bytes: TokenBucket,
+    bucket: TokenBucket,
     banned_until: Duration,
     next_ban_duration: Duration,
 }
@@ -27,30 +33,42 @@ pub(crate) struct PeerQuotas(Vec<PeerQuota>);
 impl PeerQuotas {
     pub fn new(node_count: usize) -> Self {
         let quota = PeerQuota {
-            redundant_bytes: TokenBucket::new(REDUNDANT_BYTES_PER_SECOND, REDUNDANT_BURST_BYTES),
+            bucket: TokenBucket::new(
+                TOTAL_BYTES_PER_SECOND / node_count,
+                MIN_BURST_BYTES.max(TOTAL_BURST_BYTES / node_count),
+            ),
             banned_until: Duration::ZERO,
             next_ban_duration: MIN_BAN_DURATION,
         };
         Self(vec![quota; node_count])
     }
 
-    /// Charges `byte_count` to `peer`. Returns `false` if its quota is exhausted.
+    /// Charges `byte_count` to `peer`. Returns `false` if that exhausts its quota.
     pub fn try_charge(&mut self, peer: NodeIndex, byte_count: usize, now: Duration) -> bool {
-        self.0[usize::from(peer)]
-            .redundant_bytes
-            .try_take(byte_count, now)
+        let bucket = &mut self.0[usize::from(peer)].bucket;
+        bucket.try_take(byte_count, now) && bucket.try_take(0, now)
+    }
+
+    /// Lets each of `peers` send `message_count` more messages.
+    pub fn credit_messages(&mut self, peers: NodeSet, message_count: usize) {
+        for peer in peers.iter() {
+            self.0[usize::from(peer)]
+                .bucket
+                .add_tokens(message_count * MESSAGE_COST_BYTES);
+        }
     }
 
     pub fn is_banned(&self, peer: NodeIndex, now: Duration) -> bool {
         now < self.0[usize::from(peer)].banned_until
     }
 
-    /// Bans `peer` and returns the duration.
+    /// Bans `peer`, at least until its quota is positive again, and returns the duration.
     pub fn ban_peer(&mut self, peer: NodeIndex, now: Duration) -> Duration {
         let quota = &mut self.0[usize::from(peer)];
-        let duration = quota.next_ban_duration;
+        let duration =
+            MAX_BAN_DURATION.min(quota.next_ban_duration + quota.bucket.get_repayment_time());
         quota.banned_until = now + duration;
-        quota.next_ban_duration = MAX_BAN_DURATION.min(duration * 2);
+        quota.next_ban_duration = duration * 4;
         duration
     }
 }

@@ -23,6 +23,15 @@ impl TokenBucket {
         }
     }
 
+    pub fn add_tokens(&mut self, token_count: usize) {
+        self.balance = self.capacity.min(self.balance + token_count as f64);
+    }
+
+    /// Returns how long after its last update a negative balance reaches zero.
+    pub fn get_repayment_time(&self) -> Duration {
+        Duration::from_secs_f64((-self.balance).max(0.0) / self.tokens_per_second)
+    }
+
     /// Subtracts `token_count` and returns `true`, unless the bucket is exhausted.
     pub fn try_take(&mut self, token_count: usize, now: Duration) -> bool {
         let elapsed = now.saturating_sub(self.updated_at);

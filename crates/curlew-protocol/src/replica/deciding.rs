@@ -288,15 +288,20 @@ impl Replica {
                     to,
                     message,
                     is_bulk,
-                } => self.outbox.push_action(Action::Send {
-                    to: NodeSet::from_node(to),
-                    priority: if is_bulk {
-                        Priority::Bulk
-                    } else {
-                        Priority::Stream
-                    },
-                    bytes: Message::CatchUp(Box::new(message)).encode(),
-                }),
+                } => {
+                    if matches!(message, catch_up::Message::Request(_)) {
+                        self.peer_quotas.credit_messages(NodeSet::from_node(to), 2);
+                    }
+                    self.outbox.push_action(Action::Send {
+                        to: NodeSet::from_node(to),
+                        priority: if is_bulk {
+                            Priority::Bulk
+                        } else {
+                            Priority::Stream
+                        },
+                        bytes: Message::CatchUp(Box::new(message)).encode(),
+                    });
+                }
                 catch_up::Output::RunJob(job) => self.outbox.push_action(Action::RunJob(job)),
                 catch_up::Output::Adopt(adoption) => self.adopt_view(adoption),
                 catch_up::Output::Misbehaved { peer, reason } => {

@@ -119,6 +119,9 @@ impl Replica {
             message: Message::TermCertificate(certificate.to_wire()),
         });
         self.outbox.push_after_sync(Effect::TermSynced(term));
+        if self.terms.get_proposer() == Some(self.config.node) {
+            self.proposer_until = Some(now);
+        }
         self.terms.enter_term(certificate, now);
 
         self.proposer =

@@ -70,6 +70,8 @@ pub struct Replica {
     proposer: Option<Proposer>,
     /// The highest term whose entry since the start is durable.
     synced_term: u64,
+    /// When this node last left a term of which it was the proposer.
+    proposer_until: Option<Duration>,
     terms: Terms,
     placement: Placement,
 
@@ -114,6 +116,7 @@ impl Replica {
             escalated: EscalatedRequests::new(node_count),
             proposer: None,
             synced_term: 0,
+            proposer_until: None,
             terms: Terms::new(config.clone(), state.term_certificate, now.monotonic),
             placement: Placement::new(cluster.clone(), node),
             links: Links::new(cluster.clone(), node, now.monotonic, &mut rng),

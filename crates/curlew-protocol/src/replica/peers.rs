@@ -9,8 +9,8 @@ use crate::message::{Envelope, Heartbeat, Message};
 use crate::peer_quotas::MESSAGE_COST_BYTES;
 use crate::proposer::Class;
 
-/// Extra quota charged for a heartbeat, which limits a peer to about 15 per second.
-const HEARTBEAT_COST_BYTES: usize = 32 << 10;
+/// Extra quota charged for a heartbeat.
+const HEARTBEAT_COST_BYTES: usize = 2 << 10;
 /// A carrier and a destination charge this fraction of an envelope's size to the peer that sent it.
 const RELAY_COST_DIVISOR: usize = 16;
 

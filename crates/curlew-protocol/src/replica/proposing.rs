@@ -1,5 +1,7 @@
 //! Builds and sends proposals while this node is the proposer.
 
+use std::time::Duration;
+
 use curlew_types::{
     Author, Header, NodeIndex, NodeSet, Request, SignedProposal, WireRequest, compute_batch_hash,
     verify_request,
@@ -14,8 +16,12 @@ use crate::proposer::{Class, Proposer};
 
 /// A batch up to this size fits in the header's packet, and goes to every node directly.
 const INLINE_BATCH_BYTES: usize = 400;
-/// Quota charged for a boot request, which limits a peer to about 100 per second.
-const BOOT_REQUEST_COST_BYTES: usize = 4 << 10;
+/// Quota charged for a boot request.
+const BOOT_REQUEST_COST_BYTES: usize = 2 << 10;
+/// Honest nodes send requests only to a proposer. Requests for a node that has not been one for
+/// `FORMER_PROPOSER_TIMEOUT` are charged this many times their size.
+const MISDIRECTED_COST_FACTOR: usize = 128;
+const FORMER_PROPOSER_TIMEOUT: Duration = Duration::from_secs(3600);
 
 impl Replica {
     pub(super) fn enqueue_requests(
@@ -25,7 +31,19 @@ impl Replica {
         class: Class,
     ) -> Result<(), Misbehavior> {
         let Some(proposer) = &mut self.proposer else {
-            self.charge_redundant_bytes(source, count_request_bytes(&requests));
+            let was_proposer = self
+                .proposer_until
+                .is_some_and(|time| self.now.monotonic < time + FORMER_PROPOSER_TIMEOUT);
+            // Until it has passed the fence, a node does not know which terms it has had.
+            let is_plausible = was_proposer
+                || self.terms.get_proposer() == Some(self.config.node)
+                || self.fence.get_role() != Role::Voting;
+            let factor = if is_plausible {
+                1
+            } else {
+                MISDIRECTED_COST_FACTOR
+            };
+            self.charge_redundant_bytes(source, count_request_bytes(&requests) * factor);
             return Ok(());
         };
         let (mut redundant_bytes, mut boot_authors) = (0, NodeSet::default());
@@ -40,6 +58,8 @@ impl Replica {
                     boot_authors.insert(author);
                 }
             } else {
+                self.peer_quotas
+                    .credit_messages(NodeSet::from_node(source.peer), 1);
                 proposer.enqueue_request(source.origin, request, class, self.now.monotonic);
             }
         }

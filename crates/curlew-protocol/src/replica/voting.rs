@@ -34,8 +34,10 @@ const MAX_UNSYNCED_RECORD_COUNT: u64 = 128;
 /// A stored proposal that cannot be built after this long is fetched from a region peer.
 const REGION_FETCH_TIMEOUT: Duration = Duration::from_millis(50);
 
-/// Quota charged for a fetch, which limits a peer to about 60 per second.
-const FETCH_COST_BYTES: usize = 8 << 10;
+/// Quota charged for a fetch.
+const FETCH_COST_BYTES: usize = 512;
+/// Messages that a node with a role in a proposal may send for it: copies, a vote, partial certificates, a certificate.
+const MESSAGES_PER_PROPOSAL: usize = 6;
 
 pub(super) struct Voting {
     /// More stored proposals can be built at once.
@@ -207,6 +209,14 @@ impl Replica {
             self.aggregation
                 .start_aggregating(signed.header, recipients, now);
         }
+        let mut senders = signed.aggregators | NodeSet::from_node(signed.proposer);
+        if signed.proposer == self.config.node && is_direct_height(signed.header.height) {
+            senders = self.cluster.get_all_nodes();
+        } else if signed.aggregators.contains(self.config.node) {
+            senders |= self.get_region_peers();
+        }
+        self.peer_quotas
+            .credit_messages(senders, MESSAGES_PER_PROPOSAL);
         self.proposals.insert(signed.clone(), batch, now);
     }
 

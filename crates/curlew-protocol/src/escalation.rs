@@ -11,7 +11,7 @@ use crate::stream::Stream;
 use crate::token_bucket::TokenBucket;
 
 /// An escalated request is overdue if it is still undecided after this long in one term.
-pub const OVERDUE_TIMEOUT: Duration = Duration::from_millis(700);
+pub const OVERDUE_TIMEOUT: Duration = Duration::from_millis(800);
 /// What all nodes together may escalate: about twice the peak load, which a proposer can serve.
 const CLUSTER_BYTES_PER_SECOND: usize = 1_200_000;
 /// Each request counts as at least this size, for the cost of its signature.

@@ -22,7 +22,7 @@ const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(700);
 /// Requests that arrive within this interval share one message to the proposer.
 const FORWARD_INTERVAL: Duration = Duration::from_millis(2);
 /// A node admits as many updates as it committed in this interval, which bounds queueing delay.
-const THROUGHPUT_WINDOW: Duration = Duration::from_secs(1);
+const THROUGHPUT_WINDOW: Duration = Duration::from_millis(700);
 /// Updates that all nodes together admit regardless of their recent throughput.
 const MIN_CLUSTER_UPDATE_LIMIT: usize = 240_000;
 /// Upper bound on the bytes of undecided requests.

@@ -24,6 +24,8 @@ const MAX_BAN_DURATION: Duration = Duration::from_secs(600);
 #[derive(Clone)]
 struct PeerQuota {
     bucket: TokenBucket,
+    /// Half of this node's quota at the peer, for the envelopes that it carries there for others.
+    carrier_bucket: TokenBucket,
     banned_until: Duration,
     next_ban_duration: Duration,
 }
@@ -37,6 +39,10 @@ impl PeerQuotas {
                 TOTAL_BYTES_PER_SECOND / node_count,
                 MIN_BURST_BYTES.max(TOTAL_BURST_BYTES / node_count),
             ),
+            carrier_bucket: TokenBucket::new(
+                TOTAL_BYTES_PER_SECOND / node_count / 2,
+                MIN_BURST_BYTES / 2,
+            ),
             banned_until: Duration::ZERO,
             next_ban_duration: MIN_BAN_DURATION,
         };
@@ -47,6 +53,13 @@ impl PeerQuotas {
     pub fn try_charge(&mut self, peer: NodeIndex, byte_count: usize, now: Duration) -> bool {
         let bucket = &mut self.0[usize::from(peer)].bucket;
         bucket.try_take(byte_count, now) && bucket.try_take(0, now)
+    }
+
+    /// Returns whether this node can carry an envelope that `destination` charges `byte_count` for.
+    pub fn try_carry(&mut self, destination: NodeIndex, byte_count: usize, now: Duration) -> bool {
+        self.0[usize::from(destination)]
+            .carrier_bucket
+            .try_take(MESSAGE_COST_BYTES + byte_count, now)
     }
 
     /// Lets each of `peers` send `message_count` more messages.

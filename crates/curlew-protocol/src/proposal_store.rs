@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
-use curlew_types::{Height, NodeIndex, SignedProposal, WireRequest};
+use curlew_types::{Height, NodeIndex, NodeSet, SignedProposal, WireRequest};
 
 use crate::message::{REQUEST_BUNDLE_BYTES, count_request_bytes};
 use crate::stream::Stream;
@@ -23,6 +23,7 @@ pub(crate) struct StoredProposal {
     pub batch: Option<Vec<WireRequest>>,
     received_at: Duration,
     fetched_by: Vec<NodeIndex>,
+    copied_by: NodeSet,
 }
 
 #[derive(Default)]
@@ -51,6 +52,7 @@ impl ProposalStore {
                 batch: None,
                 received_at: now,
                 fetched_by: Vec::new(),
+                copied_by: NodeSet::default(),
             });
         if stored.batch.is_none() {
             self.byte_count += batch.as_deref().map_or(0, count_request_bytes);
@@ -59,6 +61,23 @@ impl ProposalStore {
         while self.proposals.len() > MAX_PROPOSAL_COUNT || self.byte_count > MAX_BATCH_BYTES {
             self.remove_lowest();
         }
+    }
+
+    pub fn get_newest_aggregators(&self) -> NodeSet {
+        self.proposals
+            .last_key_value()
+            .map(|(_, stored)| stored.signed.aggregators)
+            .unwrap_or_default()
+    }
+
+    /// Records a redundant copy of `signed` from `sender`, and returns whether it is that sender's
+    /// first. Returns `None` if `signed` is not stored.
+    pub fn note_copy(&mut self, signed: &SignedProposal, sender: NodeIndex) -> Option<bool> {
+        let stored = self
+            .proposals
+            .get_mut(&signed.header.height)
+            .filter(|stored| stored.signed == *signed)?;
+        Some(stored.copied_by.insert(sender))
     }
 
     pub fn remove_expired(&mut self, decided_height: Height, now: Duration) {

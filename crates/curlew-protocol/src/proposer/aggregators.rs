@@ -18,7 +18,10 @@ const EVALUATION_INTERVAL: Duration = Duration::from_millis(200);
 /// After this long a score is forgotten, and its node may be tried again.
 const SCORE_LIFETIME: Duration = Duration::from_secs(300);
 /// A node counts as a voter for this long after a vote.
-const VOTER_TIMEOUT: Duration = Duration::from_secs(1);
+const VOTER_TIMEOUT: Duration = Duration::from_millis(300);
+/// An untried aggregator may be faulty, so one that delivers most votes is replaced in only one
+/// region per interval. One that delivers under half is replaced at once.
+const TRIAL_INTERVAL: Duration = Duration::from_secs(5);
 /// A node that fetches twice within this interval gets batches directly.
 const REPEATED_FETCH_INTERVAL: Duration = Duration::from_secs(1);
 /// How long it gets them. Doubles with each repetition.
@@ -54,11 +57,13 @@ pub(crate) struct Aggregators {
     proposer: NodeIndex,
     nodes: Vec<NodeRecord>,
     assignments: Vec<Option<Assignment>>,
+    next_trial_at: Duration,
 }
 
 impl Aggregators {
-    pub fn new(cluster: Arc<Cluster>, proposer: NodeIndex) -> Self {
+    pub fn new(cluster: Arc<Cluster>, proposer: NodeIndex, now: Duration) -> Self {
         Self {
+            next_trial_at: now + TRIAL_INTERVAL,
             proposer,
             nodes: vec![NodeRecord::default(); cluster.get_node_count()],
             assignments: (0..cluster.get_region_count()).map(|_| None).collect(),
@@ -131,11 +136,14 @@ impl Aggregators {
         members: NodeSet,
         now: Duration,
     ) -> bool {
-        if assignment
-            .samples
-            .front()
-            .is_none_or(|sample| now < sample.deadline + EVALUATION_INTERVAL)
-        {
+        if assignment.samples.front().is_none_or(|sample| {
+            now < sample.deadline
+                + if sample.aggregated.is_empty() {
+                    Duration::ZERO
+                } else {
+                    EVALUATION_INTERVAL
+                }
+        }) {
             return false;
         }
         let (mut sample_count, mut vote_count) = (0, 0);
@@ -153,7 +161,12 @@ impl Aggregators {
             .iter()
             .filter(|node| self.is_voter(*node, now))
             .count();
-        score + 0.5 < voter_count.max(1) as f32
+        let is_failing = score * 2.0 < voter_count.max(1) as f32;
+        let is_trial = !is_failing && score + 0.5 < voter_count as f32 && now >= self.next_trial_at;
+        if is_trial {
+            self.next_trial_at = now + TRIAL_INTERVAL;
+        }
+        is_failing || is_trial
     }
 
     /// Prefers voters, then active peers, then untried nodes, then the best score. The proposer, which is busier than
@@ -217,15 +230,15 @@ impl Aggregators {
         }
     }
 
-    /// Records that `node` had to fetch batches from the proposer.
-    pub fn note_fetch(&mut self, node: NodeIndex, now: Duration) {
+    /// Records that `node` had to fetch batches from the proposer. While no certificates form, one fetch is enough.
+    pub fn note_fetch(&mut self, node: NodeIndex, is_stalled: bool, now: Duration) {
         let record = &mut self.nodes[usize::from(node)];
         let previous = record
             .fetched_at
             .replace(now)
             .map(|time| time.max(record.direct_until));
         if now >= record.direct_until
-            && previous.is_some_and(|time| now < time + REPEATED_FETCH_INTERVAL)
+            && (is_stalled || previous.is_some_and(|time| now < time + REPEATED_FETCH_INTERVAL))
         {
             record.direct_duration =
                 (record.direct_duration * 2).clamp(MIN_DIRECT_DURATION, MAX_DIRECT_DURATION);

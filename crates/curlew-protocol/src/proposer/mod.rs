@@ -63,7 +63,7 @@ impl Proposer {
             next_boot_records_at: now,
             keep_alive_at: now,
             pacing: Pacing::new(config.cluster.get_node_count()),
-            aggregators: Aggregators::new(config.cluster.clone(), config.node),
+            aggregators: Aggregators::new(config.cluster.clone(), config.node, now),
         }
     }
 

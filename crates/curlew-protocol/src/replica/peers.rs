@@ -115,9 +115,15 @@ impl Replica {
             destination,
             ..
         } = envelope;
-        self.charge_peer(peer, envelope.payload.len() / RELAY_COST_DIVISOR);
+        let cost_bytes = envelope.payload.len() / RELAY_COST_DIVISOR;
+        self.charge_peer(peer, cost_bytes);
         if origin == peer && self.get_other_nodes().contains(destination) {
-            self.outbox.send(destination, Message::Relay(envelope));
+            if self
+                .peer_quotas
+                .try_carry(destination, cost_bytes, self.now.monotonic)
+            {
+                self.outbox.send(destination, Message::Relay(envelope));
+            }
             return Ok(());
         }
         if destination != self.config.node

@@ -69,6 +69,7 @@ impl Replica {
         let received_bytes = self
             .catch_up
             .get_progress()
+            .filter(|progress| progress.is_bulk)
             .map_or(0, |progress| progress.received_bytes);
         if std::mem::replace(&mut self.startup.received_bytes, received_bytes) < received_bytes {
             self.fence.postpone_cold_start(now);

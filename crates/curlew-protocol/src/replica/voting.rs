@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use curlew_types::{
-    Author, Evidence, Height, NodeSet, Request, SignedProposal, WireRequest, compute_batch_hash,
+    Author, Evidence, Height, NodeIndex, NodeSet, Request, SignedProposal, WireRequest,
+    compute_batch_hash,
 };
 use rand::seq::IteratorRandom;
 
@@ -34,6 +35,7 @@ const MAX_UNSYNCED_RECORD_COUNT: u64 = 128;
 /// A stored proposal that cannot be built after this long is fetched from a region peer.
 const REGION_FETCH_TIMEOUT: Duration = Duration::from_millis(50);
 
+const FETCH_ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 /// Quota charged for a fetch.
 const FETCH_COST_BYTES: usize = 512;
 /// Messages that a node with a role in a proposal may send for it: copies, a vote, partial certificates, a certificate.
@@ -49,6 +51,8 @@ pub(super) struct Voting {
     uncertified_rate: TokenBucket,
     /// The term and the time of the last nack.
     last_nack: (u64, Duration),
+    /// Until when each node may answer a fetch.
+    fetch_deadlines: Vec<Duration>,
     next_region_fetch_at: Duration,
     next_proposer_fetch_at: Duration,
 }
@@ -67,6 +71,7 @@ impl Voting {
                 UNCERTIFIED_BYTES_PER_SECOND,
             ),
             last_nack: (0, Duration::ZERO),
+            fetch_deadlines: vec![Duration::ZERO; node_count],
             next_region_fetch_at: Duration::ZERO,
             next_proposer_fetch_at: Duration::ZERO,
         }
@@ -98,26 +103,23 @@ impl Replica {
             self.store_proposal(&signed, batch);
             // Building waits for the next event, so that an aggregator's copies leave first.
             self.voting.has_backlog = true;
-        } else {
-            // A second copy from the proposer or the aggregator is normal where both send batches.
-            let is_expected = self
-                .proposals
-                .get(signed.header.height)
-                .is_some_and(|stored| {
-                    source.origin == stored.signed.proposer
-                        || stored.signed.aggregators.contains(source.origin)
-                });
-            let byte_count = batch.as_deref().map_or(0, count_request_bytes);
-            self.charge_redundant_bytes(
-                source,
-                if is_expected {
-                    byte_count / 64
-                } else {
-                    byte_count
-                },
-            );
+        } else if let Some(batch) = batch
+            && !self.is_expected_copy(&signed, source.origin)
+        {
+            self.charge_redundant_bytes(source, count_request_bytes(&batch));
         }
         Ok(())
+    }
+
+    /// Returns whether an honest `sender` may have sent this unneeded batch. A faulty proposer must
+    /// not be able to make honest nodes exhaust their quotas with each other.
+    fn is_expected_copy(&mut self, signed: &SignedProposal, sender: NodeIndex) -> bool {
+        let was_asked = self.voting.fetch_deadlines[usize::from(sender)] > self.now.monotonic;
+        let is_aggregator = (signed.aggregators & self.get_region_peers()).contains(sender);
+        match self.proposals.note_copy(signed, sender) {
+            Some(is_first) => is_first && (was_asked || is_aggregator || sender == signed.proposer),
+            None => was_asked || is_aggregator,
+        }
     }
 
     /// Verifies a proposal. Returns whether it, or its batch, is new and belongs in the store.
@@ -384,6 +386,7 @@ impl Replica {
                 .choose(&mut self.rng)
         {
             self.voting.next_region_fetch_at = now + region_timeout;
+            self.voting.fetch_deadlines[usize::from(peer)] = now + FETCH_ANSWER_TIMEOUT;
             self.outbox.send(peer, build_fetch(until));
         }
 
@@ -395,13 +398,23 @@ impl Replica {
         if now >= self.voting.next_proposer_fetch_at && (is_stalled || is_bypassed) {
             // The transport repairs a lost packet in little more than one round trip.
             let timeout = self.links.estimate_round_trip(proposer) * 5 / 4 + region_timeout;
+            let aggregators =
+                self.proposals.get_newest_aggregators() & self.get_region_members(self.config.node);
+            let has_aggregator = aggregators.contains(self.config.node)
+                || !(aggregators & self.links.get_peers()).is_empty();
+            let stall_timeout = if has_aggregator {
+                timeout
+            } else {
+                region_timeout
+            };
             // An empty fetch around a cut link tells the proposer to answer on such a path.
             if let Some(until) = self
                 .proposals
-                .find_stalled_height(after, timeout, now)
+                .find_stalled_height(after, stall_timeout, now)
                 .or(is_bypassed.then_some(after))
             {
                 self.voting.next_proposer_fetch_at = now + timeout;
+                self.voting.fetch_deadlines[usize::from(proposer)] = now + FETCH_ANSWER_TIMEOUT;
                 self.outbox.send(proposer, build_fetch(until));
             }
         }
@@ -427,9 +440,11 @@ impl Replica {
             && !served.is_empty()
             && source.origin == source.peer
         {
-            proposer
-                .aggregators
-                .note_fetch(source.origin, self.now.monotonic);
+            proposer.aggregators.note_fetch(
+                source.origin,
+                !self.terms.is_progressing(self.now.monotonic),
+                self.now.monotonic,
+            );
         }
         for (signed, batch) in served {
             self.send_proposal(NodeSet::from_node(source.origin), &signed, Some(batch));

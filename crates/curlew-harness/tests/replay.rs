@@ -106,13 +106,34 @@ fn keep_receipts_after_killing_every_node() {
 }
 
 #[test]
-fn keep_promises_with_mixed_byzantine_nodes() {
-    let report = run_replay(
-        16,
-        10,
-        json!([
-            {"at_s": 1, "action": "byzantine", "behavior": "mixed", "nodes": ["proposer_region", "random:3"]},
-        ]),
-    );
-    assert_eq!(report["byzantine"].as_array().unwrap().len(), 5);
+fn keep_promises_with_each_byzantine_behavior() {
+    for behavior in [
+        "silent",
+        "equivocate",
+        "withhold",
+        "flood",
+        "bad_signature",
+        "stale_read",
+        "slow",
+        "mixed",
+    ] {
+        println!("behavior {behavior}");
+        let report = run_replay(
+            16,
+            10,
+            json!([
+                {"at_s": 1, "action": "byzantine", "behavior": behavior, "nodes": ["proposer_region", "random:3"]},
+            ]),
+        );
+        let attacks = report["byzantine"].as_array().unwrap();
+        assert_eq!(attacks.len(), 5);
+        for attack in attacks {
+            assert_ne!(
+                attack["counts"],
+                json!({}),
+                "node {} did not attack",
+                attack["node"]
+            );
+        }
+    }
 }

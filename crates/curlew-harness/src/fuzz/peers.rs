@@ -94,7 +94,7 @@ impl EditingNode {
                 heartbeat.term_votes.iter_mut().for_each(sign_term_vote)
             }
             Message::TermVote(vote) => sign_term_vote(vote),
-            Message::Vote(vote) => *vote = Vote::sign(vote.header, vote.node, signer),
+            Message::Vote { vote, .. } => *vote = Vote::sign(vote.header, vote.node, signer),
             Message::Forward { requests, .. }
             | Message::Escalation(requests)
             | Message::Nack { requests, .. } => self.sign_boot_requests(requests),

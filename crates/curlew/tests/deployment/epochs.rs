@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use curlew_client::{Client, ClientConfig, Commit, Error};
 use curlew_table::{Prefix, Route};
-use curlew_types::{OperatorKey, Receipt};
+use curlew_types::{ClusterFile, Hash, OperatorKey, Receipt};
 use serde_json::json;
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
@@ -323,6 +323,49 @@ fn rerun_interrupted_replacement_of_all_nodes() {
         (&read["height"][0], &read["next_hops"]),
         (&json!(2), &json!(["198.51.100.1"]))
     );
+}
+
+#[test]
+fn sign_one_of_concurrent_cluster_files_per_epoch() {
+    let deployment = &Deployment::assemble();
+    let previous = ClusterFile::from_toml(&deployment.read_file("cluster.toml")).unwrap();
+    let build_file = |epoch, index| ClusterFile {
+        epoch,
+        previous_hash: Some(previous.compute_hash()),
+        starting_root: Hash::compute(&[index]),
+        ..previous.clone()
+    };
+    let format_command = |index| format!("admin sign {index}.toml --key alice.key");
+    let results = std::thread::scope(|scope| {
+        [0, 1, 2, 3]
+            .map(|index| {
+                deployment.write_file(&format!("{index}.toml"), &build_file(2, index).to_toml());
+                scope.spawn(move || deployment.run_once(&format_command(index)))
+            })
+            .map(|thread| thread.join().unwrap().status.success())
+    });
+    assert_eq!(results.iter().filter(|is_signed| **is_signed).count(), 1);
+
+    for key in ["alice", "bob"] {
+        deployment.run_json(&format!("admin sign cluster.toml --key {key}.key"));
+    }
+    for (index, is_signed) in (0..).zip(results) {
+        if is_signed {
+            deployment.run_json(&format_command(index));
+        } else {
+            deployment.write_file("plan.toml", &build_file(2, index).to_toml());
+            for command in [
+                format_command(index),
+                format!("{CHANGE_EPOCH} --key bob.key"),
+            ] {
+                deployment.expect_error(2, &command, "already signed");
+            }
+        }
+    }
+    for file in [build_file(2, 0).to_plan(), build_file(3, 0)] {
+        deployment.write_file("0.toml", &file.to_toml());
+        deployment.run_json(&format_command(0));
+    }
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! `curlew admin`: keys, cluster files, credentials and epoch changes.
 
+mod administrator;
 mod assemble;
 mod backup;
 mod check;

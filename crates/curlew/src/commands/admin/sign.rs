@@ -5,9 +5,10 @@ use std::path::{Path, PathBuf};
 
 use clap::Args;
 use curlew_client::files;
-use curlew_types::{AdministratorKey, ClusterFile};
+use curlew_types::ClusterFile;
 use serde_json::json;
 
+use super::administrator::Administrator;
 use super::check::describe_cluster;
 use super::{Report, build_input_error};
 
@@ -24,7 +25,8 @@ pub struct SignArguments {
 }
 
 pub(super) fn sign_file(arguments: &SignArguments) -> anyhow::Result<Report> {
-    let key = files::parse_file("--key", &arguments.key, AdministratorKey::from_toml)?;
+    let administrator = Administrator::load(&arguments.key)?;
+    let public_key = administrator.key.get_public_key();
     let is_piped = arguments.file == Path::new("-");
     let mut file = if is_piped {
         ClusterFile::from_toml(&io::read_to_string(io::stdin())?).map_err(build_input_error)?
@@ -42,13 +44,12 @@ pub(super) fn sign_file(arguments: &SignArguments) -> anyhow::Result<Report> {
         }
     }
     // In a later epoch the previous file's administrators sign too.
-    if file.epoch == 1 && !file.administrator_keys.contains(&key.get_public_key()) {
+    if file.epoch == 1 && !file.administrator_keys.contains(&public_key) {
         return Err(build_input_error(format!(
-            "--key has public key {}, expected one of administrator_keys",
-            key.get_public_key()
+            "--key has public key {public_key}, expected one of administrator_keys"
         )));
     }
-    file.add_signature(&key);
+    administrator.sign_file(&mut file)?;
     if is_piped {
         return Ok(Report {
             text: file.to_toml(),

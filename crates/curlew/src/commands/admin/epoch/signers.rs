@@ -5,29 +5,27 @@ use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
 use anyhow::Context;
-use curlew_client::files;
 use curlew_types::{AdministratorKey, AdministratorSignature, Cluster, ClusterFile};
 
+use crate::commands::admin::administrator::Administrator;
 use crate::commands::admin::build_input_error;
 
 pub struct Signers {
-    keys: Vec<AdministratorKey>,
+    administrators: Vec<Administrator>,
     /// Each is a program and its arguments.
     commands: Vec<Vec<String>>,
 }
 
 impl Signers {
     pub fn load(key_files: &[PathBuf], commands: &[String]) -> anyhow::Result<Self> {
-        let keys = key_files
-            .iter()
-            .map(|path| files::parse_file("--key", path, AdministratorKey::from_toml));
+        let administrators = key_files.iter().map(|path| Administrator::load(path));
         let commands = commands.iter().map(|command| {
             (shlex::split(command).filter(|words| !words.is_empty())).ok_or_else(|| {
                 build_input_error(format!("--signer is {command:?}, expected a command"))
             })
         });
         Ok(Self {
-            keys: keys.collect::<Result<_, _>>()?,
+            administrators: administrators.collect::<Result<_, _>>()?,
             commands: commands.collect::<Result<_, _>>()?,
         })
     }
@@ -36,8 +34,9 @@ impl Signers {
     pub fn find_key(&self, cluster: &Cluster) -> anyhow::Result<&AdministratorKey> {
         let listed_keys = &cluster.get_file().administrator_keys;
         (self
-            .keys
+            .administrators
             .iter()
+            .map(|administrator| &administrator.key)
             .find(|key| listed_keys.contains(&key.get_public_key())))
         .ok_or_else(|| {
             build_input_error(format!(
@@ -54,7 +53,6 @@ impl Signers {
             ..file.clone()
         };
         let text = &file.to_toml();
-        self.keys.iter().for_each(|key| file.add_signature(key));
         // Writes are stopped while the cluster file is signed, so the commands run concurrently.
         std::thread::scope(|scope| {
             let threads: Vec<_> = (self.commands.iter())
@@ -68,6 +66,10 @@ impl Signers {
                 anyhow::Ok(())
             })
         })?;
+        // Last, so that a file that another signer refuses does not bind the local keys.
+        for administrator in &self.administrators {
+            administrator.sign_file(&mut file)?;
+        }
         for epoch in [previous.get_file(), &file] {
             let signer_count = (epoch.administrator_keys.iter())
                 .filter(|key| {

@@ -2,6 +2,9 @@
 
 mod mock;
 
+use std::collections::HashSet;
+use std::time::{Duration, Instant};
+
 use curlew_client::tls::ClientAuthority;
 use curlew_client::{Client, Commit, Error, Result};
 use curlew_table::{Prefix, Route};
@@ -12,6 +15,8 @@ use tonic::Code;
 
 /// f = 5 nodes, which include the client's whole region.
 const FAULTY_NODES: [usize; 5] = [0, 8, 1, 2, 3];
+const FAILOVER_DELAY: Duration = Duration::from_millis(500);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 fn get_prefix() -> Prefix {
     "10.0.0.0/8".parse().unwrap()
@@ -98,7 +103,7 @@ async fn spread_over_region_and_avoid_failing_ingress() {
         let count_submissions = |index| {
             submissions
                 .iter()
-                .filter(|(node, _)| *node == index)
+                .filter(|(node, ..)| *node == index)
                 .count()
         };
         if behavior == Behavior::Honest {
@@ -131,12 +136,12 @@ async fn escalate_only_after_first_refusal() {
         "{error}"
     );
     let submissions = mock.submissions.lock();
-    assert!(matches!(submissions[0], (0 | 8, false)));
-    assert!(submissions[1..].iter().all(|(_, escalate)| *escalate));
+    assert!(matches!(submissions[0], (0 | 8, false, _)));
+    assert!(submissions[1..].iter().all(|(_, escalate, _)| *escalate));
     assert_eq!(
         submissions
             .iter()
-            .map(|(node, _)| *node)
+            .map(|(node, ..)| *node)
             .collect::<NodeSet>()
             .len(),
         16
@@ -149,19 +154,39 @@ async fn limit_retries_under_overload() {
     let mock = MockCluster::start().await;
     mock.set_behavior(0..16, Behavior::Refuse(Code::ResourceExhausted));
     let client = mock.open_client();
-    let results = join_all(
-        (0..500).map(|metric| submit_route(&client, &mock.generated.operator_keys[0], metric)),
-    )
-    .await;
+    let started_at = Instant::now();
+    // A client cannot tell a late refusal from a silent ingress, and correctly fails over.
+    let submit_until_refused = async |_| {
+        let request = client
+            .sign_changes(&mock.generated.operator_keys[0], &[(get_prefix(), None)])
+            .unwrap();
+        let (request_id, submitted_at) = (request.get_id(), Instant::now());
+        let error = client.submit_request(request).await.unwrap_err();
+        (submitted_at.elapsed() < FAILOVER_DELAY).then(|| {
+            assert!(matches!(error, Error::Overloaded(_)), "{error}");
+            request_id
+        })
+    };
+    let mut timely_ids = HashSet::new();
+    while timely_ids.len() < 500 {
+        assert!(started_at.elapsed() < TIMEOUT, "timeout after {TIMEOUT:?}");
+        timely_ids.extend(
+            join_all((0..50).map(&submit_until_refused))
+                .await
+                .into_iter()
+                .flatten(),
+        );
+    }
+
+    let mut submissions = mock.submissions.lock();
+    submissions.retain(|(_, _, request_id)| timely_ids.contains(request_id));
+    assert!(submissions.iter().all(|(_, escalate, _)| !escalate));
+    // A burst of 20 retries, then 20 retries and one probe of each of 2 local nodes per second.
+    let max_retry_count = 20 + (22.0 * started_at.elapsed().as_secs_f64()).ceil() as usize;
+    let retry_count = submissions.len() - timely_ids.len();
     assert!(
-        results
-            .iter()
-            .all(|result| matches!(result, Err(Error::Overloaded(_))))
-    );
-    let submission_count = mock.submissions.lock().len();
-    assert!(
-        submission_count < 700,
-        "submission_count is {submission_count}"
+        retry_count <= max_retry_count,
+        "retry_count is {retry_count}, expected at most {max_retry_count}"
     );
 }
 

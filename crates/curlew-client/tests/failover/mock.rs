@@ -11,8 +11,8 @@ use curlew_client::{Client, Connector, get_unix_time_us};
 use curlew_table::{Prefix, Proof, Table};
 use curlew_types::genesis::{Generated, Spec, generate_cluster};
 use curlew_types::{
-    Header, Height, NodeIndex, PartialCertificate, View, Vote, WireRequest, encode_borsh,
-    verify_certificate, verify_request,
+    Header, Height, NodeIndex, PartialCertificate, RequestId, View, Vote, WireRequest,
+    encode_borsh, verify_certificate, verify_request,
 };
 use futures::StreamExt;
 use parking_lot::Mutex;
@@ -42,8 +42,8 @@ pub struct MockCluster {
     state_directory: TempDir,
     views: Mutex<Vec<View>>,
     behaviors: Mutex<Vec<Behavior>>,
-    /// The node and the `escalate` flag of each submission received.
-    pub submissions: Mutex<Vec<(NodeIndex, bool)>>,
+    /// The node, the `escalate` flag and the request id of each submission received.
+    pub submissions: Mutex<Vec<(NodeIndex, bool, RequestId)>>,
 }
 
 impl MockCluster {
@@ -186,12 +186,13 @@ type Reply<T> = Result<Response<T>, Status>;
 impl Updates for MockNode {
     async fn submit(&self, request: Request<SubmitRequest>) -> Reply<SubmitResponse> {
         let SubmitRequest { request, escalate } = request.into_inner();
-        self.mock.submissions.lock().push((self.node, escalate));
-        let request = verify_request(
-            WireRequest::decode(&request).unwrap(),
-            &self.mock.generated.cluster,
-        )
-        .map_err(|error| Status::permission_denied(error.to_string()))?;
+        let request = WireRequest::decode(&request).unwrap();
+        self.mock
+            .submissions
+            .lock()
+            .push((self.node, escalate, request.get_id()));
+        let request = verify_request(request, &self.mock.generated.cluster)
+            .map_err(|error| Status::permission_denied(error.to_string()))?;
         if matches!(
             self.get_behavior(),
             Behavior::Honest | Behavior::ForgedCertificate

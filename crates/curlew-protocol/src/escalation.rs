@@ -3,10 +3,11 @@
 
 use std::time::Duration;
 
-use curlew_types::{NodeIndex, Request, RequestId, WireRequest};
+use curlew_types::{Author, NodeIndex, Request, RequestId, WireRequest};
 use indexmap::IndexMap;
 use rand::{Rng, RngExt};
 
+use crate::peer_quotas::{BOOT_REQUEST_COST_BYTES, get_peer_bytes_per_second};
 use crate::stream::Stream;
 use crate::token_bucket::TokenBucket;
 
@@ -22,6 +23,8 @@ const EARLY_FORWARDER_COUNT: u32 = 8;
 const FORWARD_DELAY: Duration = Duration::from_millis(250);
 /// An escalated request is dropped after this long, which with the quotas bounds the memory.
 const LIFETIME: Duration = Duration::from_secs(10);
+/// Boot requests that one node may escalate at once. A restart needs two.
+const BOOT_REQUEST_BURST_COUNT: usize = 8;
 
 /// One node's share of the escalation rate.
 #[derive(Clone)]
@@ -56,6 +59,8 @@ pub(crate) struct EscalatedRequests {
     /// In order of arrival.
     entries: IndexMap<RequestId, Entry>,
     quotas: Vec<EscalationQuota>,
+    /// Each sender's share of this node's quota at the proposer, which charges for boot requests.
+    boot_quotas: Vec<TokenBucket>,
 }
 
 impl EscalatedRequests {
@@ -63,6 +68,13 @@ impl EscalatedRequests {
         Self {
             entries: IndexMap::new(),
             quotas: vec![EscalationQuota::new_for_receiver(node_count); node_count],
+            boot_quotas: vec![
+                TokenBucket::new(
+                    get_peer_bytes_per_second(node_count) / node_count,
+                    BOOT_REQUEST_BURST_COUNT * BOOT_REQUEST_COST_BYTES
+                );
+                node_count
+            ],
         }
     }
 
@@ -86,6 +98,8 @@ impl EscalatedRequests {
     ) -> bool {
         !self.entries.contains_key(&request.get_id())
             && self.quotas[usize::from(sender)].try_take(request, now)
+            && (matches!(request.get_author(), Author::Operator(_))
+                || self.boot_quotas[usize::from(sender)].try_take(BOOT_REQUEST_COST_BYTES, now))
     }
 
     pub fn insert(&mut self, request: Request, now: Duration, rng: &mut impl Rng) {

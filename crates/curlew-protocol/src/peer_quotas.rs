@@ -17,15 +17,26 @@ const TOTAL_BURST_BYTES: usize = 512 << 20;
 const MIN_BURST_BYTES: usize = 6 << 20;
 /// Every message is charged this much.
 pub(crate) const MESSAGE_COST_BYTES: usize = 256;
+/// Extra quota charged for a boot request.
+pub(crate) const BOOT_REQUEST_COST_BYTES: usize = 2 << 10;
+/// Upper bound on a peer's credit for copies of proposed requests.
+const MAX_COPY_CREDIT_BYTES: usize = 1 << 20;
 /// A peer's first ban. Each further one lasts four times as long, up to `MAX_BAN_DURATION`.
 const MIN_BAN_DURATION: Duration = Duration::from_secs(10);
 const MAX_BAN_DURATION: Duration = Duration::from_secs(600);
+
+/// Returns the steady allowance of one peer.
+pub(crate) fn get_peer_bytes_per_second(node_count: usize) -> usize {
+    TOTAL_BYTES_PER_SECOND / node_count
+}
 
 #[derive(Clone)]
 struct PeerQuota {
     bucket: TokenBucket,
     /// Half of this node's quota at the peer, for the envelopes that it carries there for others.
     carrier_bucket: TokenBucket,
+    /// Filled by this node's proposals. Faulty nodes can make an honest peer escalate each request once.
+    copy_bucket: TokenBucket,
     banned_until: Duration,
     next_ban_duration: Duration,
 }
@@ -36,13 +47,14 @@ impl PeerQuotas {
     pub fn new(node_count: usize) -> Self {
         let quota = PeerQuota {
             bucket: TokenBucket::new(
-                TOTAL_BYTES_PER_SECOND / node_count,
+                get_peer_bytes_per_second(node_count),
                 MIN_BURST_BYTES.max(TOTAL_BURST_BYTES / node_count),
             ),
             carrier_bucket: TokenBucket::new(
-                TOTAL_BYTES_PER_SECOND / node_count / 2,
+                get_peer_bytes_per_second(node_count) / 2,
                 MIN_BURST_BYTES / 2,
             ),
+            copy_bucket: TokenBucket::new(0, MAX_COPY_CREDIT_BYTES),
             banned_until: Duration::ZERO,
             next_ban_duration: MIN_BAN_DURATION,
         };
@@ -69,6 +81,24 @@ impl PeerQuotas {
                 .bucket
                 .add_tokens(message_count * MESSAGE_COST_BYTES);
         }
+    }
+
+    /// Lets every peer send `byte_count` more bytes of requests that are already proposed.
+    pub fn credit_copies(&mut self, byte_count: usize) {
+        for quota in &mut self.0 {
+            quota.copy_bucket.add_tokens(byte_count);
+        }
+    }
+
+    pub fn try_take_copy_credit(
+        &mut self,
+        peer: NodeIndex,
+        byte_count: usize,
+        now: Duration,
+    ) -> bool {
+        self.0[usize::from(peer)]
+            .copy_bucket
+            .try_take(byte_count, now)
     }
 
     pub fn is_banned(&self, peer: NodeIndex, now: Duration) -> bool {

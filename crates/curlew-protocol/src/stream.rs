@@ -90,11 +90,14 @@ impl Stream {
         self.is_recently_decided(&request.get_id()) || request.is_dominated_by(&self.base_table)
     }
 
+    /// Returns whether the request is uncertified or recently decided.
+    pub fn is_recently_proposed(&self, id: &RequestId) -> bool {
+        self.requests.contains_key(id) || self.is_recently_decided(id)
+    }
+
     /// Returns whether the tip dominates `request`.
     pub fn is_proposed(&self, request: &WireRequest) -> bool {
-        let id = request.get_id();
-        self.requests.contains_key(&id)
-            || self.is_recently_decided(&id)
+        self.is_recently_proposed(&request.get_id())
             || request.is_dominated_by(self.get_tip_table())
     }
 

@@ -8,12 +8,12 @@ use curlew_protocol::message::{Message, Proposal};
 use curlew_table::BootRecord;
 use curlew_types::{
     Header, Height, NodeIndex, NodeSet, Request, SignedProposal, TermVote, View,
-    combine_term_votes, compute_batch_hash, sign_boot_request,
+    compute_batch_hash, sign_boot_request,
 };
 
 use crate::{
-    COMMIT_TIMEOUT, SECOND, commit_update, get_term, heal_and_converge, restart_nodes,
-    select_others, start_cluster,
+    COMMIT_TIMEOUT, SECOND, certify_term, commit_update, get_term, heal_and_converge,
+    restart_nodes, select_others, start_cluster,
 };
 
 /// Kills the idle `proposer`, so that the test can propose in its name. Returns its decided view.
@@ -43,9 +43,6 @@ fn build_proposal(
             ..base.get_height()
         },
     );
-    let sign_vote =
-        |node| TermVote::sign(&keys.cluster, height.term, node, &*keys.get_signer(node));
-    let votes: Vec<_> = keys.cluster.get_all_nodes().iter().map(sign_vote).collect();
     let root = base
         .get_table()
         .join_records(request.iter_records())
@@ -65,9 +62,7 @@ fn build_proposal(
             proposer,
             &*keys.get_signer(proposer),
         ),
-        term_certificate: combine_term_votes(&votes, &keys.cluster)
-            .expect("all shares are valid")
-            .to_wire(),
+        term_certificate: certify_term(simulator, height.term).to_wire(),
         certificate: Some(base.get_certificate().to_wire()),
         batch: Some(vec![request.to_wire()]),
     }))

@@ -159,6 +159,28 @@ fn withhold_votes_and_reads_of_lost_disk_until_fence() -> Result<()> {
 }
 
 #[test]
+fn withhold_reads_of_old_disk_while_fresh_certificates_arrive() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(4, 17))?;
+    let [node] = select_others(&simulator, proposer);
+    let nodes = NodeSet::from_node(node);
+    // No later certificate holds the node's vote, so none proves that its disk is old.
+    simulator.apply_fault(nodes, Fault::Kill)?;
+    simulator.apply_fault(nodes, Fault::SaveDisk)?;
+    let height = commit_update(&mut simulator, proposer, TIMEOUT)?.get_height();
+    simulator.run_for(5 * SECOND)?;
+    simulator.set_message_filter(move |_, to, message| {
+        (to != node || !matches!(message, Message::CatchUp(_))).then_some(Duration::ZERO)
+    });
+    restart_nodes(&mut simulator, nodes, Fault::DamageDisk(DiskFault::Old))?;
+    simulator.run_for(TIMEOUT)?;
+    let status = simulator.get_status(node).context("the node has stopped")?;
+    assert_eq!(status.role, Role::Fenced);
+    assert!(status.view.is_some() && status.height < height);
+    assert!(simulator.get_published_view(node).is_none());
+    heal_and_converge(&mut simulator).map(drop)
+}
+
+#[test]
 fn keep_withdrawal_after_snapshot_restart_and_replayed_announcement() -> Result<()> {
     let (mut simulator, _) = start_cluster(Config::new(4, 6))?;
     let all = simulator.get_all_processes();

@@ -2,6 +2,7 @@
 
 mod attacks;
 mod failures;
+mod forwarding;
 mod fuzz;
 mod sealing;
 mod seeds;
@@ -11,7 +12,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use curlew_harness::simulator::{Config, Fault, Simulator, build_update};
-use curlew_types::{Height, NodeIndex, NodeSet, View};
+use curlew_types::{
+    Height, NodeIndex, NodeSet, TermCertificate, TermVote, View, combine_term_votes,
+};
 
 const SECOND: Duration = Duration::from_secs(1);
 const TIMEOUT: Duration = Duration::from_secs(20);
@@ -32,6 +35,13 @@ fn get_term(simulator: &Simulator) -> u64 {
     simulator
         .get_term_and_proposer()
         .map_or(0, |(term, _)| term)
+}
+
+fn certify_term(simulator: &Simulator, term: u64) -> TermCertificate {
+    let keys = simulator.get_keys();
+    let sign_vote = |node| TermVote::sign(&keys.cluster, term, node, &*keys.get_signer(node));
+    let votes: Vec<_> = keys.cluster.get_all_nodes().iter().map(sign_vote).collect();
+    combine_term_votes(&votes, &keys.cluster).expect("all shares are valid")
 }
 
 /// Returns the lowest honest nodes other than `excluded`.

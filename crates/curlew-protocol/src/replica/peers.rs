@@ -64,7 +64,7 @@ impl Replica {
                 requests,
                 is_escalated,
             } => {
-                self.handle_term_certificate(term_certificate)?;
+                self.handle_forwarding_term(term_certificate)?;
                 let class = if is_escalated {
                     Class::Urgent
                 } else {

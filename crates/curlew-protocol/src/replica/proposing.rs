@@ -3,27 +3,51 @@
 use std::time::Duration;
 
 use curlew_types::{
-    Author, Header, NodeIndex, NodeSet, Request, SignedProposal, WireRequest, compute_batch_hash,
-    verify_request,
+    Author, Header, NodeIndex, NodeSet, Request, SignedProposal, WireRequest, WireTermCertificate,
+    compute_batch_hash, verify_request, verify_term_certificate,
 };
 
 use super::Replica;
-use super::misbehavior::Misbehavior;
+use super::misbehavior::{Misbehavior, check_author};
 use super::peers::Source;
 use crate::interface::Role;
 use crate::message::{Message, count_request_bytes, is_direct_height};
+use crate::peer_quotas::BOOT_REQUEST_COST_BYTES;
 use crate::proposer::{Class, Proposer};
 
 /// A batch up to this size fits in the header's packet, and goes to every node directly.
 const INLINE_BATCH_BYTES: usize = 400;
-/// Quota charged for a boot request.
-const BOOT_REQUEST_COST_BYTES: usize = 2 << 10;
 /// Honest nodes send requests only to a proposer. Requests for a node that has not been one for
 /// `FORMER_PROPOSER_TIMEOUT` are charged this many times their size.
 const MISDIRECTED_COST_FACTOR: usize = 128;
 const FORMER_PROPOSER_TIMEOUT: Duration = Duration::from_secs(3600);
 
 impl Replica {
+    /// Returns whether an honest peer may take this node for the proposer.
+    fn may_receive_requests(&self) -> bool {
+        let was_proposer = self
+            .proposer_until
+            .is_some_and(|time| self.now.monotonic < time + FORMER_PROPOSER_TIMEOUT);
+        // Until it has passed the fence, a node does not know which terms it has had.
+        was_proposer
+            || self.terms.get_proposer() == Some(self.config.node)
+            || self.fence.get_role() != Role::Voting
+    }
+
+    /// Handles the term for which a peer forwards requests. This node may have skipped that term.
+    pub(super) fn handle_forwarding_term(
+        &mut self,
+        wire: WireTermCertificate,
+    ) -> Result<(), Misbehavior> {
+        if wire.term > self.terms.get_term() || self.may_receive_requests() {
+            return self.handle_term_certificate(wire);
+        }
+        let proposer = verify_term_certificate(wire, &self.cluster)?.get_proposer(&self.cluster);
+        check_author(proposer, self.config.node)?;
+        self.proposer_until = Some(self.now.monotonic);
+        Ok(())
+    }
+
     pub(super) fn enqueue_requests(
         &mut self,
         source: Source,
@@ -31,14 +55,7 @@ impl Replica {
         class: Class,
     ) -> Result<(), Misbehavior> {
         let Some(proposer) = &mut self.proposer else {
-            let was_proposer = self
-                .proposer_until
-                .is_some_and(|time| self.now.monotonic < time + FORMER_PROPOSER_TIMEOUT);
-            // Until it has passed the fence, a node does not know which terms it has had.
-            let is_plausible = was_proposer
-                || self.terms.get_proposer() == Some(self.config.node)
-                || self.fence.get_role() != Role::Voting;
-            let factor = if is_plausible {
+            let factor = if self.may_receive_requests() {
                 1
             } else {
                 MISDIRECTED_COST_FACTOR
@@ -49,7 +66,18 @@ impl Replica {
         let (mut redundant_bytes, mut boot_authors) = (0, NodeSet::default());
         for request in requests {
             if self.stream.is_proposed(&request) {
-                redundant_bytes += request.get_bytes().len();
+                let byte_count = request.get_bytes().len();
+                let is_expected = class == Class::Urgent
+                    && self.stream.is_recently_proposed(&request.get_id())
+                    && source.origin == source.peer
+                    && self.peer_quotas.try_take_copy_credit(
+                        source.peer,
+                        byte_count,
+                        self.now.monotonic,
+                    );
+                if !is_expected {
+                    redundant_bytes += byte_count;
+                }
             } else if let Author::Node(author) = request.get_author() {
                 redundant_bytes += BOOT_REQUEST_COST_BYTES;
                 // Verified now, since a forged record must not displace the node's real one.
@@ -161,6 +189,7 @@ impl Replica {
             self.send_proposal(others - batch_recipients, &signed, None);
         }
         self.counters.proposal_count += 1;
+        self.peer_quotas.credit_copies(count_request_bytes(&batch));
 
         self.store_proposal(&signed, Some(batch));
         self.finish_link(&signed, &requests);

@@ -1,0 +1,115 @@
+//! Honest nodes forward requests that their receiver does not need.
+//! The simulator fails if an honest node bans another.
+
+use std::net::IpAddr;
+use std::time::Duration;
+
+use anyhow::Result;
+use curlew_harness::simulator::{Config, Fault, build_update};
+use curlew_protocol::message::Message;
+use curlew_table::{BootRecord, Route, Update};
+use curlew_types::{Height, NodeSet, sign_boot_request};
+
+use crate::{
+    COMMIT_TIMEOUT, SECOND, TIMEOUT, certify_term, commit_update, get_term, heal_and_converge,
+    select_others, start_cluster,
+};
+
+/// Returns `update_count` updates of one prefix, each of about the maximum size.
+fn build_large_updates(prefix_index: u32, version: u64, update_count: u32) -> Vec<Update> {
+    let next_hops: Vec<IpAddr> = (1..=8)
+        .map(|host| [0x2001, 0xdb8, 0, 0, 0, 0, 0, host].into())
+        .collect();
+    (0..update_count)
+        .map(|metric| Update {
+            route: Route::new(&next_hops, metric).ok(),
+            ..build_update(prefix_index, version, None)
+        })
+        .collect()
+}
+
+#[test]
+fn keep_honest_forwarder_of_escalated_boot_records_connected() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(64, 1))?;
+    let [forwarder, faulty @ ..] = select_others::<22>(&simulator, proposer);
+    let (keys, term) = (simulator.get_keys().clone(), get_term(&simulator));
+    for second in 0..40 {
+        for node in faulty {
+            let sign_record = |sequence| {
+                let record = BootRecord {
+                    height: Height {
+                        epoch: 1,
+                        term: term + 1,
+                        sequence,
+                    },
+                    nonce: [0; 16],
+                };
+                sign_boot_request(&keys.cluster, node, &*keys.get_signer(node), record).to_wire()
+            };
+            let requests = (second * 70..).take(70).map(sign_record).collect();
+            simulator.inject_message(
+                node,
+                NodeSet::from_node(forwarder),
+                &Message::Escalation(requests),
+            )?;
+        }
+        simulator.run_for(SECOND)?;
+    }
+    assert_eq!(get_term(&simulator), term);
+    commit_update(&mut simulator, forwarder, COMMIT_TIMEOUT).map(drop)
+}
+
+#[test]
+fn keep_honest_forwarder_of_already_proposed_escalations_connected() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(64, 2))?;
+    let [forwarder, faulty @ ..] = select_others::<22>(&simulator, proposer);
+    let term = get_term(&simulator);
+    simulator.set_message_filter(move |from, _, message| {
+        let is_delayed = from == forwarder && matches!(message, Message::Forward { .. });
+        Some(if is_delayed {
+            SECOND / 2
+        } else {
+            Duration::ZERO
+        })
+    });
+    for version in 1..=100 {
+        let mut requests = Vec::new();
+        for node in faulty {
+            let updates = build_large_updates(u32::from(node) + 1, version, 42);
+            let request = simulator.sign_updates(&updates)?;
+            simulator.inject_message(
+                node,
+                NodeSet::from_node(forwarder),
+                &Message::Escalation(vec![request.to_wire()]),
+            )?;
+            requests.push(request);
+        }
+        // The requests reach the proposer while the forwarder's copies are in flight.
+        simulator.run_for(3 * SECOND / 10)?;
+        for request in &requests {
+            simulator.submit_request(proposer, request, false);
+        }
+    }
+    assert_eq!(get_term(&simulator), term);
+    commit_update(&mut simulator, forwarder, COMMIT_TIMEOUT).map(drop)
+}
+
+#[test]
+fn accept_late_requests_for_missed_term_as_proposer() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(16, 3))?;
+    let missed_term = get_term(&simulator) + 1;
+    let absent = certify_term(&simulator, missed_term).get_proposer(&simulator.get_keys().cluster);
+    let [first, second] = select_others(&simulator, proposer);
+    let ingress = if first == absent { second } else { first };
+    // After a cut, control messages overtake the queued requests.
+    simulator.set_message_filter(move |from, to, message| match message {
+        Message::Forward { .. } if to == absent => Some(10 * SECOND),
+        _ => (from != absent && to != absent).then_some(Duration::ZERO),
+    });
+    simulator.apply_fault(NodeSet::from_node(proposer), Fault::Kill)?;
+    let view = simulator.commit_updates(ingress, &build_large_updates(1, 1, 5_000), TIMEOUT)?;
+    assert!(view.get_height().term > missed_term);
+    heal_and_converge(&mut simulator)?;
+    simulator.run_for(10 * SECOND)?;
+    commit_update(&mut simulator, absent, COMMIT_TIMEOUT).map(drop)
+}

@@ -139,14 +139,13 @@ impl Replica {
                     self.outbox.persist_record(LogRecord::Lost(false));
                 }
             }
-            Some(Step::Submit(record)) => {
+            Some(Step::Submit(record))
                 if decided_record.is_some_and(|decided| decided.height > record.height)
-                    && !std::mem::replace(&mut self.startup.has_reported_misuse, true)
-                {
-                    tracing::error!(?decided_record, %newest_height, "this node's key signed a boot record above every certificate, so it cannot pass the fence: replace its keys");
-                }
+                    && !std::mem::replace(&mut self.startup.has_reported_misuse, true) =>
+            {
+                tracing::error!(?decided_record, %newest_height, "this node's key signed a boot record above every certificate, so it cannot pass the fence: replace its keys");
             }
-            None => {}
+            Some(Step::Submit(_)) | None => {}
         }
     }
 }

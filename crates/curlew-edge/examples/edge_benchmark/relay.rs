@@ -168,33 +168,43 @@ pub async fn measure_kernel(prefix_count: usize, nexthop_compat_mode: u8) -> Res
         .filter(|(address, _)| !address.is_loopback())
         .map(|(address, route)| ((route, address.is_ipv6()), address))
         .collect();
-    let last_address = samples.values().max().context("the table is empty")?;
-    let commands: String = samples
-        .values()
-        .map(|address| format!("route get {address}\n"))
-        .collect();
-    let commands_path = directory.path().join("commands");
-    std::fs::write(&commands_path, commands)?;
-    let checks = [
-        (format!("route get {last_address}"), 1),
-        (format!("-batch {}", commands_path.display()), samples.len()),
-    ];
+    let mut checks = Vec::new();
+    for (family, is_ipv6) in [("IPv4", false), ("IPv6", true)] {
+        let mut addresses = Vec::from_iter(
+            samples
+                .values()
+                .filter(|address| address.is_ipv6() == is_ipv6),
+        );
+        // `ip` stops at the first address without a route.
+        addresses.sort_by_key(|address| std::cmp::Reverse(*address));
+        let commands: String = addresses
+            .iter()
+            .map(|address| format!("route get {address}\n"))
+            .collect();
+        let path = directory.path().join(family);
+        std::fs::write(&path, commands)?;
+        checks.push((
+            family,
+            format!("-batch {}", path.display()),
+            addresses.len(),
+        ));
+    }
 
     for (name, is_healthy) in [("install", true), ("fail over", false), ("fail back", true)] {
         let start = Instant::now();
         relay.report_next_hop(next_hops[0], is_healthy)?;
-        let expected = format!("via {} ", next_hops[usize::from(!is_healthy)]);
-        for (arguments, expected_count) in &checks {
+        let expected = format!(" {} ", next_hops[usize::from(!is_healthy)]);
+        for (family, arguments, expected_count) in &checks {
             while !run_ip(arguments)
                 .is_ok_and(|routes| routes.matches(&expected).count() == *expected_count)
             {
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
+            println!(
+                "{name} the {family} part of {prefix_count} kernel routes: {:.2?}",
+                start.elapsed()
+            );
         }
-        println!(
-            "{name} {prefix_count} kernel routes: {:.2?}",
-            start.elapsed()
-        );
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
     relay.stop().await;

@@ -14,8 +14,9 @@ use crate::relay::health::DownNextHops;
 /// At its default of 1, Linux scans all routes at each change of an object, which can be far slower
 /// than rewriting the routes that move (journal 040). So objects are used only at 0.
 const COMPATIBILITY_MODE_PATH: &str = "/proc/sys/net/ipv4/nexthop_compat_mode";
-/// Most objects in use per address family. Routes of further lists name their gateway.
-const MAX_OBJECT_COUNT: usize = 8192;
+/// Most objects in use for IPv4 and for IPv6 prefixes. Routes of further lists name their gateway.
+/// Linux walks the whole IPv6 table at each change of an object that IPv6 routes use (journal 040).
+const MAX_OBJECT_COUNTS: [usize; 2] = [16_384, 16];
 
 #[derive(Clone)]
 struct Object {
@@ -68,7 +69,8 @@ impl NexthopObjects {
     pub fn needs_object(&self, prefix: Prefix, route: &Route) -> bool {
         self.is_enabled
             && route.get_next_hops().len() > 1
-            && self.objects[get_family_index(prefix)].len() < MAX_OBJECT_COUNT
+            && self.objects[get_family_index(prefix)].len()
+                < MAX_OBJECT_COUNTS[get_family_index(prefix)]
             && self.get_id(prefix, route).is_none()
             && list_gateways(prefix, route, &DownNextHops::default())
                 .all(|gateway| self.find_interface(gateway).is_some())

@@ -26,3 +26,15 @@ Two more failures that the tests found:
 
 Still weak: with 39 of 120 nodes acknowledging and never answering, 250,000 prefixes took 31.5 s and 3.47 tables. Each of the 15 relays discovers each liar
 separately. Two runs with liars at 2 million prefixes hit my 170 s wall-clock limit at a load average near 95, and gave no result.
+
+## Independent check of the changed test
+
+**The test with 1 million prefixes is less strict, and the case with 150,000 fails.** The assertions are the same, but the link rate is derived from the table size and the chunk
+size is fixed. The change made the links 6.7 times faster, so a chunk takes 7 s instead of 50 s, and the duplicates sent while the timeout grows are a smaller part of the table.
+
+Version 4 with 150,000 prefixes did not finish in 1,200 s: 7.6 MB sent, 0.19 MB accepted per node, 3 plans, and a link queue of 967 s. About 30 hedges go out before the first
+chunk arrives at 53 s. The queue is then longer than the largest timeout, 120 s, so every later request is hedged too, and the side delta expires.
+
+Sending a small probe through the bulk queue before each hedge did not help (6.4 to 6.8 MB, not finished): several downloads probe the same idle link at once. A timeout
+derived from the plan's latency was not built, since one liar could then stall a region for minutes. Requests that can be cancelled, or chunks that start small, are the
+likely fix. The case is restored as the ignored test `finish_one_pass_when_each_chunk_takes_most_of_retention`. Catch-up works at 70 kbit/s per link, and not at 10.

@@ -11,7 +11,7 @@ primary next hop: install 2.90 s, fail over 2.44 s, fail back 2.57 s. That is ab
 linear, so **a next hop that carries a large part of 2 million routes misses the target**. Lookups read the set of down next hops, and move at once.
 
 **Not built.** Kernel nexthop objects, one per next-hop list, would make failover independent of the route count. `netlink-packet-route` 1.0 has no messages
-for them, and each needs its output interface resolved. They are the next step for large kernel tables.
+for them, and each needs its output interface resolved. They were built later: journal 040.
 
 **Probes** go only to addresses that the relay's operator lists. Probing every next hop of the table would let any route author make 40,000 relays connect
 to a host of their choice five times a second.

@@ -22,3 +22,10 @@ in a ban of the author, after which its records are either free or overdue. A fi
 - Each queued request credits its sender with one message, even if the queue drops it as a duplicate.
 - The origin of relayed redundant content is never charged for it, only for a sixteenth of the envelope.
 - 39 nodes can hold 4,992 aggregation rounds open, and `get_deadline` visits all of them.
+
+## Keep-alives displaced direct proposals
+
+`keep_term_when_nodes_rejoin` failed with and without the changes above. In the trace an idle proposer sent three indirect proposals in 600 ms: a proposal was direct only
+within two ticks of the next keep-alive, and each keep-alive restarted that timer. So two cut-off aggregators were neither bypassed nor replaced, and the term ended.
+A separate timer for direct proposals did not fix the test alone. With the first batch after an idle period also direct, it passes.
+By arithmetic, not reproduced: a batch that is not inline needs about three round trips to get around a dead aggregator, so losing exactly f nodes under load may still cost a term change.

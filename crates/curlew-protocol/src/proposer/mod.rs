@@ -43,6 +43,8 @@ pub(crate) struct Proposer {
     boot_requests: BTreeMap<Author, WireRequest>,
     next_boot_records_at: Duration,
     keep_alive_at: Duration,
+    /// A keep-alive does not postpone this: only a direct proposal bypasses and tests the aggregators.
+    next_direct_at: Duration,
     pub pacing: Pacing,
     pub aggregators: Aggregators,
 }
@@ -62,6 +64,7 @@ impl Proposer {
             boot_requests: BTreeMap::new(),
             next_boot_records_at: now,
             keep_alive_at: now,
+            next_direct_at: now,
             pacing: Pacing::new(config.cluster.get_node_count()),
             aggregators: Aggregators::new(config.cluster.clone(), config.node, now),
         }
@@ -172,15 +175,19 @@ impl Proposer {
             })
     }
 
-    /// Returns the height for a proposal of `batch`: a direct one if it can replace the next keep-alive.
+    /// Returns the height for a proposal of `batch`: a direct one once per `KEEP_ALIVE_INTERVAL`.
     pub fn allocate_height(&mut self, batch: &[WireRequest], now: Duration) -> Height {
-        let is_direct = now + self.pacing.get_tick() * 2 >= self.keep_alive_at;
+        let is_direct = now + self.pacing.get_tick() * 2 >= self.next_direct_at;
         self.height.sequence += 1;
         if is_direct_height(self.height) != is_direct {
             self.height.sequence += 1;
         }
         if is_direct {
             self.keep_alive_at = now + KEEP_ALIVE_INTERVAL;
+            // The first batch after an idle period is direct too, since no proposal may follow it soon.
+            if !batch.is_empty() {
+                self.next_direct_at = self.keep_alive_at;
+            }
         }
         self.pacing
             .note_proposal(self.height, batch.iter().map(get_request_cost).sum(), now);

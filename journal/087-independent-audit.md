@@ -36,6 +36,11 @@ No violation of P1 to P4 in any run. Three other things:
 Two alarms were the checker's own. `node_monotonic` first covered old disks without the documented timeout; it never failed within the fault bound, but became a separate `old_disk` check. And
 under random faults, `lost_disk` blamed an empty disk for a read that came after the node had been given an old one.
 
+A second reader checked both changes by reading the checker and the scenario.
+- `lost_disk` is as strict as before: the committed scenario never ends a loss interval.
+- Separating `old_disk` is right, since a node that has caught up from its peers can be below its own last read. But the check excuses every read after 2 s, so it would
+  pass finding 1. The simulator's `withhold_reads_of_old_disk_while_fresh_certificates_arrive` covers that: it fails on the code before the fix, and passes after it.
+
 ## Evidence per run
 
 Release binaries, on a shared 8-core machine at a load average of 20 to 35.

@@ -13,6 +13,8 @@ use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use curlew_types::encode_borsh;
 
+pub use peers::build_replica_sweep;
+
 /// Separates the parts of an input. Unlike a length prefix, it survives insertions and deletions.
 const PART_SEPARATOR: &[u8] = b"\xfe--\xfe";
 

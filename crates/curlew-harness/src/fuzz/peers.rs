@@ -18,6 +18,8 @@ use crate::simulator::{Config, DiskFault, Fault, MachineFactory, Simulator, buil
 
 /// The larger cluster has regions of two nodes, and so aggregators and catch-up relays.
 const NODE_COUNTS: [NodeIndex; 2] = [4, 10];
+/// Bounds the duration of the sweep. Later bytes are mostly requests and payloads.
+const MAX_SWEEP_OFFSET: u16 = 300;
 const LAST_PHASE: u32 = 3;
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 /// The offset of an edit that replaces the whole message.
@@ -287,4 +289,24 @@ pub fn check_replicas(input: &[u8]) -> Result<()> {
     };
     run_scenario(&mut Simulator::new(config).unwrap(), faulty_node).unwrap();
     Ok(())
+}
+
+/// Returns inputs of the `replica` target that write the maximum integer at each offset of each
+/// kind of message, as each node of the smaller cluster.
+pub fn build_replica_sweep() -> Result<Vec<Vec<u8>>> {
+    // The seeds of one kind are sorted by size, so the largest remains.
+    let sizes: BTreeMap<_, _> = build_message_seeds()?
+        .iter()
+        .map(|message| (message[0], message.len() as u16))
+        .collect();
+    let mut inputs = Vec::new();
+    for (tag, size) in sizes {
+        for offset in 1..size.min(MAX_SWEEP_OFFSET) {
+            let edit = curlew_types::encode_borsh(&(tag, 0u8, offset, u64::MAX));
+            for node in 0..NODE_COUNTS[0] as u8 {
+                inputs.push([&[0, 0, node], &edit[..]].join(PART_SEPARATOR));
+            }
+        }
+    }
+    Ok(inputs)
 }

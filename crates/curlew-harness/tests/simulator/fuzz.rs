@@ -100,3 +100,17 @@ fn cover_each_target_with_test_and_binary() {
         );
     }
 }
+
+/// A simulation is too slow for random mutation to hit every integer field.
+#[test]
+#[ignore = "takes minutes"]
+fn write_maximum_integer_at_each_offset_of_each_message() {
+    let target = find_target("replica").unwrap();
+    let inputs = curlew_harness::fuzz::build_replica_sweep().unwrap();
+    let failures: Vec<_> = inputs
+        .iter()
+        .filter(|input| std::panic::catch_unwind(|| assert!(target.run_input(input))).is_err())
+        .collect();
+    println!("input_count is {}", inputs.len());
+    assert!(failures.is_empty(), "failed inputs: {failures:?}");
+}

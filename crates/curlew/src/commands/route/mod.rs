@@ -24,6 +24,7 @@ use crate::output::join_items;
 pub enum RouteCommand {
     /// Announce a route, and wait for its certificate
     Add {
+        /// An IPv4 or IPv6 prefix, such as 203.0.113.0/24
         prefix: Prefix,
         /// 1 to 8 next hops; later ones are backups
         #[arg(
@@ -33,6 +34,7 @@ pub enum RouteCommand {
             value_name = "IP[,IP...]"
         )]
         next_hops: Vec<IpAddr>,
+        /// The metric of the route
         #[arg(long, default_value_t = 0, value_name = "N")]
         metric: u32,
         /// Save the receipt, which `curlew verify` checks offline
@@ -41,15 +43,22 @@ pub enum RouteCommand {
     },
     /// Withdraw a route, and wait for its certificate
     Withdraw {
+        /// An IPv4 or IPv6 prefix, such as 203.0.113.0/24
         prefix: Prefix,
         /// Save the receipt, which `curlew verify` checks offline
         #[arg(long, value_name = "FILE")]
         receipt: Option<PathBuf>,
     },
     /// Read the route of exactly this prefix, with proof
-    Get { prefix: Prefix },
+    Get {
+        /// An IPv4 or IPv6 prefix, such as 203.0.113.0/24
+        prefix: Prefix,
+    },
     /// Read the longest match for an address, with proof
-    Lookup { address: IpAddr },
+    Lookup {
+        /// An IPv4 or IPv6 address
+        address: IpAddr,
+    },
     /// Submit the routes of an MRT, `bgpdump -m`, CSV or JSON file
     Import(import::ImportArguments),
     /// Compare a route file with the certified table

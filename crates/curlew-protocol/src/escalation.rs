@@ -15,6 +15,9 @@ use crate::token_bucket::TokenBucket;
 pub const OVERDUE_TIMEOUT: Duration = Duration::from_millis(800);
 /// What all nodes together may escalate: about twice the peak load, which a proposer can serve.
 const CLUSTER_BYTES_PER_SECOND: usize = 1_200_000;
+/// From this lag allowance on, a sender charges itself `LAGGING_COST_FACTOR` times as much.
+const LAGGING_ALLOWANCE: Duration = Duration::from_millis(12);
+const LAGGING_COST_FACTOR: usize = 32;
 /// Each request counts as at least this size, for the cost of its signature.
 const MIN_REQUEST_COST_BYTES: usize = 256;
 /// The expected number of nodes that forward an escalated request at once.
@@ -43,8 +46,26 @@ impl EscalationQuota {
     }
 
     pub fn try_take(&mut self, request: &WireRequest, now: Duration) -> bool {
-        self.0
-            .try_take(request.get_bytes().len().max(MIN_REQUEST_COST_BYTES), now)
+        self.try_take_with_lag(request, Duration::ZERO, now)
+    }
+
+    /// A sender that is short of processor time escalates only a sample: its requests are probably
+    /// late from load, and each escalation adds a verification at every node.
+    pub fn try_take_with_lag(
+        &mut self,
+        request: &WireRequest,
+        lag_allowance: Duration,
+        now: Duration,
+    ) -> bool {
+        let factor = if lag_allowance >= LAGGING_ALLOWANCE {
+            LAGGING_COST_FACTOR
+        } else {
+            1
+        };
+        self.0.try_take(
+            request.get_bytes().len().max(MIN_REQUEST_COST_BYTES) * factor,
+            now,
+        )
     }
 }
 
@@ -86,7 +107,7 @@ impl EscalatedRequests {
     pub fn is_recent(&self, id: &RequestId, now: Duration) -> bool {
         self.entries
             .get(id)
-            .is_some_and(|entry| now < entry.received_at + FORWARD_DELAY)
+            .is_some_and(|entry| now < entry.received_at + FORWARD_DELAY * 2)
     }
 
     /// Returns whether `request` is new and within `sender`'s quota.

@@ -218,7 +218,10 @@ impl Ingress {
             if entry.escalate_at.is_some_and(|time| now >= time + delay)
                 && !escalated.is_recent(id, now)
             {
-                if !self.escalation_quota.try_take(&entry.request, now) {
+                if !self
+                    .escalation_quota
+                    .try_take_with_lag(&entry.request, lag_allowance, now)
+                {
                     break;
                 }
                 // A boot record has no client that would submit it again after a timeout.

@@ -174,6 +174,8 @@ pub struct Counters {
     pub term_change_count: u64,
     pub escalated_request_count: u64,
     pub relayed_message_count: u64,
+    /// Bytes of catch-up messages sent to other regions.
+    pub wide_area_catch_up_bytes: u64,
     pub disconnect_count: u64,
     /// Verifications of certificates and partial certificates.
     pub bls_verification_count: u64,

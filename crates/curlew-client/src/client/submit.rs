@@ -38,7 +38,7 @@ const MAX_FAILOVER_COUNT: usize = 4;
 /// A request counts as overtaken once one that was submitted this much later has a receipt.
 const OVERTAKE_MARGIN: Duration = Duration::from_millis(200);
 /// Most updates that one client has in escalation. Each request counts as at least `MIN_ESCALATION_WEIGHT`.
-const MAX_ESCALATED_UPDATE_COUNT: usize = 32_768;
+const MAX_ESCALATED_UPDATE_COUNT: usize = 4096;
 const MIN_ESCALATION_WEIGHT: usize = 32;
 /// Most retries per second, and their burst size, that one client makes after `overloaded`.
 const OVERLOAD_RETRY_RATE: NonZeroU32 = NonZeroU32::new(20).unwrap();
@@ -341,7 +341,10 @@ impl Submission<'_> {
             return usize::from(self.state.overload_retries.check().is_ok());
         }
         if self.escalation_permit.is_none() {
-            let weight = self.request.get_update_count().max(MIN_ESCALATION_WEIGHT);
+            let weight = self
+                .request
+                .get_update_count()
+                .clamp(MIN_ESCALATION_WEIGHT, MAX_ESCALATED_UPDATE_COUNT / 2);
             self.escalation_permit = Arc::clone(&self.state.escalation_permits)
                 .try_acquire_many_owned(weight as u32)
                 .ok();

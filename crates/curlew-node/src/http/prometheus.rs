@@ -79,6 +79,7 @@ fn register_status_counters(registry: &mut Registry, snapshot: &StatusSnapshot) 
         ("term_changes", "Terms entered", totals.term_change_count),
         ("escalated_requests", "Requests offered to all nodes", totals.escalated_request_count),
         ("relayed_messages", "Messages routed around a cut link", totals.relayed_message_count),
+        ("wide_area_catch_up_bytes", "Catch-up bytes sent to other regions", totals.wide_area_catch_up_bytes),
         ("bls_verifications", "BLS aggregates verified", totals.bls_verification_count),
         ("ed25519_verifications", "Ed25519 signatures from peers verified", totals.ed25519_verification_count),
         ("snapshots", "Snapshots written", snapshot.storage.snapshot_count),

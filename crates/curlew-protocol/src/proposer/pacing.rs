@@ -19,8 +19,9 @@ const CONGESTION_DELAY: Duration = Duration::from_millis(150);
 const BASE_LATENCY_INTERVAL: Duration = Duration::from_secs(5);
 /// Upper bound on the base latency, so that lasting overload cannot raise it into the timeouts.
 const MAX_BASE_LATENCY: Duration = Duration::from_millis(300);
-/// Bounds of the window, in the unit of `get_request_cost`.
-const MIN_WINDOW: usize = 4_000;
+/// Bounds of the window, in the unit of `get_request_cost`. The minimum still carries the peak
+/// load at twice the normal latency, so a transient delay does not cause a lasting queue.
+const MIN_WINDOW: usize = 12_000;
 const INITIAL_WINDOW: usize = 32_000;
 const MAX_WINDOW: usize = 400_000;
 /// The window also closes while the uncertified proposals span this long, which acts before it can shrink.
@@ -30,7 +31,7 @@ const BATCHES_PER_WINDOW: usize = 8;
 
 /// Returns the shortest interval between proposals. Each one costs every node a signature and an fsync.
 pub fn get_min_tick(node_count: usize) -> Duration {
-    Duration::from_micros(280 * node_count as u64).max(Duration::from_millis(5))
+    Duration::from_micros(280 * node_count as u64).max(Duration::from_millis(10))
 }
 
 struct Uncertified {
@@ -89,12 +90,17 @@ impl Pacing {
             .zip(self.proposed_at)
             .map_or(Duration::ZERO, |(oldest, newest)| newest - oldest.sent_at);
         self.uncertified_cost < self.window
-            && (span < MAX_UNCERTIFIED_SPAN || self.uncertified_cost < MIN_WINDOW / 4)
+            && (span < MAX_UNCERTIFIED_SPAN
+                || self.uncertified_cost < MIN_WINDOW / BATCHES_PER_WINDOW)
     }
 
     pub fn get_max_batch_cost(&self) -> usize {
         self.window / BATCHES_PER_WINDOW
-            * self.tick.div_duration_f32(self.min_tick).clamp(1.0, 4.0) as usize
+            * self
+                .tick
+                .div_duration_f32(self.min_tick)
+                .round()
+                .clamp(1.0, 4.0) as usize
     }
 
     fn get_queueing_delay(&self, latency: Duration) -> Duration {

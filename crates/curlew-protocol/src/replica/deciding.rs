@@ -292,6 +292,10 @@ impl Replica {
                     if matches!(message, catch_up::Message::Request(_)) {
                         self.peer_quotas.credit_messages(NodeSet::from_node(to), 2);
                     }
+                    let bytes = Message::CatchUp(Box::new(message)).encode();
+                    if !self.get_region_peers().contains(to) {
+                        self.counters.wide_area_catch_up_bytes += bytes.len() as u64;
+                    }
                     self.outbox.push_action(Action::Send {
                         to: NodeSet::from_node(to),
                         priority: if is_bulk {
@@ -299,7 +303,7 @@ impl Replica {
                         } else {
                             Priority::Stream
                         },
-                        bytes: Message::CatchUp(Box::new(message)).encode(),
+                        bytes,
                     });
                 }
                 catch_up::Output::RunJob(job) => self.outbox.push_action(Action::RunJob(job)),

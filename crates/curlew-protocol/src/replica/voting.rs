@@ -35,6 +35,8 @@ const MAX_UNSYNCED_RECORD_COUNT: u64 = 128;
 /// A stored proposal that cannot be built after this long is fetched from a region peer.
 const REGION_FETCH_TIMEOUT: Duration = Duration::from_millis(50);
 
+/// A node whose view is this much older than the newest certificate catches up instead of fetching.
+const MAX_FETCH_AGE: Duration = Duration::from_secs(3);
 const FETCH_ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 /// Quota charged for a fetch.
 const FETCH_COST_BYTES: usize = 512;
@@ -360,7 +362,18 @@ impl Replica {
             return;
         };
         self.links.monitor_peer(proposer, now);
-        if self.proposals.find_next(&self.stream).is_some()
+        // Peers no longer store the proposals that follow so old a view.
+        let is_far_behind = self
+            .certificates
+            .get_newest()
+            .zip(self.acceptor.get_decided().get_view())
+            .is_some_and(|(newest, view)| {
+                view.get_certificate()
+                    .get_age(newest.get_header().timestamp_us)
+                    > MAX_FETCH_AGE
+            });
+        if is_far_behind
+            || self.proposals.find_next(&self.stream).is_some()
             || self
                 .catch_up
                 .get_progress()

@@ -29,7 +29,7 @@ So this design's limit is 1.1 µs if memory time is hidden completely, and about
 
 ## Method
 
-Eight other agents were compiling and running clusters. Sequential runs of one binary gave 3.5 to 4.8 µs, more than most changes gain. So all 12 variants ran
+Other builds and clusters were running on the machine. Sequential runs of one binary gave 3.5 to 4.8 µs, more than most changes gain. So all 12 variants ran
 at once, pinned to one core, which also resembles 120 nodes on 16 cores. The figures are CPU time in batches of 100, medians of three such runs, at load averages of 25 to 85.
 
 | Change, cumulative | Uniform µs | Skewed µs | Gain by itself, uniform |

@@ -4,10 +4,12 @@ use std::time::Duration;
 
 const INITIAL_DELAY: Duration = Duration::from_millis(100);
 const MAX_DELAY: Duration = Duration::from_secs(3);
+/// A backoff is reset only after this long without a failure or a stale view.
+pub(super) const STABLE_PERIOD: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Backoff {
-    pub failure_count: u32,
+    failure_count: u32,
 }
 
 impl Backoff {

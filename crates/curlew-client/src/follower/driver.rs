@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Context;
-use super::backoff::Backoff;
+use super::backoff::{Backoff, STABLE_PERIOD};
 use super::monitor::{Monitor, Replacement};
 use super::replica::Replica;
 use super::sources::{Candidate, Sources, build_error};
@@ -20,7 +20,7 @@ const MAX_SEARCH_SOURCE_COUNT: usize = 16;
 /// Consecutive failed subscriptions, about 6 s of backoff, from which the caller gets an error.
 const REPORTED_FAILURE_COUNT: u32 = 6;
 /// Time for the current source to deliver a height that another has shown. It doubles after each
-/// move without a new view, so that a large delta gets through a slow link.
+/// move without a stable subscription, so that a large delta gets through a slow link.
 const INITIAL_GRACE_PERIOD: Duration = Duration::from_millis(400);
 const MAX_GRACE_PERIOD: Duration = Duration::from_secs(30);
 
@@ -30,6 +30,8 @@ pub(super) struct Driver<R: Replica> {
     replica: R,
     outputs: mpsc::Sender<Result<R::Output>>,
     backoff: Backoff,
+    /// Failures since the last verified view.
+    failure_count: u32,
     grace_period: Duration,
 }
 
@@ -41,6 +43,7 @@ impl<R: Replica> Driver<R> {
             replica,
             outputs,
             backoff: Backoff::default(),
+            failure_count: 0,
             grace_period: INITIAL_GRACE_PERIOD,
         }
     }
@@ -60,14 +63,17 @@ impl<R: Replica> Driver<R> {
                 .get_height()
                 .unwrap_or_default()
                 .max(self.context.config.minimum_height);
-            let (error, is_reported) =
-                match self.sources.find_candidate(sources, minimum_height).await {
-                    Ok(candidate) => (
-                        self.follow_until_failure(candidate).await,
-                        self.backoff.failure_count >= REPORTED_FAILURE_COUNT,
-                    ),
-                    Err(error) => (error, true),
-                };
+            let search_result = {
+                let _permit = self.context.config.search_permits.acquire().await;
+                self.sources.find_candidate(sources, minimum_height).await
+            };
+            let (error, is_reported) = match search_result {
+                Ok(candidate) => (
+                    self.follow_until_failure(candidate).await,
+                    self.failure_count >= REPORTED_FAILURE_COUNT,
+                ),
+                Err(error) => (error, true),
+            };
             self.record_error(error.to_string());
             if self.context.config.connector.is_outdated() {
                 continue;
@@ -75,6 +81,7 @@ impl<R: Replica> Driver<R> {
             if is_reported {
                 self.outputs.try_send(Err(error)).ok();
             }
+            self.failure_count = self.failure_count.saturating_add(1);
             sleep(self.backoff.record_failure()).await;
         }
     }
@@ -127,6 +134,7 @@ impl<R: Replica> Driver<R> {
             status.source = Some(source);
             status.subscription_count += 1;
         });
+        let stable_at = Instant::now() + STABLE_PERIOD;
         loop {
             // A source is not behind while its updates wait for this follower.
             let update = tokio::select! {
@@ -142,7 +150,10 @@ impl<R: Replica> Driver<R> {
                 .apply_update(update, &mut subscription, &self.context)
                 .await?;
             monitor.record_certificate(&certificate);
-            (self.backoff, self.grace_period) = (Backoff::default(), INITIAL_GRACE_PERIOD);
+            self.failure_count = 0;
+            if Instant::now() >= stable_at {
+                (self.backoff, self.grace_period) = (Backoff::default(), INITIAL_GRACE_PERIOD);
+            }
             if certificate.get_height() >= self.context.config.minimum_height {
                 self.outputs.send(Ok(output)).await.ok();
             }

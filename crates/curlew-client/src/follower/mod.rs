@@ -14,7 +14,7 @@ mod transfer;
 use std::sync::Arc;
 
 use curlew_types::{Adoption, Certificate, Height, NodeIndex, RegionIndex, View, WireCertificate};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::driver::Driver;
@@ -28,11 +28,19 @@ use crate::{Connector, Error, Result};
 /// Most records in one delta of a subscription. A server starts a transfer instead of exceeding it.
 pub const MAX_DELTA_RECORD_COUNT: usize = 2_000_000;
 
-/// Followers whose configurations are clones of one another verify each certificate only once.
+/// Most concurrent searches for a source by the followers of one configuration.
+const MAX_SEARCH_COUNT: usize = 64;
+/// Most concurrent comparison probes by the followers of one configuration.
+const MAX_COMPARISON_COUNT: usize = 4;
+
+/// Followers whose configurations are clones of one another verify each certificate only once, and
+/// share limits on new connections, so that handshakes do not starve their subscriptions.
 #[derive(Clone)]
 pub struct FollowerConfig {
     connector: Connector,
     certificates: Arc<CertificateCache>,
+    search_permits: Arc<Semaphore>,
+    comparison_permits: Arc<Semaphore>,
     /// No view below this height is delivered.
     pub minimum_height: Height,
     /// The node to try first.
@@ -46,6 +54,8 @@ impl FollowerConfig {
         Self {
             connector: connector.with_low_priority(),
             certificates: Arc::default(),
+            search_permits: Arc::new(Semaphore::new(MAX_SEARCH_COUNT)),
+            comparison_permits: Arc::new(Semaphore::new(MAX_COMPARISON_COUNT)),
             minimum_height: Height::default(),
             first_node: None,
             upstream_relays: Vec::new(),

@@ -11,7 +11,7 @@ use rand::seq::IndexedRandom;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::backoff::{Backoff, add_jitter};
+use super::backoff::{STABLE_PERIOD, add_jitter};
 use super::sources::{Candidate, Source, Sources};
 use crate::get_unix_time_us;
 
@@ -20,6 +20,14 @@ const STALE_AGE: Duration = Duration::from_secs(1);
 /// Mean interval of comparisons while views are fresh. They find a source that delays views by less
 /// than [`STALE_AGE`], and a preferred source that has returned.
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(30);
+/// Mean delay after a comparison. It doubles until views have been fresh for [`STABLE_PERIOD`].
+const INITIAL_COMPARISON_DELAY: Duration = Duration::from_secs(1);
+const MAX_COMPARISON_DELAY: Duration = Duration::from_secs(16);
+/// A source that still delivers views is compared at a random time up to this long after they
+/// become stale. Under overload they become stale for all followers at once.
+const MAX_LATE_SOURCE_DELAY: Duration = Duration::from_secs(8);
+/// Most time added to the grace period of a source that still delivers views.
+const MAX_GRACE_EXTENSION: Duration = Duration::from_millis(600);
 
 enum State {
     Waiting,
@@ -43,8 +51,13 @@ pub(super) struct Monitor {
     stale_at: Instant,
     routine_comparison_at: Instant,
     /// Spaces the comparisons while the view stays stale.
-    backoff: Backoff,
+    comparison_delay: Duration,
     backoff_end: Instant,
+    /// When the source counts as silent, unless it delivers another view.
+    silent_at: Instant,
+    /// When `comparison_delay` is reset, unless the view becomes stale.
+    stable_at: Instant,
+    late_source_delay: Duration,
 }
 
 impl Monitor {
@@ -63,16 +76,26 @@ impl Monitor {
             state: State::Waiting,
             stale_at: now + STALE_AGE,
             routine_comparison_at: now + add_jitter(COMPARISON_INTERVAL),
-            backoff: Backoff::default(),
+            comparison_delay: INITIAL_COMPARISON_DELAY,
+            silent_at: now + STALE_AGE,
+            stable_at: now + STABLE_PERIOD,
+            late_source_delay: MAX_LATE_SOURCE_DELAY.mul_f64(rand::random()),
             backoff_end: now,
         }
     }
 
     pub fn record_certificate(&mut self, certificate: &Certificate) {
         self.height = Some(certificate.get_height());
+        let now = Instant::now();
+        self.silent_at = now + STALE_AGE + add_jitter(STALE_AGE / 4);
+        if now >= self.stale_at {
+            self.stable_at = now + STABLE_PERIOD;
+        } else if now >= self.stable_at {
+            self.comparison_delay = INITIAL_COMPARISON_DELAY;
+            self.backoff_end = now;
+        }
         if let Some(remainder) = STALE_AGE.checked_sub(certificate.get_age(get_unix_time_us())) {
-            self.stale_at = Instant::now() + remainder + add_jitter(STALE_AGE / 10);
-            self.backoff = Backoff::default();
+            self.stale_at = now + remainder + add_jitter(STALE_AGE / 10);
         }
     }
 
@@ -81,24 +104,26 @@ impl Monitor {
         loop {
             match &mut self.state {
                 State::Waiting => {
-                    sleep_until(
-                        self.routine_comparison_at
-                            .min(self.stale_at.max(self.backoff_end)),
-                    )
-                    .await;
+                    let due_at = self.silent_at.min(self.stale_at + self.late_source_delay);
+                    sleep_until(self.routine_comparison_at.min(due_at.max(self.backoff_end))).await;
                     self.state = State::Probing(self.spawn_probe());
                 }
                 State::Probing(task) => {
                     let candidate = task.await.ok().flatten();
                     let now = Instant::now();
-                    self.backoff_end = now + self.backoff.record_failure();
+                    self.backoff_end = now + add_jitter(self.comparison_delay);
+                    self.comparison_delay = MAX_COMPARISON_DELAY.min(self.comparison_delay * 2);
                     self.routine_comparison_at = now + add_jitter(COMPARISON_INTERVAL);
                     self.state = candidate.map_or(State::Waiting, |candidate| {
                         State::Comparing(candidate, now + self.grace_period)
                     });
                 }
                 State::Comparing(_, deadline) => {
-                    sleep_until(*deadline).await;
+                    sleep_until(
+                        self.silent_at
+                            .clamp(*deadline, *deadline + MAX_GRACE_EXTENSION),
+                    )
+                    .await;
                     if let State::Comparing(candidate, _) =
                         std::mem::replace(&mut self.state, State::Waiting)
                     {
@@ -137,9 +162,8 @@ impl Monitor {
         let sources = Arc::clone(&self.sources);
         AbortOnDropHandle::new(tokio::spawn(async move {
             sources
-                .find_candidate(selection, next_height.unwrap_or_default())
+                .find_comparison_candidate(selection, next_height.unwrap_or_default())
                 .await
-                .ok()
         }))
     }
 }

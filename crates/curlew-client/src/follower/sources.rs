@@ -135,6 +135,16 @@ impl Sources {
         sources
     }
 
+    /// Like [`Self::find_candidate`], but returns `None` at the limit of concurrent comparisons.
+    pub async fn find_comparison_candidate(
+        &self,
+        sources: Vec<Source>,
+        minimum_height: Height,
+    ) -> Option<Candidate> {
+        let _permit = self.config.comparison_permits.try_acquire().ok()?;
+        self.find_candidate(sources, minimum_height).await.ok()
+    }
+
     /// Returns the first of `sources` to show a valid certificate at or above `minimum_height`.
     pub async fn find_candidate(
         &self,

@@ -9,4 +9,9 @@ escalated (a new check), and may cause 20 retries plus 22 per second, the client
 With the client's retry limit disabled, the new test fails with 2,000 retries against a bound of 34.
 
 **Rejected.** Tokio's paused clock advances while real sockets are idle. A client could also suppress the failover when the same ingress has just refused *other* requests.
-That may help under overload, but needs a measurement; escalation is already bounded to 1,024 requests per client.
+That may help under overload, but needs a measurement; escalation is already bounded to 128 requests per client.
+
+**Second reader's verdict.** The diagnosis is confirmed: the old test counted failovers that the protocol requires. The replacement was less strict, though,
+because it ignored every submission of a late request. A client modified to resend one request in 50 another 60 times, 10 ms apart, passed it, although
+those 600 copies exceed the old limit of 199. The test now exempts only the *escalated* copies of late requests. The modified client fails with 858 retries
+against a bound of 217, and the real one passes. With that correction the replacement is accepted. It has 50 requests in flight where the old test had 500.

@@ -179,11 +179,14 @@ async fn limit_retries_under_overload() {
     }
 
     let mut submissions = mock.submissions.lock();
-    submissions.retain(|(_, _, request_id)| timely_ids.contains(request_id));
+    // Only the escalations of late requests are exempt from the retry limit.
+    submissions.retain(|(_, escalate, request_id)| !escalate || timely_ids.contains(request_id));
     assert!(submissions.iter().all(|(_, escalate, _)| !escalate));
+    let request_ids: HashSet<_> = submissions.iter().map(|(.., id)| *id).collect();
+    assert!(request_ids.is_superset(&timely_ids));
     // A burst of 20 retries, then 20 retries and one probe of each of 2 local nodes per second.
     let max_retry_count = 20 + (22.0 * started_at.elapsed().as_secs_f64()).ceil() as usize;
-    let retry_count = submissions.len() - timely_ids.len();
+    let retry_count = submissions.len() - request_ids.len();
     assert!(
         retry_count <= max_retry_count,
         "retry_count is {retry_count}, expected at most {max_retry_count}"

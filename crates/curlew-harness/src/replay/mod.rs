@@ -26,6 +26,7 @@ use curlew_testnet::{
 };
 use curlew_types::{Height, NodeIndex, NodeSet, OperatorId, OperatorKey, View};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
@@ -220,7 +221,7 @@ async fn measure_workload(
     for index in 0..options.edge_relays {
         let log = Arc::new(RelayLog {
             region: index % region_count,
-            installs: Mutex::default(),
+            installs: watch::Sender::default(),
         });
         let connector = Connector::from_config(&testnet.get_client_config(log.region), None)?;
         let relay = Relay::start(RelayConfig::new(
@@ -237,7 +238,7 @@ async fn measure_workload(
         relays.push(relay);
         relay_logs.push(log);
     }
-    wait_for_relays(&relays, loaded_height, SETUP_TIMEOUT)
+    wait_for_relays(&relay_logs, loaded_height, SETUP_TIMEOUT)
         .await
         .context("the relays did not load the table")?;
     for region in 0..region_count {
@@ -284,7 +285,7 @@ async fn measure_workload(
         .query_history(|history| history.get_highest_height());
     let final_view = fetch_final_view(run, highest_height).await?;
     // A relay that misses the timeout shows as an infinite edge latency.
-    wait_for_relays(&relays, highest_height, RELAY_DRAIN_TIMEOUT)
+    wait_for_relays(&relay_logs, highest_height, RELAY_DRAIN_TIMEOUT)
         .await
         .ok();
     if let Some(ended) = readers.try_join_next() {
@@ -329,14 +330,16 @@ async fn measure_workload(
     Ok(measurements.build_report(verdict, details, &fault_times_s, &options.report_operators))
 }
 
-async fn wait_for_relays(relays: &[Relay], height: Height, timeout: Duration) -> Result<()> {
+/// Waits until each log holds a view at or above `height`. A relay serves a view before it is logged.
+async fn wait_for_relays(logs: &[Arc<RelayLog>], height: Height, timeout: Duration) -> Result<()> {
     let deadline = tokio::time::Instant::now() + timeout;
-    for relay in relays {
-        let is_current = |view: &Option<View>| {
-            view.as_ref()
-                .is_some_and(|view| view.get_height() >= height)
+    for log in logs {
+        let is_current = |installs: &Vec<(Instant, Height)>| {
+            installs
+                .last()
+                .is_some_and(|(_, installed)| *installed >= height)
         };
-        tokio::time::timeout_at(deadline, relay.watch_views().wait_for(is_current)).await??;
+        tokio::time::timeout_at(deadline, log.installs.subscribe().wait_for(is_current)).await??;
     }
     Ok(())
 }

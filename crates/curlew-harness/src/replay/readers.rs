@@ -163,7 +163,7 @@ pub async fn run_pinned_reader(run: Arc<Run>, state_directory: PathBuf) -> Resul
 /// The views that one relay installed, in order.
 pub struct RelayLog {
     pub region: usize,
-    pub installs: Mutex<Vec<(Instant, Height)>>,
+    pub installs: watch::Sender<Vec<(Instant, Height)>>,
 }
 
 /// Records each view that the relay with `index` installs, until the task is aborted.
@@ -176,8 +176,7 @@ pub async fn watch_relay(
     loop {
         if let Some(view) = views.borrow_and_update().clone() {
             log.installs
-                .lock()
-                .push((Instant::now(), view.get_height()));
+                .send_modify(|installs| installs.push((Instant::now(), view.get_height())));
             let entries = run
                 .recent_prefixes
                 .sample_prefixes()

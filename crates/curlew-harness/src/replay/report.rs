@@ -144,7 +144,7 @@ impl Measurements {
             .iter()
             .filter(|relay| is_in_region(relay.region))
             .flat_map(|relay| {
-                let installs = relay.installs.lock();
+                let installs = relay.installs.borrow();
                 iter_selected().filter_map(move |outcome| {
                     let Status::Committed(height) = outcome.status else {
                         return None;

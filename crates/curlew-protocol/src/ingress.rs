@@ -83,10 +83,11 @@ impl Ingress {
         self.awaited_height
     }
 
-    /// Refuses a request past the limits. An operator with nothing in flight here has twice the
-    /// limits, so operators that fill the queue do not lock out the others.
+    /// Refuses a request past the limits. An operator with at most half of the mean share of the requests
+    /// here has twice the limits, so operators that fill the queue do not lock out the others.
     pub fn check_capacity(&self, author: Author) -> Result<(), Refusal> {
-        let factor = if self.request_counts.contains_key(&author) {
+        let own_count = self.request_counts.get(&author).copied().unwrap_or(0);
+        let factor = if 2 * own_count * self.request_counts.len() > self.entries.len() {
             1
         } else {
             2

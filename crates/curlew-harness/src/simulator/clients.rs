@@ -77,11 +77,16 @@ impl Simulator {
         timeout: Duration,
     ) -> Result<View> {
         let deadline = self.now + timeout;
+        self.awaited_reply = Some((ingress, request.get_id()));
         self.submit_request(ingress, request, false);
         loop {
             self.run_for(RETRY_INTERVAL)?;
             let reply = self.get_reply(request);
             if let Some(Ok(view)) = reply {
+                ensure!(
+                    request.is_dominated_by(view.get_table()),
+                    "the receipt from process {ingress} does not dominate its request"
+                );
                 return Ok(view.clone());
             }
             ensure!(

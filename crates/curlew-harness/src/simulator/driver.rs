@@ -150,7 +150,9 @@ impl Simulator {
                 Action::Persist(record) => running.unsynced_records.push(record),
                 Action::Publish(adoption) => running.published = Some(adoption.view),
                 Action::Reply { request_id, result } => {
-                    if is_honest && !matches!(self.replies.get(&request_id), Some(Ok(_))) {
+                    if (is_honest || self.awaited_reply == Some((index, request_id)))
+                        && !matches!(self.replies.get(&request_id), Some(Ok(_)))
+                    {
                         self.replies.insert(request_id, result);
                     }
                 }

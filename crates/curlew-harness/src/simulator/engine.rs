@@ -77,6 +77,9 @@ pub struct Simulator {
     pub(super) oracle: Oracle,
     /// A receipt from any honest node, or else the latest refusal.
     pub(super) replies: HashMap<RequestId, Result<View, Refusal>>,
+    /// The reply that `commit_request` waits for. It is recorded even if its node has since become
+    /// faulty, by a cold start from an old disk.
+    pub(super) awaited_reply: Option<(ProcessIndex, RequestId)>,
     /// Each node's latest seal reply, and the view that it had decided then.
     pub(super) seal_replies: BTreeMap<NodeIndex, (SealReply, Option<View>)>,
     pub(super) event_hasher: DefaultHasher,
@@ -123,6 +126,7 @@ impl Simulator {
             processes,
             oracle,
             replies: HashMap::new(),
+            awaited_reply: None,
             seal_replies: BTreeMap::new(),
             event_hasher: DefaultHasher::new(),
             tasks: BTreeMap::new(),

@@ -20,3 +20,6 @@ The last limit helps only followers that share a process, as in this test, and n
 so a wider spread of heights can repeat pairings; that would follow an overload, not start one.
 
 **Cost.** A follower leaves a source that delivers late up to 8.6 s later. After a long loss of quorum, it may need 24 s to compare a source that stays silent.
+
+**Result.** The same run with all these changes, once: connected and current subscribers, every 3 s from 2 s after the kill, were 36,468/16,213, 38,577/33,262, 39,891/39,882 and then 40,000/40,000.
+The longest commit gap was 1.18 s. We do not know each change's own share, nor whether separate relay processes, which lack the last limit, converge as fast.

@@ -15,3 +15,5 @@ That may help under overload, but needs a measurement; escalation is already bou
 because it ignored every submission of a late request. A client modified to resend one request in 50 another 60 times, 10 ms apart, passed it, although
 those 600 copies exceed the old limit of 199. The test now exempts only the *escalated* copies of late requests. The modified client fails with 858 retries
 against a bound of 217, and the real one passes. With that correction the replacement is accepted. It has 50 requests in flight where the old test had 500.
+
+Another reader checked the tightening: it only adds submissions to the count, under the same bound.

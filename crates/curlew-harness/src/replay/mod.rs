@@ -11,6 +11,7 @@ mod timeline;
 mod unauthorized;
 mod writers;
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -20,7 +21,8 @@ use curlew_client::connection::Connector;
 use curlew_client::follower::{Follower, FollowerConfig};
 use curlew_client::{Client, ClientConfig};
 use curlew_edge::{Relay, RelayConfig};
-use curlew_table::Record;
+use curlew_node::storage::StorageOptions;
+use curlew_table::{KeyRange, Record, Table};
 use curlew_testnet::{
     DiskState, Fault, LinkTable, StartOptions, Testnet, TestnetSpec, reserve_port_block,
 };
@@ -96,6 +98,8 @@ struct Run {
     timeline: Mutex<Timeline>,
     /// The highest term that an honest node has reported, and its proposer.
     proposer: Mutex<(u64, NodeIndex)>,
+    /// Each node's last reported `wide_area_catch_up_bytes`.
+    catch_up_bytes: Mutex<BTreeMap<u32, u64>>,
     recent_prefixes: RecentPrefixes,
     recorder: Recorder,
 }
@@ -180,6 +184,7 @@ pub fn run_replay(options: &ReplayOptions) -> Result<()> {
             testnet.get_cluster(),
         )),
         proposer: Mutex::default(),
+        catch_up_bytes: Mutex::default(),
         recent_prefixes: RecentPrefixes::new(watched),
         recorder: Recorder::start(watched),
         testnet,
@@ -241,6 +246,7 @@ async fn measure_workload(
     wait_for_relays(&relay_logs, loaded_height, SETUP_TIMEOUT)
         .await
         .context("the relays did not load the table")?;
+    let relay_load_s = load_start.elapsed().as_secs_f64() - table_load_s;
     for region in 0..region_count {
         readers.spawn(readers::run_regional_reader(
             run.clone(),
@@ -292,6 +298,7 @@ async fn measure_workload(
         ended??;
     }
     readers.shutdown().await;
+    let compressed_table_bytes = compute_compressed_bytes(final_view.get_table());
     let verdict =
         run.recorder.query_history(move |history| {
             history.check_promises(final_view.get_table().iter().filter_map(
@@ -316,6 +323,8 @@ async fn measure_workload(
         .collect::<Result<_>>()?;
     let details = Details {
         table_load_s,
+        relay_load_s,
+        compressed_table_bytes,
         faults: applied.actions,
         byzantine,
         proxy,
@@ -328,6 +337,17 @@ async fn measure_workload(
         relays: relay_logs,
     };
     Ok(measurements.build_report(verdict, details, &fault_times_s, &options.report_operators))
+}
+
+/// Returns the size of `table` as a node's snapshot compresses it.
+fn compute_compressed_bytes(table: &Table) -> usize {
+    let (mut remainder, mut byte_count) = (Some(KeyRange::FULL), 0);
+    while let Some(range) = remainder {
+        let delta;
+        (delta, remainder) = table.read_range(range, StorageOptions::new(0).chunk_record_count);
+        byte_count += delta.encode().len();
+    }
+    byte_count
 }
 
 /// Waits until each log holds a view at or above `height`. A relay serves a view before it is logged.

@@ -105,6 +105,9 @@ pub struct Report {
 #[derive(Serialize)]
 pub struct Details {
     pub table_load_s: f64,
+    /// From the start of the empty relays until all have stored the table.
+    pub relay_load_s: f64,
+    pub compressed_table_bytes: usize,
     pub faults: Vec<Value>,
     pub byzantine: Vec<AttackReport>,
     pub proxy: ProxyCounters,

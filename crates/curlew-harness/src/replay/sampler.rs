@@ -34,6 +34,8 @@ pub struct Sample {
     pub max_node_disk_mib: f64,
     /// Bytes between regions since the first sample.
     pub wide_area_bytes: u64,
+    /// Catch-up messages between regions since the nodes started, without QUIC framing.
+    pub catch_up_bytes: u64,
     pub stale_node_count: usize,
     pub term: u64,
     pub proposer: NodeIndex,
@@ -55,7 +57,7 @@ pub fn read_process_usage(pid: u32) -> Option<(f64, f64)> {
     ))
 }
 
-/// Asks the honest nodes for their status, updates `run.proposer`, and returns the number of stale nodes.
+/// Asks the honest nodes for their status, records it in `run`, and returns the number of stale nodes.
 pub async fn poll_statuses(run: &Run, monitor: &Client) -> usize {
     let nodes = run.get_honest_running_nodes();
     let statuses = join_all(
@@ -67,6 +69,9 @@ pub async fn poll_statuses(run: &Run, monitor: &Client) -> usize {
     let mut stale_node_count = nodes.len();
     for status in statuses.into_iter().flatten().flatten() {
         stale_node_count -= usize::from(status.age_ms.is_some_and(|age_ms| age_ms < STALE_AGE_MS));
+        run.catch_up_bytes
+            .lock()
+            .insert(status.node, status.wide_area_catch_up_bytes);
         if let Some(proposer) = status.proposer {
             let mut newest = run.proposer.lock();
             *newest = (status.term, proposer as NodeIndex).max(*newest);
@@ -165,6 +170,7 @@ pub async fn collect_samples(
         })?;
         sample.stale_node_count = poll_statuses(&run, &monitor).await;
         (sample.term, sample.proposer) = *run.proposer.lock();
+        sample.catch_up_bytes = run.catch_up_bytes.lock().values().sum();
         samples.push(sample);
         if is_last {
             return Ok(samples);

@@ -14,13 +14,13 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Exp, Zipf};
 
-use super::{FAULTS_FILE, OPERATOR_COUNT, TABLE_FILE, TRACE_FILE};
+use super::rewrite::RewriteOptions;
+use super::{FAULTS_FILE, OPERATOR_COUNT, REGION_COUNT, TABLE_FILE, TRACE_FILE};
 
 const NEXT_HOP_LIST_COUNT: u32 = 4096;
 const MAX_METRIC: u32 = 255;
 const IPV6_PROBABILITY: f64 = 0.15;
 const WITHDRAWAL_PROBABILITY: f64 = 0.05;
-const REGION_COUNT: usize = 8;
 /// The busy region sends this fraction of the requests in addition to its even share of the rest.
 const BUSY_REGION_PROBABILITY: f64 = 0.35;
 
@@ -48,6 +48,11 @@ pub struct GenerateOptions {
     /// A gzip file with one prefix per line, used before any synthetic prefix.
     #[arg(long)]
     prefix_file: Option<PathBuf>,
+    /// Update only this many prefixes, scattered over the table. The default is all.
+    #[arg(long)]
+    updated_prefixes: Option<u32>,
+    #[command(flatten)]
+    rewrite: RewriteOptions,
 }
 
 pub fn generate_workload(options: &GenerateOptions) -> Result<()> {
@@ -58,9 +63,14 @@ pub fn generate_workload(options: &GenerateOptions) -> Result<()> {
         zipf_exponent,
         ..
     } = options;
+    let updated_prefixes = options.updated_prefixes.unwrap_or(*prefixes);
     ensure!(
-        batch_size <= prefixes,
-        "batch_size {batch_size} exceeds the prefix count {prefixes}"
+        updated_prefixes <= *prefixes,
+        "updated_prefixes {updated_prefixes} exceeds the prefix count {prefixes}"
+    );
+    ensure!(
+        *batch_size <= updated_prefixes,
+        "batch_size {batch_size} exceeds the prefix count {updated_prefixes}"
     );
     ensure!(
         (0.0..=1.2).contains(zipf_exponent),
@@ -102,11 +112,33 @@ pub fn generate_workload(options: &GenerateOptions) -> Result<()> {
         trace,
         "time_us,region,operator,action,prefix,next_hop,metric"
     )?;
-    let ranks = Zipf::new(prefixes.len() as f64, *zipf_exponent)?;
+    let ranks = Zipf::new(f64::from(updated_prefixes), *zipf_exponent)?;
     let gaps_us = Exp::new(f64::from(options.rate) / f64::from(*batch_size) / 1e6)?;
     let busy_region = rng.random_range(0..REGION_COUNT);
-    let mut time_us: f64 = rng.sample(gaps_us);
-    while time_us < f64::from(options.duration_s) * 1e6 {
+    let rewrite_period_us = options.rewrite.get_period_us();
+    let mut rewrites = options.rewrite.iter_requests(prefixes.len()).peekable();
+    let mut time_us = 0.0;
+    loop {
+        time_us += rng.sample(gaps_us);
+        let has_ended = time_us >= f64::from(options.duration_s) * 1e6;
+        while let Some(request) =
+            rewrites.next_if(|request| has_ended || request.time_us <= time_us as u64)
+        {
+            let request_fields = format!(
+                "{},{},{}",
+                request.time_us, request.region, request.operator
+            );
+            for prefix in request.rows.into_iter().map(|row| &sorted_prefixes[row]) {
+                let route = choose_route(prefix, rng);
+                writeln!(trace, "{request_fields},announce,{prefix},{route}")?;
+            }
+        }
+        if has_ended {
+            break;
+        }
+        if rewrite_period_us.contains(&(time_us as u64)) {
+            continue;
+        }
         let region = if rng.random_bool(BUSY_REGION_PROBABILITY) {
             busy_region
         } else {
@@ -132,7 +164,6 @@ pub fn generate_workload(options: &GenerateOptions) -> Result<()> {
                 )?;
             }
         }
-        time_us += rng.sample(gaps_us);
     }
     trace.flush()?;
     Ok(fs::write(output_directory.join(FAULTS_FILE), "[]\n")?)

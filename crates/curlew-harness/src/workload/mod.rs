@@ -2,6 +2,7 @@
 
 mod generate;
 mod read;
+mod rewrite;
 
 pub use generate::{GenerateOptions, generate_workload};
 pub use read::{RouteChange, TraceRequest, read_table, read_trace};
@@ -11,3 +12,4 @@ pub const TRACE_FILE: &str = "trace.csv";
 pub const FAULTS_FILE: &str = "faults.json";
 /// Operators are numbered from 0, each with its own key.
 pub const OPERATOR_COUNT: u32 = 1000;
+const REGION_COUNT: usize = 8;

@@ -17,9 +17,17 @@ const NEXT_HOP_LIST_COUNT: usize = 4096;
 const REQUEST_UPDATE_COUNT: usize = 100;
 /// The number of recent tables that stay referenced during the join measurements.
 const LIVE_VERSION_COUNT: usize = 20;
+/// 34 ms of 20,000 updates per second.
+const TICK_UPDATE_COUNT: usize = 680;
+/// A node releases old tables when it adopts a certificate, about once in this many ticks.
+const ADOPTION_TICK_COUNT: usize = 4;
+/// Reading this much memory evicts the table from the caches and the TLB.
+const EVICTION_BYTES: usize = 96 << 20;
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Section {
+    /// The joins of one node under full load, with empty caches at every tick.
+    Stream,
     Join,
     Proof,
     Delta,
@@ -67,7 +75,7 @@ impl Workload {
             );
         }
         while prefixes.len() < options.entry_count {
-            prefixes.resize_with(options.entry_count, || match rng.random_bool(0.7) {
+            prefixes.resize_with(options.entry_count, || match rng.random_bool(0.85) {
                 true => {
                     Prefix::new_truncated(Ipv4Addr::from_bits(rng.random()).into(), 24).unwrap()
                 }
@@ -147,9 +155,10 @@ impl Workload {
     }
 }
 
-/// Follows Zipf's law with exponent 1, with the ranks scattered over `0..count`.
+/// Follows Zipf's law with exponent 0.9, with the ranks scattered over `0..count`.
 fn sample_skewed_index(rng: &mut StdRng, count: usize) -> usize {
-    (count as f64).powf(rng.random()) as usize * 2_654_435_761 % count
+    let rank = (1.0 + rng.random::<f64>() * ((count as f64).powf(0.1) - 1.0)).powi(10);
+    rank as usize * 2_654_435_761 % count
 }
 
 /// Returns the result of `operation` and its CPU time in microseconds.
@@ -184,6 +193,39 @@ fn get_resident_bytes() -> f64 {
         .parse::<f64>()
         .unwrap()
         * 1024.0
+}
+
+fn measure_stream(workload: &mut Workload, table: &mut Table, initial_bytes: f64) {
+    // Scatters the nodes over the heap, as in a process that has run for a while.
+    for _ in 0..500 {
+        *table = table.join_records(workload.build_batch(TICK_UPDATE_COUNT, false));
+    }
+    let eviction_buffer = vec![1u8; EVICTION_BYTES];
+    let evict_caches = || black_box(black_box(&eviction_buffer).iter().step_by(64).max());
+    let mut versions = VecDeque::new();
+    let mut samples_us = [const { Vec::new() }; 2];
+    for _ in 0..40 {
+        for _ in 0..ADOPTION_TICK_COUNT {
+            evict_caches();
+            let batch = workload.build_batch(TICK_UPDATE_COUNT, true);
+            let (joined, join_us) = measure_cpu(|| table.join_records(batch));
+            versions.push_front(std::mem::replace(table, joined));
+            samples_us[0].push(join_us);
+        }
+        evict_caches();
+        let ((), release_us) =
+            measure_cpu(|| versions.truncate(LIVE_VERSION_COUNT - ADOPTION_TICK_COUNT));
+        samples_us[1].push(release_us / ADOPTION_TICK_COUNT as f64);
+    }
+    drop(eviction_buffer);
+    let [join_us, release_us] = samples_us.map(|mut samples| {
+        samples.sort_by(f64::total_cmp);
+        samples[samples.len() / 2] / TICK_UPDATE_COUNT as f64
+    });
+    println!(
+        "stream, median per update: join {join_us:.2} us, release {release_us:.2} us; {:.1} resident bytes/entry",
+        (get_resident_bytes() - initial_bytes) / table.get_entry_count() as f64,
+    );
 }
 
 fn measure_joins(workload: &mut Workload, table: &mut Table, initial_bytes: f64) {
@@ -371,6 +413,9 @@ fn main() {
         build_us / 1e3
     );
 
+    if is_selected(Section::Stream) {
+        measure_stream(&mut workload, &mut table, initial_bytes);
+    }
     if is_selected(Section::Join) {
         measure_joins(&mut workload, &mut table, initial_bytes);
     }

@@ -9,8 +9,8 @@ use std::{collections::HashMap, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::builder::Builder;
 use crate::encoding::{EncodedRecord, EncodedRecords, check_limit, merge_records};
+use crate::join::join_sorted;
 use crate::key::Key;
 use crate::node::Node;
 use crate::{Delta, Error, Hash, KeyRange, Proof, Result, Table, VerifiedProof};
@@ -76,7 +76,8 @@ fn compute_fingerprint(segment: &Node, salt: u64) -> Fingerprint {
 
 impl Table {
     fn iter_segments(&self, range: KeyRange) -> impl Iterator<Item = &Node> {
-        self.root.iter_subtrees(range, MAX_SEGMENT_RECORD_COUNT)
+        self.get_root_node()
+            .iter_subtrees(range, MAX_SEGMENT_RECORD_COUNT)
     }
 
     /// Describes this table's records at the start of `range`. Use a new random `salt` for every
@@ -192,7 +193,6 @@ fn check_range(
     mut records: &[EncodedRecord],
 ) -> Result<()> {
     let mut unpruned_records = Vec::new();
-    let mut builder = Builder::default();
     for (path, expected_hash) in &proof.pruned_subtrees {
         let (first_key, last_key) = (*path.get_first_key(), path.get_last_key());
         if last_key < range.start || first_key >= range.end {
@@ -205,7 +205,7 @@ fn check_range(
         }
         let start = records.partition_point(|record| record.to_key() < first_key);
         let end = records.partition_point(|record| record.to_key() <= last_key);
-        let hash = builder.build_records(&records[start..end]).get_hash();
+        let hash = join_sorted(&Table::default(), records[start..end].iter().copied()).get_root();
         if hash != *expected_hash {
             return reject_chunk(format!(
                 "subtree {first_key:?} has hash {hash}, expected {expected_hash}"

@@ -11,7 +11,7 @@ pub(crate) fn iter_undominated<'a>(
     iter_differing_leaves(newer, older).flat_map(|(leaf, older)| {
         let mut older_records = older.iter_leaf_records().peekable();
         leaf.iter_leaf_records().filter(move |&record| {
-            let older_record = if let Node::Branch(_) = older {
+            let older_record = if older.block.is_branch() {
                 older.find_record(&record.to_key())
             } else {
                 while older_records
@@ -38,16 +38,16 @@ fn iter_differing_leaves<'a>(
             if newer.is_empty() || !older.is_empty() && newer.get_hash() == older.get_hash() {
                 continue;
             }
-            let Node::Branch(branch) = newer else {
+            let Some(branch) = newer.block.get_branch() else {
                 return Some((newer, older));
             };
             let digit_count = branch.path.get_digit_count();
-            match older {
-                Node::Branch(older) if older.path.get_digit_count() < digit_count => {
+            match older.block.get_branch() {
+                Some(older) if older.path.get_digit_count() < digit_count => {
                     let digit = older.path.get_next_digit(&branch.path.get_first_key().0);
                     stack.push((newer, &older.children[digit]));
                 }
-                Node::Branch(older) if older.path.get_digit_count() == digit_count => {
+                Some(older) if older.path.get_digit_count() == digit_count => {
                     stack.extend(branch.children.iter().zip(&older.children).rev());
                 }
                 _ => stack.extend(branch.children.iter().rev().map(|child| (child, older))),

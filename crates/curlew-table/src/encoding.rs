@@ -5,7 +5,7 @@
 use std::cmp::Ordering;
 use std::net::{IpAddr, Ipv4Addr};
 
-use crate::key::{BOOT_KIND, IPV4_KIND, IPV6_KIND, KEY_SIZES, Key, KeyRange};
+use crate::key::{BOOT_KIND, IPV4_KIND, IPV6_KIND, KEY_SIZES, Key, KeyRange, get_digit};
 use crate::{BootRecord, Entry, Error, Height, MAX_NEXT_HOP_COUNT, Prefix, Record, Result, Route};
 
 /// The size of a record with an IPv6 key, the largest integers and 8 IPv6 next hops.
@@ -273,6 +273,10 @@ impl<'a> EncodedRecord<'a> {
         &self.0[1..][..KEY_SIZES[usize::from(self.get_kind())]]
     }
 
+    pub fn get_key_digit(self, index: usize) -> usize {
+        get_digit(&self.0[1..], index)
+    }
+
     /// Returns `None` for a boot record.
     #[inline(always)]
     pub fn get_prefix(self) -> Option<Prefix> {
@@ -325,11 +329,16 @@ impl<'a> EncodedRecord<'a> {
         &self.0[1 + self.get_key().len()..]
     }
 
+    /// Splits the value after its three leading integers.
+    #[inline(always)]
+    fn split_integers(self) -> (&'a [u8], &'a [u8]) {
+        let value = self.get_value();
+        value.split_at((0..3).fold(0, |offset, _| offset + get_integer_size(value[offset])))
+    }
+
     /// Splits the value into its three leading integers, its next hops, and its metric or nonce.
     pub fn split_value(self) -> [&'a [u8]; 3] {
-        let value = self.get_value();
-        let integers_size = (0..3).fold(0, |offset, _| offset + get_integer_size(value[offset]));
-        let (integers, rest) = value.split_at(integers_size);
+        let (integers, rest) = self.split_integers();
         if self.get_kind() == BOOT_KIND {
             return [integers, &[], rest];
         }
@@ -340,7 +349,7 @@ impl<'a> EncodedRecord<'a> {
     }
 
     pub fn is_live_route(self) -> bool {
-        self.split_value()[1].len() > 1
+        self.get_kind() != BOOT_KIND && self.split_integers().1[0] != TOMBSTONE_FAMILY_BITS
     }
 
     pub fn is_expired_tombstone(self, minimum_epoch: u64) -> bool {

@@ -1,139 +1,289 @@
-//! Copy-on-write changes of a trie: joining sorted records, and removing tombstones.
+//! The copy-on-write join of sorted records into a trie.
+//!
+//! The join descends breadth-first and rewrites the leaves, then rebuilds the branches level by
+//! level. The nodes of a level are independent, so their cache misses and their hashes overlap.
+#![expect(unsafe_code, reason = "the new trie shares nodes through raw pointers")]
 
-use crate::builder::{Builder, Subtree};
-use crate::encoding::{EncodedRecord, EncodedRecords};
-use crate::key::FAN_OUT;
-use crate::node::{MAX_LEAF_RECORD_COUNT, Node, Path};
-use crate::prefetch::{MAX_PREFETCH_KEY_COUNT, prefetch_paths};
+use std::ops::Range;
 
-/// Joins `records`, which have strictly increasing keys, into a copy of `node`.
-pub(crate) fn join_sorted(node: &Node, records: &[EncodedRecord]) -> Node {
-    join_node(
-        node,
-        records,
-        &mut Builder::with_capacity(records.len().min(MAX_PREFETCH_KEY_COUNT)),
-    )
-}
+use crate::Table;
+use crate::encoding::{EncodedRecord, merge_records};
+use crate::key::{count_common_digits, get_digit};
+use crate::node::{Branch, Counts, MAX_LEAF_RECORD_COUNT, Node, Path};
+use crate::node_hash::BatchHasher;
+use crate::version::Edit;
 
-/// Splits `records` into groups whose paths fit in the cache, and builds one group at a time.
-fn join_node(node: &Node, records: &[EncodedRecord], builder: &mut Builder) -> Node {
-    let root = if records.len() <= MAX_PREFETCH_KEY_COUNT {
-        prefetch_paths(node, records.iter().map(|record| record.get_key()));
-        plan_group(node, records, builder)
-    } else {
-        plan_join(node, records, builder, |child, part, builder| {
-            Subtree::Existing(join_node(child, part, builder))
-        })
-    };
-    builder.build_subtree(root)
-}
+/// Records are joined in groups of at most this many, whose branches fit in a level 2 cache.
+const MAX_GROUP_RECORD_COUNT: usize = 1024;
+/// A task's node is prefetched this many tasks before its use.
+const PREFETCH_DISTANCE: usize = 8;
 
-fn plan_group(node: &Node, records: &[EncodedRecord], builder: &mut Builder) -> Subtree {
-    plan_join(node, records, builder, plan_group)
-}
-
-fn plan_join(
-    node: &Node,
-    records: &[EncodedRecord],
-    builder: &mut Builder,
-    join_child: impl Fn(&Node, &[EncodedRecord], &mut Builder) -> Subtree,
-) -> Subtree {
-    let (Node::Branch(branch), Some(first), Some(last)) = (node, records.first(), records.last())
-    else {
-        return join_leaf(node, records, builder);
-    };
-    let (mut path, mut children) = (branch.path, branch.children.each_ref());
-    let mut digit_count = branch.path.count_matching_digits(first.get_key());
-    if records.len() > 1 {
-        digit_count = digit_count.min(branch.path.count_matching_digits(last.get_key()));
+/// Joins `records`, which have strictly increasing keys, into `table`.
+pub(crate) fn join_sorted<'a>(
+    table: &Table,
+    records: impl Iterator<Item = EncodedRecord<'a>>,
+) -> Table {
+    let mut records = records.peekable();
+    let mut edit = Edit::new(table.version.as_ref());
+    let mut hasher = BatchHasher::default();
+    let mut root = None;
+    while records.peek().is_some() {
+        let group = GroupJoin {
+            edit: &mut edit,
+            hasher: &mut hasher,
+            records: records.by_ref().take(MAX_GROUP_RECORD_COUNT).collect(),
+            tasks: Vec::new(),
+            buffer: Vec::with_capacity(2048),
+        };
+        root = group
+            .join_into(root.as_ref().unwrap_or(table.get_root_node()))
+            .or(root);
     }
-    if digit_count < branch.path.get_digit_count() {
-        // A key leaves the branch's path, so the branch gets a new parent.
-        path = Path::new(first.get_key(), digit_count);
-        children = [&Node::Empty; FAN_OUT];
-        children[path.get_next_digit(&branch.path.get_first_key().0)] = node;
+    match root {
+        None => table.clone(),
+        // SAFETY: each node is the subject of one task of a group, which replaces it exactly if
+        // its result lacks it. Every changed result becomes a child of its parent task's result.
+        Some(root) => Table {
+            version: Some(unsafe { edit.finish(root) }),
+        },
     }
-    let parts = path.split_by_digit(records, |record| record.get_key());
-    let children = std::array::from_fn(|digit| match parts[digit] {
-        [] => Subtree::Existing(children[digit].clone()),
-        part => join_child(children[digit], part, builder),
-    });
-    builder.plan_branch(path, children)
 }
 
-/// Copies each run of unchanged records at once, and reads nothing of them but their keys.
-fn join_leaf(leaf: &Node, records: &[EncodedRecord], builder: &mut Builder) -> Subtree {
-    if leaf.is_empty() {
-        return builder.plan_records(records);
+/// The join of some records into one subtree.
+struct Task<'a> {
+    old: &'a Node,
+    /// `None` if the subtree is unchanged. The hash is set when the hasher completes it.
+    new: Option<Node>,
+    /// Indexes into [`GroupJoin::records`].
+    records: Range<u32>,
+    /// Indexes into [`GroupJoin::tasks`]. Empty if the result is a leaf.
+    children: Range<u32>,
+    /// The counts of `new` minus those of `old`.
+    count_change: Counts,
+    /// The position of the subtree in its parent.
+    digit: u8,
+    /// The length of the resulting branch's path.
+    digit_count: u8,
+}
+
+struct GroupJoin<'a, 'parent> {
+    edit: &'a mut Edit<'parent>,
+    hasher: &'a mut BatchHasher,
+    /// The input, then all records of each leaf that has become too large.
+    records: Vec<EncodedRecord<'a>>,
+    /// In breadth-first order.
+    tasks: Vec<Task<'a>>,
+    buffer: Vec<u8>,
+}
+
+fn widen_range(range: &Range<u32>) -> Range<usize> {
+    range.start as usize..range.end as usize
+}
+
+impl<'a> GroupJoin<'a, '_> {
+    /// Returns `None` if `root` dominates all records.
+    fn join_into(mut self, root: &'a Node) -> Option<Node> {
+        self.tasks.reserve(16 + 8 * self.records.len());
+        self.push_task(root, 0, 0..self.records.len());
+        let mut levels = Vec::new();
+        let mut level = 0..1;
+        while !level.is_empty() {
+            for index in level.clone() {
+                if let Some(task) = self.tasks.get(index + PREFETCH_DISTANCE) {
+                    task.old.block.prefetch_contents();
+                }
+                self.descend_task(index);
+            }
+            levels.push(level.clone());
+            level = level.end..self.tasks.len();
+        }
+        for level in levels.into_iter().rev() {
+            for index in level.rev() {
+                if let Some(task) = self.tasks.get(index.wrapping_sub(PREFETCH_DISTANCE))
+                    && task.old.block.is_branch()
+                {
+                    task.old.block.prefetch_contents();
+                }
+                self.build_branch(index);
+            }
+            self.hasher.flush_messages(set_hash(&mut self.tasks));
+        }
+        self.tasks[0].new.take()
     }
-    let (mut record_count, mut route_count) = (leaf.get_record_count(), leaf.get_route_count());
-    let mut remainder = leaf.iter_leaf_records();
-    let mut is_changed = false;
-    let buffer = &mut builder.messages;
-    let start = buffer.len();
-    for &record in records {
-        buffer.extend_from_slice(remainder.skip_below(record));
-        match remainder
-            .clone()
-            .next()
-            .filter(|old| old.compare_keys(record).is_eq())
-        {
-            Some(old) if old.get_value() >= record.get_value() => continue,
-            Some(old) => {
-                route_count -= usize::from(old.is_live_route());
+
+    #[inline(always)]
+    fn push_task(&mut self, old: &'a Node, digit: usize, records: Range<usize>) {
+        self.tasks.push(Task {
+            old,
+            new: None,
+            records: records.start as u32..records.end as u32,
+            children: 0..0,
+            count_change: Counts::default(),
+            digit: digit as u8,
+            digit_count: 0,
+        });
+    }
+
+    /// Completes a task whose result is a leaf, and adds the child tasks of any other.
+    #[inline(always)]
+    fn descend_task(&mut self, index: usize) {
+        let (old, range) = (
+            self.tasks[index].old,
+            widen_range(&self.tasks[index].records),
+        );
+        let Some(branch) = old.block.get_branch() else {
+            if range.len() > MAX_LEAF_RECORD_COUNT || !self.join_leaf(index) {
+                self.split_leaf(index);
+            }
+            return;
+        };
+        let path = &branch.path;
+        let digit_count = (path.count_record_digits(self.records[range.start]))
+            .min(path.count_record_digits(self.records[range.end - 1]));
+        if digit_count == path.get_digit_count() {
+            self.push_child_tasks(index, digit_count, |digit| &branch.children[digit]);
+        } else {
+            // A key leaves the branch's path, so the branch gets a new parent.
+            let old_digit = get_digit(&path.get_first_key().0, digit_count);
+            let get_child = |digit| {
+                if digit == old_digit {
+                    old
+                } else {
+                    &Node::EMPTY
+                }
+            };
+            self.push_child_tasks(index, digit_count, get_child);
+        }
+    }
+
+    #[inline(always)]
+    fn push_child_tasks(
+        &mut self,
+        index: usize,
+        digit_count: usize,
+        get_child: impl Fn(usize) -> &'a Node,
+    ) {
+        let first_child = self.tasks.len() as u32;
+        let Range { mut start, end } = widen_range(&self.tasks[index].records);
+        while let [first, rest @ ..] = &self.records[start..end] {
+            let digit = first.get_key_digit(digit_count);
+            let count =
+                1 + rest.partition_point(|record| record.get_key_digit(digit_count) == digit);
+            self.push_task(get_child(digit), digit, start..start + count);
+            start += count;
+        }
+        self.tasks[index].children = first_child..self.tasks.len() as u32;
+        self.tasks[index].digit_count = digit_count as u8;
+    }
+
+    /// Returns `false`, and changes nothing, if the result has too many records for a leaf. Copies
+    /// each run of unchanged records at once.
+    fn join_leaf(&mut self, index: usize) -> bool {
+        let task = &mut self.tasks[index];
+        let mut remainder = task.old.iter_leaf_records();
+        let (mut count_change, mut is_changed) = (Counts::default(), false);
+        self.buffer.clear();
+        for &record in &self.records[widen_range(&task.records)] {
+            self.buffer.extend_from_slice(remainder.skip_below(record));
+            if let Some(old) = remainder.clone().next()
+                && old.compare_keys(record).is_eq()
+            {
+                if old.get_value() >= record.get_value() {
+                    continue;
+                }
+                count_change -= Counts::from_record(old);
                 remainder.next();
             }
-            None => record_count += 1,
+            count_change += Counts::from_record(record);
+            self.buffer.extend_from_slice(record.0);
+            is_changed = true;
         }
-        route_count += usize::from(record.is_live_route());
-        buffer.extend_from_slice(record.0);
-        is_changed = true;
+        let added_count = count_change.get_record_count();
+        if added_count > 0 && task.old.get_record_count() + added_count > MAX_LEAF_RECORD_COUNT {
+            return false;
+        }
+        if is_changed {
+            self.buffer.extend_from_slice(remainder.0);
+            self.edit.replace_node(task.old);
+            task.count_change = count_change;
+            task.new = Some(Node {
+                block: self.edit.allocator.allocate_leaf(&self.buffer),
+                ..Node::EMPTY
+            });
+            self.hasher
+                .queue_message(&self.buffer, index, set_hash(&mut self.tasks));
+        }
+        true
     }
-    buffer.extend_from_slice(remainder.0);
-    if !is_changed {
-        buffer.truncate(start);
-        Subtree::Existing(leaf.clone())
-    } else if record_count <= MAX_LEAF_RECORD_COUNT {
-        builder.plan_leaf(start, record_count, route_count)
-    } else {
-        let bytes = buffer.split_off(start);
-        builder.plan_records(&EncodedRecords(&bytes).collect::<Vec<_>>())
+
+    /// Continues the task as the insertion of the leaf's records and its own into a new branch.
+    fn split_leaf(&mut self, index: usize) {
+        let task = &mut self.tasks[index];
+        if !task.old.is_empty() {
+            let added = self.records[widen_range(&task.records)].to_vec();
+            task.records.start = self.records.len() as u32;
+            (self.records).extend(merge_records(
+                task.old.iter_leaf_records(),
+                added.into_iter(),
+            ));
+            task.records.end = self.records.len() as u32;
+            task.count_change -= task.old.get_counts();
+            self.edit.replace_node(task.old);
+        }
+        let Range { start, end } = widen_range(&task.records);
+        let [first_key, last_key] = [start, end - 1].map(|index| self.records[index].get_key());
+        let digit_count = count_common_digits(first_key, last_key);
+        self.push_child_tasks(index, digit_count, |_| &Node::EMPTY);
+    }
+
+    /// Completes a task that has child tasks, whose results must have their hashes.
+    #[inline(always)]
+    fn build_branch(&mut self, index: usize) {
+        let task = &self.tasks[index];
+        let (child_range, digit_count) = (widen_range(&task.children), task.digit_count.into());
+        if (self.tasks[child_range.clone()].iter()).all(|child| child.new.is_none()) {
+            return;
+        }
+        let mut branch = match task.old.block.get_branch() {
+            Some(old) if old.path.get_digit_count() == digit_count => {
+                self.edit.replace_node(task.old);
+                // SAFETY: a branch owns nothing. The children that remain are not replaced.
+                unsafe { std::ptr::read(old) }
+            }
+            old => {
+                let key = self.records[task.records.start as usize].get_key();
+                let mut branch = Branch::new(Path::new(key, digit_count));
+                if let Some(old) = old {
+                    let digit = branch.path.get_next_digit(&old.path.get_first_key().0);
+                    // SAFETY: if a child task has replaced the node, its result overwrites this.
+                    branch.children[digit] = unsafe { task.old.copy_pointer() };
+                    branch.counts = old.counts;
+                }
+                branch
+            }
+        };
+        let mut count_change = Counts::default();
+        for child in &mut self.tasks[child_range] {
+            if let Some(node) = child.new.take() {
+                branch.children[usize::from(child.digit)] = node;
+                count_change += child.count_change;
+            }
+        }
+        branch.counts += count_change;
+        let (message, size) = branch.encode_message();
+        self.tasks[index].count_change += count_change;
+        self.tasks[index].new = Some(Node {
+            block: self.edit.allocator.allocate_branch(branch),
+            ..Node::EMPTY
+        });
+        self.hasher
+            .queue_message(&message[..size], index, set_hash(&mut self.tasks));
     }
 }
 
-/// Returns `node` without the tombstones of epochs below `minimum_epoch`.
-pub(crate) fn remove_tombstones(node: &Node, minimum_epoch: u64, builder: &mut Builder) -> Node {
-    if node.get_route_count() == node.get_record_count() {
-        return node.clone();
-    }
-    let Node::Branch(branch) = node else {
-        let records: Vec<_> = node
-            .iter_leaf_records()
-            .filter(|record| !record.is_expired_tombstone(minimum_epoch))
-            .collect();
-        return if records.len() == node.get_record_count() {
-            node.clone()
-        } else {
-            builder.build_records(&records)
-        };
-    };
-    let children = branch
-        .children
-        .each_ref()
-        .map(|child| remove_tombstones(child, minimum_epoch, builder));
-    let record_count: usize = children.iter().map(Node::get_record_count).sum();
-    if record_count == node.get_record_count() {
-        node.clone()
-    } else if let Some(only_child) = children
-        .iter()
-        .find(|child| child.get_record_count() == record_count)
-    {
-        only_child.clone()
-    } else if record_count <= MAX_LEAF_RECORD_COUNT {
-        let records: Vec<_> = children.iter().flat_map(Node::iter_leaf_records).collect();
-        builder.build_records(&records)
-    } else {
-        let root = builder.plan_branch(branch.path, children.map(Subtree::Existing));
-        builder.build_subtree(root)
+fn set_hash(tasks: &mut [Task]) -> impl FnMut(usize, crate::Hash) {
+    |index, hash| {
+        let node = tasks[index].new.as_mut();
+        node.expect("a hashed task has a result").hash = hash;
     }
 }

@@ -2,7 +2,6 @@
 //!
 //! `docs/table-format.md` specifies the hashed bytes and the proof format.
 
-mod builder;
 mod chunk;
 mod compression;
 mod delta;
@@ -15,12 +14,15 @@ mod join;
 mod key;
 mod lookup;
 mod node;
+mod node_hash;
 mod pool;
 mod prefetch;
 mod prefix;
 mod proof;
 mod record;
 mod table;
+mod tombstones;
+mod version;
 
 pub use chunk::{Chunk, ChunkQuery, MAX_CHUNK_BYTES, MAX_CHUNK_RECORD_COUNT, VerifiedChunk};
 pub use delta::Delta;

@@ -185,8 +185,8 @@ impl LookupIndex {
             *self = Self::default();
         }
         let previous = std::mem::replace(&mut self.table, table.clone());
-        for (prefix, mut entry) in
-            iter_undominated(&table.root, &previous.root).filter_map(EncodedRecord::decode_entry)
+        for (prefix, mut entry) in iter_undominated(table.get_root_node(), previous.get_root_node())
+            .filter_map(EncodedRecord::decode_entry)
         {
             if let Some(route) = &mut entry.route {
                 self.intern_next_hops(&mut route.next_hops);

@@ -3,31 +3,67 @@
 //! A set of at most [`MAX_LEAF_RECORD_COUNT`] records is a leaf. A larger set is a branch on the
 //! first digit in which its keys differ. The shape therefore depends on the keys alone.
 
-use triomphe::{Arc, ThinArc};
+use std::ops::{AddAssign, SubAssign};
 
 use crate::Hash;
 use crate::encoding::{EncodedRecord, EncodedRecords};
-use crate::key::{BOOT_KIND, DIGIT_BITS, FAN_OUT, Key, KeyRange, count_common_digits, get_digit};
-use crate::prefetch::{prefetch_node, prefetch_records};
+use crate::key::{
+    BOOT_KIND, DIGIT_BITS, FAN_OUT, Key, KeyRange, MAX_KEY_BYTES, count_common_digits, get_digit,
+};
+use crate::node_hash::hash_message;
+use crate::pool::Block;
 
 pub(crate) const MAX_LEAF_RECORD_COUNT: usize = 32;
 /// The first hashed byte of a branch. That of a leaf is a record's size, which is never 0.
 pub(crate) const BRANCH_TAG: u8 = 0;
 
+/// The size of a branch's hashed bytes with the longest path and all children.
+const MAX_BRANCH_MESSAGE_BYTES: usize = 3 + MAX_KEY_BYTES + FAN_OUT * size_of::<Hash>();
+
+/// The numbers of records and of live routes in a subtree, or a wrapping difference of those.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Summary {
-    pub hash: Hash,
-    pub record_count: u32,
-    pub route_count: u32,
+pub(crate) struct Counts {
+    record_count: u32,
+    route_count: u32,
 }
 
-#[derive(Clone, Default)]
-pub(crate) enum Node {
-    #[default]
-    Empty,
-    /// Concatenated records in key order.
-    Leaf(ThinArc<Summary, u8>),
-    Branch(Arc<Branch>),
+impl Counts {
+    pub fn from_record(record: EncodedRecord) -> Self {
+        Self {
+            record_count: 1,
+            route_count: record.is_live_route().into(),
+        }
+    }
+
+    pub fn get_record_count(self) -> usize {
+        self.record_count as usize
+    }
+
+    pub fn get_route_count(self) -> usize {
+        self.route_count as usize
+    }
+}
+
+impl AddAssign for Counts {
+    fn add_assign(&mut self, other: Self) {
+        self.record_count = self.record_count.wrapping_add(other.record_count);
+        self.route_count = self.route_count.wrapping_add(other.route_count);
+    }
+}
+
+impl SubAssign for Counts {
+    fn sub_assign(&mut self, other: Self) {
+        self.record_count = self.record_count.wrapping_sub(other.record_count);
+        self.route_count = self.route_count.wrapping_sub(other.route_count);
+    }
+}
+
+/// A leaf or a branch. Its hash is stored in its parent, so that a join reads no sibling.
+#[repr(C)]
+pub(crate) struct Node {
+    pub block: Block,
+    /// Meaningless for an empty node.
+    pub hash: Hash,
 }
 
 /// The digits that all keys of a subtree share.
@@ -75,6 +111,16 @@ impl Path {
         count_common_digits(&self.digits.0, key).min(self.get_digit_count())
     }
 
+    /// Equals [`Self::count_matching_digits`] of the key of `record`.
+    #[inline(always)]
+    pub fn count_record_digits(&self, record: EncodedRecord) -> usize {
+        let difference = self.digits.get_head() ^ record.get_key_head();
+        if difference.leading_zeros() as usize / DIGIT_BITS >= self.get_digit_count() {
+            return self.get_digit_count();
+        }
+        self.count_matching_digits(record.get_key())
+    }
+
     pub fn contains_key(&self, key: &[u8]) -> bool {
         self.count_matching_digits(key) == self.get_digit_count()
     }
@@ -96,69 +142,98 @@ impl Path {
         parts
     }
 
-    pub fn is_shorter_than(&self, key: &[u8]) -> bool {
-        self.get_digit_count() * DIGIT_BITS < key.len() * 8
-    }
-
     /// Returns the digit of `key` that follows this path.
     pub fn get_next_digit(&self, key: &[u8]) -> usize {
         get_digit(key, self.get_digit_count())
     }
 }
 
-/// `summary` comes first so that it shares a cache line with the reference count.
 #[repr(C)]
 pub(crate) struct Branch {
-    pub summary: Summary,
-    pub children: [Node; FAN_OUT],
+    pub counts: Counts,
     pub path: Path,
+    pub children: [Node; FAN_OUT],
 }
 
-/// Appends the hashed bytes of a branch that precede the hashes of its children.
-pub(crate) fn write_branch_header(
-    output: &mut Vec<u8>,
-    path: &Path,
-    is_child_empty: [bool; FAN_OUT],
-) {
-    let child_bitmap = is_child_empty
-        .iter()
-        .rev()
-        .fold(0, |bitmap, is_empty| bitmap << 1 | u8::from(!is_empty));
-    output.extend_from_slice(&[BRANCH_TAG, path.digit_count, child_bitmap]);
-    output.extend_from_slice(&path.digits.0[..(path.get_digit_count() * DIGIT_BITS).div_ceil(8)]);
-}
-
-impl Node {
-    pub fn is_empty(&self) -> bool {
-        matches!(self, Self::Empty)
-    }
-
-    pub fn get_summary(&self) -> Option<&Summary> {
-        match self {
-            Self::Empty => None,
-            Self::Leaf(leaf) => Some(&leaf.header.header),
-            Self::Branch(branch) => Some(&branch.summary),
+impl Branch {
+    pub fn new(path: Path) -> Self {
+        Self {
+            counts: Counts::default(),
+            path,
+            children: [Node::EMPTY; FAN_OUT],
         }
     }
 
+    /// Returns the number of hashed bytes that precede the hashes of the children.
+    pub fn get_header_size(&self) -> usize {
+        3 + (self.path.get_digit_count() * DIGIT_BITS).div_ceil(8)
+    }
+
+    /// Returns an array that starts with the hashed bytes, and their number.
+    #[inline(always)]
+    pub fn encode_message(&self) -> ([u8; MAX_BRANCH_MESSAGE_BYTES], usize) {
+        let mut message = [0; MAX_BRANCH_MESSAGE_BYTES];
+        message[3..][..MAX_KEY_BYTES].copy_from_slice(&self.path.digits.0);
+        let (mut size, mut child_bitmap) = (self.get_header_size(), 0);
+        for (digit, child) in self.children.iter().enumerate() {
+            message[size..][..size_of::<Hash>()].copy_from_slice(&child.hash.0);
+            size += usize::from(!child.is_empty()) * size_of::<Hash>();
+            child_bitmap |= u8::from(!child.is_empty()) << digit;
+        }
+        message[..3].copy_from_slice(&[BRANCH_TAG, self.path.digit_count, child_bitmap]);
+        (message, size)
+    }
+}
+
+impl Node {
+    pub const EMPTY: Self = Self {
+        block: Block::EMPTY,
+        hash: Hash([0; 32]),
+    };
+
+    /// # Safety
+    ///
+    /// As for [`Block::copy_pointer`].
+    #[expect(unsafe_code)]
+    pub unsafe fn copy_pointer(&self) -> Self {
+        Self {
+            // SAFETY: the caller's obligation.
+            block: unsafe { self.block.copy_pointer() },
+            hash: self.hash,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.block.is_empty()
+    }
+
     pub fn get_hash(&self) -> Hash {
-        self.get_summary()
-            .map_or_else(|| Hash::compute(&[]), |summary| summary.hash)
+        if self.is_empty() {
+            hash_message(&[])
+        } else {
+            self.hash
+        }
+    }
+
+    pub fn get_counts(&self) -> Counts {
+        let branch = self.block.get_branch();
+        let mut counts = branch.map_or_else(Counts::default, |branch| branch.counts);
+        for record in self.iter_leaf_records() {
+            counts += Counts::from_record(record);
+        }
+        counts
     }
 
     pub fn get_record_count(&self) -> usize {
-        self.get_summary()
-            .map_or(0, |summary| summary.record_count as usize)
-    }
-
-    pub fn get_route_count(&self) -> usize {
-        self.get_summary()
-            .map_or(0, |summary| summary.route_count as usize)
+        match self.block.get_branch() {
+            Some(branch) => branch.counts.get_record_count(),
+            None => self.iter_leaf_records().count(),
+        }
     }
 
     /// Boot records have the greatest keys, so this follows one path.
     pub fn count_boot_records(&self) -> usize {
-        let Self::Branch(branch) = self else {
+        let Some(branch) = self.block.get_branch() else {
             return self
                 .iter_leaf_records()
                 .filter(|record| record.get_kind() == BOOT_KIND)
@@ -175,21 +250,17 @@ impl Node {
 
     /// Returns the records of a leaf, and none for any other node.
     pub fn iter_leaf_records(&self) -> EncodedRecords<'_> {
-        match self {
-            Self::Leaf(leaf) => EncodedRecords(&leaf.slice),
-            _ => EncodedRecords::default(),
-        }
+        EncodedRecords(self.block.get_leaf_bytes())
     }
 
     /// Returns the only leaf that can hold `key`, and the number of leading digits that select it.
     pub fn find_leaf(&self, key: &Key) -> (&Node, usize) {
         let (mut node, mut digit_count) = (self, 0);
-        while let Self::Branch(branch) = node {
+        while let Some(branch) = node.block.get_branch() {
             node = &branch.children[branch.path.get_next_digit(&key.0)];
             digit_count = branch.path.get_digit_count() + 1;
-            prefetch_node(node, size_of::<Branch>());
+            node.block.prefetch_contents();
         }
-        prefetch_records(node);
         (node, digit_count)
     }
 
@@ -201,8 +272,8 @@ impl Node {
 
     /// Returns a lower bound of the keys of this subtree that exceeds all keys of earlier subtrees.
     pub fn get_lower_bound(&self) -> Key {
-        match self {
-            Self::Branch(branch) => branch.path.digits,
+        match self.block.get_branch() {
+            Some(branch) => branch.path.digits,
             _ => self
                 .iter_leaf_records()
                 .next()
@@ -211,8 +282,8 @@ impl Node {
     }
 
     fn get_upper_bound(&self) -> Key {
-        match self {
-            Self::Branch(branch) => branch.path.get_last_key(),
+        match self.block.get_branch() {
+            Some(branch) => branch.path.get_last_key(),
             _ => self
                 .iter_leaf_records()
                 .last()
@@ -237,8 +308,11 @@ impl Node {
                 {
                     continue;
                 }
-                match node {
-                    Self::Branch(branch) if node.get_record_count() > max_record_count => {
+                match node.block.get_branch() {
+                    Some(branch) if node.get_record_count() > max_record_count => {
+                        for child in &branch.children {
+                            child.block.prefetch_contents();
+                        }
                         stack.extend(branch.children.iter().rev())
                     }
                     _ => {

@@ -3,7 +3,8 @@
 //! A depth-first traversal of a large trie waits for one miss at a time. See
 //! `journal/011-join-speed.md` for the measured gain of prefetching.
 
-use crate::node::{Branch, Node};
+use crate::key::Key;
+use crate::node::Node;
 
 const CACHE_LINE_BYTES: usize = 64;
 /// The paths of this many keys fit in a level 2 cache.
@@ -21,7 +22,7 @@ fn prefetch_line(_address: *const u8) {
 }
 
 #[inline(always)]
-fn prefetch_bytes(address: *const u8, size: usize) {
+pub(crate) fn prefetch_bytes(address: *const u8, size: usize) {
     for index in 0..size.div_ceil(CACHE_LINE_BYTES) {
         prefetch_line(address.wrapping_add(index * CACHE_LINE_BYTES));
     }
@@ -32,41 +33,17 @@ pub(crate) fn prefetch_value<T>(value: &T) {
     prefetch_bytes(std::ptr::from_ref(value).cast(), size_of::<T>());
 }
 
-/// Prefetches the reference count of `node` and the next `size` bytes.
-#[inline(always)]
-pub(crate) fn prefetch_node(node: &Node, size: usize) {
-    let address = match node {
-        Node::Empty => return,
-        Node::Leaf(leaf) => leaf.heap_ptr(),
-        Node::Branch(branch) => branch.heap_ptr(),
-    };
-    prefetch_bytes(address.cast(), size_of::<usize>() + size);
-}
-
-pub(crate) fn prefetch_records(node: &Node) {
-    if let Node::Leaf(leaf) = node {
-        prefetch_bytes(leaf.slice.as_ptr(), leaf.slice.len());
-    }
-}
-
-/// Prefetches the nodes from `root` to the leaf of each of `keys`, and their siblings' summaries.
-pub(crate) fn prefetch_paths<'a>(root: &Node, keys: impl Iterator<Item = &'a [u8]>) {
-    let mut cursors: Vec<_> = keys.map(|key| (root, key)).collect();
+/// Prefetches the nodes from `root` to the leaf of each of `keys`.
+pub(crate) fn prefetch_paths(root: &Node, keys: &[Key]) {
+    let mut cursors: Vec<_> = keys.iter().map(|key| (root, key)).collect();
     while !cursors.is_empty() {
-        cursors.retain_mut(|(node, key)| match node {
-            Node::Branch(branch) if branch.path.is_shorter_than(key) => {
-                branch
-                    .children
-                    .iter()
-                    .for_each(|child| prefetch_node(child, size_of_val(&branch.summary)));
-                *node = &branch.children[branch.path.get_next_digit(key)];
-                prefetch_node(node, size_of::<Branch>());
+        cursors.retain_mut(|(node, key)| match node.block.get_branch() {
+            Some(branch) => {
+                *node = &branch.children[branch.path.get_next_digit(&key.0)];
+                node.block.prefetch_contents();
                 true
             }
-            _ => {
-                prefetch_records(node);
-                false
-            }
+            None => false,
         });
     }
 }

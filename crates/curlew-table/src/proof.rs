@@ -8,7 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::{EncodedRecord, MAX_RECORD_BYTES, Reader, check_encoding, write_integer};
 use crate::key::{DIGIT_BITS, FAN_OUT, Key, MAX_KEY_BYTES};
-use crate::node::{BRANCH_TAG, MAX_LEAF_RECORD_COUNT, Node, Path, write_branch_header};
+use crate::node::{BRANCH_TAG, MAX_LEAF_RECORD_COUNT, Node, Path};
+use crate::node_hash::hash_message;
 use crate::prefetch::{MAX_PREFETCH_KEY_COUNT, prefetch_paths};
 use crate::prefix::iter_covering_prefixes;
 use crate::{Entry, Error, Hash, Prefix, Record, Result, Table};
@@ -44,11 +45,11 @@ impl Table {
 
     pub(crate) fn prove_keys(&self, sorted_keys: &[Key]) -> Proof {
         for keys in sorted_keys.chunks(MAX_PREFETCH_KEY_COUNT) {
-            prefetch_paths(&self.root, keys.iter().map(|key| key.0.as_slice()));
+            prefetch_paths(self.get_root_node(), keys);
         }
         let mut output = Vec::with_capacity(4096);
         output.push(FORMAT_VERSION);
-        write_node(&mut output, &self.root, sorted_keys);
+        write_node(&mut output, self.get_root_node(), sorted_keys);
         Proof(output)
     }
 }
@@ -57,9 +58,9 @@ fn write_node(output: &mut Vec<u8>, node: &Node, keys: &[Key]) {
     if keys.is_empty() {
         output.push(PRUNED_TAG);
         output.extend_from_slice(&node.get_hash().0);
-    } else if let Node::Branch(branch) = node {
+    } else if let Some(branch) = node.block.get_branch() {
         let path = &branch.path;
-        write_branch_header(output, path, branch.children.each_ref().map(Node::is_empty));
+        output.extend_from_slice(&branch.encode_message().0[..branch.get_header_size()]);
         // The header alone proves the absence of the keys outside `path`.
         let is_inside = |key: &Key| path.contains_key(&key.0);
         let start = keys.iter().position(is_inside).unwrap_or(0);
@@ -144,7 +145,7 @@ impl VerifiedProof {
                     remainder.skip_record()?;
                 }
                 self.records.extend_from_slice(records);
-                Ok(Hash::compute(records))
+                Ok(hash_message(records))
             }
             _ => {
                 let hash = Hash(reader.read_array()?);
@@ -182,7 +183,7 @@ impl VerifiedProof {
             let hash = self.read_node(reader, path.append_digit(digit), buffer)?;
             buffer.extend_from_slice(&hash.0);
         }
-        let hash = Hash::compute(&buffer[start..]);
+        let hash = hash_message(&buffer[start..]);
         buffer.truncate(start);
         Ok(hash)
     }

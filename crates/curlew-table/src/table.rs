@@ -1,16 +1,16 @@
 //! The immutable table and its lattice operations (`docs/protocol.md` section 2).
 
-use std::{fmt, net::IpAddr};
+use std::{fmt, net::IpAddr, sync::Arc};
 
-use crate::builder::Builder;
 use crate::delta::{encode_records, sort_records};
 use crate::diff::iter_undominated;
 use crate::encoding::EncodedRecord;
+use crate::join::join_sorted;
 use crate::key::{DIGIT_BITS, Key};
 use crate::node::Node;
-use crate::pool::release_node;
 use crate::prefix::{build_mask, get_address_bits};
-use crate::{BootRecord, Delta, Entry, Hash, KeyRange, NodeKey, Prefix, Record, Route, join};
+use crate::version::Version;
+use crate::{BootRecord, Delta, Entry, Hash, KeyRange, NodeKey, Prefix, Record, Route};
 
 /// A longer input is joined in batches of this many records, which bounds temporary memory.
 const MAX_BATCH_RECORD_COUNT: usize = 1 << 16;
@@ -21,32 +21,39 @@ pub const MAX_KEY_RANGE_COUNT: usize = 4096;
 /// depends on the contents alone.
 #[derive(Clone, Default)]
 pub struct Table {
-    pub(crate) root: Node,
+    /// `None` for the default table.
+    pub(crate) version: Option<Arc<Version>>,
 }
 
 impl Table {
+    pub(crate) fn get_root_node(&self) -> &Node {
+        self.version
+            .as_deref()
+            .map_or(&Node::EMPTY, Version::get_root)
+    }
+
     pub fn get_root(&self) -> Hash {
-        self.root.get_hash()
+        self.get_root_node().get_hash()
     }
 
     /// Returns the number of prefixes that have a route.
     pub fn get_route_count(&self) -> usize {
-        self.root.get_route_count()
+        self.get_root_node().get_counts().get_route_count()
     }
 
     /// Returns the number of prefixes that have a route or a tombstone.
     pub fn get_entry_count(&self) -> usize {
-        self.get_record_count() - self.root.count_boot_records()
+        self.get_record_count() - self.get_root_node().count_boot_records()
     }
 
     /// Returns the number of routes, tombstones and boot records.
     pub fn get_record_count(&self) -> usize {
-        self.root.get_record_count()
+        self.get_root_node().get_record_count()
     }
 
     pub fn get_entry(&self, prefix: &Prefix) -> Option<Entry> {
         Some(
-            self.root
+            self.get_root_node()
                 .find_record(&Key::from_prefix(prefix))?
                 .decode_entry()?
                 .1,
@@ -55,7 +62,7 @@ impl Table {
 
     pub fn get_boot_record(&self, node_key: &NodeKey) -> Option<BootRecord> {
         match self
-            .root
+            .get_root_node()
             .find_record(&Key::from_node_key(node_key))?
             .decode()
         {
@@ -70,7 +77,7 @@ impl Table {
         loop {
             let bits = get_address_bits(address);
             let key = Key::from_prefix(&Prefix::from_bits(address.is_ipv6(), bits, max_length));
-            let (leaf, digit_count) = self.root.find_leaf(&key);
+            let (leaf, digit_count) = self.get_root_node().find_leaf(&key);
             // A shorter prefix is in the same leaf if it keeps all set bits that selected the leaf.
             let bit_count = (digit_count * DIGIT_BITS).saturating_sub(8);
             let min_length = if bit_count <= max_length.into() {
@@ -92,14 +99,14 @@ impl Table {
 
     /// Returns all records in key order.
     pub fn iter(&self) -> impl Iterator<Item = Record> + '_ {
-        self.root
+        self.get_root_node()
             .iter_records(KeyRange::FULL)
             .map(EncodedRecord::decode)
     }
 
     /// Returns the prefixes that have a route, in key order.
     pub fn iter_routes(&self) -> impl Iterator<Item = (Prefix, Route)> + '_ {
-        self.root
+        self.get_root_node()
             .iter_records(KeyRange::FULL)
             .filter_map(EncodedRecord::decode_entry)
             .filter_map(|(prefix, entry)| Some((prefix, entry.route?)))
@@ -115,14 +122,14 @@ impl Table {
             if bytes.is_empty() {
                 return table;
             }
-            table = table.join_sorted(&sort_records(&bytes));
+            table = join_sorted(&table, sort_records(&bytes).into_iter());
         }
     }
 
     /// Equals `join_records(delta.iter())`, but does not decode or sort the records.
     #[must_use]
     pub fn join_delta(&self, delta: &Delta) -> Table {
-        self.join_in_batches(delta.iter_encoded())
+        join_sorted(self, delta.iter_encoded())
     }
 
     #[must_use]
@@ -130,36 +137,18 @@ impl Table {
         if other.dominates(self) {
             return other.clone();
         }
-        self.join_in_batches(iter_undominated(&other.root, &self.root))
-    }
-
-    fn join_in_batches<'a>(
-        &self,
-        mut sorted_records: impl Iterator<Item = EncodedRecord<'a>>,
-    ) -> Table {
-        let mut table = self.clone();
-        loop {
-            let batch: Vec<_> = sorted_records
-                .by_ref()
-                .take(MAX_BATCH_RECORD_COUNT)
-                .collect();
-            if batch.is_empty() {
-                return table;
-            }
-            table = table.join_sorted(&batch);
-        }
-    }
-
-    fn join_sorted(&self, records: &[EncodedRecord]) -> Table {
-        Table {
-            root: join::join_sorted(&self.root, records),
-        }
+        join_sorted(
+            self,
+            iter_undominated(other.get_root_node(), self.get_root_node()),
+        )
     }
 
     /// Returns whether `other <= self` in the lattice.
     pub fn dominates(&self, other: &Table) -> bool {
         self.get_record_count() >= other.get_record_count()
-            && iter_undominated(&other.root, &self.root).next().is_none()
+            && iter_undominated(other.get_root_node(), self.get_root_node())
+                .next()
+                .is_none()
     }
 
     /// Returns whether this table holds `record` or a higher-ranked record of its key.
@@ -174,7 +163,10 @@ impl Table {
 
     /// Returns the records of this table that `older` does not dominate.
     pub fn diff(&self, older: &Table) -> Delta {
-        Delta::from_sorted(iter_undominated(&self.root, &older.root))
+        Delta::from_sorted(iter_undominated(
+            self.get_root_node(),
+            older.get_root_node(),
+        ))
     }
 
     /// Returns the prefixes whose entry differs from `other`'s, or exists in only one table.
@@ -187,14 +179,6 @@ impl Table {
         prefixes.collect()
     }
 
-    /// Omits the tombstones of epochs below `minimum_epoch` (`docs/protocol.md` section 10).
-    #[must_use]
-    pub fn remove_tombstones(&self, minimum_epoch: u64) -> Table {
-        Table {
-            root: join::remove_tombstones(&self.root, minimum_epoch, &mut Builder::default()),
-        }
-    }
-
     /// Returns the first `max_record_count` records of `range`, and the remainder of `range` if it
     /// holds more records.
     pub fn read_range(
@@ -202,7 +186,7 @@ impl Table {
         range: KeyRange,
         max_record_count: usize,
     ) -> (Delta, Option<KeyRange>) {
-        let mut records = self.root.iter_records(range);
+        let mut records = self.get_root_node().iter_records(range);
         let delta = Delta::from_sorted(records.by_ref().take(max_record_count));
         (
             delta,
@@ -220,7 +204,10 @@ impl Table {
             .div_ceil(part_count.clamp(1, MAX_KEY_RANGE_COUNT));
         let mut ranges = Vec::new();
         let (mut start, mut record_count) = (Key::MIN, 0);
-        for subtree in self.root.iter_subtrees(KeyRange::FULL, part_size / 16) {
+        for subtree in self
+            .get_root_node()
+            .iter_subtrees(KeyRange::FULL, part_size / 16)
+        {
             if record_count >= (ranges.len() + 1) * part_size {
                 let end = subtree.get_lower_bound();
                 ranges.push(KeyRange { start, end });
@@ -233,12 +220,6 @@ impl Table {
             end: Key::MAX,
         });
         ranges
-    }
-}
-
-impl Drop for Table {
-    fn drop(&mut self) {
-        release_node(std::mem::take(&mut self.root));
     }
 }
 

@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::Sender;
 use curlew_protocol::catch_up::Job;
 use curlew_protocol::{Action, Event, Role, StateMachine};
-use curlew_table::Table;
 use curlew_types::{Adoption, Change};
 
 use crate::handover::Handover;
@@ -29,8 +28,6 @@ pub(crate) struct Driver {
     pub storage: StorageThread,
     pub jobs: Sender<Job>,
     pub shared: Arc<Shared>,
-    /// The decided table until the epoch's first view. It is emptied then, to free its memory.
-    pub starting_table: Table,
 }
 
 impl Driver {
@@ -40,9 +37,7 @@ impl Driver {
         let status = self.machine.get_status(self.shared.clock.get_now());
         let handover = Handover {
             cluster_hash: self.shared.cluster.get_hash(),
-            table: status
-                .view
-                .map_or(self.starting_table, |view| view.get_table().clone()),
+            table: status.table,
             is_lost: status.role == Role::Lost,
         };
         (self.storage.stop(), handover)
@@ -160,9 +155,6 @@ impl Driver {
 
     fn publish_status(&mut self) {
         let protocol = self.machine.get_status(self.shared.clock.get_now());
-        if protocol.view.is_some() {
-            self.starting_table = Table::default();
-        }
         self.shared.inbox.set_proposer(protocol.proposer);
         log_status_changes(&self.shared, &self.shared.get_status().protocol, &protocol);
         let storage = self.storage.get_statistics();

@@ -20,8 +20,8 @@ use crate::api::{ApiServer, EpochsService, Participant, PendingReplies};
 use crate::chunk_file::ChunkFile;
 use crate::clock::Clock;
 use crate::driver::Driver;
-use crate::epoch_poller::poll_cluster_files;
-use crate::handover::{BootNonce, Handover};
+use crate::epoch_poller::{POLL_INTERVAL, poll_cluster_files};
+use crate::handover::{BootNonce, Handover, StoredStart};
 use crate::inbox::Inbox;
 use crate::jobs::start_job_threads;
 use crate::memory::release_collected_memory;
@@ -30,6 +30,7 @@ use crate::metrics::Metrics;
 use crate::node::build_storage_error;
 use crate::shared::{Shared, StatusSnapshot};
 use crate::standby::Standby;
+use crate::starting_table::fetch_starting_table;
 use crate::storage::{Storage, StorageEvent, StorageThread};
 use crate::threads::{build_runtime, exit_with_failure, spawn_thread};
 use crate::{Error, Hooks, Membership, NodeConfig, http};
@@ -82,6 +83,14 @@ pub(crate) struct Host {
     pub boot_nonce: BootNonce,
 }
 
+fn build_connector(cluster: &Arc<Cluster>, keys: &NodeKeys) -> Result<Connector, Error> {
+    Ok(Connector::new(
+        cluster.clone(),
+        Credential::from_node_keys(keys)?,
+        None,
+    )?)
+}
+
 impl Host {
     /// Runs until the chain holds a later epoch than `cluster`. Returns `None` after a stop signal.
     pub fn run_epoch(
@@ -110,11 +119,16 @@ impl Host {
         if epoch > 1 && cluster.get_file().minimum_request_epoch == epoch {
             runtime.spawn(release_collected_memory(self.publisher.clone(), epoch));
         }
-        let connector = Connector::new(cluster.clone(), Credential::from_node_keys(&keys)?, None)?;
+        let connector = build_connector(&cluster, &keys)?;
+        runtime.spawn(fetch_starting_table(shared.clone(), connector.clone()));
+        let poller_shared = shared.clone();
         runtime.spawn(poll_cluster_files(
-            shared.clone(),
             connector,
             self.chain.clone(),
+            move || {
+                (poller_shared.publisher.get_view())
+                    .is_none_or(|view| poller_shared.get_view_age(&view) >= POLL_INTERVAL)
+            },
         ));
 
         let end = self
@@ -136,7 +150,14 @@ impl Host {
         self.publisher = ViewPublisher::new();
         let standby = Arc::new(Mutex::new(Some(standby)));
         let _api_server = self.start_api(&cluster, keys, Participant::Standby(standby.clone()))?;
-        let _runtime = self.start_http(http::build_standby_router(epoch))?;
+        let runtime = self.start_http(http::build_standby_router(epoch))?;
+        // Members accept this node's key only once they hold a file that lists it.
+        let config = self.config.clone();
+        runtime.spawn(poll_cluster_files(
+            build_connector(&cluster, keys)?,
+            self.chain.clone(),
+            move || StoredStart::exists(&config.data_directory),
+        ));
         let end = self
             .signals
             .run_until_signal(self.chain.wait_for_epoch_after(epoch));
@@ -216,7 +237,6 @@ impl Host {
             signer: Arc::new(keys.clone()),
             seed: rand::random(),
         };
-        let starting_table = state.decided.get_table().clone();
         let skips_fence =
             !state.is_lost && cluster.get_node(node).boot_nonce == Some(self.boot_nonce);
         let (chunk_file, saved_chunks) = ChunkFile::open(
@@ -264,7 +284,6 @@ impl Host {
             storage,
             jobs,
             shared,
-            starting_table,
         })
     }
 }

@@ -23,49 +23,63 @@ const FORMAT: FileFormat = FileFormat {
 };
 
 /// Identifies one process, which enters each epoch at most once.
-pub(crate) type BootNonce = [u8; 16];
+pub type BootNonce = [u8; 16];
 
 /// Decodes a delta from an administrator or from this node's disk.
 pub(crate) fn decode_delta(bytes: &[u8]) -> curlew_table::Result<Delta> {
     Delta::decode(bytes, u32::MAX as usize)
 }
 
-/// Stores the `delta` from the durable decided table to the next epoch's starting table.
-pub(crate) fn write_starting_delta(
-    directory: &Path,
-    boot_nonce: BootNonce,
-    delta: &Delta,
-) -> io::Result<()> {
-    let frame = Framing::PACKED.encode(&[&boot_nonce[..], &delta.encode()].concat());
-    files::write_atomically(
-        &directory.join(FILE_NAME),
-        [FORMAT.encode_header(), frame].concat(),
-    )
+/// What a node stores for the next epoch before that epoch's cluster file exists.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredStart {
+    /// If the cluster file names it, this disk is the member's first in that epoch.
+    pub boot_nonce: BootNonce,
+    /// From the durable decided table to the starting table. Empty until the seal.
+    pub delta: Delta,
 }
 
-/// Returns `None` if the file is missing or damaged.
-fn read_starting_delta(directory: &Path) -> storage::Result<Option<(BootNonce, Delta)>> {
-    let path = directory.join(FILE_NAME);
-    let bytes = match std::fs::read(&path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        result => result.map_err(|error| files::add_path(error, "read", &path))?,
-    };
-    let frames = match FORMAT.strip_header(&bytes) {
-        Err(HeaderError::Damaged { .. }) => return Ok(None),
-        result => result.map_err(storage::Error::UnknownVersion)?,
-    };
-    Ok(Framing::PACKED
-        .scan(frames)
-        .payloads
-        .first()
-        .and_then(|payload| {
-            let (boot_nonce, delta) = payload.split_first_chunk()?;
-            Some((*boot_nonce, decode_delta(delta).ok()?))
+impl StoredStart {
+    pub fn encode(&self) -> Vec<u8> {
+        let frame = Framing::PACKED.encode(&[&self.boot_nonce[..], &self.delta.encode()].concat());
+        [FORMAT.encode_header(), frame].concat()
+    }
+
+    /// Returns `None` if `bytes` are damaged.
+    pub fn decode(bytes: &[u8]) -> storage::Result<Option<Self>> {
+        let frames = match FORMAT.strip_header(bytes) {
+            Err(HeaderError::Damaged { .. }) => return Ok(None),
+            result => result.map_err(storage::Error::UnknownVersion)?,
+        };
+        let scan = Framing::PACKED.scan(frames);
+        Ok(scan.payloads.first().and_then(|payload| {
+            let (&boot_nonce, delta) = payload.split_first_chunk()?;
+            let delta = decode_delta(delta).ok()?;
+            Some(Self { boot_nonce, delta })
         }))
+    }
+
+    pub(crate) fn exists(directory: &Path) -> bool {
+        directory.join(FILE_NAME).exists()
+    }
+
+    pub(crate) fn write(&self, directory: &Path) -> io::Result<()> {
+        files::write_atomically(&directory.join(FILE_NAME), self.encode())
+    }
+
+    /// Returns `None` if the file is missing or damaged.
+    fn read(directory: &Path) -> storage::Result<Option<Self>> {
+        let path = directory.join(FILE_NAME);
+        match std::fs::read(&path) {
+            Ok(bytes) => Self::decode(&bytes),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(files::add_path(error, "read", &path).into()),
+        }
+    }
 }
 
 /// What a node keeps from the epoch that it leaves.
-pub(crate) struct Handover {
+pub struct Handover {
     pub cluster_hash: Hash,
     /// The decided table at the end of the log.
     pub table: Table,
@@ -81,15 +95,14 @@ impl Handover {
         }
     }
 
-    /// Durably enters the epoch of `cluster` as `node`. Without the starting table the disk is
-    /// lost, and its table only shortens the catch-up.
-    pub fn enter_epoch(
+    /// Returns the record that enters the epoch of `cluster` as `node`, and the resulting state.
+    /// Without the starting table, the node keeps a part of it, which shortens its fetch.
+    pub fn build_epoch_record(
         self,
-        storage: &mut Storage,
-        directory: &Path,
+        stored: Option<StoredStart>,
         cluster: &Cluster,
         node: Option<NodeIndex>,
-    ) -> storage::Result<DurableState> {
+    ) -> (LogRecord, DurableState) {
         let ClusterFile {
             starting_root,
             minimum_request_epoch,
@@ -98,28 +111,40 @@ impl Handover {
         let previous = cluster.select_epoch(self.cluster_hash).get_file();
         let raised_epoch =
             Some(minimum_request_epoch).filter(|epoch| *epoch > previous.minimum_request_epoch);
-        let stored = read_starting_delta(directory)?
-            .map(|(boot_nonce, delta)| (boot_nonce, build_change(&self.table, delta, raised_epoch)))
-            .filter(|(_, (_, table))| table.get_root() == starting_root);
-        let mut is_lost = self.is_lost;
-        let (change, table) = match stored {
-            Some((boot_nonce, stored)) => {
-                // A named disk is the member's first in this epoch, like a genesis disk.
-                is_lost &=
-                    node.and_then(|node| cluster.get_node(node).boot_nonce) != Some(boot_nonce);
-                stored
-            }
+        // A named disk is the member's first in this epoch, like a genesis disk.
+        let is_named = |node| {
+            (stored.as_ref())
+                .is_some_and(|stored| cluster.get_node(node).boot_nonce == Some(stored.boot_nonce))
+        };
+        let is_lost = node.is_none_or(|node| self.is_lost && !is_named(node));
+        let complete = stored
+            .map(|stored| build_change(&self.table, stored.delta, raised_epoch))
+            .filter(|(_, table)| table.get_root() == starting_root);
+        let (change, table) = match complete {
+            Some(complete) => complete,
             None if raised_epoch.is_some() => (EpochChange::Discard, Table::default()),
             None => build_change(&self.table, Delta::default(), None),
         };
-        is_lost |= node.is_none() || table.get_root() != starting_root;
-        storage.commit_records(&[LogRecord::Epoch {
+        let record = LogRecord::Epoch {
             cluster_hash: cluster.get_hash(),
             change,
             is_lost,
-        }])?;
+        };
+        (record, DurableState::new_epoch(cluster, table, is_lost))
+    }
+
+    /// Durably enters the epoch of `cluster` as `node`.
+    pub(crate) fn enter_epoch(
+        self,
+        storage: &mut Storage,
+        directory: &Path,
+        cluster: &Cluster,
+        node: Option<NodeIndex>,
+    ) -> storage::Result<DurableState> {
+        let (record, state) = self.build_epoch_record(StoredStart::read(directory)?, cluster, node);
+        storage.commit_records(&[record])?;
         // Its boot nonce must not vouch for this disk again after a later loss.
-        if directory.join(FILE_NAME).exists() {
+        if StoredStart::exists(directory) {
             std::fs::remove_file(directory.join(FILE_NAME))?;
             files::sync_directory(directory)?;
         }
@@ -127,10 +152,11 @@ impl Handover {
         tracing::info!(
             epoch = cluster.get_epoch(),
             node,
-            is_lost,
+            is_lost = state.is_lost,
+            height = %state.decided.get_height(),
             "entered a new epoch"
         );
-        Ok(DurableState::new_epoch(cluster, table, is_lost))
+        Ok(state)
     }
 }
 

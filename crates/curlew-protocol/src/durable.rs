@@ -40,6 +40,10 @@ pub enum LogRecord {
         change: EpochChange,
         is_lost: bool,
     },
+    /// The decided table joined with this delta is the epoch's starting table.
+    StartingTable(
+        #[borsh(serialize_with = "write_delta", deserialize_with = "read_delta")] Arc<Delta>,
+    ),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -119,7 +123,7 @@ pub struct DurableState {
 #[derive(Clone, Debug)]
 pub enum Decided {
     /// The table at height `(epoch, 0, 0)`, which has no certificate. In epoch 0 it is any part
-    /// of the starting table, held by a lost node.
+    /// of the starting table, held by a node that cannot vote yet.
     Starting {
         epoch: u64,
         table: Table,
@@ -170,7 +174,7 @@ impl DurableState {
         Self::new_epoch(cluster, Table::default(), false)
     }
 
-    /// Returns the state at the start of an epoch. Unless `is_lost`, `table` is the starting table.
+    /// Returns the state at the start of an epoch. The starting table dominates `table`.
     pub fn new_epoch(cluster: &Cluster, table: Table, is_lost: bool) -> Self {
         Self {
             cluster_hash: cluster.get_hash(),
@@ -215,8 +219,6 @@ pub enum RecoveryError {
         height: Height,
         request_id: RequestId,
     },
-    #[error("the snapshot's root is {actual}, expected starting_root {expected}")]
-    WrongStartingRoot { actual: Hash, expected: Hash },
     #[error(transparent)]
     Verification(#[from] curlew_types::Error),
 }
@@ -282,6 +284,9 @@ impl Recovery {
             (LogRecord::Lost(is_lost), Some(state)) => state.is_lost = is_lost,
             (LogRecord::Evidence(evidence), Some(state)) => state.evidence.push(*evidence),
             (LogRecord::Seal, Some(state)) => state.is_sealed = true,
+            (LogRecord::StartingTable(delta), Some(_)) => {
+                self.table = self.table.join_delta(&delta)
+            }
             (
                 LogRecord::Epoch {
                     cluster_hash,
@@ -342,13 +347,7 @@ impl Recovery {
             .collect();
         let decided = match state.certificate {
             Some(wire) => Decided::Certified(View::new(verify_certificate(wire, cluster)?, table)?),
-            None => {
-                let (actual, expected) = (table.get_root(), cluster.get_file().starting_root);
-                if actual != expected && !state.is_lost {
-                    return Err(RecoveryError::WrongStartingRoot { actual, expected });
-                }
-                Decided::new_starting(cluster, table)
-            }
+            None => Decided::new_starting(cluster, table),
         };
         Ok(DurableState {
             cluster_hash: state.cluster_hash,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use curlew_table::Table;
 use curlew_types::{
     Adoption, Cluster, Evidence, Height, NodeIndex, NodeSet, Request, RequestId, SealReply, Signer,
     View,
@@ -66,6 +67,9 @@ pub enum Event {
     JobFinished(JobOutput),
     /// A verified seal of this epoch. Only a voting node answers it, with [`Action::AnswerSeal`].
     Seal,
+    /// The epoch's starting table, for a node that entered the epoch without it. A table with
+    /// another root than the cluster file's is ignored.
+    StartingTable(Table),
 }
 
 #[derive(Debug)]
@@ -138,6 +142,8 @@ pub struct Status {
     pub is_sealed: bool,
     /// Height of the decided table.
     pub height: Height,
+    /// The decided table.
+    pub table: Table,
     /// The decided view; `None` before the epoch's first certificate.
     pub view: Option<View>,
     pub signed_height: Height,

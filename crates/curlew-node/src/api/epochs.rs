@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use curlew_client::proto::epochs_server::{Epochs, EpochsServer};
 use curlew_client::proto::{self, COORDINATOR_TOKEN_KEY, CertifiedDelta};
 use curlew_protocol::{Decided, Event};
@@ -17,7 +18,7 @@ use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Response, Status};
 
 use crate::NodeConfig;
-use crate::handover::{BootNonce, decode_delta, write_starting_delta};
+use crate::handover::{BootNonce, StoredStart, decode_delta};
 use crate::membership::check_plan_keys;
 use crate::shared::Shared;
 use crate::standby::Standby;
@@ -115,6 +116,13 @@ impl EpochsService {
         )))
     }
 
+    /// Stores `delta` under this process's boot nonce, and returns that nonce.
+    fn store_start(&self, delta: Delta) -> StepResult<Bytes> {
+        let boot_nonce = self.boot_nonce;
+        StoredStart { boot_nonce, delta }.write(&self.config.data_directory)?;
+        Ok(boot_nonce.to_vec().into())
+    }
+
     async fn seal_epoch(&self, seal: &[u8]) -> StepResult<proto::SealResponse> {
         let Participant::Member(shared) = &self.participant else {
             return Err("this node is a standby, expected a member".into());
@@ -147,7 +155,9 @@ impl Epochs for EpochsService {
             let plan: ClusterFile = borsh::from_slice(&message.plan)?;
             check_plan_keys(&service.config.key_file, &plan, message.node as usize)?;
             service.get_decided()?;
-            Ok(proto::CheckPlanResponse {})
+            Ok(proto::CheckPlanResponse {
+                boot_nonce: service.store_start(Delta::default())?,
+            })
         })
         .await
     }
@@ -206,13 +216,8 @@ impl Epochs for EpochsService {
                 )
                 .into());
             }
-            write_starting_delta(
-                &service.config.data_directory,
-                service.boot_nonce,
-                &table.diff(decided.get_table()),
-            )?;
             Ok(proto::StoreStartingTableResponse {
-                boot_nonce: service.boot_nonce.to_vec().into(),
+                boot_nonce: service.store_start(table.diff(decided.get_table()))?,
             })
         })
         .await

@@ -24,6 +24,7 @@ pub(crate) use self::monitor::build_node_status;
 pub(crate) use self::pending_replies::PendingReplies;
 use self::updates::UpdatesService;
 use crate::Error;
+use crate::starting_table::StartingTableService;
 use crate::threads::build_runtime;
 
 /// Threads that verify requests and build receipts.
@@ -53,6 +54,7 @@ impl ApiServer {
             let updates = UpdatesServer::new(UpdatesService::new(shared.clone()));
             routes = routes
                 .add_service(updates.max_decoding_message_size(MAX_SUBMIT_BYTES))
+                .add_service(StartingTableService::build_server(shared.clone()))
                 .add_service(MonitorServer::new(MonitorService(shared.clone())));
             publisher = shared.publisher.clone();
         }

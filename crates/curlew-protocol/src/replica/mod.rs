@@ -164,6 +164,7 @@ impl Replica {
             Event::Synced { record_count } => self.outbox.release_synced(record_count),
             Event::CheckpointRequested => self.is_checkpoint_requested = true,
             Event::Seal => self.handle_seal(),
+            Event::StartingTable(table) => self.adopt_starting_table(table),
             Event::JobFinished(output) => {
                 self.run_catch_up(|catch_up, context| catch_up.handle_job(context, output))
             }
@@ -259,6 +260,7 @@ impl StateMachine for Replica {
             role: self.fence.get_role(),
             is_sealed: self.is_sealed,
             height: decided.get_height(),
+            table: decided.get_table().clone(),
             view: decided.get_view().cloned(),
             signed_height: self.acceptor.get_signed_height(),
             term: self.terms.get_term(),

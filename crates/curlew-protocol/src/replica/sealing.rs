@@ -1,17 +1,48 @@
 //! The end of an epoch, and the start of the next (`docs/protocol.md` section 10).
 
+use std::sync::Arc;
+
+use curlew_table::Table;
 use curlew_types::{Request, SealReply};
 
 use super::Replica;
-use crate::durable::LogRecord;
+use crate::acceptor::Acceptor;
+use crate::durable::{Decided, LogRecord};
 use crate::interface::{Action, Role};
 use crate::outbox::Effect;
+use crate::stream::Stream;
 
 impl Replica {
-    /// Votes from the start. Only for a node that holds the starting table, and whose current
+    /// Votes from the start, if the node holds the starting table. Only for a node whose current
     /// process the cluster file names: no earlier process can have voted in this epoch.
     pub fn skip_fence(&mut self) {
-        self.fence.start_cold();
+        if self.has_epoch_table() {
+            self.fence.start_cold();
+        }
+    }
+
+    /// Whether the decided table dominates the starting table, which every vote requires.
+    pub(super) fn has_epoch_table(&self) -> bool {
+        self.acceptor.get_decided().get_height() >= self.cluster.get_starting_height()
+    }
+
+    pub(super) fn adopt_starting_table(&mut self, table: Table) {
+        if self.has_epoch_table() || table.get_root() != self.cluster.get_file().starting_root {
+            return;
+        }
+        let epoch = self.cluster.get_epoch();
+        tracing::info!(epoch, "fetched the starting table");
+        let delta = table.diff(self.acceptor.get_decided().get_table());
+        self.outbox
+            .persist_record(LogRecord::StartingTable(Arc::new(delta)));
+        self.clear_stream();
+        self.stream = Stream::new(self.cluster.get_starting_height(), table.clone());
+        self.voting.has_backlog = true;
+        self.acceptor = Acceptor::new(
+            Decided::Starting { epoch, table },
+            self.acceptor.get_pending().values().cloned().collect(),
+            self.acceptor.get_signed_height(),
+        );
     }
 
     pub(super) fn handle_seal(&mut self) {

@@ -85,6 +85,7 @@ impl Replica {
             .next()
             .map(|(_, verified_at)| *verified_at);
         if has_quorum_answered
+            && self.has_epoch_table()
             && self.fence.is_cold_start_due(now)
             && awaited_since.is_none_or(|time| now >= time + DELIVERY_TIMEOUT)
         {

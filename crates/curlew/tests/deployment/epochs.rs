@@ -14,6 +14,7 @@ use crate::fixture::{Deployment, PROGRAM, wait_until};
 
 const WRITER_COUNT: u32 = 8;
 const RELAY_HOST: u16 = 20;
+const COORDINATOR_HOST: u16 = 21;
 const CHANGE_EPOCH: &str = "admin change-epoch plan.toml --config noc.toml --key alice.key";
 
 /// Writers that keep announcing new prefixes through one long-lived client.
@@ -128,6 +129,20 @@ impl Deployment {
         self.run_json(&format!("{CHANGE_EPOCH} --key bob.key"));
     }
 
+    /// Returns a command that stops after storing the starting table, until `interrupt` is removed.
+    fn install_interrupting_signer(&self) -> String {
+        self.write_file("reviewed.toml", &self.read_file("plan.toml"));
+        // While `interrupt` exists, this signer signs only the plan, which has no boot nonces.
+        let script = format!(
+            "cat > input.toml\nif [ -e interrupt ] && grep -q boot_nonce input.toml; then exit 1; fi\n\
+         exec {} admin sign - --key bob.key --plan reviewed.toml < input.toml\n",
+            shlex::try_quote(PROGRAM).unwrap()
+        );
+        self.write_file("signer.sh", &script);
+        self.write_file("interrupt", "");
+        format!("{CHANGE_EPOCH} --signer 'sh signer.sh'")
+    }
+
     fn start_standby(&mut self, host: u16) {
         self.configure_node(host);
         self.start_node(host);
@@ -159,6 +174,10 @@ impl Deployment {
         self.run_json(&format!(
             "route add {address}/32 --next-hop 198.51.100.1 {options}"
         ));
+    }
+
+    fn wait_for_log(&self, host: u16, expected: &str) {
+        wait_until(|| self.read_file(&format!("{host}.log")).contains(expected));
     }
 
     fn wait_for_route(&self, host: u16, address: &str) {
@@ -286,16 +305,7 @@ fn rerun_interrupted_replacement_of_all_nodes() {
     deployment.write_specification(&[4, 5, 6, 7], &["noc", "lab"]);
     deployment.assemble_plan();
     let plan = deployment.read_file("plan.toml");
-    deployment.write_file("reviewed.toml", &plan);
-    // While `interrupt` exists, this signer signs only the plan, which has no boot nonces.
-    let script = format!(
-        "cat > input.toml\nif [ -e interrupt ] && grep -q boot_nonce input.toml; then exit 1; fi\n\
-         exec {} admin sign - --key bob.key --plan reviewed.toml < input.toml\n",
-        shlex::try_quote(PROGRAM).unwrap()
-    );
-    deployment.write_file("signer.sh", &script);
-    deployment.write_file("interrupt", "");
-    let change = format!("{CHANGE_EPOCH} --signer 'sh signer.sh'");
+    let change = deployment.install_interrupting_signer();
 
     deployment.expect_error(1, &change, "this run has sealed no node: node \"node-7\"");
     deployment.add_route("192.0.2.2", "--config noc.toml");
@@ -323,6 +333,71 @@ fn rerun_interrupted_replacement_of_all_nodes() {
         (&read["height"][0], &read["next_hops"]),
         (&json!(2), &json!(["198.51.100.1"]))
     );
+}
+
+/// Hosts 0, 1 and 2 store the starting table, and host 0 then falls silent. The first certificate
+/// needs the vote of `late_host`.
+fn start_epoch_with_late_member(late_host: u16, assemble_options: &str) {
+    let mut deployment = Deployment::start();
+    if late_host != 3 {
+        deployment.start_standby(late_host);
+    }
+    deployment.add_route("192.0.2.1", "--config noc.toml");
+    deployment.wait_for_route(3, "192.0.2.1");
+    deployment.kill_process(3);
+    // More routes than one chunk holds.
+    let format_row = |index| {
+        format!(
+            "{}/32,198.51.100.1,0\n",
+            Ipv4Addr::from_bits(10 << 24 | index)
+        )
+    };
+    let rows: String = (0..10_000u32).map(format_row).collect();
+    deployment.write_file("routes.csv", &format!("prefix,next_hop,metric\n{rows}"));
+    deployment.run_json("route import --replace routes.csv --config noc.toml");
+    deployment.write_specification(&[0, 1, 2, late_host], &["noc"]);
+    deployment.assemble_plan_with(assemble_options);
+    let change = deployment.install_interrupting_signer();
+
+    if late_host == 3 {
+        deployment.expect_error(1, &change, "--signer");
+    } else {
+        // The seal waits for host 2, so the standby ends between the plan and the starting table.
+        deployment.kill_process(2);
+        deployment.start_process(COORDINATOR_HOST, &change);
+        deployment.wait_for_log(0, "sealed");
+        deployment.kill_process(late_host);
+        deployment.start_node(2);
+        deployment.wait_for_log(COORDINATOR_HOST, "writes may be stopped");
+        deployment.kill_process(COORDINATOR_HOST);
+    }
+    deployment.kill_process(0);
+    std::fs::remove_file(deployment.get_path("interrupt")).unwrap();
+    // The late member gets neither the table nor the cluster file from the coordinator.
+    deployment.start_process(COORDINATOR_HOST, &change);
+    (1..3).for_each(|host| deployment.wait_until_voting(host, 2));
+    deployment.kill_process(COORDINATOR_HOST);
+
+    // The second pass checks what the first left on the disk.
+    for address in ["192.0.2.2", "192.0.2.3"] {
+        deployment.start_node(late_host);
+        deployment.add_route(address, "--config noc.toml");
+        deployment.wait_for_route(late_host, address);
+        deployment.wait_for_route(late_host, "10.0.39.15");
+        deployment.expect_exit_code(3, "route get 192.0.2.1/32 --config noc.toml");
+        deployment.kill_process(late_host);
+    }
+    deployment.wait_for_log(late_host, "fetched the starting table");
+}
+
+#[test]
+fn fetch_starting_table_as_unchanged_member() {
+    start_epoch_with_late_member(3, "");
+}
+
+#[test]
+fn fetch_collected_starting_table_as_new_member() {
+    start_epoch_with_late_member(4, "--collect-tombstones");
 }
 
 #[test]

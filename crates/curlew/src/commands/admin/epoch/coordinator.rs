@@ -7,6 +7,7 @@ use anyhow::Context;
 use curlew_client::proto::epochs_client::EpochsClient;
 use curlew_client::proto::{self, COORDINATOR_TOKEN_KEY, CertifiedDelta, MAX_RESPONSE_BYTES};
 use curlew_client::{Client, ViewWatch};
+use curlew_node::handover::BootNonce;
 use curlew_table::Table;
 use curlew_types::{
     Cluster, ClusterFile, CoordinatorToken, NodeIndex, NodeKey, Seal, SealReplies, SealReply,
@@ -60,6 +61,8 @@ type NodeClient = EpochsClient<InterceptedService<Channel, Token>>;
 struct Member {
     client: NodeClient,
     is_standby: bool,
+    /// Of the process that accepted the plan.
+    boot_nonce: Option<BootNonce>,
 }
 
 pub struct Coordinator {
@@ -145,6 +148,7 @@ impl Coordinator {
             members.push(Member {
                 client,
                 is_standby: node.is_none(),
+                boot_nonce: None,
             });
         }
         Ok(Self {
@@ -181,10 +185,16 @@ impl Coordinator {
                 },
             );
             let timeout = self.timeout;
-            async move { Ok(tokio::time::timeout(timeout, client.check_plan(request)).await??) }
+            async move {
+                let response = tokio::time::timeout(timeout, client.check_plan(request)).await??;
+                Ok(BootNonce::try_from(&response.get_ref().boot_nonce[..])?)
+            }
         });
         let results =
             collect_quorum("accepted the plan", &self.plan, CHECK_GRACE_PERIOD, checks).await?;
+        for (member, boot_nonce) in self.members.iter_mut().zip(&results) {
+            member.boot_nonce = *boot_nonce;
+        }
         // An unchanged member may be down. A failure of a new key would cost fault tolerance unnoticed.
         let is_new =
             |node: &&curlew_types::NodeInfo| self.cluster.find_node(&node.identity_key).is_none();
@@ -257,7 +267,7 @@ impl Coordinator {
                     .clone()
                     .store_starting_table(request.clone())
                     .await?;
-                Ok(<[u8; 16]>::try_from(&response.get_ref().boot_nonce[..])?)
+                Ok(BootNonce::try_from(&response.get_ref().boot_nonce[..])?)
             })
         });
         let boot_nonces = collect_quorum(
@@ -271,8 +281,11 @@ impl Coordinator {
             starting_root: table.get_root(),
             ..self.plan.to_plan()
         };
-        for (node, boot_nonce) in file.nodes.iter_mut().zip(boot_nonces) {
-            node.boot_nonce = boot_nonce;
+        // Every new member is named, so none needs a fence, which would take a quorum of the others.
+        for ((node, member), boot_nonce) in
+            file.nodes.iter_mut().zip(&self.members).zip(boot_nonces)
+        {
+            node.boot_nonce = boot_nonce.or(member.boot_nonce);
         }
         Ok(file)
     }

@@ -40,7 +40,12 @@ fn run_replay(node_count: usize, duration_s: u32, faults: Value) -> Value {
         serde_json::from_slice(&fs::read(directory.path().join("report.json")).unwrap()).unwrap();
     assert_eq!(report["violation_count"], 0);
     assert_eq!(report["failed_count"], 0);
-    assert_eq!(report["checked_final_entry_count"], 2000);
+    // The operator that an epoch change revokes has announced one more prefix.
+    let has_epoch_change = faults.to_string().contains("change_epoch");
+    assert_eq!(
+        report["checked_final_entry_count"],
+        2000 + u64::from(has_epoch_change)
+    );
     assert_positive(&report, "checked_read_count");
     assert_positive(&report, "refused_unauthorized_count");
     assert!(
@@ -135,5 +140,23 @@ fn keep_promises_with_each_byzantine_behavior() {
                 attack["node"]
             );
         }
+    }
+}
+
+#[test]
+fn replace_nodes_and_revoke_operator_with_and_without_byzantine_nodes() {
+    for (node_count, faulty_count) in [(7, 0), (16, 5)] {
+        let report = run_replay(
+            node_count,
+            15,
+            json!([
+                {"at_s": 0, "action": "byzantine", "behavior": "mixed", "nodes": [format!("random:{faulty_count}")]},
+                {"at_s": 2, "action": "change_epoch", "replaced_node_count": 3},
+            ]),
+        );
+        let result = &report["faults"][1]["result"];
+        assert_eq!(result["replaced_nodes"].as_array().unwrap().len(), 3);
+        assert_eq!(result["refused_operator"], 1000);
+        assert_eq!(report["byzantine"].as_array().unwrap().len(), faulty_count);
     }
 }

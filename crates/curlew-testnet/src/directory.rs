@@ -9,7 +9,7 @@ use curlew_client::{ClientConfig, files};
 use curlew_node::NodeConfig;
 use curlew_table::Prefix;
 use curlew_types::genesis::{self, Generated};
-use curlew_types::{Cluster, NodeIndex, OperatorId, OperatorKey, RegionIndex};
+use curlew_types::{Cluster, NodeIndex, NodeKeys, OperatorId, OperatorKey, RegionIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Context, ensure_input};
@@ -32,6 +32,9 @@ const MAX_OPERATOR_COUNT: usize = 10_000;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TestnetSpec {
     pub node_count: usize,
+    /// Further hosts, whose nodes wait for an epoch that lists them.
+    #[serde(default)]
+    pub standby_count: usize,
     /// The testnet uses the ports from `base_port` to `base_port + 899`.
     pub base_port: u16,
     pub topology: Topology,
@@ -45,9 +48,14 @@ pub struct TestnetSpec {
 }
 
 impl TestnetSpec {
+    fn get_host_count(&self) -> usize {
+        self.node_count.saturating_add(self.standby_count)
+    }
+
     pub fn new(node_count: usize, base_port: u16) -> Self {
         Self {
             node_count,
+            standby_count: 0,
             base_port,
             topology: Topology::default(),
             operator_count: 1000,
@@ -76,7 +84,7 @@ impl Testnet {
     pub fn create(directory: &Path, spec: &TestnetSpec) -> Result<Self> {
         let mut spec = spec.clone();
         spec.topology.validate()?;
-        let addresses = AddressPlan::new(spec.base_port, spec.node_count)?;
+        let addresses = AddressPlan::new(spec.base_port, spec.get_host_count())?;
         let authority = ClientAuthority::generate().with_operation(|| "generate the client CA")?;
         let generated = generate_cluster(&spec, addresses, &authority)?;
         spec.topology.remove_unused_regions(spec.node_count);
@@ -106,7 +114,7 @@ impl Testnet {
         )?;
         Ok(Self {
             directory: std::path::absolute(directory)?,
-            addresses: AddressPlan::new(spec.base_port, spec.node_count)?,
+            addresses: AddressPlan::new(spec.base_port, spec.get_host_count())?,
             spec,
             cluster: Arc::new(cluster),
         })
@@ -161,7 +169,7 @@ impl Testnet {
 
     /// Like `get_client_config`, but the client bypasses the proxy's delays and cuts.
     pub fn get_direct_client_config(&self, region: RegionIndex) -> ClientConfig {
-        let addresses = list_addresses(self.addresses, AddressPlan::get_node_address);
+        let addresses = list_addresses(&self.spec, self.addresses, AddressPlan::get_node_address);
         ClientConfig {
             node_addresses: Some(addresses),
             ..self.get_client_config(region)
@@ -193,7 +201,7 @@ impl Testnet {
             operator_key_file: Some(base_directory.join(key_file)),
             state_directory: base_directory.join(format!("clients/{region}")),
             region: self.get_topology().regions[region].clone(),
-            node_addresses: Some(list_addresses(self.addresses, |plan, node| {
+            node_addresses: Some(list_addresses(&self.spec, self.addresses, |plan, node| {
                 plan.get_api_address(region, node)
             })),
         }
@@ -256,7 +264,9 @@ impl Testnet {
         }
         // A node costs about ten fsync calls, which the file system batches if they are concurrent.
         std::thread::scope(|scope| {
-            let nodes = self.addresses.iter_nodes().zip(&generated.node_keys);
+            let standby_keys = std::iter::repeat_with(|| NodeKeys::generate(&mut rand::rng()));
+            let keys = generated.node_keys.iter().cloned().chain(standby_keys);
+            let nodes = self.addresses.iter_nodes().zip(keys);
             let threads: Vec<_> = nodes
                 .map(|(node, keys)| {
                     scope.spawn(move || self.write_node_files(node, keys.to_toml()))
@@ -287,16 +297,21 @@ impl Testnet {
         files::create_directory(&node_directory)?;
         files::write_secret(&node_directory.join(&config.key_file), key_text)?;
         write_toml(&self.get_node_config_path(node), &config)?;
+        if self.iter_standby_hosts().contains(&node) {
+            return Ok(());
+        }
         curlew_node::create_genesis_directory(&self.get_data_directory(node), &self.cluster)
             .with_operation(|| format!("create the disk of node {node}"))
     }
 }
 
 fn list_addresses(
+    spec: &TestnetSpec,
     plan: AddressPlan,
     get_address: impl Fn(&AddressPlan, NodeIndex) -> SocketAddr,
 ) -> Vec<SocketAddr> {
     plan.iter_nodes()
+        .take(spec.node_count)
         .map(|node| get_address(&plan, node))
         .collect()
 }
@@ -330,8 +345,8 @@ fn generate_cluster(
     let defaults = genesis::Spec::new(spec.node_count);
     let genesis_spec = genesis::Spec {
         regions: spec.topology.regions.clone(),
-        peer_addresses: list_addresses(addresses, AddressPlan::get_peer_address),
-        api_addresses: list_addresses(addresses, |plan, node| {
+        peer_addresses: list_addresses(spec, addresses, AddressPlan::get_peer_address),
+        api_addresses: list_addresses(spec, addresses, |plan, node| {
             plan.get_api_address(spec.topology.get_node_region(node), node)
         }),
         operator_count: spec.operator_count + 1,

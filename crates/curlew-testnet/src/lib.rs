@@ -9,6 +9,7 @@ mod ports;
 mod process;
 mod proxy;
 mod readiness;
+mod replacement;
 mod supervisor;
 mod topology;
 

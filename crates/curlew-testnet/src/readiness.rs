@@ -17,7 +17,11 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 impl Testnet {
     /// Blocks until every running node holds a certificate, votes and reaches a quorum.
     pub fn wait_until_ready(&self, timeout: Duration) -> Result<()> {
-        let statuses = (0..).zip(self.get_status()?.nodes);
+        let statuses = self
+            .get_cluster()
+            .get_all_nodes()
+            .iter()
+            .zip(self.get_status()?.nodes);
         let is_stopped = |state| matches!(state, NodeState::Killed | NodeState::Paused);
         let nodes: Vec<_> = statuses
             .filter(|(_, status)| !is_stopped(status.state))

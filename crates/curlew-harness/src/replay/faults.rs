@@ -15,6 +15,7 @@ use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
 use super::Run;
+use super::epoch_change::{EpochChange, change_epoch};
 use crate::byzantine::process::write_attack_config;
 use crate::byzantine::{AttackConfig, Behavior};
 use crate::workload::FAULTS_FILE;
@@ -41,6 +42,7 @@ enum Action {
     Testnet(Fault),
     /// Each node with its behavior.
     Byzantine(BTreeMap<NodeIndex, Behavior>),
+    ChangeEpoch,
 }
 
 /// What the selectors refer to when an action is applied.
@@ -58,6 +60,16 @@ impl ScheduledAction {
         self.fields
             .get("action")
             .is_some_and(|action| action == "byzantine")
+    }
+
+    fn parse_epoch_change(&self) -> Result<Option<EpochChange>> {
+        let mut fields = self.fields.clone();
+        let action = fields.remove("action");
+        let change = action.filter(|action| action == "change_epoch");
+        (change
+            .map(|_| serde_json::from_value(fields.into()))
+            .transpose())
+        .with_context(|| format!("{FAULTS_FILE}: change_epoch with at_s {}", self.at_s))
     }
 
     fn select_nodes(&self, selection: &Selection, testnet: &Testnet) -> Result<NodeSet> {
@@ -107,6 +119,9 @@ impl ScheduledAction {
         selection: &Selection,
         cluster: &Cluster,
     ) -> Result<Action> {
+        if self.parse_epoch_change()?.is_some() {
+            return Ok(Action::ChangeEpoch);
+        }
         let mut fields = self.fields.clone();
         if self.is_byzantine() {
             let behaviors = match fields
@@ -157,17 +172,38 @@ fn replace_region_selectors(value: &mut Value, proposer_region: usize, region_co
     }
 }
 
-/// Returns the actions in order of time, after checking each against `testnet`.
-pub fn read_faults(directory: &Path, testnet: &Testnet) -> Result<Vec<ScheduledAction>> {
+/// Returns the actions in order of time.
+pub fn read_faults(directory: &Path) -> Result<Vec<ScheduledAction>> {
     let path = directory.join(FAULTS_FILE);
     let text = curlew_client::files::read_text(&path)?;
     let mut actions: Vec<ScheduledAction> =
         serde_json::from_str(&text).with_context(|| format!("invalid {}", path.display()))?;
+    actions.sort_by(|left, right| left.at_s.total_cmp(&right.at_s));
+    Ok(actions)
+}
+
+/// Returns the number of nodes that the `change_epoch` action replaces, or 0 without one.
+pub fn count_standby_hosts(actions: &[ScheduledAction]) -> Result<usize> {
+    let mut change = None;
+    for scheduled in actions {
+        let next_change = scheduled.parse_epoch_change()?;
+        // A replaced node's index no longer names its process.
+        ensure!(
+            change.is_none() || (scheduled.nodes.is_none() && next_change.is_none()),
+            "{FAULTS_FILE}: the action with at_s {} follows change_epoch, expected only link faults",
+            scheduled.at_s
+        );
+        change = change.or(next_change);
+    }
+    Ok(change.map_or(0, |change| change.replaced_node_count))
+}
+
+pub fn check_faults(actions: &[ScheduledAction], testnet: &Testnet) -> Result<()> {
     let mut timeline = super::timeline::Timeline::new(
         LinkTable::new(testnet.get_topology()),
         testnet.get_cluster(),
     );
-    for (index, scheduled) in actions.iter().enumerate() {
+    for scheduled in actions {
         let mut check_action = || {
             Duration::try_from_secs_f64(scheduled.at_s)
                 .with_context(|| format!("invalid at_s {}", scheduled.at_s))?;
@@ -177,13 +213,13 @@ pub fn read_faults(directory: &Path, testnet: &Testnet) -> Result<Vec<ScheduledA
                 testnet.get_cluster(),
             )? {
                 Action::Testnet(fault) => timeline.begin_fault(&fault, testnet.get_cluster()),
-                Action::Byzantine(_) => Ok(()),
+                Action::Byzantine(_) | Action::ChangeEpoch => Ok(()),
             }
         };
-        check_action().with_context(|| format!("{} action {}", path.display(), index + 1))?;
+        check_action()
+            .with_context(|| format!("{FAULTS_FILE}: the action with at_s {}", scheduled.at_s))?;
     }
-    actions.sort_by(|left, right| left.at_s.total_cmp(&right.at_s));
-    Ok(actions)
+    Ok(())
 }
 
 #[derive(Default)]
@@ -207,8 +243,12 @@ pub async fn play_faults(
             timeline.faulty | timeline.get_stopped_nodes() | NodeSet::from_node(selection.proposer)
         };
         let nodes = scheduled.select_nodes(&selection, &run.testnet)?;
+        let mut fields = scheduled.fields.clone();
         match scheduled.build_action(nodes, &selection, run.testnet.get_cluster())? {
             Action::Testnet(fault) => apply_fault(&run, fault).await?,
+            Action::ChangeEpoch => {
+                fields.insert("result".to_owned(), change_epoch(&run).await?);
+            }
             Action::Byzantine(behaviors) => {
                 let mut timeline = run.timeline.lock();
                 timeline.faulty |= nodes;
@@ -233,7 +273,6 @@ pub async fn play_faults(
                 applied.behaviors.extend(behaviors);
             }
         }
-        let mut fields = scheduled.fields;
         fields.extend([
             ("at_s".to_owned(), json!(scheduled.at_s)),
             ("applied_s".to_owned(), json!(start.elapsed().as_secs_f64())),

@@ -1,6 +1,7 @@
 //! Plays a workload and its faults on real node processes (`docs/replay.md`).
 
 mod affinity;
+mod epoch_change;
 mod faults;
 mod readers;
 mod recorder;
@@ -32,7 +33,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-use self::faults::{ScheduledAction, apply_fault, play_faults, read_faults};
+use self::faults::{ScheduledAction, apply_fault, check_faults, play_faults, read_faults};
 use self::readers::{RecentPrefixes, RelayLog};
 use self::recorder::Recorder;
 use self::report::{AttackReport, Details, Measurements, Report};
@@ -138,6 +139,8 @@ pub fn run_replay(options: &ReplayOptions) -> Result<()> {
         .or(options.base_port)
         .expect("one of the two is set");
     let mut spec = TestnetSpec::new(options.nodes, base_port);
+    let actions = read_faults(workload)?;
+    spec.standby_count = faults::count_standby_hosts(&actions)?;
     spec.max_updates_per_second = options.operator_rate.unwrap_or(spec.max_updates_per_second);
     let testnet = Testnet::create(
         &options
@@ -146,7 +149,7 @@ pub fn run_replay(options: &ReplayOptions) -> Result<()> {
             .unwrap_or(temporary_directory.path().join("testnet")),
         &spec,
     )?;
-    let actions = read_faults(workload, &testnet)?;
+    check_faults(&actions, &testnet)?;
 
     let harness_program = std::env::current_exe()?;
     let mut start_options = StartOptions::new(harness_program.with_file_name("curlew"));

@@ -67,7 +67,7 @@ fn sign_changes(
 
 /// Submits `request` until it has a receipt, `deadline` passes or `is_final` accepts an error.
 /// Records the result in the history.
-async fn submit_with_retries(
+pub async fn submit_with_retries(
     run: &Run,
     region: usize,
     request: WireRequest,

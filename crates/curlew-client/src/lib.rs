@@ -7,6 +7,7 @@ pub mod connection;
 mod error;
 pub mod files;
 pub mod follower;
+pub mod height_file;
 pub mod proto;
 pub mod tls;
 

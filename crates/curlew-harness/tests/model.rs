@@ -3,7 +3,10 @@
 use std::num::NonZeroUsize;
 
 use clap::ValueEnum;
-use curlew_harness::model::{COMPARABILITY, Config, Report, Rule, SEAL_COMPLETENESS, check_model};
+use curlew_harness::model::{
+    COMPARABILITY, Config, EPOCH_ORDER, EPOCH_PROGRESS, Report, Rule, SEAL_COMPLETENESS,
+    check_model,
+};
 
 /// Four nodes, one of them Byzantine. With a `restart_count` above 0, one honest node restarts.
 fn build_config(max_height: u8, restart_count: u8) -> Config {
@@ -14,6 +17,7 @@ fn build_config(max_height: u8, restart_count: u8) -> Config {
         restarting_node_count: usize::from(restart_count > 0),
         restart_count,
         has_seal: false,
+        has_epoch_change: false,
         is_unreduced: false,
         removed_rule: None,
     }
@@ -22,6 +26,13 @@ fn build_config(max_height: u8, restart_count: u8) -> Config {
 fn build_sealed_config(max_height: u8, restart_count: u8) -> Config {
     Config {
         has_seal: true,
+        ..build_config(max_height, restart_count)
+    }
+}
+
+fn build_epoch_config(max_height: u8, restart_count: u8) -> Config {
+    Config {
+        has_epoch_change: true,
         ..build_config(max_height, restart_count)
     }
 }
@@ -61,7 +72,22 @@ fn get_bounds(rule: Rule) -> Config {
         Rule::SealStopsVotes | Rule::ReplyQuorum | Rule::JoinPending => build_sealed_config(1, 0),
         Rule::DurableSeal | Rule::SealAfterFence => build_sealed_config(1, 1),
         Rule::DiscardOldReply => build_sealed_config(3, 1),
+        Rule::StoreBeforeSigning
+        | Rule::KeepStoredTables
+        | Rule::NameNewMembers
+        | Rule::OneFile
+        | Rule::VoteNeedsStartingTable
+        | Rule::FetchStartingTable
+        | Rule::ExpireRequests
+        | Rule::DiscardOldTable => build_epoch_config(1, 0),
+        Rule::NamedProcess | Rule::NamedDisk => build_epoch_config(1, 1),
     }
+}
+
+#[test]
+fn check_epoch_change_and_tombstone_collection() {
+    assert_safe_and_covered(&build_epoch_config(1, 1));
+    assert_safe_and_covered(&build_epoch_config(2, 0));
 }
 
 #[test]
@@ -115,15 +141,25 @@ fn find_counterexample_without_each_rule() {
             removed_rule: Some(rule),
             ..get_bounds(rule)
         };
-        let expected = if config.has_seal {
-            SEAL_COMPLETENESS
-        } else {
-            COMPARABILITY
+        let expected = match rule {
+            Rule::StoreBeforeSigning
+            | Rule::KeepStoredTables
+            | Rule::NameNewMembers
+            | Rule::FetchStartingTable
+            | Rule::DiscardOldTable => vec![EPOCH_PROGRESS],
+            // Two files violate both properties, and the search ends at the first.
+            Rule::OneFile => vec![EPOCH_ORDER, EPOCH_PROGRESS],
+            _ if config.has_epoch_change => vec![EPOCH_ORDER],
+            _ if config.has_seal => vec![SEAL_COMPLETENESS],
+            _ => vec![COMPARABILITY],
         };
         let property = run_check(&config)
             .counterexample
             .map(|counterexample| counterexample.property);
-        assert_eq!(property, Some(expected), "without {rule:?}");
+        assert!(
+            property.is_some_and(|name| expected.contains(&name)),
+            "without {rule:?}, the violated property is {property:?}, expected one of {expected:?}"
+        );
     }
 }
 

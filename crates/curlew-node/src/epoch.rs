@@ -21,7 +21,7 @@ use crate::chunk_file::ChunkFile;
 use crate::clock::Clock;
 use crate::driver::Driver;
 use crate::epoch_poller::{POLL_INTERVAL, poll_cluster_files};
-use crate::handover::{BootNonce, Handover, StoredStart};
+use crate::handover::{self, BootNonce, Handover};
 use crate::inbox::Inbox;
 use crate::jobs::start_job_threads;
 use crate::memory::release_collected_memory;
@@ -152,11 +152,11 @@ impl Host {
         let _api_server = self.start_api(&cluster, keys, Participant::Standby(standby.clone()))?;
         let runtime = self.start_http(http::build_standby_router(epoch))?;
         // Members accept this node's key only once they hold a file that lists it.
-        let config = self.config.clone();
+        let accepted_plan_path = self.config.data_directory.join(handover::FILE_NAME);
         runtime.spawn(poll_cluster_files(
             build_connector(&cluster, keys)?,
             self.chain.clone(),
-            move || StoredStart::exists(&config.data_directory),
+            move || accepted_plan_path.exists(),
         ));
         let end = self
             .signals

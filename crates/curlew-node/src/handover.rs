@@ -12,10 +12,14 @@ use curlew_protocol::{DurableState, EpochChange, LogRecord};
 use curlew_table::{Delta, Table};
 use curlew_types::frame::{FileFormat, Framing, HeaderError};
 use curlew_types::{Cluster, ClusterFile, Hash, NodeIndex};
+use parking_lot::Mutex;
 
 use crate::storage::{self, Storage};
 
-const FILE_NAME: &str = "starting-table";
+/// Holds one frame for each [`StoredStart`].
+pub const FILE_NAME: &str = "starting-table";
+/// Each run of a coordinator stores two. Past this count, the oldest is dropped.
+const MAX_STORED_START_COUNT: usize = 32;
 const FORMAT: FileFormat = FileFormat {
     name: "starting table",
     magic: *b"CURLEWST",
@@ -40,42 +44,48 @@ pub struct StoredStart {
 }
 
 impl StoredStart {
-    pub fn encode(&self) -> Vec<u8> {
-        let frame = Framing::PACKED.encode(&[&self.boot_nonce[..], &self.delta.encode()].concat());
-        [FORMAT.encode_header(), frame].concat()
-    }
-
-    /// Returns `None` if `bytes` are damaged.
-    pub fn decode(bytes: &[u8]) -> storage::Result<Option<Self>> {
-        let frames = match FORMAT.strip_header(bytes) {
-            Err(HeaderError::Damaged { .. }) => return Ok(None),
-            result => result.map_err(storage::Error::UnknownVersion)?,
-        };
-        let scan = Framing::PACKED.scan(frames);
-        Ok(scan.payloads.first().and_then(|payload| {
-            let (&boot_nonce, delta) = payload.split_first_chunk()?;
-            let delta = decode_delta(delta).ok()?;
-            Some(Self { boot_nonce, delta })
-        }))
-    }
-
-    pub(crate) fn exists(directory: &Path) -> bool {
-        directory.join(FILE_NAME).exists()
-    }
-
-    pub(crate) fn write(&self, directory: &Path) -> io::Result<()> {
-        files::write_atomically(&directory.join(FILE_NAME), self.encode())
-    }
-
-    /// Returns `None` if the file is missing or damaged.
-    fn read(directory: &Path) -> storage::Result<Option<Self>> {
+    /// Adds this start to those in `directory`. The earlier ones stay, because the administrators
+    /// may sign the cluster file of an earlier run.
+    pub(crate) fn append_to(self, directory: &Path) -> storage::Result<()> {
+        static WRITE_LOCK: Mutex<()> = Mutex::new(());
+        let _guard = WRITE_LOCK.lock();
         let path = directory.join(FILE_NAME);
-        match std::fs::read(&path) {
-            Ok(bytes) => Self::decode(&bytes),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            Err(error) => Err(files::add_path(error, "read", &path).into()),
-        }
+        let mut starts = match std::fs::read(&path) {
+            Ok(bytes) => decode_stored_starts(&bytes)?,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            Err(error) => return Err(files::add_path(error, "read", &path).into()),
+        };
+        starts.retain(|start| *start != self);
+        starts.push(self);
+        let newest = &starts[starts.len().saturating_sub(MAX_STORED_START_COUNT)..];
+        Ok(files::write_atomically(
+            &path,
+            encode_stored_starts(newest),
+        )?)
     }
+}
+
+pub fn encode_stored_starts(starts: &[StoredStart]) -> Vec<u8> {
+    let mut bytes = FORMAT.encode_header();
+    for StoredStart { boot_nonce, delta } in starts {
+        bytes.extend(Framing::PACKED.encode(&[&boot_nonce[..], &delta.encode()].concat()));
+    }
+    bytes
+}
+
+/// Omits what is damaged: a node can fetch the starting table from other members.
+pub fn decode_stored_starts(bytes: &[u8]) -> storage::Result<Vec<StoredStart>> {
+    let frames = match FORMAT.strip_header(bytes) {
+        Err(HeaderError::Damaged { .. }) => return Ok(Vec::new()),
+        result => result.map_err(storage::Error::UnknownVersion)?,
+    };
+    let decode_start = |payload: &[u8]| {
+        let (&boot_nonce, delta) = payload.split_first_chunk()?;
+        let delta = decode_delta(delta).ok()?;
+        Some(StoredStart { boot_nonce, delta })
+    };
+    let payloads = Framing::PACKED.scan(frames).payloads;
+    Ok(payloads.into_iter().filter_map(decode_start).collect())
 }
 
 /// What a node keeps from the epoch that it leaves.
@@ -97,9 +107,9 @@ impl Handover {
 
     /// Returns the record that enters the epoch of `cluster` as `node`, and the resulting state.
     /// Without the starting table, the node keeps a part of it, which shortens its fetch.
-    pub fn build_epoch_record(
+    fn build_epoch_record(
         self,
-        stored: Option<StoredStart>,
+        stored: Vec<StoredStart>,
         cluster: &Cluster,
         node: Option<NodeIndex>,
     ) -> (LogRecord, DurableState) {
@@ -113,13 +123,16 @@ impl Handover {
             Some(minimum_request_epoch).filter(|epoch| *epoch > previous.minimum_request_epoch);
         // A named disk is the member's first in this epoch, like a genesis disk.
         let is_named = |node| {
-            (stored.as_ref())
-                .is_some_and(|stored| cluster.get_node(node).boot_nonce == Some(stored.boot_nonce))
+            stored
+                .iter()
+                .any(|stored| cluster.get_node(node).boot_nonce == Some(stored.boot_nonce))
         };
         let is_lost = node.is_none_or(|node| self.is_lost && !is_named(node));
         let complete = stored
+            .into_iter()
+            .rev()
             .map(|stored| build_change(&self.table, stored.delta, raised_epoch))
-            .filter(|(_, table)| table.get_root() == starting_root);
+            .find(|(_, table)| table.get_root() == starting_root);
         let (change, table) = match complete {
             Some(complete) => complete,
             None if raised_epoch.is_some() => (EpochChange::Discard, Table::default()),
@@ -134,19 +147,22 @@ impl Handover {
     }
 
     /// Durably enters the epoch of `cluster` as `node`.
-    pub(crate) fn enter_epoch(
+    pub fn enter_epoch(
         self,
         storage: &mut Storage,
-        directory: &Path,
         cluster: &Cluster,
         node: Option<NodeIndex>,
     ) -> storage::Result<DurableState> {
-        let (record, state) = self.build_epoch_record(StoredStart::read(directory)?, cluster, node);
+        let disk = storage.get_disk().clone();
+        let has_file = disk.has_file(FILE_NAME)?;
+        let bytes = has_file.then(|| disk.read_durable(FILE_NAME)).transpose()?;
+        let stored = decode_stored_starts(&bytes.unwrap_or_default())?;
+        let (record, state) = self.build_epoch_record(stored, cluster, node);
         storage.commit_records(&[record])?;
         // Its boot nonce must not vouch for this disk again after a later loss.
-        if StoredStart::exists(directory) {
-            std::fs::remove_file(directory.join(FILE_NAME))?;
-            files::sync_directory(directory)?;
+        if has_file {
+            disk.remove_file(FILE_NAME)?;
+            disk.sync_directory()?;
         }
         storage.reset_driver();
         tracing::info!(

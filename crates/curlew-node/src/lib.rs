@@ -27,4 +27,5 @@ mod threads;
 pub use config::NodeConfig;
 pub use error::Error;
 pub use membership::Membership;
+pub use mesh::probe::Probe;
 pub use node::{Hooks, create_genesis_directory, restore_directory, run_node, run_node_with};

@@ -101,7 +101,7 @@ pub fn run_node_with(config: NodeConfig, hooks: Hooks) -> Result<(), Error> {
     announce_addresses(&config);
 
     let enter_epoch = |handover: Handover, storage: &mut Storage, cluster: &Cluster, node| {
-        (handover.enter_epoch(storage, directory, cluster, node))
+        (handover.enter_epoch(storage, cluster, node))
             .map_err(|cause| build_storage_error(directory, cause))
     };
     if state.cluster_hash != cluster.get_hash() {

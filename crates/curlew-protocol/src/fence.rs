@@ -48,11 +48,6 @@ impl Fence {
         self.role
     }
 
-    /// Returns the boot record that was submitted last.
-    pub fn get_record(&self) -> Option<BootRecord> {
-        self.record
-    }
-
     /// Compares the submitted record with `decided_record`, this node's record in its decided table.
     /// `newest_height` is the height of the newest certificate seen.
     pub fn advance(

@@ -72,7 +72,7 @@ impl Testnet {
     }
 
     fn check_nodes<'a>(&self, nodes: impl IntoIterator<Item = &'a NodeIndex>) -> Result<()> {
-        let node_count = self.get_spec().node_count;
+        let node_count = self.get_addresses().iter_nodes().len();
         for node in nodes {
             ensure_input!(
                 usize::from(*node) < node_count,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use curlew_table::{BootRecord, Table};
+use curlew_table::Table;
 
 use crate::crypto::ed25519;
 use crate::{
@@ -42,8 +42,8 @@ impl Seal {
 pub struct SealReply {
     pub decided_height: Height,
     pub pending: Vec<WireRequest>,
-    /// The record that the node's current process submitted last.
-    pub boot_record: BootRecord,
+    /// The height of the newest certificate that the node's current process has seen.
+    pub newest_height: Height,
 }
 
 /// A table that dominates every view that a sealed epoch can ever certify.
@@ -72,7 +72,8 @@ impl SealReplies {
     /// less than the cluster's quorum. `view` must reach every reply's height.
     ///
     /// A reply from an outdated process is removed, and its sender is passed to `on_discard`: a
-    /// later process of that node may have lost the seal with its disk, and voted.
+    /// later process of that node may have lost the seal with its disk, and voted. Its second boot
+    /// record is then in the table, with a height above every certificate that the sender saw.
     pub fn build_starting_table(
         &mut self,
         cluster: &Cluster,
@@ -89,8 +90,9 @@ impl SealReplies {
                 .get_table()
                 .join_records(pending.values().flat_map(WireRequest::iter_records));
             let outdated = self.0.extract_if(.., |node, reply| {
-                table.get_boot_record(&cluster.get_node(*node).identity_key)
-                    > Some(reply.boot_record)
+                table
+                    .get_boot_record(&cluster.get_node(*node).identity_key)
+                    .is_some_and(|record| record.height > reply.newest_height)
             });
             if outdated.inspect(|(node, _)| on_discard(*node)).count() == 0 {
                 return Some(StartingTable {

@@ -3,6 +3,7 @@
 //! Each signed object has a wire type, which anyone can decode, and a verified type, which only
 //! its `verify_*` function constructs. `docs/formats.md` specifies the bytes.
 
+pub mod backup;
 mod certificate;
 mod cluster;
 mod crypto;

@@ -9,17 +9,12 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use curlew_types::frame::{FileFormat, Framing};
-use curlew_types::{Hash, Height, encode_borsh};
+use curlew_types::{Hash, Height};
 use parking_lot::Mutex;
 
 use crate::files;
+use crate::height_file::{decode_height, encode_height};
 
-const FILE_FORMAT: FileFormat = FileFormat {
-    name: "client height file",
-    magic: *b"CURLEWHT",
-    version: 1,
-};
 /// The record fits in this many bytes, which a disk writes atomically.
 const SECTOR_BYTES: usize = 512;
 
@@ -123,9 +118,7 @@ impl HeightFloor {
         let _lock = self.lock_file()?;
         let height = self.progress.lock().requested;
         if self.read_record()? < height {
-            let frame = Framing::PACKED.encode(&encode_borsh(&height));
-            self.file
-                .write_all_at(&[&FILE_FORMAT.encode_header()[..], &frame].concat(), 0)?;
+            self.file.write_all_at(&encode_height(height), 0)?;
         }
         self.progress.lock().written = height;
         Ok(())
@@ -147,25 +140,8 @@ impl HeightFloor {
     fn read_record(&self) -> io::Result<Height> {
         let mut sector = [0; SECTOR_BYTES];
         let length = self.file.read_at(&mut sector, 0)?;
-        if sector == [0; SECTOR_BYTES] {
-            // The file is new, or its first write was lost before any fsync.
-            return Ok(Height::default());
-        }
-        let frames = FILE_FORMAT
-            .strip_header(&sector[..length])
-            .map_err(build_damage_error)?;
-        let scan = Framing::PACKED.scan(frames);
-        let payload = scan
-            .payloads
-            .first()
-            .ok_or_else(|| build_damage_error("checksum mismatch"))?;
-        borsh::from_slice(payload).map_err(build_damage_error)
+        decode_height(&sector[..length])
     }
-}
-
-fn build_damage_error(cause: impl std::fmt::Display) -> io::Error {
-    let message = format!("{cause}; after deleting the file, one read may be older than the last");
-    io::Error::new(io::ErrorKind::InvalidData, message)
 }
 
 #[cfg(test)]

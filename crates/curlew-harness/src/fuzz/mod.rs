@@ -1,7 +1,10 @@
 //! The bodies of the fuzz targets, shared by libFuzzer and the seeded tests (`docs/fuzzing.md`).
 
+mod files;
 mod import;
 mod peers;
+mod probe;
+mod sealing;
 mod signed;
 mod storage;
 mod table;
@@ -33,14 +36,17 @@ macro_rules! list_targets {
 }
 
 pub const TARGETS: &[Target] = list_targets! {
+    backup: files::build_backup_seeds, files::check_backup;
     chunk: table::build_chunk_seeds, table::check_chunk;
     chunk_query: table::build_query_seeds, table::check_query;
     cluster_file: signed::build_cluster_seeds, signed::check_cluster_file;
     delta: table::build_delta_seeds, table::check_delta;
     delta_columns: table::build_column_seeds, table::check_columns;
     evidence: signed::build_evidence_seeds, signed::check_evidence;
+    height_file: files::build_height_seeds, files::check_height_file;
     import: import::build_seeds, import::check_file;
     key_file: signed::build_key_seeds, signed::check_key_file;
+    link_probe: probe::build_seeds, probe::check_probe;
     message: peers::build_message_seeds, peers::check_message;
     node_storage: storage::build_node_seeds, storage::check_node_files;
     proof: table::build_proof_seeds, table::check_proof;
@@ -48,6 +54,8 @@ pub const TARGETS: &[Target] = list_targets! {
     relay_storage: storage::build_relay_seeds, storage::check_relay_files;
     replica: peers::build_replica_seeds, peers::check_replicas;
     request: signed::build_request_seeds, signed::check_request;
+    seal_message: sealing::build_seeds, sealing::check_message;
+    starting_table: files::build_starting_table_seeds, files::check_starting_table;
 };
 
 pub fn find_target(name: &str) -> Result<&'static Target> {

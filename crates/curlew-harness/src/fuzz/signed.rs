@@ -16,17 +16,18 @@ use rand_chacha::ChaCha8Rng;
 
 use super::decode_canonical;
 
-const HEIGHT: Height = Height {
+pub const HEIGHT: Height = Height {
     epoch: 1,
     term: 1,
     sequence: 1,
 };
 
-static GENERATED: LazyLock<Generated> =
+pub static GENERATED: LazyLock<Generated> =
     LazyLock::new(|| generate_cluster(&Spec::new(4), &mut ChaCha8Rng::seed_from_u64(0)).unwrap());
 /// All requests that were ever signed: an operator's and a node's.
-static REQUESTS: LazyLock<[WireRequest; 2]> = LazyLock::new(|| sign_requests().unwrap());
-static RECEIPT: LazyLock<Receipt> = LazyLock::new(|| build_receipt().unwrap());
+pub static REQUESTS: LazyLock<[WireRequest; 2]> = LazyLock::new(|| sign_requests().unwrap());
+static RECEIPT: LazyLock<Receipt> =
+    LazyLock::new(|| Receipt::build(&REQUESTS[0], &build_view().unwrap()));
 
 fn sign_requests() -> Result<[WireRequest; 2]> {
     let next_hops = ["192.0.2.1".parse()?, "2001:db8::1".parse()?];
@@ -60,14 +61,17 @@ fn build_header(root: Hash) -> Header {
     }
 }
 
-fn build_receipt() -> Result<Receipt> {
+/// Returns the only view that was ever certified.
+pub fn build_view() -> Result<View> {
     let table = Table::default().join_records(REQUESTS.iter().flat_map(WireRequest::iter_records));
     let header = build_header(table.get_root());
     let votes = [0, 1, 2]
         .map(|node| Vote::sign(header, node, &GENERATED.node_keys[usize::from(node)]).to_partial());
     let wire = PartialCertificate::aggregate(&votes.each_ref(), &GENERATED.cluster)?;
-    let view = View::new(verify_certificate(wire, &GENERATED.cluster)?, table)?;
-    Ok(Receipt::build(&REQUESTS[0], &view))
+    Ok(View::new(
+        verify_certificate(wire, &GENERATED.cluster)?,
+        table,
+    )?)
 }
 
 pub fn build_request_seeds() -> Result<Vec<Vec<u8>>> {

@@ -127,6 +127,7 @@ pub fn build_node_seeds() -> Result<Vec<Vec<u8>>> {
             change: LoggedChange::Delta(build_delta(2).into()),
         },
         LogRecord::Seal,
+        LogRecord::StartingTable(build_delta(2).into()),
         LogRecord::Epoch {
             cluster_hash: KEYS.cluster.get_hash(),
             change: EpochChange::Join {

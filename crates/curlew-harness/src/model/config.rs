@@ -45,12 +45,32 @@ pub enum Rule {
     DurableSeal,
     /// Sections 7 and 10.1: a node does not answer a seal before the fence.
     SealAfterFence,
-    /// Section 10.1: a reply is discarded if its sender has a higher boot record.
+    /// Section 10.1: a reply is discarded if its sender has a boot record above the reply's newest height.
     DiscardOldReply,
     /// Section 10.2: the starting table needs q replies, not q - 1.
     ReplyQuorum,
     /// Section 10.2: the starting table includes the replies' pending requests.
     JoinPending,
+    /// Section 10.3: a quorum stores the starting table before the cluster file is signed.
+    StoreBeforeSigning,
+    /// Section 10.3: a later run of a coordinator does not replace what a node has stored.
+    KeepStoredTables,
+    /// Section 10.3: the cluster file names the boot nonce of every new member.
+    NameNewMembers,
+    /// Section 10.3: the administrators sign one cluster file for an epoch.
+    OneFile,
+    /// Section 10.3: only the process that the cluster file names skips the fence.
+    NamedProcess,
+    /// Section 10.3: a lost disk becomes intact only if the cluster file names its boot nonce.
+    NamedDisk,
+    /// Section 10.3: a member votes only with the starting table or a view of the new epoch.
+    VoteNeedsStartingTable,
+    /// Section 10.3: a member without the starting table fetches it from another.
+    FetchStartingTable,
+    /// Section 10.5: requests of the collected epochs are invalid.
+    ExpireRequests,
+    /// Section 10.5: a member without the starting table discards a table of a collected epoch.
+    DiscardOldTable,
 }
 
 /// The bounds of one model check.
@@ -74,6 +94,9 @@ pub struct Config {
     /// Let the administrator seal the epoch at any time.
     #[arg(long = "seal")]
     pub has_seal: bool,
+    /// Check a whole epoch change that replaces one of 4 nodes. Heights are those of the new epoch.
+    #[arg(long = "epoch-change", conflicts_with_all = ["node_count", "byzantine_count", "restarting_node_count", "has_seal"])]
+    pub has_epoch_change: bool,
     /// Also explore steps that no shortest counterexample contains.
     // Gains a check that does not rely on the argument in `reduction.rs`. Off because it
     // multiplies the state count; turn it on after changing a rule (journal/070-model-check.md).

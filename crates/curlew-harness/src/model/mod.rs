@@ -5,6 +5,7 @@
 
 mod acceptor;
 mod config;
+mod epochs;
 mod lattice;
 mod protocol;
 mod reduction;
@@ -12,13 +13,16 @@ mod restart;
 mod seal;
 mod state;
 
+use std::fmt::Debug;
+use std::hash::Hash;
 use std::num::NonZeroUsize;
 use std::time::Instant;
 
 use anyhow::{Result, bail};
-use stateright::{Checker, Expectation, HasDiscoveries, Model};
+use stateright::{Checker, CheckerBuilder, Expectation, HasDiscoveries, Model};
 
 pub use config::{Config, Rule};
+pub use epochs::{EPOCH_ORDER, EPOCH_PROGRESS};
 use protocol::Protocol;
 pub use protocol::{COMPARABILITY, SEAL_COMPLETENESS};
 
@@ -42,19 +46,28 @@ pub struct Report {
 /// Explores every execution within the bounds of `config`, up to the first violation.
 pub fn check_model(config: &Config, thread_count: NonZeroUsize) -> Result<Report> {
     config.validate()?;
-    let builder = Protocol(config.clone())
-        .checker()
-        .threads(thread_count.get())
-        .finish_when(HasDiscoveries::AnyFailures);
-    Ok(build_report(
-        &builder
-            .symmetry_fn(state::State::to_representative)
-            .spawn_dfs()
-            .join(),
-    ))
+    Ok(if config.has_epoch_change {
+        run_search(epochs::EpochChange(config.clone()).checker(), thread_count)
+    } else {
+        let builder = Protocol(config.clone()).checker();
+        run_search(
+            builder.symmetry_fn(state::State::to_representative),
+            thread_count,
+        )
+    })
 }
 
-fn build_report(checker: &impl Checker<Protocol>) -> Report {
+fn run_search<M, Step>(builder: CheckerBuilder<M>, thread_count: NonZeroUsize) -> Report
+where
+    M: Model<Action = (usize, Step)> + Send + Sync + 'static,
+    M::State: Clone + Debug + Hash + PartialEq + Send + Sync,
+    Step: Clone + Debug + PartialEq,
+{
+    let checker = (builder
+        .threads(thread_count.get())
+        .finish_when(HasDiscoveries::AnyFailures))
+    .spawn_dfs()
+    .join();
     let mut report = Report {
         state_count: checker.unique_state_count(),
         counterexample: None,

@@ -30,7 +30,7 @@ impl Model for Protocol {
         for (index, node) in state.nodes.iter().enumerate() {
             acceptor::list_steps(config, state, index, &tables, &mut steps);
             restart::list_steps(config, state, index, &mut steps);
-            seal::list_steps(config, node, &mut steps);
+            seal::list_steps(config, state, node, &mut steps);
             steps.retain(|step| {
                 config.is_unreduced || !reduction::is_redundant(config, state, index, *step)
             });
@@ -50,7 +50,7 @@ impl Model for Protocol {
             Step::Restart(fault) => restart::apply_restart(config, &mut next, index, fault),
             Step::Submit(record) => restart::apply_submission(&mut next.nodes[index], record),
             Step::ColdStart => restart::apply_cold_start(&mut next.nodes[index]),
-            Step::AnswerSeal => seal::apply_seal(config, &mut next.nodes[index]),
+            Step::AnswerSeal => seal::apply_seal(config, &mut next, index),
         }
         Some(next)
     }

@@ -1,50 +1,50 @@
 //! The end of an epoch (`docs/protocol.md` section 10, steps 1 and 2).
 //!
-//! Step 3 puts each member of the next epoch in this model's initial state, relative to the
-//! starting table. So safety across epochs follows by induction from the property checked here.
+//! `epochs/` checks the other steps, with fewer heights and without the fence.
 
 use super::config::{Config, Rule};
-use super::lattice::{BootRecord, Header, Table};
+use super::lattice::{Header, Table};
 use super::state::{Node, State, Step};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SealReply {
     decided: Header,
     pending: Table,
-    /// `None` for a node that never restarts.
-    boot_record: Option<BootRecord>,
+    /// The highest certificate that the node can have seen. A lower one only discards more replies.
+    newest_height: u8,
 }
 
 /// The reply that `node` gives if the seal arrives now.
-fn build_reply(config: &Config, node: &Node) -> Option<SealReply> {
-    let has_boot_record = !node.fence.can_restart || node.fence.record.is_some();
-    let can_reply =
-        has_boot_record && config.check_rule(Rule::SealAfterFence, !node.fence.is_blocking);
+fn build_reply(config: &Config, state: &State, node: &Node) -> Option<SealReply> {
+    let can_reply = config.check_rule(Rule::SealAfterFence, !node.fence.is_blocking);
     can_reply.then_some(SealReply {
         decided: node.memory.decided,
         pending: node.memory.pending,
-        boot_record: node.fence.record,
+        newest_height: state.certified.last().map_or(0, |view| view.height),
     })
 }
 
 /// The node's first reply. An execution in which the administrator uses a later one is covered
 /// by the execution in which the earlier seals did not arrive.
-fn get_first_reply(config: &Config, node: &Node) -> Option<SealReply> {
-    node.seal_reply.or_else(|| build_reply(config, node))
+fn get_first_reply(config: &Config, state: &State, index: usize) -> Option<SealReply> {
+    let node = &state.nodes[index];
+    node.seal_reply.or_else(|| build_reply(config, state, node))
 }
 
-pub fn list_steps(config: &Config, node: &Node, steps: &mut Vec<Step>) {
-    if config.has_seal && build_reply(config, node).is_some() {
+pub fn list_steps(config: &Config, state: &State, node: &Node, steps: &mut Vec<Step>) {
+    if config.has_seal && build_reply(config, state, node).is_some() {
         steps.push(Step::AnswerSeal);
     }
 }
 
-pub fn apply_seal(config: &Config, node: &mut Node) {
+pub fn apply_seal(config: &Config, state: &mut State, index: usize) {
+    let reply = get_first_reply(config, state, index);
+    let node = &mut state.nodes[index];
     node.memory.is_sealed = true;
     if config.has_rule(Rule::DurableSeal) {
         node.sync_disk();
     }
-    node.seal_reply = get_first_reply(config, node);
+    node.seal_reply = reply;
 }
 
 /// Lists the starting table of every acceptable set of replies, where nodes that have not
@@ -60,7 +60,7 @@ pub fn list_starting_tables(config: &Config, state: &State) -> impl Iterator<Ite
 fn build_starting_table(config: &Config, state: &State, sender_mask: u32) -> Option<Table> {
     let replies: Vec<(usize, SealReply)> = (0..state.nodes.len())
         .filter(|index| sender_mask >> index & 1 == 1)
-        .map(|index| Some((index, get_first_reply(config, &state.nodes[index])?)))
+        .map(|index| Some((index, get_first_reply(config, state, index)?)))
         .collect::<Option<_>>()?;
     let newest = replies.iter().map(|(_, reply)| reply.decided).max()?;
     let mut table = newest.table;
@@ -71,9 +71,10 @@ fn build_starting_table(config: &Config, state: &State, sender_mask: u32) -> Opt
             .fold(table, Table::join);
     }
     let has_old_reply = replies.iter().any(|(index, reply)| {
-        reply
-            .boot_record
-            .is_some_and(|record| table.boot_records[*index] > record)
+        table
+            .boot_records
+            .get(*index)
+            .is_some_and(|record| record.height > reply.newest_height)
     });
     config
         .check_rule(Rule::DiscardOldReply, !has_old_reply)

@@ -43,6 +43,7 @@ impl Simulator {
             Task::WriteSnapshotChunk => self.write_snapshot_chunk(index)?,
             Task::RunJob(job) => self.deliver_event(index, Event::JobFinished(job.run()))?,
             Task::ReportLink { peer, generation } => self.report_link(index, peer, generation)?,
+            Task::FetchStartingTable => self.fetch_starting_table(index),
             Task::EndBan(peer) => self.set_ban(index, peer, false),
         }
         Ok(())
@@ -283,6 +284,7 @@ impl Simulator {
 fn get_count_name(action: &Action) -> Option<&'static str> {
     Some(match action {
         Action::Persist(LogRecord::Vote { .. }) => "votes",
+        Action::Persist(LogRecord::StartingTable(_)) => "starting_tables_fetched",
         Action::Persist(LogRecord::Term(_)) => "term_entries",
         Action::Persist(LogRecord::Evidence(_)) => "evidence_records",
         Action::Persist(LogRecord::Lost(true)) => "old_disks_detected",

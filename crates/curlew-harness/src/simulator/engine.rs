@@ -65,6 +65,7 @@ pub(super) enum Task {
     RunJob(Box<Job>),
     ReportLink { peer: ProcessIndex, generation: u64 },
     EndBan(ProcessIndex),
+    FetchStartingTable,
 }
 
 pub struct Simulator {

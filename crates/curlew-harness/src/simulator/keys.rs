@@ -8,7 +8,7 @@ use anyhow::Result;
 use curlew_table::{Table, Update};
 use curlew_types::genesis::{Generated, Spec, generate_cluster};
 use curlew_types::{
-    BlsSignature, Cluster, Domain, Header, Height, NodeIndex, NodeSet, OperatorId,
+    BlsSignature, Cluster, ClusterFile, Domain, Header, Height, NodeIndex, NodeSet, OperatorId,
     OperatorSignature, PartialCertificate, Signature, Signer, Verifier, View, Vote, WireRequest,
     sign_request, sign_request_with, verify_certificate,
 };
@@ -46,6 +46,19 @@ impl Keys {
             cluster: Arc::new(cluster),
             generated,
             scheme,
+        })
+    }
+
+    /// Signs `file` as the next epoch's, and returns the same keys in that epoch.
+    pub(super) fn sign_successor(&self, mut file: ClusterFile) -> Result<Self> {
+        file.add_signature(&self.generated.administrator_keys[0]);
+        let mut cluster = self.cluster.build_successor(file)?;
+        if let Some(scheme) = self.scheme {
+            cluster = cluster.with_verifier(Arc::new(scheme));
+        }
+        Ok(Self {
+            cluster: Arc::new(cluster),
+            ..self.clone()
         })
     }
 

@@ -85,7 +85,7 @@ impl Network {
         &mut self.links[usize::from(from)][usize::from(to)]
     }
 
-    fn is_blocked(&mut self, from: ProcessIndex, to: ProcessIndex) -> bool {
+    pub fn is_blocked(&mut self, from: ProcessIndex, to: ProcessIndex) -> bool {
         self.get_link(from, to).is_cut
             || self.get_link(from, to).is_banned
             || self.get_link(to, from).is_banned

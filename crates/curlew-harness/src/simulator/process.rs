@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use curlew_node::storage::{self, SnapshotWriter, Storage};
-use curlew_protocol::{LogRecord, Now, Replica, ReplicaConfig, StateMachine};
-use curlew_types::{NodeIndex, View};
+use curlew_node::handover::{BootNonce, Handover};
+use curlew_node::storage::{self, SnapshotWriter, Storage, StorageOptions};
+use curlew_protocol::{DurableState, LogRecord, Now, Replica, ReplicaConfig, StateMachine};
+use curlew_types::{Cluster, NodeIndex, View};
 use rand::RngExt;
 
 use super::engine::Task;
@@ -27,6 +28,8 @@ pub(super) struct Process {
     pub max_sync_delay: Option<Duration>,
     pub clock_offset_us: i64,
     pub start_count: u64,
+    /// `Some` while the next start continues the process that accepted an epoch's plan.
+    pub boot_nonce: Option<BootNonce>,
     pub started_at: Duration,
     pub running: Option<Running>,
 }
@@ -58,9 +61,24 @@ impl Process {
             max_sync_delay: Some(DEFAULT_MAX_SYNC_DELAY),
             clock_offset_us: 0,
             start_count: 0,
+            boot_nonce: None,
             started_at: Duration::ZERO,
             running: None,
         }
+    }
+
+    /// Recovers the disk, and enters the epoch of `cluster` if the disk is of an earlier one.
+    fn open_storage(
+        &self,
+        cluster: &Arc<Cluster>,
+        options: StorageOptions,
+    ) -> storage::Result<(Storage, DurableState)> {
+        let (mut storage, mut state) = Storage::open(self.disk.clone(), cluster, options)?;
+        if state.cluster_hash != cluster.get_hash() {
+            state =
+                Handover::from_state(&state).enter_epoch(&mut storage, cluster, Some(self.node))?;
+        }
+        Ok((storage, state))
     }
 
     pub fn read_clocks(&self, time: Duration) -> Now {
@@ -88,16 +106,20 @@ impl Simulator {
         }
         let (node, cluster) = (process.node, self.keys.cluster.clone());
         let options = SimulatedDisk::build_storage_options(self.rng.random());
-        let (storage, state) = match Storage::open(process.disk.clone(), &cluster, options) {
+        let is_named = (process.boot_nonce.take())
+            .is_some_and(|nonce| cluster.get_node(node).boot_nonce == Some(nonce));
+        let (storage, state) = match process.open_storage(&cluster, options) {
             Ok(opened) => opened,
             Err(error) => return self.handle_storage_error(index, error),
         };
-        self.oracle.check_start(node, &state).with_context(|| {
-            format!(
-                "seed {}, time {:?}, start of process {index}",
-                self.config.seed, self.now
-            )
-        })?;
+        self.oracle
+            .check_start(node, &state, is_named)
+            .with_context(|| {
+                format!(
+                    "seed {}, time {:?}, start of process {index}",
+                    self.config.seed, self.now
+                )
+            })?;
         process.start_count += 1;
         process.started_at = self.now;
         let (now, is_lost) = (process.read_clocks(self.now), state.is_lost);
@@ -109,7 +131,13 @@ impl Simulator {
         };
         let machine = match self.config.behaviors.get(&node) {
             Some(build_machine) => build_machine(&self.keys, config, state, now),
-            None => Box::new(Replica::new(config, state, now)),
+            None => {
+                let mut replica = Replica::new(config, state, now);
+                if is_named && !is_lost {
+                    replica.skip_fence();
+                }
+                Box::new(replica)
+            }
         };
         process.running = Some(Running {
             machine,
@@ -131,12 +159,14 @@ impl Simulator {
         self.reset_links(index);
         self.schedule_timer(index);
         self.start_snapshot(index);
+        self.fetch_starting_table(index);
         Ok(())
     }
 
     /// Ends the process at a random point of the disk operations in progress.
     pub(super) fn kill_process(&mut self, index: ProcessIndex) {
         let process = &mut self.processes[usize::from(index)];
+        process.boot_nonce = None;
         let Some(mut running) = process.running.take() else {
             return;
         };

@@ -1,5 +1,5 @@
 //! The run that a seed selects: random faults under load, then progress with exactly a quorum,
-//! then the return of all honest nodes.
+//! then the return of all honest nodes. Some seeds then change the epoch, and repeat these steps.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
@@ -12,7 +12,9 @@ use rand_chacha::ChaCha8Rng;
 
 use super::adversary::choose_behavior;
 use super::oracle::derive_thresholds;
-use super::{Config, DiskFault, Fault, LinkQuality, Simulator, Statistics, build_update};
+use super::{
+    Config, DiskFault, EpochChange, Fault, LinkQuality, Simulator, Statistics, build_update,
+};
 
 /// A new cluster has its first certificate shortly after this time.
 const STARTUP_DURATION: Duration = Duration::from_millis(2500);
@@ -79,13 +81,11 @@ const FAULT_KINDS: [FaultKind; 14] = {
 pub fn run_seed(seed: u64, options: SeedOptions) -> Result<Statistics> {
     let run = || {
         let mut schedule = Schedule::new(seed, options)?;
-        schedule.inject_faults().context("under faults")?;
-        schedule
-            .check_quorum_progress()
-            .context("with exactly a quorum healed")?;
-        schedule
-            .check_convergence()
-            .context("with all honest nodes healed")?;
+        schedule.run_epoch()?;
+        if schedule.rng.random_ratio(1, 4) {
+            schedule.change_epoch().context("during the epoch change")?;
+            schedule.run_epoch().context("in the second epoch")?;
+        }
         Ok(schedule.simulator.get_statistics())
     };
     catch_unwind(AssertUnwindSafe(run))
@@ -152,6 +152,59 @@ impl Schedule {
             requests: Vec::new(),
             rng,
         })
+    }
+
+    fn run_epoch(&mut self) -> Result<()> {
+        self.inject_faults().context("under faults")?;
+        self.check_quorum_progress()
+            .context("with exactly a quorum healed")?;
+        self.check_convergence()
+            .context("with all honest nodes healed")
+    }
+
+    /// Seals random processes under load and crashes, then starts some of them in the next epoch.
+    /// The quorum that stores the starting table includes every faulty node.
+    fn change_epoch(&mut self) -> Result<()> {
+        let (all, honest) = (
+            self.simulator.get_all_processes(),
+            self.simulator.get_honest_nodes(),
+        );
+        for _ in 0..3 {
+            for process in self.choose_targets().iter() {
+                self.simulator.send_seal(process);
+                self.run_load(Duration::from_millis(50))?;
+            }
+            if self.rng.random() {
+                self.inject_fault(FaultKind::Crash)?;
+            }
+        }
+        let deadline = self.simulator.get_time() + self.progress_timeout;
+        while self.simulator.build_starting_table().is_none() {
+            ensure!(
+                self.simulator.get_time() < deadline,
+                "no quorum answers the seal\n{}",
+                self.simulator
+            );
+            for process in self.choose_targets().iter() {
+                self.simulator.send_seal(process);
+            }
+            self.run_load(Duration::from_millis(100))?;
+        }
+        let faulty = self.simulator.oracle.get_faulty_nodes();
+        let replaced_count = self.rng.random_range(0..=honest.len());
+        let change = EpochChange {
+            holders: faulty | self.choose_subset(honest, self.get_quorum() - faulty.len()),
+            replaced_nodes: self.choose_subset(honest, replaced_count),
+            collects_tombstones: self.rng.random(),
+        };
+        self.simulator.change_epoch(change)?;
+        if change.collects_tombstones {
+            // An ingress refuses expired requests before they reach its replica.
+            self.requests.clear();
+        }
+        let (restarted, late) = (self.choose_targets(), self.choose_targets());
+        self.simulator.apply_fault(restarted, Fault::PowerLoss)?;
+        self.simulator.apply_fault(all - late, Fault::Start)
     }
 
     /// Each seed enables a random subset of the fault kinds, so that some runs are dense in one kind.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use curlew_protocol::Event;
 use curlew_table::Table;
-use curlew_types::{SealReplies, View};
+use curlew_types::{SealReplies, View, verify_requests};
 
 use super::engine::Task;
 use super::{ProcessIndex, Simulator};
@@ -21,15 +21,19 @@ impl Simulator {
 
     /// Returns the smallest starting table that the replies so far allow, if they allow one.
     pub fn build_starting_table(&self) -> Option<Table> {
-        let mut replies = SealReplies::default();
-        for (node, (reply, _)) in &self.seal_replies {
-            replies.insert(*node, reply.clone());
-        }
         let views = self
             .seal_replies
             .values()
             .filter_map(|(_, view)| view.clone());
         let (view, cluster) = (views.max_by_key(View::get_height)?, &self.keys.cluster);
+        let mut replies = SealReplies::default();
+        for (node, (reply, _)) in &self.seal_replies {
+            if reply.decided_height <= view.get_height()
+                && verify_requests(reply.pending.clone(), cluster).is_ok()
+            {
+                replies.insert(*node, reply.clone());
+            }
+        }
         Some(
             replies
                 .build_starting_table(cluster, cluster.get_quorum(), view, drop)?

@@ -71,14 +71,17 @@ macro_rules! define_tests {
 }
 
 define_tests! {
+    mutate_backups: "backup", 3_000;
     mutate_chunks: "chunk", 3_000;
     mutate_chunk_queries: "chunk_query", 3_000;
     mutate_cluster_files: "cluster_file", 500;
     mutate_deltas: "delta", 5_000;
     mutate_delta_columns: "delta_columns", 5_000;
     mutate_evidence: "evidence", 1_000;
+    mutate_height_files: "height_file", 5_000;
     mutate_route_files: "import", 3_000;
     mutate_key_files: "key_file", 1_000;
+    mutate_link_probes: "link_probe", 5_000;
     mutate_messages: "message", 20_000;
     mutate_node_files: "node_storage", 3_000;
     mutate_proofs: "proof", 10_000;
@@ -86,6 +89,8 @@ define_tests! {
     mutate_relay_files: "relay_storage", 500;
     mutate_messages_of_live_replica: "replica", 100;
     mutate_requests: "request", 3_000;
+    mutate_seal_messages: "seal_message", 3_000;
+    mutate_starting_tables: "starting_table", 5_000;
 }
 
 #[test]

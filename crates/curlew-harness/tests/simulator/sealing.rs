@@ -1,12 +1,15 @@
-//! The starting table dominates every view that a sealed epoch can certify.
+//! The starting table dominates every view that a sealed epoch can certify, and reaches every honest
+//! member of the next.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use curlew_harness::simulator::{Config, DiskFault, Fault, Simulator, build_update};
+use curlew_harness::simulator::{
+    Config, DiskFault, EpochChange, Fault, Simulator, build_prefix, build_update,
+};
 use curlew_types::NodeSet;
 
-use crate::{SECOND, heal_and_converge, restart_nodes, select_others, start_cluster};
+use crate::{SECOND, TIMEOUT, heal_and_converge, restart_nodes, select_others, start_cluster};
 
 /// Submits a request for a new prefix every 10 ms.
 fn run_load(simulator: &mut Simulator, request_count: u64) -> Result<()> {
@@ -71,4 +74,41 @@ fn discard_reply_of_node_that_lost_its_seal() -> Result<()> {
             .build_starting_table()
             .context("no starting table")?,
     )
+}
+
+#[test]
+fn start_epoch_after_holder_of_starting_table_falls_silent() -> Result<()> {
+    for (seed, collects_tombstones, is_replaced) in [
+        (0, false, false),
+        (1, false, true),
+        (2, true, false),
+        (3, true, true),
+    ] {
+        let (mut simulator, _) = start_cluster(Config::new(4, seed))?;
+        let (holders, late) = (NodeSet::from_iter(0..3), NodeSet::from_node(3));
+        simulator.commit_updates(3, &[build_update(7, 1, Some(1))], TIMEOUT)?;
+        simulator.apply_fault(late, Fault::Kill)?;
+        simulator.commit_updates(1, &[build_update(7, 2, None)], TIMEOUT)?;
+        holders.iter().for_each(|node| simulator.send_seal(node));
+        simulator.run_for(SECOND)?;
+        let replaced_nodes = if is_replaced {
+            late
+        } else {
+            NodeSet::default()
+        };
+        simulator.change_epoch(EpochChange {
+            holders,
+            replaced_nodes,
+            collects_tombstones,
+        })?;
+        simulator.mark_faulty(0)?;
+
+        let view = heal_and_converge(&mut simulator)?;
+        let route = view
+            .get_table()
+            .get_entry(&build_prefix(7))
+            .map(|entry| entry.route);
+        assert_eq!(route, (!collects_tombstones).then_some(None));
+    }
+    Ok(())
 }

@@ -17,6 +17,7 @@ fn pass_seed_sample_and_reach_every_recovery_path() -> Result<()> {
         "receipts",
         "refusals",
         "snapshots",
+        "starting_tables_fetched",
         "starts_with_lost_disk",
     ];
     for seed in 0..150 {

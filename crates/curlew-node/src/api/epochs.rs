@@ -119,7 +119,7 @@ impl EpochsService {
     /// Stores `delta` under this process's boot nonce, and returns that nonce.
     fn store_start(&self, delta: Delta) -> StepResult<Bytes> {
         let boot_nonce = self.boot_nonce;
-        StoredStart { boot_nonce, delta }.write(&self.config.data_directory)?;
+        StoredStart { boot_nonce, delta }.append_to(&self.config.data_directory)?;
         Ok(boot_nonce.to_vec().into())
     }
 

@@ -12,7 +12,7 @@ mod handshakes;
 mod link;
 mod outbox;
 mod peer;
-mod probe;
+pub(crate) mod probe;
 mod quic_config;
 mod reassembly;
 mod receive_budget;

@@ -13,7 +13,7 @@ const PROBE_MAGIC: [u8; 6] = *b"\0CRLW\x01";
 pub(super) type SessionId = u64;
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub(super) struct Probe {
+pub struct Probe {
     pub sender: NodeIndex,
     /// The sender's connection to the receiver.
     pub session: Option<SessionId>,

@@ -241,6 +241,10 @@ impl Storage {
         }
     }
 
+    pub(crate) fn get_disk(&self) -> &Arc<dyn Disk> {
+        &self.disk
+    }
+
     pub fn get_statistics(&self) -> StorageStatistics {
         StorageStatistics {
             log_bytes: self.segment.length,

@@ -46,10 +46,9 @@ impl Replica {
     }
 
     pub(super) fn handle_seal(&mut self) {
-        let (Role::Voting, Some(boot_record)) = (self.fence.get_role(), self.fence.get_record())
-        else {
+        if self.fence.get_role() != Role::Voting {
             return;
-        };
+        }
         if !std::mem::replace(&mut self.is_sealed, true) {
             tracing::info!(
                 epoch = self.cluster.get_epoch(),
@@ -57,15 +56,16 @@ impl Replica {
             );
             self.outbox.persist_record(LogRecord::Seal);
         }
+        let decided_height = self.acceptor.get_decided().get_height();
         let reply = SealReply {
-            decided_height: self.acceptor.get_decided().get_height(),
+            decided_height,
             pending: self
                 .acceptor
                 .get_pending()
                 .values()
                 .map(Request::to_wire)
                 .collect(),
-            boot_record,
+            newest_height: self.certificates.get_newest_height().max(decided_height),
         };
         self.outbox
             .push_after_sync(Effect::Action(Action::AnswerSeal(Box::new(reply))));

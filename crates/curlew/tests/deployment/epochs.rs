@@ -367,6 +367,8 @@ fn start_epoch_with_late_member(late_host: u16, assemble_options: &str) {
         deployment.start_process(COORDINATOR_HOST, &change);
         deployment.wait_for_log(0, "sealed");
         deployment.kill_process(late_host);
+        // In an idle cluster, the view that the standby has loaded would be the starting table.
+        std::fs::remove_file(deployment.get_path(&format!("data-{late_host}/snapshot"))).unwrap();
         deployment.start_node(2);
         deployment.wait_for_log(COORDINATOR_HOST, "writes may be stopped");
         deployment.kill_process(COORDINATOR_HOST);
@@ -375,12 +377,13 @@ fn start_epoch_with_late_member(late_host: u16, assemble_options: &str) {
     std::fs::remove_file(deployment.get_path("interrupt")).unwrap();
     // The late member gets neither the table nor the cluster file from the coordinator.
     deployment.start_process(COORDINATOR_HOST, &change);
-    (1..3).for_each(|host| deployment.wait_until_voting(host, 2));
+    (1..3).for_each(|host| deployment.wait_for_log(host, "entered a new epoch"));
     deployment.kill_process(COORDINATOR_HOST);
 
     // The second pass checks what the first left on the disk.
     for address in ["192.0.2.2", "192.0.2.3"] {
         deployment.start_node(late_host);
+        deployment.wait_until_voting(late_host, 2);
         deployment.add_route(address, "--config noc.toml");
         deployment.wait_for_route(late_host, address);
         deployment.wait_for_route(late_host, "10.0.39.15");

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use curlew_protocol::message::Message;
 use curlew_protocol::{Action, DurableState, LogRecord, MAX_MESSAGE_BYTES, Now};
-use curlew_table::{BootRecord, NodeKey};
+use curlew_table::{BootRecord, NodeKey, Table};
 use curlew_types::{
     Adoption, Author, Cluster, Header, Height, NodeIndex, NodeSet, PartialCertificate, RequestId,
     View, WireRequest,
@@ -49,6 +49,8 @@ struct RunState {
     /// Boot records that were first sent in this run, and that no adopted view has held yet.
     undecided_boot_records: BTreeSet<BootRecord>,
     fence_pass_count: usize,
+    /// The cluster file names this process, which exempts it from the fence.
+    is_named: bool,
 }
 
 /// What a node's disk must reflect after any restart. Reset by a disk fault.
@@ -71,6 +73,8 @@ pub(super) struct Oracle {
     ledger: Ledger,
     nodes: Vec<NodeState>,
     authorized_requests: HashMap<RequestId, ModelTable>,
+    starting_height: Height,
+    starting_table: ModelTable,
 }
 
 impl Oracle {
@@ -85,6 +89,27 @@ impl Oracle {
             ledger: Ledger::new(cluster.get_node_count()),
             nodes: nodes.collect(),
             authorized_requests: HashMap::new(),
+            starting_height: cluster.get_starting_height(),
+            starting_table: ModelTable::default(),
+        }
+    }
+
+    /// Checks the epoch of `cluster` from now on. All processes are stopped.
+    pub fn begin_epoch(&mut self, cluster: &Cluster, starting_table: &Table) {
+        let faulty_nodes = self.ledger.faulty_nodes;
+        self.ledger = Ledger::new(cluster.get_node_count());
+        self.ledger.faulty_nodes = faulty_nodes;
+        self.starting_height = cluster.get_starting_height();
+        self.starting_table = ModelTable::default();
+        self.starting_table.join_records(starting_table.iter());
+        if cluster.get_file().minimum_request_epoch == cluster.get_epoch() {
+            self.authorized_requests.clear();
+        }
+        for NodeState { disk, .. } in &mut self.nodes {
+            *disk = DiskState {
+                may_be_lost: disk.may_be_lost,
+                ..DiskState::default()
+            };
         }
     }
 
@@ -135,7 +160,12 @@ impl Oracle {
     }
 
     /// Checks that the recovered `state` covers everything that the node has sent or served from this disk.
-    pub fn check_start(&mut self, node: NodeIndex, state: &DurableState) -> Result<()> {
+    pub fn check_start(
+        &mut self,
+        node: NodeIndex,
+        state: &DurableState,
+        is_named: bool,
+    ) -> Result<()> {
         if self.ledger.faulty_nodes.contains(node) {
             return Ok(());
         }
@@ -146,7 +176,7 @@ impl Oracle {
                 .ledger
                 .get_decided_table(view.get_certificate().get_header())?
                 .clone(),
-            None => ModelTable::default(),
+            None => self.starting_table.clone(),
         };
         accepted.join_records(
             state
@@ -174,6 +204,7 @@ impl Oracle {
             accepted,
             signed_height,
             is_lost: state.is_lost,
+            is_named,
             adoptions: [(height, 0)].into(),
             ..RunState::default()
         };
@@ -185,9 +216,10 @@ impl Oracle {
         let RunState {
             fence_pass_count,
             is_lost,
+            is_named,
             ..
         } = self.nodes[usize::from(node)].run;
-        if fence_pass_count >= 2 {
+        if fence_pass_count >= 2 || is_named {
             return Ok(Admission::Fence);
         }
         ensure!(
@@ -249,6 +281,10 @@ impl Oracle {
                     *height > floor,
                     "vote order: height is {height}, expected above {floor}"
                 );
+                ensure!(
+                    floor >= self.starting_height,
+                    "epoch: the vote at height {height} precedes the starting table"
+                );
                 run.signed_height = *height;
                 run.accepted
                     .join_records(requests.iter().flat_map(WireRequest::iter_records));
@@ -281,7 +317,10 @@ impl Oracle {
                 let run = &mut self.nodes[index].run;
                 (run.is_lost, run.lost_record_number) = (*is_lost, run.record_count);
             }
-            LogRecord::Seal | LogRecord::Epoch { .. } => {}
+            LogRecord::StartingTable(_) => {
+                let run = &mut self.nodes[index].run;
+                run.adoptions.insert(self.starting_height, run.record_count);
+            }
             LogRecord::Evidence(evidence) => {
                 ensure!(
                     self.ledger.faulty_nodes.contains(evidence.get_node()),

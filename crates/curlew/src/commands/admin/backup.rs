@@ -1,28 +1,18 @@
-//! `curlew admin backup` and `restore`. A backup is one certified view, so it verifies itself.
+//! `curlew admin backup` and `restore`.
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
 use clap::Args;
 use curlew_client::files;
 use curlew_node::NodeConfig;
-use curlew_table::{Delta, Table};
-use curlew_types::frame::{FileFormat, Framing};
-use curlew_types::{Cluster, View, WireCertificate, encode_borsh, verify_certificate};
+use curlew_types::backup::{decode_backup, encode_backup};
+use curlew_types::{Cluster, View};
 use serde_json::json;
 
 use super::{Report, build_input_error, check_absent};
 use crate::commands::block_on;
 use crate::exit::Failure;
 use crate::{GlobalOptions, output};
-
-const FORMAT: FileFormat = FileFormat {
-    name: "backup",
-    magic: *b"CURLEWBK",
-    version: 1,
-};
-/// Bounds the memory that a backup can take before its root is checked.
-const MAX_RECORD_COUNT: usize = 100_000_000;
 
 #[derive(Args)]
 pub struct BackupArguments {
@@ -48,9 +38,7 @@ pub(super) fn write_backup(
     check_absent(&arguments.file)?;
     let (client, _) = options.open_client()?;
     let view = block_on(async { Ok(client.read_view().await?) })?;
-    let records = view.get_table().diff(&Table::default()).encode();
-    let frame = Framing::PACKED.encode(&encode_borsh(&(view.get_certificate(), records)));
-    files::write_atomically(&arguments.file, [FORMAT.encode_header(), frame].concat())?;
+    files::write_atomically(&arguments.file, encode_backup(&view))?;
     Ok(describe_view("saved", &view))
 }
 
@@ -58,21 +46,12 @@ pub(super) fn write_backup(
 pub(super) fn read_backup(path: &Path, cluster: &Cluster) -> anyhow::Result<View> {
     let bytes = std::fs::read(path)
         .map_err(|error| build_input_error(files::add_path(error, "read", path)))?;
-    let decode = || {
-        let scan = Framing::PACKED.scan(FORMAT.strip_header(&bytes)?);
-        let payload = scan
-            .payloads
-            .first()
-            .context("it is truncated or has an invalid checksum")?;
-        let (wire, records): (WireCertificate, Vec<u8>) = borsh::from_slice(payload)?;
-        let certificate = verify_certificate(wire, cluster)
-            .with_context(|| format!("expected a view of epoch {}", cluster.get_epoch()))?;
-        let table = Table::default().join_delta(&Delta::decode(&records, MAX_RECORD_COUNT)?);
-        anyhow::Ok(View::new(certificate, table)?)
-    };
-    decode().map_err(|error| {
-        Failure::VerificationFailed
-            .with_message(error.context(format!("backup {}", path.display())))
+    decode_backup(&bytes, cluster).map_err(|error| {
+        Failure::VerificationFailed.with_message(format!(
+            "{} is not a valid backup of epoch {}: {error}",
+            path.display(),
+            cluster.get_epoch()
+        ))
     })
 }
 

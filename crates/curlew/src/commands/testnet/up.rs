@@ -57,6 +57,7 @@ impl UpArguments {
     fn override_spec(&self, spec: TestnetSpec) -> Result<TestnetSpec> {
         Ok(TestnetSpec {
             node_count: self.nodes.unwrap_or(spec.node_count),
+            standby_count: spec.standby_count,
             base_port: self.base_port.unwrap_or(spec.base_port),
             topology: self
                 .topology

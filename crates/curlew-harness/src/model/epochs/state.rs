@@ -1,0 +1,149 @@
+//! The state of an epoch change. A table is the entry of one prefix.
+
+use std::ops::Range;
+
+pub const OLD_MEMBERS: Range<usize> = 0..3;
+pub const NEW_MEMBERS: Range<usize> = 1..4;
+pub const STANDBY: usize = 3;
+/// Honest nodes that form a quorum with the Byzantine one.
+pub const HONEST_QUORUM: usize = 2;
+
+/// Ordered by rank.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Entry {
+    Absent,
+    /// An announcement of the old epoch. Every table holds it at first.
+    #[default]
+    OldRoute,
+    /// Its withdrawal, of the old epoch.
+    Tombstone,
+    /// An announcement of the new epoch.
+    NewRoute,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct View {
+    /// An index into [`State::files`], or `None` in the old epoch.
+    pub file: Option<u8>,
+    pub height: u8,
+    pub entry: Entry,
+}
+
+impl View {
+    fn get_position(&self) -> (bool, u8) {
+        (self.file.is_some(), self.height)
+    }
+}
+
+/// A signed cluster file of the new epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct ClusterFile {
+    pub starting_entry: Entry,
+    pub boot_nonces: [Option<u8>; 4],
+}
+
+/// What a node has stored for the new epoch, as bit sets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct StoredStarts {
+    pub boot_nonces: u8,
+    pub entries: u8,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Disk {
+    pub file: Option<u8>,
+    pub decided_height: u8,
+    pub decided_entry: Entry,
+    pub pending: Option<Entry>,
+    pub signed_height: u8,
+    pub is_sealed: bool,
+    pub is_lost: bool,
+    /// The decided table is neither the starting table nor a view of the new epoch.
+    pub is_incomplete: bool,
+    pub stored: StoredStarts,
+}
+
+impl Disk {
+    pub fn get_accepted(&self) -> Entry {
+        self.decided_entry
+            .max(self.pending.unwrap_or(Entry::Absent))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Node {
+    pub disk: Disk,
+    /// The number of earlier processes.
+    pub boot_nonce: u8,
+    pub is_voting: bool,
+    /// The disk was emptied or replaced with an old copy. The node cannot read this.
+    pub was_damaged: bool,
+    /// The last such damage was an old copy.
+    pub has_old_disk: bool,
+    /// The nonce in this node's latest answer to a coordinator.
+    pub reported_nonce: Option<u8>,
+    /// A bit set of the starting tables whose storage this node has confirmed.
+    pub reported_entries: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct State {
+    pub is_collecting: bool,
+    pub nodes: [Node; 4],
+    /// Sorted votes, with their nodes, for views that have no certificate yet.
+    pub open_votes: Vec<(View, usize)>,
+    /// Sorted views that have a quorum of votes.
+    pub certified: Vec<View>,
+    /// The sorted results of all coordinators' seals, before any collection.
+    pub joined_entries: Vec<Entry>,
+    pub files: Vec<ClusterFile>,
+    pub remaining_restart_count: u8,
+}
+
+impl State {
+    pub fn new(is_collecting: bool, restart_count: u8) -> Self {
+        let mut nodes = [Node {
+            is_voting: true,
+            ..Node::default()
+        }; 4];
+        (nodes[STANDBY].is_voting, nodes[STANDBY].disk.is_lost) = (false, true);
+        Self {
+            is_collecting,
+            nodes,
+            open_votes: Vec::new(),
+            certified: Vec::new(),
+            joined_entries: Vec::new(),
+            files: Vec::new(),
+            remaining_restart_count: restart_count,
+        }
+    }
+
+    pub fn collect_tombstone(&self, entry: Entry) -> Entry {
+        match entry {
+            Entry::Tombstone if self.is_collecting => Entry::Absent,
+            entry => entry,
+        }
+    }
+
+    /// Checks each pair among the certified views and the signed starting tables.
+    pub fn are_views_ordered(&self) -> bool {
+        let starts = (0..).zip(&self.files).map(|(index, file)| View {
+            file: Some(index),
+            height: 0,
+            entry: file.starting_entry,
+        });
+        let views = starts.chain(self.certified.iter().copied());
+        views.clone().all(|lower| {
+            let mut later = views
+                .clone()
+                .filter(|upper| upper.get_position() >= lower.get_position());
+            later.all(|upper| {
+                let is_withdrawn = matches!(lower.entry, Entry::Tombstone | Entry::Absent);
+                let minimum = upper
+                    .file
+                    .map_or(lower.entry, |_| self.collect_tombstone(lower.entry));
+                upper.entry >= minimum && !(is_withdrawn && upper.entry == Entry::OldRoute)
+            })
+        })
+    }
+}

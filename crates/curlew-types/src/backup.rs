@@ -1,0 +1,36 @@
+//! The backup file: one certified view, so it verifies itself.
+
+use curlew_table::{Delta, Table};
+
+use crate::frame::{FileFormat, Framing};
+use crate::{Cluster, Error, Result, View, WireCertificate, encode_borsh, verify_certificate};
+
+const FORMAT: FileFormat = FileFormat {
+    name: "backup",
+    magic: *b"CURLEWBK",
+    version: 1,
+};
+/// Bounds the memory that a backup can take before its root is checked.
+const MAX_RECORD_COUNT: usize = 100_000_000;
+
+pub fn encode_backup(view: &View) -> Vec<u8> {
+    let records = view.get_table().diff(&Table::default()).encode();
+    let frame = Framing::PACKED.encode(&encode_borsh(&(view.get_certificate(), records)));
+    [FORMAT.encode_header(), frame].concat()
+}
+
+/// Decodes and verifies a backup of `cluster`'s epoch.
+pub fn decode_backup(bytes: &[u8], cluster: &Cluster) -> Result<View> {
+    let scan = Framing::PACKED.scan(FORMAT.strip_header(bytes).map_err(build_error)?);
+    let payload = (scan.payloads.first())
+        .ok_or_else(|| build_error("it is truncated or has an invalid checksum"))?;
+    let (wire, records): (WireCertificate, Vec<u8>) =
+        borsh::from_slice(payload).map_err(build_error)?;
+    let certificate = verify_certificate(wire, cluster)?;
+    let delta = Delta::decode(&records, MAX_RECORD_COUNT).map_err(build_error)?;
+    View::new(certificate, Table::default().join_delta(&delta))
+}
+
+fn build_error(cause: impl std::fmt::Display) -> Error {
+    Error::new_malformed(FORMAT.name, cause)
+}

@@ -32,6 +32,8 @@ enum Section {
     Proof,
     Delta,
     Chunk,
+    Snapshot,
+    Tombstones,
     Lookup,
 }
 
@@ -172,6 +174,12 @@ fn measure_cpu<T>(operation: impl FnOnce() -> T) -> (T, f64) {
     (result, (get_cpu_us() - start_us) as f64)
 }
 
+fn add_cpu_time<T>(total_us: &mut f64, operation: impl FnOnce() -> T) -> T {
+    let (result, time_us) = measure_cpu(operation);
+    *total_us += time_us;
+    result
+}
+
 /// Returns the mean CPU time of `operation` in microseconds.
 fn measure_each<I, T>(
     inputs: impl ExactSizeIterator<Item = I>,
@@ -309,6 +317,49 @@ fn measure_deltas(workload: &mut Workload, table: &Table) {
     }
 }
 
+fn measure_snapshot(table: &Table) {
+    let (mut remainder, mut chunks) = (Some(KeyRange::FULL), Vec::new());
+    let [mut read_us, mut encode_us, mut decode_us, mut join_us] = [0.0; 4];
+    while let Some(range) = remainder {
+        let delta;
+        (delta, remainder) = add_cpu_time(&mut read_us, || table.read_range(range, 16_384));
+        chunks.push(add_cpu_time(&mut encode_us, || delta.encode()));
+    }
+    let mut loaded = Table::default();
+    for chunk in &chunks {
+        let delta = add_cpu_time(&mut decode_us, || Delta::decode(chunk, 16_384).unwrap());
+        add_cpu_time(&mut join_us, || loaded = loaded.join_delta(&delta));
+    }
+    assert_eq!(&loaded, table);
+    let [read_ms, encode_ms, decode_ms, join_ms] =
+        [read_us, encode_us, decode_us, join_us].map(|time_us| time_us / 1e3);
+    println!(
+        "snapshot: {} bytes, read {read_ms:.0} ms, encode {encode_ms:.0} ms, decode {decode_ms:.0} ms, join {join_ms:.0} ms",
+        chunks.iter().map(Vec::len).sum::<usize>()
+    );
+}
+
+fn measure_tombstone_removal(workload: &mut Workload, table: &mut Table) {
+    for _ in 0..workload.prefixes.len() / TICK_UPDATE_COUNT / 2 {
+        let mut batch = workload.build_batch(TICK_UPDATE_COUNT, false);
+        for record in &mut batch {
+            if let Record::Route(_, entry) = record {
+                entry.route = None;
+            }
+        }
+        *table = table.join_records(batch);
+    }
+    let (initial_count, initial_bytes) = (table.get_entry_count(), get_resident_bytes());
+    let ((), removal_us) = measure_cpu(|| *table = table.remove_tombstones(2));
+    curlew_table::release_unused_memory();
+    println!(
+        "removal of {} tombstones: {:.0} ms, {:.1} MB released",
+        initial_count - table.get_entry_count(),
+        removal_us / 1e3,
+        (initial_bytes - get_resident_bytes()) / 1e6,
+    );
+}
+
 fn measure_transfer(name: &str, mut reader: Table, server: &Table) {
     let (mut query_bytes, mut chunk_bytes, mut chunk_count, mut server_us) = (0, 0, 0, 0.0);
     let mut remainder = Some(KeyRange::FULL);
@@ -430,7 +481,13 @@ fn main() {
         let newer = table.join_records(workload.build_batch(options.entry_count / 1000, false));
         measure_transfer("0.1% changed", table.clone(), &newer);
     }
+    if is_selected(Section::Snapshot) {
+        measure_snapshot(&table);
+    }
     if is_selected(Section::Lookup) {
         measure_lookups(&mut workload, &table);
+    }
+    if is_selected(Section::Tombstones) {
+        measure_tombstone_removal(&mut workload, &mut table);
     }
 }

@@ -7,14 +7,17 @@
 use std::ops::Range;
 
 use crate::Table;
+use crate::block::Block;
 use crate::encoding::{EncodedRecord, merge_records};
 use crate::key::{count_common_digits, get_digit};
 use crate::node::{Branch, Counts, MAX_LEAF_RECORD_COUNT, Node, Path};
 use crate::node_hash::BatchHasher;
+use crate::pool::LocalPool;
+use crate::prefetch::prefetch_value;
 use crate::version::Edit;
 
 /// Records are joined in groups of at most this many, whose branches fit in a level 2 cache.
-const MAX_GROUP_RECORD_COUNT: usize = 1024;
+const MAX_GROUP_RECORD_COUNT: usize = 384;
 /// A task's node is prefetched this many tasks before its use.
 const PREFETCH_DISTANCE: usize = 8;
 
@@ -23,8 +26,17 @@ pub(crate) fn join_sorted<'a>(
     table: &Table,
     records: impl Iterator<Item = EncodedRecord<'a>>,
 ) -> Table {
+    join_with_pool(table, records, LocalPool::default())
+}
+
+/// Like [`join_sorted`], and allocates the new nodes from `pool`.
+pub(crate) fn join_with_pool<'a>(
+    table: &Table,
+    records: impl Iterator<Item = EncodedRecord<'a>>,
+    pool: LocalPool,
+) -> Table {
     let mut records = records.peekable();
-    let mut edit = Edit::new(table.version.as_ref());
+    let mut edit = Edit::new(table.version.as_ref(), pool);
     let mut hasher = BatchHasher::default();
     let mut root = None;
     while records.peek().is_some() {
@@ -52,6 +64,8 @@ pub(crate) fn join_sorted<'a>(
 /// The join of some records into one subtree.
 struct Task<'a> {
     old: &'a Node,
+    /// A copy of `old.block`, which is read when `old` may have left the cache.
+    old_block: Block,
     /// `None` if the subtree is unchanged. The hash is set when the hasher completes it.
     new: Option<Node>,
     /// Indexes into [`GroupJoin::records`].
@@ -90,7 +104,8 @@ impl<'a> GroupJoin<'a, '_> {
         while !level.is_empty() {
             for index in level.clone() {
                 if let Some(task) = self.tasks.get(index + PREFETCH_DISTANCE) {
-                    task.old.block.prefetch_contents();
+                    prefetch_value(&task.old.block);
+                    task.old_block.prefetch_contents();
                 }
                 self.descend_task(index);
             }
@@ -100,9 +115,9 @@ impl<'a> GroupJoin<'a, '_> {
         for level in levels.into_iter().rev() {
             for index in level.rev() {
                 if let Some(task) = self.tasks.get(index.wrapping_sub(PREFETCH_DISTANCE))
-                    && task.old.block.is_branch()
+                    && task.old_block.is_branch()
                 {
-                    task.old.block.prefetch_contents();
+                    task.old_block.prefetch_contents();
                 }
                 self.build_branch(index);
             }
@@ -115,6 +130,8 @@ impl<'a> GroupJoin<'a, '_> {
     fn push_task(&mut self, old: &'a Node, digit: usize, records: Range<usize>) {
         self.tasks.push(Task {
             old,
+            // SAFETY: the task borrows `old`.
+            old_block: unsafe { old.block.copy_pointer() },
             new: None,
             records: records.start as u32..records.end as u32,
             children: 0..0,
@@ -204,7 +221,7 @@ impl<'a> GroupJoin<'a, '_> {
         }
         if is_changed {
             self.buffer.extend_from_slice(remainder.0);
-            self.edit.replace_node(task.old);
+            self.edit.replace_block(&task.old_block);
             task.count_change = count_change;
             task.new = Some(Node {
                 block: self.edit.allocator.allocate_leaf(&self.buffer),
@@ -228,7 +245,7 @@ impl<'a> GroupJoin<'a, '_> {
             ));
             task.records.end = self.records.len() as u32;
             task.count_change -= task.old.get_counts();
-            self.edit.replace_node(task.old);
+            self.edit.replace_block(&task.old_block);
         }
         let Range { start, end } = widen_range(&task.records);
         let [first_key, last_key] = [start, end - 1].map(|index| self.records[index].get_key());
@@ -244,9 +261,9 @@ impl<'a> GroupJoin<'a, '_> {
         if (self.tasks[child_range.clone()].iter()).all(|child| child.new.is_none()) {
             return;
         }
-        let mut branch = match task.old.block.get_branch() {
+        let mut branch = match task.old_block.get_branch() {
             Some(old) if old.path.get_digit_count() == digit_count => {
-                self.edit.replace_node(task.old);
+                self.edit.replace_block(&task.old_block);
                 // SAFETY: a branch owns nothing. The children that remain are not replaced.
                 unsafe { std::ptr::read(old) }
             }

@@ -2,6 +2,7 @@
 //!
 //! `docs/table-format.md` specifies the hashed bytes and the proof format.
 
+mod block;
 mod chunk;
 mod compression;
 mod delta;
@@ -21,7 +22,6 @@ mod prefix;
 mod proof;
 mod record;
 mod table;
-mod tombstones;
 mod version;
 
 pub use chunk::{Chunk, ChunkQuery, MAX_CHUNK_BYTES, MAX_CHUNK_RECORD_COUNT, VerifiedChunk};
@@ -31,6 +31,7 @@ pub use hash::Hash;
 pub use height::Height;
 pub use key::KeyRange;
 pub use lookup::LookupIndex;
+pub use pool::release_unused_memory;
 pub use prefix::Prefix;
 pub use proof::{Proof, VerifiedProof};
 pub use record::{BootRecord, Entry, MAX_NEXT_HOP_COUNT, NodeKey, Record, Route, Update};

@@ -6,12 +6,12 @@
 use std::ops::{AddAssign, SubAssign};
 
 use crate::Hash;
+use crate::block::Block;
 use crate::encoding::{EncodedRecord, EncodedRecords};
 use crate::key::{
     BOOT_KIND, DIGIT_BITS, FAN_OUT, Key, KeyRange, MAX_KEY_BYTES, count_common_digits, get_digit,
 };
 use crate::node_hash::hash_message;
-use crate::pool::Block;
 
 pub(crate) const MAX_LEAF_RECORD_COUNT: usize = 32;
 /// The first hashed byte of a branch. That of a leaf is a record's size, which is never 0.

@@ -1,7 +1,8 @@
-//! The memory of trie nodes, and a pool of free blocks in front of the global allocator.
+//! The memory of all trie nodes of a process: size classes in slabs, on huge pages.
 //!
-//! An allocator writes to each block that it frees, and finds each free block through the previous
-//! one. Both are cache misses. The pool is arrays of addresses (`journal/110-version-tree.md`).
+//! A general allocator writes to each block that it frees, finds each free block through the
+//! previous one, and uses small pages. Each is a cache or TLB miss per node. Free blocks are arrays
+//! of addresses here (`journal/112-node-memory.md`).
 #![expect(unsafe_code)]
 
 use std::alloc::{self, Layout};
@@ -9,250 +10,257 @@ use std::ptr::NonNull;
 
 use parking_lot::Mutex;
 
-use crate::node::Branch;
-use crate::prefetch::prefetch_bytes;
+use crate::prefetch::{CACHE_LINE_BYTES, prefetch_bytes};
 
-/// The difference between the capacities of consecutive size classes.
-const CLASS_STEP_BYTES: usize = 64;
-/// A capacity leaves this much of its last step to the global allocator's header.
-const ALLOCATOR_HEADER_BYTES: usize = 8;
-/// Blocks of larger classes are not pooled.
-const POOLED_CLASS_COUNT: usize = 32;
-/// Bounds the pooled memory of the class of branches.
-const MAX_POOLED_BRANCH_BYTES: usize = 6 << 20;
-/// Bounds the pooled memory of every other class.
-const MAX_POOLED_CLASS_BYTES: usize = 384 << 10;
-/// The number of blocks that an [`Allocator`] takes from the pool at once.
+/// Blocks of class `c` have `c + 1` cache lines. Larger ones come from the global allocator.
+const CLASS_COUNT: usize = 32;
+/// The size and alignment of a slab, which holds blocks of one class.
+const SLAB_BYTES: usize = 16 << 10;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// Address space is reserved in regions of this size, and never returned.
+const REGION_BYTES: usize = 64 << 20;
+/// Empty slabs are collected whenever the free blocks have grown by this much.
+const COLLECTION_INTERVAL_BYTES: usize = 16 << 20;
+/// Empty slabs beyond this total return their memory to the operating system.
+const MAX_SPARE_BYTES: usize = 16 << 20;
+/// The number of blocks that a [`LocalPool`] takes from the pool at once.
 const REFILL_BLOCK_COUNT: usize = 64;
 /// A block is prefetched this many allocations of its class before its use.
 const PREFETCH_DISTANCE: usize = 3;
 
-struct Address(NonNull<u8>);
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Address(pub NonNull<u8>);
 
 // SAFETY: a block is written only before it is shared, and freed only after its last use.
 unsafe impl Send for Address {}
 // SAFETY: as for `Send`.
 unsafe impl Sync for Address {}
 
-type FreeLists = [Vec<Address>; POOLED_CLASS_COUNT];
+impl Address {
+    /// Divides the `size` bytes at this address into parts of `part_size`, the last part first.
+    fn split_memory(self, size: usize, part_size: usize) -> impl Iterator<Item = Self> {
+        (0..size / part_size).rev().map(move |index| {
+            Self((self.0).map_addr(|address| address.saturating_add(index * part_size)))
+        })
+    }
 
-static POOL: Mutex<FreeLists> = Mutex::new([const { Vec::new() }; POOLED_CLASS_COUNT]);
-
-#[cfg(test)]
-thread_local! {
-    /// The blocks that this thread has allocated and not freed.
-    pub(crate) static ALLOCATED_ADDRESSES: std::cell::RefCell<std::collections::HashSet<usize>> =
-        Default::default();
+    fn get_slab_number(&self) -> usize {
+        self.0.addr().get() / SLAB_BYTES
+    }
 }
+
+type FreeLists = [Vec<Address>; CLASS_COUNT];
 
 fn get_class(size: usize) -> usize {
-    (size + ALLOCATOR_HEADER_BYTES - 1) / CLASS_STEP_BYTES
+    (size - 1) / CACHE_LINE_BYTES
 }
 
-fn get_layout(class: usize) -> Layout {
-    let capacity = (class + 1) * CLASS_STEP_BYTES - ALLOCATOR_HEADER_BYTES;
-    Layout::from_size_align(capacity, align_of::<Branch>()).expect("a node has under 64 KiB")
+fn get_capacity(class: usize) -> usize {
+    (class + 1) * CACHE_LINE_BYTES
 }
 
-/// A pointer to the immutable contents of a node. It neither owns nor counts references: the
-/// [version tree](crate::version) decides when the memory is freed.
-pub(crate) struct Block {
-    address: Address,
-    /// The generation that allocated the block, then 16 bits: a leaf's size or [`Self::BRANCH`].
-    tag: u64,
+fn build_layout(size: usize, alignment: usize) -> Layout {
+    Layout::from_size_align(size, alignment).expect("size is at most that of a region")
 }
 
-impl Block {
-    const BRANCH: u16 = u16::MAX;
-    /// A leaf without records.
-    pub const EMPTY: Self = Self {
-        address: Address(NonNull::dangling()),
-        tag: 0,
-    };
+fn allocate_globally(layout: Layout) -> Address {
+    assert!(layout.size() > 0, "size is 0, expected at least 1");
+    // SAFETY: the size is not zero.
+    let address = NonNull::new(unsafe { alloc::alloc(layout) });
+    Address(address.unwrap_or_else(|| alloc::handle_alloc_error(layout)))
+}
 
-    pub fn is_empty(&self) -> bool {
-        self.tag == 0
-    }
+struct Pool {
+    free_lists: FreeLists,
+    /// The capacity of the blocks in `free_lists`, and its minimum since the last collection.
+    free_bytes: usize,
+    min_free_bytes: usize,
+    /// Empty slabs that are resident.
+    spare_slabs: Vec<Address>,
+    /// Empty slabs that were never used, or whose memory was returned.
+    unused_slabs: Vec<Address>,
+}
 
-    #[cfg(test)]
-    pub fn get_address(&self) -> usize {
-        self.address.0.addr().get()
-    }
+static POOL: Mutex<Pool> = Mutex::new(Pool::new());
 
-    pub fn is_branch(&self) -> bool {
-        self.tag as u16 == Self::BRANCH
-    }
-
-    pub fn get_generation(&self) -> u64 {
-        self.tag >> u16::BITS
-    }
-
-    fn get_size(&self) -> usize {
-        match self.tag as u16 {
-            Self::BRANCH => size_of::<Branch>(),
-            size => size.into(),
+impl Pool {
+    const fn new() -> Self {
+        Self {
+            free_lists: [const { Vec::new() }; CLASS_COUNT],
+            free_bytes: 0,
+            min_free_bytes: 0,
+            spare_slabs: Vec::new(),
+            unused_slabs: Vec::new(),
         }
     }
 
-    pub fn get_branch(&self) -> Option<&Branch> {
-        // SAFETY: `allocate_branch` wrote a branch, and a block in use is not freed.
-        self.is_branch()
-            .then(|| unsafe { self.address.0.cast().as_ref() })
+    /// Moves free blocks of `class` to `list`, or else the blocks of an empty slab.
+    fn take_blocks(&mut self, class: usize, max_reused_count: usize, list: &mut Vec<Address>) {
+        let pooled = &mut self.free_lists[class];
+        let count = pooled.len().min(max_reused_count);
+        list.extend(pooled.drain(pooled.len() - count..));
+        self.free_bytes -= count * get_capacity(class);
+        self.min_free_bytes = self.min_free_bytes.min(self.free_bytes);
+        if count == 0 {
+            list.extend(
+                self.take_slab()
+                    .split_memory(SLAB_BYTES, get_capacity(class)),
+            );
+        }
     }
 
-    /// Returns the concatenated records of a leaf, and no bytes for a branch.
-    pub fn get_leaf_bytes(&self) -> &[u8] {
-        let size = if self.is_branch() { 0 } else { self.get_size() };
-        // SAFETY: `allocate_leaf` wrote `size` bytes, and a block in use is not freed.
-        unsafe { std::slice::from_raw_parts(self.address.0.as_ptr(), size) }
+    fn take_slab(&mut self) -> Address {
+        if let Some(slab) = self.spare_slabs.pop().or_else(|| self.unused_slabs.pop()) {
+            return slab;
+        }
+        let region = allocate_globally(build_layout(REGION_BYTES, HUGE_PAGE_BYTES));
+        // The start keeps small pages, so that a small table takes little memory.
+        #[cfg(target_os = "linux")]
+        // SAFETY: the range is inside the region, and the advice changes no contents.
+        unsafe {
+            let start = region.0.add(HUGE_PAGE_BYTES).as_ptr().cast();
+            libc::madvise(start, REGION_BYTES - HUGE_PAGE_BYTES, libc::MADV_HUGEPAGE);
+        }
+        (self.unused_slabs).extend(region.split_memory(REGION_BYTES, SLAB_BYTES));
+        self.take_slab()
     }
 
+    fn return_blocks(&mut self, free_lists: &mut FreeLists) {
+        for (class, list) in free_lists.iter_mut().enumerate() {
+            self.free_bytes += list.len() * get_capacity(class);
+            self.free_lists[class].append(list);
+        }
+        if self.free_bytes > self.min_free_bytes + COLLECTION_INTERVAL_BYTES {
+            self.collect_slabs(MAX_SPARE_BYTES);
+        }
+    }
+
+    /// Makes the slabs whose blocks are all free available to every class. The lowest of the other
+    /// blocks are used first, so that more slabs become empty.
+    fn collect_slabs(&mut self, max_spare_bytes: usize) {
+        for (class, list) in self.free_lists.iter_mut().enumerate() {
+            let mut blocks = std::mem::take(list);
+            blocks.sort_unstable_by(|left, right| right.cmp(left));
+            for slab in blocks.chunk_by(|a, b| a.get_slab_number() == b.get_slab_number()) {
+                let addresses = slab.iter().map(|address| Address(address.0));
+                if slab.len() == SLAB_BYTES / get_capacity(class) {
+                    self.spare_slabs.extend(addresses.min());
+                    self.free_bytes -= slab.len() * get_capacity(class);
+                } else {
+                    list.extend(addresses);
+                }
+            }
+        }
+        self.min_free_bytes = self.free_bytes;
+        // Returning adjacent slabs at once keeps whole huge pages whole.
+        self.spare_slabs.sort_unstable();
+        let kept_count = self.spare_slabs.len().min(max_spare_bytes / SLAB_BYTES);
+        let slabs = self.spare_slabs.split_off(kept_count);
+        #[cfg(target_os = "linux")]
+        for run in slabs.chunk_by(|a, b| a.get_slab_number() + 1 == b.get_slab_number()) {
+            let (start, size) = (run[0].0.as_ptr().cast(), run.len() * SLAB_BYTES);
+            // SAFETY: no block of these slabs is in use, and they are whole pages.
+            unsafe {
+                if SLAB_BYTES.is_multiple_of(libc::sysconf(libc::_SC_PAGESIZE) as usize) {
+                    libc::madvise(start, size, libc::MADV_DONTNEED);
+                }
+            }
+        }
+        self.unused_slabs.extend(slabs.into_iter().rev());
+    }
+}
+
+/// Returns the memory of dropped tables to the operating system. Otherwise about 32 MiB may stay
+/// in reserve.
+pub fn release_unused_memory() {
+    POOL.lock().collect_slabs(0);
+}
+
+/// Free blocks that one thread uses without a lock. They return to the pool when this is dropped.
+#[derive(Default)]
+pub(crate) struct LocalPool {
+    free_lists: FreeLists,
+    is_compacting: bool,
+}
+
+impl LocalPool {
+    /// Returns a pool that fills empty slabs, instead of the gaps between other blocks.
+    pub fn new_compacting() -> Self {
+        Self {
+            free_lists: FreeLists::default(),
+            is_compacting: true,
+        }
+    }
+
+    /// Returns `size` uninitialized bytes, aligned to a cache line if `size` has a class.
     #[inline(always)]
-    pub fn prefetch_contents(&self) {
-        prefetch_bytes(self.address.0.as_ptr(), self.get_size());
+    pub fn allocate(&mut self, size: usize) -> Address {
+        let class = get_class(size);
+        let Some(list) = self.free_lists.get_mut(class) else {
+            return allocate_globally(build_layout(size, 1));
+        };
+        if list.is_empty() {
+            refill_list(list, class, self.is_compacting);
+        }
+        if let Some(address) = list.iter().nth_back(PREFETCH_DISTANCE) {
+            prefetch_bytes(address.0.as_ptr(), get_capacity(class));
+        }
+        list.pop().expect("a refill adds a block")
     }
 
     /// # Safety
     ///
-    /// The contents must not be read through the result after the block has been freed.
-    pub unsafe fn copy_pointer(&self) -> Self {
-        Self {
-            address: Address(self.address.0),
-            tag: self.tag,
+    /// `address` must come from [`Self::allocate`] with `size`, and must not be used afterwards.
+    pub unsafe fn free(&mut self, address: Address, size: usize) {
+        match self.free_lists.get_mut(get_class(size)) {
+            Some(list) => list.push(address),
+            // SAFETY: `allocate` used this layout.
+            None => unsafe { alloc::dealloc(address.0.as_ptr(), build_layout(size, 1)) },
         }
-    }
-}
-
-/// Allocates the blocks of one generation.
-pub(crate) struct Allocator {
-    generation: u64,
-    free_lists: FreeLists,
-}
-
-impl Allocator {
-    pub fn new(generation: u64) -> Self {
-        assert!(
-            generation.leading_zeros() >= u16::BITS,
-            "generation {generation} exceeds 48 bits"
-        );
-        Self {
-            generation,
-            free_lists: FreeLists::default(),
-        }
-    }
-
-    pub fn get_generation(&self) -> u64 {
-        self.generation
-    }
-
-    pub fn allocate_leaf(&mut self, bytes: &[u8]) -> Block {
-        let size = bytes.len();
-        assert!(size < Block::BRANCH.into(), "leaf size {size} is too large");
-        if size == 0 {
-            return Block::EMPTY;
-        }
-        let block = self.allocate_block(size, size as u16);
-        // SAFETY: the block is unshared and has at least `size` bytes.
-        unsafe { std::ptr::copy_nonoverlapping(bytes.as_ptr(), block.address.0.as_ptr(), size) };
-        block
-    }
-
-    #[inline(always)]
-    pub fn allocate_branch(&mut self, branch: Branch) -> Block {
-        let block = self.allocate_block(size_of::<Branch>(), Block::BRANCH);
-        // SAFETY: the block is unshared, and has the size and alignment of a branch.
-        unsafe { block.address.0.cast().write(branch) };
-        block
-    }
-
-    #[inline(always)]
-    fn allocate_block(&mut self, size: usize, size_tag: u16) -> Block {
-        let class = get_class(size);
-        let address = self.pop_free_address(class).unwrap_or_else(|| {
-            let layout = get_layout(class);
-            // SAFETY: `layout` has a non-zero size.
-            let address = NonNull::new(unsafe { alloc::alloc(layout) });
-            Address(address.unwrap_or_else(|| alloc::handle_alloc_error(layout)))
-        });
-        #[cfg(test)]
-        assert!(ALLOCATED_ADDRESSES.with_borrow_mut(|set| set.insert(address.0.addr().get())));
-        Block {
-            address,
-            tag: self.generation << u16::BITS | u64::from(size_tag),
-        }
-    }
-
-    #[inline(always)]
-    fn pop_free_address(&mut self, class: usize) -> Option<Address> {
-        let list = self.free_lists.get_mut(class)?;
-        if list.is_empty() {
-            refill_list(list, class);
-        }
-        if let Some(address) = list.iter().nth_back(PREFETCH_DISTANCE) {
-            prefetch_bytes(address.0.as_ptr(), get_layout(class).size());
-        }
-        list.pop()
     }
 }
 
 #[cold]
-fn refill_list(list: &mut Vec<Address>, class: usize) {
-    {
-        let pooled = &mut POOL.lock()[class];
-        list.extend(pooled.drain(pooled.len().saturating_sub(REFILL_BLOCK_COUNT)..));
-    }
+fn refill_list(list: &mut Vec<Address>, class: usize, is_compacting: bool) {
+    let max_reused_count = if is_compacting { 0 } else { REFILL_BLOCK_COUNT };
+    POOL.lock().take_blocks(class, max_reused_count, list);
     for address in list.iter().rev().take(PREFETCH_DISTANCE) {
-        prefetch_bytes(address.0.as_ptr(), get_layout(class).size());
+        prefetch_bytes(address.0.as_ptr(), get_capacity(class));
     }
 }
 
-impl Drop for Allocator {
+impl Drop for LocalPool {
     fn drop(&mut self) {
-        return_to_pool(&mut self.free_lists);
-    }
-}
-
-/// Deallocates the blocks for which the pool has no room.
-fn return_to_pool(free_lists: &mut FreeLists) {
-    for (class, (pooled, list)) in POOL.lock().iter_mut().zip(&mut *free_lists).enumerate() {
-        if list.is_empty() {
-            continue;
-        }
-        let max_bytes = if class == get_class(size_of::<Branch>()) {
-            MAX_POOLED_BRANCH_BYTES
-        } else {
-            MAX_POOLED_CLASS_BYTES
-        };
-        let vacant_count = max_bytes / get_layout(class).size() - pooled.len();
-        pooled.extend(list.drain(list.len().saturating_sub(vacant_count)..));
-    }
-    for (class, list) in free_lists.iter_mut().enumerate() {
-        for address in list.drain(..) {
-            // SAFETY: a free list holds the only pointer to a block of its class.
-            unsafe { alloc::dealloc(address.0.as_ptr(), get_layout(class)) };
+        if self.free_lists.iter().any(|list| !list.is_empty()) {
+            POOL.lock().return_blocks(&mut self.free_lists);
         }
     }
 }
 
-/// Frees `blocks`, without reading those that the pool takes.
-///
-/// # Safety
-///
-/// Each block must be non-empty, be freed once, and not be read afterwards through any pointer.
-pub(crate) unsafe fn free_blocks(blocks: Vec<Block>) {
-    if blocks.is_empty() {
-        return;
-    }
-    let mut free_lists = FreeLists::default();
-    for block in blocks {
-        #[cfg(test)]
-        assert!(ALLOCATED_ADDRESSES.with_borrow_mut(|set| set.remove(&block.get_address())));
-        let class = get_class(block.get_size());
-        match free_lists.get_mut(class) {
-            Some(list) => list.push(block.address),
-            // SAFETY: the block was allocated with the layout of its class.
-            None => unsafe { alloc::dealloc(block.address.0.as_ptr(), get_layout(class)) },
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn collect_only_slabs_whose_blocks_are_all_free() {
+        let mut pool = Pool::new();
+        for class in 0..CLASS_COUNT {
+            let mut lists = FreeLists::default();
+            (0..3).for_each(|_| pool.take_blocks(class, 0, &mut lists[class]));
+            let slab_block_count = lists[class].len() / 3;
+            let used = lists[class].swap_remove(slab_block_count);
+            // SAFETY: the test owns the block.
+            unsafe { used.0.write_bytes(1, get_capacity(class)) };
+            pool.return_blocks(&mut lists);
+
+            pool.collect_slabs(MAX_SPARE_BYTES);
+            assert_eq!(pool.spare_slabs.len(), 2);
+            assert_eq!(pool.free_lists[class].len(), slab_block_count - 1);
+            pool.collect_slabs(0);
+            assert!(pool.spare_slabs.is_empty());
+            // SAFETY: the block is initialized and was not returned.
+            let bytes = unsafe { std::slice::from_raw_parts(used.0.as_ptr(), get_capacity(class)) };
+            assert!(bytes.iter().all(|byte| *byte == 1));
         }
     }
-    return_to_pool(&mut free_lists);
 }

@@ -5,9 +5,10 @@ use std::{fmt, net::IpAddr, sync::Arc};
 use crate::delta::{encode_records, sort_records};
 use crate::diff::iter_undominated;
 use crate::encoding::EncodedRecord;
-use crate::join::join_sorted;
+use crate::join::{join_sorted, join_with_pool};
 use crate::key::{DIGIT_BITS, Key};
 use crate::node::Node;
+use crate::pool::LocalPool;
 use crate::prefix::{build_mask, get_address_bits};
 use crate::version::Version;
 use crate::{BootRecord, Delta, Entry, Hash, KeyRange, NodeKey, Prefix, Record, Route};
@@ -177,6 +178,21 @@ impl Table {
             Record::Boot(..) => None,
         });
         prefixes.collect()
+    }
+
+    /// Omits the tombstones of epochs below `minimum_epoch` (`docs/protocol.md` section 10). If there
+    /// are any, the result is a compact copy, so that dropping this table empties its slabs.
+    #[must_use]
+    pub fn remove_tombstones(&self, minimum_epoch: u64) -> Table {
+        let iter_records = || self.get_root_node().iter_records(KeyRange::FULL);
+        let is_kept = |record: &EncodedRecord| !record.is_expired_tombstone(minimum_epoch);
+        if self.get_route_count() == self.get_entry_count()
+            || iter_records().all(|record| is_kept(&record))
+        {
+            return self.clone();
+        }
+        let pool = LocalPool::new_compacting();
+        join_with_pool(&Table::default(), iter_records().filter(is_kept), pool)
     }
 
     /// Returns the first `max_record_count` records of `range`, and the remainder of `range` if it

@@ -17,8 +17,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
+use crate::block::{Allocator, Block, free_blocks};
 use crate::node::Node;
-use crate::pool::{Allocator, Block, free_blocks};
+use crate::pool::LocalPool;
 
 /// The generation of the empty trie, which is in no tree.
 const EMPTY_GENERATION: u64 = 0;
@@ -139,19 +140,19 @@ pub(crate) struct Edit<'a> {
 
 impl<'a> Edit<'a> {
     /// `parent` is `None` for the empty trie.
-    pub fn new(parent: Option<&'a Arc<Version>>) -> Self {
+    pub fn new(parent: Option<&'a Arc<Version>>, pool: LocalPool) -> Self {
         Self {
             parent,
-            allocator: Allocator::new(NEXT_GENERATION.fetch_add(1, Ordering::Relaxed)),
+            allocator: Allocator::new(NEXT_GENERATION.fetch_add(1, Ordering::Relaxed), pool),
             replaced: Vec::new(),
             discarded: Vec::new(),
         }
     }
 
-    /// Records that the new trie lacks `node`, which stays readable until [`Self::finish`].
-    pub fn replace_node(&mut self, node: &Node) {
+    /// Records that the new trie lacks `block`, which stays readable until [`Self::finish`].
+    pub fn replace_block(&mut self, block: &Block) {
         // SAFETY: the pointer is only used to free the block.
-        let block = unsafe { node.block.copy_pointer() };
+        let block = unsafe { block.copy_pointer() };
         if block.get_generation() == self.allocator.get_generation() {
             self.discarded.push(block);
         } else if !block.is_empty() {
@@ -162,7 +163,7 @@ impl<'a> Edit<'a> {
     /// # Safety
     ///
     /// The trie of `root` must consist of nodes of the parent and of this edit's allocator. No
-    /// node of it may have been passed to [`Self::replace_node`], and no node twice.
+    /// node of it may have been passed to [`Self::replace_block`], and no node twice.
     pub unsafe fn finish(self, root: Node) -> Arc<Version> {
         let generation = self.allocator.get_generation();
         let entry = TreeEntry {
@@ -199,7 +200,7 @@ mod tests {
     use rand::prelude::*;
 
     use super::*;
-    use crate::pool::ALLOCATED_ADDRESSES;
+    use crate::block::ALLOCATED_ADDRESSES;
     use crate::{Entry, Prefix, Record, Route, Table};
 
     fn build_record(rng: &mut StdRng) -> Record {

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use curlew_table::{Delta, Record, Table};
+use curlew_table::{Delta, Table};
 use curlew_types::{
     Cluster, Evidence, Hash, Height, Request, RequestId, TermCertificate, View, WireCertificate,
     WireRequest, WireTermCertificate, verify_certificate, verify_requests, verify_term_certificate,
@@ -12,7 +12,9 @@ use curlew_types::{
 use indexmap::IndexMap;
 
 /// Recovery joins this many table records at once, since a large join hashes less per record.
-const RECOVERY_JOIN_RECORD_COUNT: usize = 200_000;
+const RECOVERY_JOIN_RECORD_COUNT: usize = 500_000;
+/// A request without its updates takes about the memory of this many records.
+const REQUEST_OVERHEAD_RECORD_COUNT: usize = 4;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum LogRecord {
@@ -228,7 +230,8 @@ pub enum RecoveryError {
 pub struct Recovery {
     cluster: Arc<Cluster>,
     table: Table,
-    unjoined_records: Vec<Record>,
+    unjoined_requests: Vec<WireRequest>,
+    unjoined_record_count: usize,
     pending: IndexMap<RequestId, WireRequest>,
     state: Option<Checkpoint>,
 }
@@ -238,7 +241,8 @@ impl Recovery {
         Self {
             cluster,
             table: snapshot,
-            unjoined_records: Vec::new(),
+            unjoined_requests: Vec::new(),
+            unjoined_record_count: 0,
             pending: IndexMap::new(),
             state: None,
         }
@@ -295,8 +299,8 @@ impl Recovery {
                 },
                 Some(_),
             ) => {
-                self.table =
-                    change.apply(&self.table.join_records(self.unjoined_records.drain(..)));
+                self.join_requests();
+                self.table = change.apply(&self.table);
                 let state = DurableState {
                     cluster_hash,
                     is_lost,
@@ -319,10 +323,13 @@ impl Recovery {
                     requests
                         .push(request.ok_or(RecoveryError::MissingRequest { height, request_id })?);
                 }
-                self.unjoined_records
-                    .extend(requests.iter().flat_map(WireRequest::iter_records));
-                if self.unjoined_records.len() >= RECOVERY_JOIN_RECORD_COUNT {
-                    self.table = self.table.join_records(self.unjoined_records.drain(..));
+                for request in requests {
+                    self.unjoined_record_count +=
+                        request.get_update_count() + REQUEST_OVERHEAD_RECORD_COUNT;
+                    self.unjoined_requests.push(request);
+                }
+                if self.unjoined_record_count >= RECOVERY_JOIN_RECORD_COUNT {
+                    self.join_requests();
                 }
             }
             LoggedChange::Delta(delta) => self.table = self.table.join_records(delta.iter()),
@@ -330,16 +337,24 @@ impl Recovery {
         Ok(())
     }
 
+    fn join_requests(&mut self) {
+        let requests = std::mem::take(&mut self.unjoined_requests);
+        self.table
+            .extend(requests.iter().flat_map(WireRequest::iter_records));
+        self.unjoined_record_count = 0;
+    }
+
     /// Verifies the replayed state: the table's root, and every signature. The state may be of
     /// an earlier epoch than the cluster's.
-    pub fn finish(self) -> Result<DurableState, RecoveryError> {
+    pub fn finish(mut self) -> Result<DurableState, RecoveryError> {
+        self.join_requests();
         let state = self.state.ok_or(RecoveryError::MissingCheckpoint)?;
         let cluster = self.cluster.select_epoch(state.cluster_hash);
         let (actual, expected) = (state.cluster_hash, cluster.get_hash());
         if actual != expected {
             return Err(RecoveryError::OtherCluster { actual, expected });
         }
-        let table = self.table.join_records(self.unjoined_records);
+        let table = self.table;
         let pending = self
             .pending
             .into_values()

@@ -317,7 +317,7 @@ fn measure_deltas(workload: &mut Workload, table: &Table) {
     }
 }
 
-fn measure_snapshot(table: &Table) {
+fn measure_snapshot(workload: &mut Workload, table: &Table) {
     let (mut remainder, mut chunks) = (Some(KeyRange::FULL), Vec::new());
     let [mut read_us, mut encode_us, mut decode_us, mut join_us] = [0.0; 4];
     while let Some(range) = remainder {
@@ -337,6 +337,14 @@ fn measure_snapshot(table: &Table) {
         "snapshot: {} bytes, read {read_ms:.0} ms, encode {encode_ms:.0} ms, decode {decode_ms:.0} ms, join {join_ms:.0} ms",
         chunks.iter().map(Vec::len).sum::<usize>()
     );
+    for is_skewed in [false, true] {
+        let records = workload.build_batch(500_000, is_skewed);
+        let ((), replay_us) = measure_cpu(|| loaded.extend(records));
+        println!(
+            "log replay, is_skewed {is_skewed}: {:.2} us/update",
+            replay_us / 500_000.0
+        );
+    }
 }
 
 fn measure_tombstone_removal(workload: &mut Workload, table: &mut Table) {
@@ -482,7 +490,7 @@ fn main() {
         measure_transfer("0.1% changed", table.clone(), &newer);
     }
     if is_selected(Section::Snapshot) {
-        measure_snapshot(&table);
+        measure_snapshot(&mut workload, &table);
     }
     if is_selected(Section::Lookup) {
         measure_lookups(&mut workload, &table);

@@ -1,7 +1,8 @@
 //! The compressed form of a [`Delta`]: one column per field, in one zstd frame.
 
-use std::collections::HashMap;
 use std::io::{self, Read, Write};
+
+use foldhash::HashMap;
 
 use crate::encoding::{MAX_RECORD_BYTES, Reader, check_limit, write_integer};
 use crate::key::{BOOT_KIND, KEY_SIZES, Key, count_common_bytes};
@@ -16,19 +17,37 @@ const MAX_COLUMN_BYTES_PER_RECORD: usize = MAX_RECORD_BYTES + 32;
 /// A column of at least this size ends its zstd block, so the next one gets its own entropy code.
 const MIN_BLOCK_BYTES: usize = 64;
 const COLUMN_COUNT: usize = 9;
+/// A dictionary starts with room for at most this many fields.
+const MAX_RESERVED_FIELD_COUNT: usize = 4096;
 
 /// Writes each distinct field once, and its distance from the end of the dictionary for a repetition.
 #[derive(Default)]
 struct DictionaryWriter<'a> {
     indexes: HashMap<&'a [u8], u64>,
+    /// The previous field and its index.
+    previous: Option<(&'a [u8], u64)>,
     index_column: Vec<u8>,
     field_column: Vec<u8>,
 }
 
 impl<'a> DictionaryWriter<'a> {
+    fn with_capacity(record_count: usize) -> Self {
+        let mut writer = Self::default();
+        writer
+            .indexes
+            .reserve(record_count.min(MAX_RESERVED_FIELD_COUNT));
+        writer.index_column.reserve(2 * record_count);
+        writer
+    }
+
+    #[inline(always)]
     fn write_field(&mut self, field: &'a [u8]) {
         let next_index = self.indexes.len() as u64 + 1;
-        let index = *self.indexes.entry(field).or_insert(next_index);
+        let index = match self.previous {
+            Some((previous, index)) if previous == field => index,
+            _ => *self.indexes.entry(field).or_insert(next_index),
+        };
+        self.previous = Some((field, index));
         // The distance from the newest field is small for runs; 0 introduces a new field.
         write_integer(&mut self.index_column, next_index - index);
         if index == next_index {
@@ -76,6 +95,12 @@ fn get_significant_size(kind: u8, last_byte: u8) -> usize {
     }
 }
 
+/// Faster than `extend_from_slice` for the usual 0 to 3 bytes.
+#[inline(always)]
+fn push_bytes(column: &mut Vec<u8>, bytes: &[u8]) {
+    bytes.iter().for_each(|byte| column.push(*byte));
+}
+
 fn build_columns(delta: &Delta) -> [Vec<u8>; COLUMN_COUNT] {
     let [
         mut key_headers,
@@ -83,27 +108,32 @@ fn build_columns(delta: &Delta) -> [Vec<u8>; COLUMN_COUNT] {
         mut keys,
         mut suffix_sizes,
         mut suffixes,
-    ] = [const { Vec::new() }; 5];
-    let (mut integers, mut next_hops) = (DictionaryWriter::default(), DictionaryWriter::default());
-    let mut previous_key = Key::MIN;
+    ] = [(); 5].map(|()| Vec::with_capacity(2 * delta.len()));
+    let [mut integers, mut next_hops] = [delta.len(); 2].map(DictionaryWriter::with_capacity);
+    let mut previous_key: &[u8] = &[];
+    let mut padded_key;
     for record in delta.iter_encoded() {
         let key = record.get_key();
+        if previous_key.len() < key.len() {
+            padded_key = Key::from_bytes(previous_key);
+            previous_key = &padded_key.0;
+        }
         let last_byte = key[key.len() - 1];
         let significant = &key[1..get_significant_size(record.get_kind(), last_byte)];
-        let common_size = count_common_bytes(significant, &previous_key.0[1..]);
+        let common_size = count_common_bytes(significant, &previous_key[1..]);
         key_headers.push(record.get_kind() << 6 | common_size as u8);
         last_key_bytes.push(last_byte);
         if let Some((first, rest)) = significant[common_size..].split_first() {
-            keys.push(first.wrapping_sub(previous_key.0[1 + common_size]));
-            keys.extend_from_slice(rest);
+            keys.push(first.wrapping_sub(previous_key[1 + common_size]));
+            push_bytes(&mut keys, rest);
         }
-        previous_key = record.to_key();
+        previous_key = key;
 
         let [integer_field, next_hop_field, suffix] = record.split_value();
         integers.write_field(integer_field);
         next_hops.write_field(next_hop_field);
         suffix_sizes.push(suffix.len() as u8);
-        suffixes.extend_from_slice(suffix);
+        push_bytes(&mut suffixes, suffix);
     }
     [
         key_headers,

@@ -1,5 +1,6 @@
 //! Sorted sets of records.
 
+use std::cmp::Reverse;
 use std::fmt;
 
 use crate::encoding::{
@@ -92,14 +93,26 @@ pub(crate) fn encode_records(records: impl IntoIterator<Item = Record>) -> Vec<u
 }
 
 /// Returns the highest-ranked record of each key in `bytes`, in key order.
-pub(crate) fn sort_records(bytes: &[u8]) -> Vec<EncodedRecord<'_>> {
-    let mut records: Vec<_> = EncodedRecords(bytes).collect();
-    records.sort_unstable_by(|left, right| {
-        left.compare_keys(*right)
-            .then_with(|| right.get_value().cmp(left.get_value()))
+pub(crate) fn sort_records(bytes: &[u8]) -> impl Iterator<Item = EncodedRecord<'_>> {
+    let get_record = |&(_, offset): &(u64, usize)| EncodedRecord::from_start(&bytes[offset..]);
+    let mut end = 0;
+    let mut heads: Vec<_> = EncodedRecords(bytes)
+        .map(|record| {
+            end += record.0.len();
+            (record.get_key_head(), end - record.0.len())
+        })
+        .collect();
+    heads.sort_unstable_by_key(|(head, _)| *head);
+    for ties in heads.chunk_by_mut(|left, right| left.0 == right.0) {
+        ties.sort_unstable_by_key(|item| {
+            let record = get_record(item);
+            (record.get_key(), Reverse(record.get_value()))
+        });
+    }
+    heads.dedup_by(|right, left| {
+        left.0 == right.0 && get_record(left).compare_keys(get_record(right)).is_eq()
     });
-    records.dedup_by(|right, left| left.compare_keys(*right).is_eq());
-    records
+    heads.into_iter().map(move |item| get_record(&item))
 }
 
 impl fmt::Debug for Delta {

@@ -18,6 +18,7 @@ const MAX_SHORT_INTEGER: u8 = 247;
 pub(crate) const TOMBSTONE_FAMILY_BITS: u8 = 1;
 
 /// Appends `value` in an order-preserving, variable-length encoding.
+#[inline]
 pub(crate) fn write_integer(output: &mut Vec<u8>, value: u64) {
     if value <= MAX_SHORT_INTEGER.into() {
         output.push(value as u8);
@@ -337,12 +338,16 @@ impl<'a> EncodedRecord<'a> {
     }
 
     /// Splits the value into its three leading integers, its next hops, and its metric or nonce.
+    #[inline(always)]
     pub fn split_value(self) -> [&'a [u8]; 3] {
         let (integers, rest) = self.split_integers();
         if self.get_kind() == BOOT_KIND {
             return [integers, &[], rest];
         }
-        let family_bits = Reader(rest).read_integer().expect("the record is valid");
+        let family_bits = match rest[0] {
+            byte @ ..=MAX_SHORT_INTEGER => byte.into(),
+            _ => Reader(rest).read_integer().expect("the record is valid"),
+        };
         let address_bytes = 4 * family_bits.ilog2() + 12 * (family_bits.count_ones() - 1);
         let (next_hops, metric) = rest.split_at(get_integer_size(rest[0]) + address_bytes as usize);
         [integers, next_hops, metric]

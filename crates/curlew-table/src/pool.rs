@@ -22,7 +22,7 @@ const REGION_BYTES: usize = 64 << 20;
 /// Empty slabs are collected whenever the free blocks have grown by this much.
 const COLLECTION_INTERVAL_BYTES: usize = 16 << 20;
 /// Empty slabs beyond this total return their memory to the operating system.
-const MAX_SPARE_BYTES: usize = 16 << 20;
+const MAX_SPARE_BYTES: usize = 32 << 20;
 /// The number of blocks that a [`LocalPool`] takes from the pool at once.
 const REFILL_BLOCK_COUNT: usize = 64;
 /// A block is prefetched this many allocations of its class before its use.
@@ -170,7 +170,7 @@ impl Pool {
     }
 }
 
-/// Returns the memory of dropped tables to the operating system. Otherwise about 32 MiB may stay
+/// Returns the memory of dropped tables to the operating system. Otherwise about 48 MiB may stay
 /// in reserve.
 pub fn release_unused_memory() {
     POOL.lock().collect_slabs(0);

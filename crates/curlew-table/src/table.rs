@@ -14,7 +14,9 @@ use crate::version::Version;
 use crate::{BootRecord, Delta, Entry, Hash, KeyRange, NodeKey, Prefix, Record, Route};
 
 /// A longer input is joined in batches of this many records, which bounds temporary memory.
-const MAX_BATCH_RECORD_COUNT: usize = 1 << 16;
+const MAX_BATCH_RECORD_COUNT: usize = 1 << 19;
+/// A join releases the nodes that it has replaced after this many records.
+const MAX_STEP_RECORD_COUNT: usize = 1 << 14;
 /// The largest number of ranges that [`Table::split_key_space`] returns.
 pub const MAX_KEY_RANGE_COUNT: usize = 4096;
 
@@ -116,14 +118,15 @@ impl Table {
     /// Returns the join with `records`, which may be unsorted and may repeat keys.
     #[must_use]
     pub fn join_records(&self, records: impl IntoIterator<Item = Record>) -> Table {
-        let mut records = records.into_iter().fuse();
         let mut table = self.clone();
-        loop {
-            let bytes = encode_records(records.by_ref().take(MAX_BATCH_RECORD_COUNT));
-            if bytes.is_empty() {
-                return table;
-            }
-            table = join_sorted(&table, sort_records(&bytes).into_iter());
+        table.extend(records);
+        table
+    }
+
+    fn join_encoded(&mut self, unsorted_records: &[u8]) {
+        let mut records = sort_records(unsorted_records).peekable();
+        while records.peek().is_some() {
+            *self = join_sorted(self, records.by_ref().take(MAX_STEP_RECORD_COUNT));
         }
     }
 
@@ -236,6 +239,18 @@ impl Table {
             end: Key::MAX,
         });
         ranges
+    }
+}
+
+impl Extend<Record> for Table {
+    /// Like [`Table::join_records`], but reuses the memory of replaced nodes as it proceeds.
+    fn extend<I: IntoIterator<Item = Record>>(&mut self, records: I) {
+        let mut records = records.into_iter().peekable();
+        while records.peek().is_some() {
+            self.join_encoded(&encode_records(
+                records.by_ref().take(MAX_BATCH_RECORD_COUNT),
+            ));
+        }
     }
 }
 

@@ -67,7 +67,7 @@ impl StorageOptions {
             block_bytes: 4096,
             growth_bytes: 256 << 10,
             min_log_limit_bytes: 4 << 20,
-            log_limit_bytes_per_entry: 24,
+            log_limit_bytes_per_entry: 36,
             chunk_record_count: 16_384,
         }
     }
@@ -270,5 +270,5 @@ pub(crate) fn check_empty(disk: &dyn Disk) -> Result<()> {
 }
 
 fn draw_threshold_percent(rng: &mut ChaCha12Rng) -> u64 {
-    rng.random_range(50..=100)
+    rng.random_range(60..=100)
 }

@@ -423,7 +423,13 @@ fn measure_lookups(workload: &mut Workload, table: &Table) {
     let skewed: Vec<_> = (0..addresses.len())
         .map(|_| addresses[sample_skewed_index(&mut workload.rng, addresses.len())])
         .collect();
-    for (name, addresses) in [("uniform", addresses), ("skewed", skewed)] {
+    let (ipv4, ipv6): (Vec<_>, _) = addresses.iter().copied().partition(IpAddr::is_ipv4);
+    for (name, addresses) in [
+        ("uniform", addresses),
+        ("skewed", skewed),
+        ("IPv4", ipv4),
+        ("IPv6", ipv6),
+    ] {
         let single_us = measure_each(addresses.iter(), |&address| {
             get_next_hop(index.find_longest_match(address))
         });

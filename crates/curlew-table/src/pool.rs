@@ -6,7 +6,7 @@
 #![expect(unsafe_code)]
 
 use std::alloc::{self, Layout};
-use std::ptr::NonNull;
+use std::ptr::{NonNull, slice_from_raw_parts_mut};
 
 use parking_lot::Mutex;
 
@@ -70,6 +70,19 @@ fn allocate_globally(layout: Layout) -> Address {
     Address(address.unwrap_or_else(|| alloc::handle_alloc_error(layout)))
 }
 
+/// Asks the operating system to back the whole huge pages within `memory` by huge pages.
+pub(crate) fn advise_huge_pages<T>(memory: *mut [T]) {
+    let start = (memory.cast::<u8>()).map_addr(|start| start.next_multiple_of(HUGE_PAGE_BYTES));
+    let end = (memory.addr() + memory.len() * size_of::<T>()) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
+    if end > start.addr() {
+        #[cfg(target_os = "linux")]
+        // SAFETY: the advice changes the contents of no memory.
+        unsafe {
+            libc::madvise(start.cast(), end - start.addr(), libc::MADV_HUGEPAGE);
+        }
+    }
+}
+
 struct Pool {
     free_lists: FreeLists,
     /// The capacity of the blocks in `free_lists`, and its minimum since the last collection.
@@ -115,12 +128,11 @@ impl Pool {
         }
         let region = allocate_globally(build_layout(REGION_BYTES, HUGE_PAGE_BYTES));
         // The start keeps small pages, so that a small table takes little memory.
-        #[cfg(target_os = "linux")]
-        // SAFETY: the range is inside the region, and the advice changes no contents.
-        unsafe {
-            let start = region.0.add(HUGE_PAGE_BYTES).as_ptr().cast();
-            libc::madvise(start, REGION_BYTES - HUGE_PAGE_BYTES, libc::MADV_HUGEPAGE);
-        }
+        let start = region.0.as_ptr().wrapping_add(HUGE_PAGE_BYTES);
+        advise_huge_pages(slice_from_raw_parts_mut(
+            start,
+            REGION_BYTES - HUGE_PAGE_BYTES,
+        ));
         (self.unused_slabs).extend(region.split_memory(REGION_BYTES, SLAB_BYTES));
         self.take_slab()
     }

@@ -47,6 +47,7 @@ impl Prefix {
     }
 
     /// Builds a prefix from the first `length` bits of the left-aligned `bits`.
+    #[inline]
     pub(crate) fn from_bits(is_ipv6: bool, bits: u128, length: u8) -> Self {
         let bits = bits & build_mask(length);
         let address = if is_ipv6 {

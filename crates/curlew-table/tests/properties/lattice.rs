@@ -1,6 +1,6 @@
 use std::net::{IpAddr, Ipv6Addr};
 
-use curlew_table::{Delta, LookupIndex, Prefix, Record, Table};
+use curlew_table::{Delta, LookupIndex, Prefix, Record, Route, Table};
 use proptest::{collection::vec, prelude::*};
 
 use crate::model::*;
@@ -80,11 +80,20 @@ proptest! {
         addresses in vec(build_strategy(generate_address), 100),
     ) {
         let mut index = LookupIndex::default();
-        for records in [&records[0], &records.concat(), &records[1]] {
+        // Raises the rank of every other entry, and swaps its route for a tombstone or the reverse.
+        let mut toggled = Model::new(&records.concat()).to_records();
+        for record in toggled.iter_mut().step_by(2) {
+            if let Record::Route(_, entry) = record && entry.version < u64::MAX {
+                entry.version += 1;
+                entry.route = Route::new(&addresses[..1], 0).ok().xor(entry.route.take());
+            }
+        }
+        for records in [&records[0], &records.concat(), &toggled, &records[1]] {
             let (table, model) = (build_table(records), Model::new(records));
             index.set_table(&table);
-            for &address in &addresses {
+            for (&address, grouped) in addresses.iter().zip(index.find_longest_matches(&addresses)) {
                 let actual = index.find_longest_match(address);
+                prop_assert_eq!(actual, grouped);
                 let actual = actual.map(|(prefix, entry)| (prefix, entry.clone()));
                 prop_assert_eq!(&actual, &model.find_longest_match(address));
                 prop_assert_eq!(actual, table.find_longest_match(address));

@@ -1,0 +1,177 @@
+//! An index for longest matches. The Merkle trie takes more than ten dependent reads per lookup.
+
+mod direct;
+mod tree;
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use direct::{DirectIndex, MAX_DIRECT_LENGTH};
+use foldhash::HashSet;
+use tree::IndexNode;
+
+use crate::diff::iter_undominated;
+use crate::encoding::EncodedRecord;
+use crate::prefetch::prefetch_value;
+use crate::prefix::get_address_bits;
+use crate::{Entry, Prefix, Table};
+
+/// The number of next-hop lists below which unused ones are kept.
+const MIN_SWEEP_LIST_COUNT: usize = 1024;
+/// The number of lookups whose cache misses [`LookupIndex::find_longest_matches`] overlaps.
+const GROUP_ADDRESS_COUNT: usize = 64;
+
+/// Answers [`Table::find_longest_match`] faster, from a mutable copy of the table's entries.
+#[derive(Clone)]
+pub struct LookupIndex {
+    table: Table,
+    direct: DirectIndex,
+    /// One bit per IPv4 /20, set if it contains a prefix that is too long for `direct`.
+    long_prefix_bitmap: Vec<u64>,
+    /// The IPv4 prefixes that are too long for `direct`, then the IPv6 prefixes.
+    roots: [IndexNode; 2],
+    /// At most twice the number of lists that were in use at the last sweep.
+    next_hop_lists: HashSet<Arc<[IpAddr]>>,
+    sweep_list_count: usize,
+    expected_entry_count: usize,
+}
+
+/// Returns the word index and the mask of `address` in `long_prefix_bitmap`.
+fn get_bitmap_position(address: u32) -> (usize, u64) {
+    let position = address as usize >> 12;
+    (position / 64, 1 << (position % 64))
+}
+
+impl Default for LookupIndex {
+    fn default() -> Self {
+        Self {
+            table: Table::default(),
+            direct: DirectIndex::new(0),
+            long_prefix_bitmap: vec![0; get_bitmap_position(u32::MAX).0 + 1],
+            roots: [IndexNode::new(0, 0), IndexNode::new(0, 0)],
+            next_hop_lists: HashSet::default(),
+            sweep_list_count: MIN_SWEEP_LIST_COUNT,
+            expected_entry_count: 0,
+        }
+    }
+}
+
+impl LookupIndex {
+    pub fn new(table: &Table) -> Self {
+        let mut index = Self::default();
+        index.set_table(table);
+        index
+    }
+
+    pub fn get_table(&self) -> &Table {
+        &self.table
+    }
+
+    /// Indexes `table` instead of the previous one. The time is proportional to their difference
+    /// if `table` dominates the previous one, and to the size of `table` otherwise or whenever that
+    /// size has doubled.
+    pub fn set_table(&mut self, table: &Table) {
+        // A new index for a doubled table has arrays of the right size.
+        if table.get_entry_count() > 2 * self.expected_entry_count || !table.dominates(&self.table)
+        {
+            *self = Self::default();
+            self.expected_entry_count = table.get_entry_count();
+            self.direct = DirectIndex::new(self.expected_entry_count);
+        }
+        let previous = std::mem::replace(&mut self.table, table.clone());
+        for (prefix, mut entry) in iter_undominated(table.get_root_node(), previous.get_root_node())
+            .filter_map(EncodedRecord::decode_entry)
+        {
+            if let Some(route) = &mut entry.route {
+                self.intern_next_hops(&mut route.next_hops);
+            }
+            let address = prefix.get_address();
+            if let IpAddr::V4(address) = address {
+                if prefix.get_length() <= MAX_DIRECT_LENGTH {
+                    (self.direct).insert_entry(address.to_bits(), prefix.get_length(), entry);
+                    continue;
+                }
+                let (index, mask) = get_bitmap_position(address.to_bits());
+                self.long_prefix_bitmap[index] |= mask;
+            }
+            self.roots[usize::from(address.is_ipv6())].insert_entry(
+                get_address_bits(address),
+                prefix.get_length(),
+                entry,
+            );
+        }
+    }
+
+    fn intern_next_hops(&mut self, next_hops: &mut Arc<[IpAddr]>) {
+        if let Some(interned) = self.next_hop_lists.get(next_hops) {
+            *next_hops = interned.clone();
+            return;
+        }
+        if self.next_hop_lists.len() >= self.sweep_list_count {
+            self.next_hop_lists
+                .retain(|list| Arc::strong_count(list) > 1);
+            self.sweep_list_count = MIN_SWEEP_LIST_COUNT.max(2 * self.next_hop_lists.len());
+        }
+        self.next_hop_lists.insert(next_hops.clone());
+    }
+
+    /// Returns the most specific prefix that contains `address` and has a route.
+    #[inline]
+    pub fn find_longest_match(&self, address: IpAddr) -> Option<(Prefix, &Entry)> {
+        let bits = get_address_bits(address);
+        let tree_match = (self.find_tree(address)).and_then(|root| root.find_longest_match(bits));
+        let (length, entry) = match (tree_match, address) {
+            (None, IpAddr::V4(address)) => self.direct.find_longest_match(address.to_bits())?,
+            _ => tree_match?,
+        };
+        Some((Prefix::from_bits(address.is_ipv6(), bits, length), entry))
+    }
+
+    /// Returns the tree of the family of `address`, unless it is known to have no match.
+    #[inline]
+    fn find_tree(&self, address: IpAddr) -> Option<&IndexNode> {
+        let IpAddr::V4(address) = address else {
+            return Some(&self.roots[1]);
+        };
+        let (index, mask) = get_bitmap_position(address.to_bits());
+        (self.long_prefix_bitmap[index] & mask != 0).then_some(&self.roots[0])
+    }
+
+    /// Looks up each of `addresses`. Faster than separate lookups unless their entries are cached.
+    pub fn find_longest_matches(
+        &self,
+        addresses: &[IpAddr],
+    ) -> impl Iterator<Item = Option<(Prefix, &Entry)>> {
+        addresses.chunks(GROUP_ADDRESS_COUNT).flat_map(|group| {
+            self.prefetch_matches(group);
+            group
+                .iter()
+                .map(|&address| self.find_longest_match(address))
+        })
+    }
+
+    fn prefetch_matches(&self, addresses: &[IpAddr]) {
+        let ipv4_addresses = addresses.iter().filter_map(|address| match address {
+            IpAddr::V4(address) => Some(address.to_bits()),
+            IpAddr::V6(_) => None,
+        });
+        for address in ipv4_addresses.clone() {
+            self.direct.prefetch_slot(address);
+        }
+        let mut cursors: Vec<_> = (addresses.iter())
+            .filter_map(|&address| Some((self.find_tree(address)?, get_address_bits(address))))
+            .collect();
+        while !cursors.is_empty() {
+            cursors.retain_mut(|(node, bits)| {
+                node.prefetch_next(*bits)
+                    .inspect(|child| *node = child)
+                    .is_some()
+            });
+        }
+        for address in ipv4_addresses {
+            if let Some((_, entry)) = self.direct.find_longest_match(address) {
+                prefetch_value(entry);
+            }
+        }
+    }
+}

@@ -54,6 +54,8 @@ pub struct Replica {
 
     acceptor: Acceptor,
     fence: Fence,
+    /// The cluster file names this process: see [`Self::skip_fence`].
+    skips_fence: bool,
     is_sealed: bool,
     startup: Startup,
     stream: Stream,
@@ -97,6 +99,7 @@ impl Replica {
                 state.signed_height.max(decided_height),
                 now.monotonic,
             ),
+            skips_fence: false,
             is_sealed: state.is_sealed,
             startup: Startup::new(now.monotonic),
             stream: Stream::new(decided_height, state.decided.get_table().clone()),

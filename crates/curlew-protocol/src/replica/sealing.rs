@@ -13,10 +13,11 @@ use crate::outbox::Effect;
 use crate::stream::Stream;
 
 impl Replica {
-    /// Votes from the start, if the node holds the starting table. Only for a node whose current
+    /// Votes as soon as the node holds the starting table. Only for a node whose current
     /// process the cluster file names: no earlier process can have voted in this epoch.
     pub fn skip_fence(&mut self) {
-        if self.has_epoch_table() {
+        self.skips_fence = true;
+        if self.has_epoch_table() && self.fence.get_role() == Role::Fenced {
             self.fence.start_cold();
         }
     }
@@ -43,6 +44,9 @@ impl Replica {
             self.acceptor.get_pending().values().cloned().collect(),
             self.acceptor.get_signed_height(),
         );
+        if self.skips_fence {
+            self.skip_fence();
+        }
     }
 
     pub(super) fn handle_seal(&mut self) {

@@ -35,8 +35,9 @@ use crate::output;
 
 /// Time that members beyond the quorum get to check the plan.
 const CHECK_GRACE_PERIOD: Duration = Duration::from_secs(3);
-/// Time that members beyond the quorum get to store the starting table. It adds to the commit gap.
-const STORE_GRACE_PERIOD: Duration = Duration::from_millis(300);
+/// Time that members beyond the quorum get to store the starting table. It adds to the commit gap,
+/// and a member that misses it only has to fetch the table from another.
+const STORE_GRACE_PERIOD: Duration = Duration::from_millis(50);
 
 /// A forced change waits this long for seal replies before it continues without a quorum.
 const FORCED_SEAL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -72,6 +73,8 @@ pub struct Coordinator {
     nodes: Vec<NodeClient>,
     /// By index in `plan`.
     members: Vec<Member>,
+    /// The channels of `nodes` and `members`.
+    channels: Vec<Channel>,
     views: watch::Receiver<View>,
     /// A table that the members already hold. They get only the difference from it.
     base_table: Table,
@@ -116,7 +119,9 @@ impl Coordinator {
             )));
         }
         let key = signers.find_key(&cluster)?;
-        let build_client = |channel, identity_key: &NodeKey| {
+        let mut channels = Vec::new();
+        let mut build_client = |channel: Channel, identity_key: &NodeKey| {
+            channels.push(channel.clone());
             let token = encode_borsh(&CoordinatorToken::sign(key, &cluster, identity_key));
             EpochsClient::with_interceptor(channel, Token(BinaryMetadataValue::from_bytes(&token)))
                 .max_decoding_message_size(MAX_RESPONSE_BYTES)
@@ -156,11 +161,16 @@ impl Coordinator {
             plan: plan.clone(),
             nodes,
             members,
+            channels,
             views,
             base_table: Table::default(),
             timeout: Duration::from_secs(arguments.timeout_s),
             is_forced: arguments.force,
         })
+    }
+
+    pub fn get_channels(&self) -> &[Channel] {
+        &self.channels
     }
 
     fn build_delta(&self, view: &View) -> CertifiedDelta {

@@ -18,6 +18,7 @@ use curlew_client::proto::cluster_files_client::ClusterFilesClient;
 use curlew_client::{Client, files};
 use curlew_types::{Cluster, ClusterFile, Seal, encode_borsh};
 use serde_json::json;
+use tonic::transport::Channel;
 
 use self::calls::{RETRY_INTERVAL, collect_quorum, retry_call};
 use self::coordinator::Coordinator;
@@ -95,7 +96,10 @@ pub(super) fn change_epoch(
                 verify(&file).map_err(build_input_error)?;
                 files::write_atomically(path, file.to_toml())?;
             }
-            start_epoch(&client, previous, &file, timeout).await
+            let channels = sealing
+                .iter()
+                .flat_map(|(coordinator, _)| coordinator.get_channels());
+            start_epoch(&client, previous, &file, channels, timeout).await
         };
         finish
             .await
@@ -108,6 +112,7 @@ async fn start_epoch(
     client: &Client,
     previous: &Cluster,
     file: &ClusterFile,
+    open_channels: impl Iterator<Item = &Channel>,
     timeout: Duration,
 ) -> anyhow::Result<Report> {
     let connector = client.get_connector();
@@ -121,6 +126,10 @@ async fn start_epoch(
             async move { Ok(client.add_cluster_file(request).await?) }
         })
     };
+    // These need no handshakes, which would add two round trips to the commit gap.
+    for channel in open_channels {
+        tokio::spawn(send_file(channel.clone()));
+    }
     // A node with a new address or key is still reached through its old ones.
     for node in &previous.get_file().nodes {
         let identity = (node.api_address, node.identity_key);

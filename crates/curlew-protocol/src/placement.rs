@@ -143,7 +143,7 @@ impl Placement {
             quorum: self.cluster.get_quorum(),
         };
 
-        let get_region = |term: u64| (term % region_count as u64) as RegionIndex;
+        let get_region = |term| self.cluster.get_term_region(term);
         let is_eligible = |region: RegionIndex| {
             let Backoff {
                 event_count,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use curlew_types::{NodeIndex, NodeSet, TermCertificate, TermVote, combine_term_votes};
+use rand::{Rng, RngExt};
 
 use crate::interface::ReplicaConfig;
 
@@ -28,6 +29,9 @@ const LAG_FACTOR: u32 = 12;
 /// Lateness up to this is normal scheduling, and does not count.
 const TOLERATED_LAG: Duration = Duration::from_millis(10);
 const MAX_LAG: Duration = Duration::from_millis(150);
+/// Mean interval at which one more node begins to verify single shares. That costs a pairing per
+/// share, and the first node to finish sends the term certificate to the others.
+const SHARE_CHECK_SPACING: Duration = Duration::from_millis(30);
 
 /// The timers of one term. All restart at term entry.
 struct Timers {
@@ -55,6 +59,23 @@ struct Election {
     supporters: BTreeMap<NodeIndex, Duration>,
     /// Authenticated by the link. The shares are verified only when they are combined.
     votes: BTreeMap<NodeIndex, TermVote>,
+    /// `Some` once a combination has failed: when this node begins to verify single shares.
+    check_shares_at: Option<Duration>,
+    /// The nodes whose shares have been verified singly.
+    verified: NodeSet,
+}
+
+impl Election {
+    fn select_quorum(&self, quorum: usize) -> Option<Vec<TermVote>> {
+        let votes = (self.votes.values())
+            .filter(|vote| self.check_shares_at.is_none() || self.verified.contains(vote.node));
+        (votes.clone().count() >= quorum).then(|| votes.cloned().collect())
+    }
+
+    fn get_check_deadline(&self) -> Option<Duration> {
+        self.check_shares_at
+            .filter(|_| self.verified.len() < self.votes.len())
+    }
 }
 
 pub(crate) struct Terms {
@@ -235,7 +256,7 @@ impl Terms {
 
     pub fn add_vote(&mut self, vote: TermVote) {
         if let Some(election) = self.get_election(vote.term) {
-            election.votes.insert(vote.node, vote);
+            election.votes.entry(vote.node).or_insert(vote);
         }
     }
 
@@ -270,17 +291,52 @@ impl Terms {
         Some(vote)
     }
 
-    /// Combines `q` term votes. An error holds the senders of invalid shares, whose votes are dropped.
-    pub fn combine_votes(&mut self) -> Option<Result<TermCertificate, NodeSet>> {
+    /// Combines `q` term votes: unverified ones at first, and only verified ones after a failure.
+    pub fn combine_votes(&mut self, now: Duration, rng: &mut impl Rng) -> Option<TermCertificate> {
         let cluster = &self.config.cluster;
-        let election = self
-            .elections
-            .values_mut()
-            .rfind(|election| election.votes.len() >= cluster.get_quorum())?;
-        let votes: Vec<TermVote> = election.votes.values().cloned().collect();
-        Some(
-            combine_term_votes(&votes, cluster)
-                .inspect_err(|invalid| election.votes.retain(|node, _| !invalid.contains(*node))),
-        )
+        self.elections
+            .iter_mut()
+            .rev()
+            .find_map(|(term, election)| {
+                let votes = election.select_quorum(cluster.get_quorum())?;
+                let certificate = combine_term_votes(&votes, cluster);
+                if certificate.is_none() {
+                    // The proposer's region starts sooner, since the proposer needs the certificate first.
+                    let region_nodes = cluster.get_region_nodes(cluster.get_term_region(*term));
+                    let node_count = if region_nodes.contains(self.config.node) {
+                        region_nodes.len()
+                    } else {
+                        cluster.get_node_count()
+                    };
+                    let delay = SHARE_CHECK_SPACING * rng.random_range(0..node_count as u32);
+                    election.check_shares_at = Some(now + delay);
+                }
+                certificate
+            })
+    }
+
+    pub fn get_share_check_deadline(&self) -> Option<Duration> {
+        self.elections
+            .values()
+            .filter_map(Election::get_check_deadline)
+            .min()
+    }
+
+    /// Verifies one share if that is due. An error is the sender of an invalid share, which is dropped.
+    pub fn check_next_share(&mut self, now: Duration) -> Option<Result<(), NodeIndex>> {
+        let is_due = |election: &&mut Election| {
+            election
+                .get_check_deadline()
+                .is_some_and(|time| now >= time)
+        };
+        let election = self.elections.values_mut().find(is_due)?;
+        let (&node, vote) =
+            (election.votes.iter()).find(|(node, _)| !election.verified.contains(**node))?;
+        if vote.verify(&self.config.cluster).is_err() {
+            election.votes.remove(&node);
+            return Some(Err(node));
+        }
+        election.verified.insert(node);
+        Some(Ok(()))
     }
 }

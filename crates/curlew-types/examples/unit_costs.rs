@@ -58,19 +58,16 @@ fn measure_certificates(cluster: &Cluster, node_keys: &[NodeKeys]) -> Result<()>
         assert_eq!(result, BLST_ERROR::BLST_SUCCESS);
     });
 
-    let mut votes: Vec<_> = (0..80)
+    let votes: Vec<_> = (0..80)
         .zip(node_keys)
         .map(|(node, keys)| TermVote::sign(cluster, 1, node, keys))
         .collect();
     measure_cost("combine and verify 80 term votes", 200, || {
         combine_term_votes(&votes, cluster).unwrap()
     });
-    for invalid_count in [1, 39] {
-        (0..invalid_count).for_each(|index| votes[2 * index].share = wire.signature);
-        measure_cost(&format!("  find {invalid_count} invalid shares"), 5, || {
-            combine_term_votes(&votes, cluster).unwrap_err()
-        });
-    }
+    measure_cost("  verify one share", 50, || {
+        votes[0].verify(cluster).unwrap()
+    });
     Ok(())
 }
 

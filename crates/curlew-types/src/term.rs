@@ -5,10 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{BlsSignature, Cluster, Error, Hash, NodeIndex, NodeSet, Result, Signer, encode_borsh};
-
-/// Invalid shares are searched in groups of this size, then one by one. Bisection measured slower.
-const SHARE_GROUP_SIZE: usize = 8;
+use crate::{BlsSignature, Cluster, Error, Hash, NodeIndex, Result, Signer, encode_borsh};
 
 fn build_message(cluster: &Cluster, term: u64) -> Vec<u8> {
     encode_borsh(&(cluster.get_hash(), term))
@@ -33,9 +30,10 @@ impl TermVote {
 
     pub fn verify(&self, cluster: &Cluster) -> Result<()> {
         cluster.check_node(self.node)?;
-        if !cluster.get_verifier().verify_term_shares(
+        if !cluster.get_verifier().verify_term_share(
+            self.node,
             &build_message(cluster, self.term),
-            &[(self.node, self.share)],
+            &self.share,
         ) {
             return Err(Error::InvalidSignature("term vote"));
         }
@@ -64,8 +62,7 @@ impl TermCertificate {
 
     /// Regions take turns; the signature's hash selects the node within the region.
     pub fn get_proposer(&self, cluster: &Cluster) -> NodeIndex {
-        let nodes =
-            cluster.get_region_nodes((self.0.term % cluster.get_region_count() as u64) as usize);
+        let nodes = cluster.get_region_nodes(cluster.get_term_region(self.0.term));
         let hash = Hash::compute(&self.0.signature.0);
         let random = u64::from_le_bytes(std::array::from_fn(|index| hash.0[index]));
         nodes
@@ -89,37 +86,11 @@ pub fn verify_term_certificate(
 }
 
 /// Combines the first quorum of `votes`, which are unverified, for one term and from distinct nodes.
-///
-/// On failure returns every node of `votes` whose share is invalid; the caller removes those and
-/// tries again. The set is empty if all shares are valid but are not a quorum.
-pub fn combine_term_votes(
-    votes: &[TermVote],
-    cluster: &Cluster,
-) -> Result<TermCertificate, NodeSet> {
-    if votes.len() < cluster.get_quorum() {
-        return Err(NodeSet::default());
-    }
-    let term = votes[0].term;
+/// Returns `None` if they are too few, or if one of those shares is invalid.
+pub fn combine_term_votes(votes: &[TermVote], cluster: &Cluster) -> Option<TermCertificate> {
+    let votes = votes.get(..cluster.get_quorum())?;
     let shares: Vec<_> = votes.iter().map(|vote| (vote.node, vote.share)).collect();
-    (cluster
-        .get_verifier()
-        .combine_term_shares(&shares[..cluster.get_quorum()]))
-    .and_then(|signature| {
-        verify_term_certificate(WireTermCertificate { term, signature }, cluster).ok()
-    })
-    .ok_or_else(|| find_invalid_shares(&shares, &build_message(cluster, term), cluster))
-}
-
-fn find_invalid_shares(
-    shares: &[(NodeIndex, BlsSignature)],
-    message: &[u8],
-    cluster: &Cluster,
-) -> NodeSet {
-    let has_invalid = |shares: &&[_]| !cluster.get_verifier().verify_term_shares(message, shares);
-    let groups = shares.chunks(SHARE_GROUP_SIZE).filter(has_invalid);
-    groups
-        .flat_map(|group| group.chunks(1))
-        .filter(has_invalid)
-        .map(|share| share[0].0)
-        .collect()
+    let signature = cluster.get_verifier().combine_term_shares(&shares)?;
+    let term = votes[0].term;
+    verify_term_certificate(WireTermCertificate { term, signature }, cluster).ok()
 }

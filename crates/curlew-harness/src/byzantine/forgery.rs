@@ -107,7 +107,7 @@ impl Verifier for PermissiveVerifier {
         true
     }
 
-    fn verify_term_shares(&self, _: &[u8], _: &[(NodeIndex, BlsSignature)]) -> bool {
+    fn verify_term_share(&self, _: NodeIndex, _: &[u8], _: &BlsSignature) -> bool {
         true
     }
 

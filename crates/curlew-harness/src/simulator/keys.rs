@@ -242,8 +242,8 @@ impl Verifier for ChecksumScheme {
                 ))
     }
 
-    fn verify_term_shares(&self, message: &[u8], shares: &[(NodeIndex, BlsSignature)]) -> bool {
-        self.are_shares_valid(compute_hash(message), shares)
+    fn verify_term_share(&self, node: NodeIndex, message: &[u8], share: &BlsSignature) -> bool {
+        self.are_shares_valid(compute_hash(message), &[(node, *share)])
     }
 
     fn combine_term_shares(&self, shares: &[(NodeIndex, BlsSignature)]) -> Option<BlsSignature> {

@@ -129,7 +129,11 @@ impl Replica {
             let awaited_height = if is_fenced {
                 Some(Height::default())
             } else {
-                self.ingress.get_awaited_height()
+                let heights = [
+                    self.ingress.get_awaited_height(),
+                    self.aggregation.get_awaited_height(),
+                ];
+                heights.into_iter().flatten().min()
             };
             let Some((sender, wire)) = self
                 .certificates

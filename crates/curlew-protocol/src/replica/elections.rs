@@ -75,12 +75,19 @@ impl Replica {
             self.outbox
                 .multicast(self.get_other_nodes(), Message::TermVote(vote));
         }
-        match self.terms.combine_votes() {
-            Some(Ok(certificate)) => self.enter_term(certificate),
-            Some(Err(senders)) => senders
-                .iter()
-                .for_each(|sender| self.ban_peer(sender, Misbehavior::InvalidSignature)),
-            None => {}
+        if let Some(certificate) = self.terms.combine_votes(self.now.monotonic, &mut self.rng) {
+            self.enter_term(certificate);
+        }
+    }
+
+    pub(super) fn check_next_share(&mut self) {
+        let Some(result) = self.terms.check_next_share(self.now.monotonic) else {
+            return;
+        };
+        self.counters.bls_verification_count += 1;
+        match result {
+            Ok(()) => self.advance_election(),
+            Err(sender) => self.ban_peer(sender, Misbehavior::InvalidSignature),
         }
     }
 

@@ -180,7 +180,8 @@ impl Replica {
         if now >= self.next_poll_at {
             self.poll_startup();
         }
-        self.aggregation.publish_due_partials(now);
+        self.check_next_share();
+        self.aggregation.poll(now);
         self.handle_aggregation_outputs();
         self.advance_stream();
         if now >= self.next_poll_at {
@@ -245,6 +246,7 @@ impl StateMachine for Replica {
         let deadlines = [
             self.voting.has_backlog.then_some(Duration::ZERO),
             self.aggregation.get_deadline(),
+            self.terms.get_share_check_deadline(),
             self.ingress.get_forward_deadline(),
             self.proposer
                 .as_ref()

@@ -211,7 +211,9 @@ impl Replica {
             let recipients =
                 (signed.aggregators | NodeSet::from_node(signed.proposer)) & self.get_other_nodes();
             self.aggregation
-                .start_aggregating(signed.header, recipients, now);
+                .start_round(signed.header, Some(recipients), now);
+        } else if signed.proposer == self.config.node {
+            self.aggregation.start_round(signed.header, None, now);
         }
         let mut senders = signed.aggregators | NodeSet::from_node(signed.proposer);
         if signed.proposer == self.config.node && is_direct_height(signed.header.height) {

@@ -67,29 +67,6 @@ pub(crate) fn verify_signature(
     blst_fp12::miller_loop_n(&keys, &points).final_exp() == blst_fp12::default()
 }
 
-/// Checks each of `signatures` on one `message` against the key at its index, with one pairing.
-/// Random weights keep the errors of two signatures from canceling.
-pub(crate) fn verify_each(
-    keys: &[PublicKey],
-    domain: Domain,
-    message: &[u8],
-    signatures: &[Signature],
-) -> bool {
-    match (keys, signatures) {
-        ([], []) => true,
-        ([key], [signature]) => verify_signature(key, domain, message, signature),
-        _ => {
-            let mut weights = vec![0u8; keys.len() * WEIGHT_BITS / 8];
-            rand::fill(&mut weights[..]);
-            signatures.iter().all(Signature::subgroup_check) && {
-                let key = keys.mult(&weights, WEIGHT_BITS).to_public_key();
-                let signature = signatures.mult(&weights, WEIGHT_BITS).to_signature();
-                verify_signature(&key, domain, message, &signature)
-            }
-        }
-    }
-}
-
 pub(crate) fn prove_possession(key: &SecretKey) -> BlsSignature {
     sign_message(key, Domain::ProofOfPossession, &get_public_key(key).0)
 }

@@ -120,8 +120,8 @@ pub trait Verifier: Send + Sync {
     fn aggregate_votes(&self, signatures: &[BlsSignature]) -> Option<BlsSignature>;
     /// Checks the aggregate of one [`Signer::sign_vote`] result from each of `signers`.
     fn verify_votes(&self, signers: NodeSet, message: &[u8], signature: &BlsSignature) -> bool;
-    /// Returns whether every share is its node's result of [`Signer::sign_term`].
-    fn verify_term_shares(&self, message: &[u8], shares: &[(NodeIndex, BlsSignature)]) -> bool;
+    /// Checks a result of [`Signer::sign_term`].
+    fn verify_term_share(&self, node: NodeIndex, message: &[u8], share: &BlsSignature) -> bool;
     /// Interpolates a quorum of shares without verifying them. `None` if one cannot be decoded.
     fn combine_term_shares(&self, shares: &[(NodeIndex, BlsSignature)]) -> Option<BlsSignature>;
     /// Checks a combined signature. Exactly one byte string is valid for each `message`.

@@ -121,17 +121,11 @@ impl Verifier for ClusterVerifier {
         })
     }
 
-    fn verify_term_shares(&self, message: &[u8], shares: &[(NodeIndex, BlsSignature)]) -> bool {
-        let decoded = shares.iter().map(|(node, share)| {
-            self.share_keys
-                .get(usize::from(*node))
-                .copied()
-                .zip(bls::decode_signature(share))
-        });
-        decoded
-            .collect::<Option<(Vec<_>, Vec<_>)>>()
-            .is_some_and(|(keys, shares)| {
-                bls::verify_each(&keys, Domain::TermVote, message, &shares)
+    fn verify_term_share(&self, node: NodeIndex, message: &[u8], share: &BlsSignature) -> bool {
+        (self.share_keys.get(usize::from(node)))
+            .zip(bls::decode_signature(share))
+            .is_some_and(|(key, share)| {
+                bls::verify_signature(key, Domain::TermVote, message, &share)
             })
     }
 

@@ -111,13 +111,10 @@ fn combine_every_quorum_into_one_term_certificate() {
         combine_term_votes(&votes[40..], cluster).unwrap().to_wire(),
         wire
     );
-    assert_eq!(
-        combine_term_votes(&votes[..79], cluster),
-        Err(NodeSet::default())
-    );
+    assert_eq!(combine_term_votes(&votes[..79], cluster), None);
     assert_eq!(
         combine_term_votes(&vec![votes[0].clone(); 80], cluster),
-        Err(NodeSet::default())
+        None
     );
 
     let shares: Vec<_> = votes[..79]
@@ -147,8 +144,8 @@ fn identify_invalid_term_shares() {
     votes[4].share = BlsSignature([0xff; 96]);
     votes[7].share = encode_identity();
     votes[15].share = add_torsion(votes[15].share, cluster);
-    let invalid = combine_term_votes(&votes, cluster).unwrap_err();
-    assert_eq!(invalid, NodeSet::from_iter([0, 1, 4, 7, 15]));
+    assert_eq!(combine_term_votes(&votes, cluster), None);
+    let invalid = NodeSet::from_iter([0, 1, 4, 7, 15]);
     for vote in &votes {
         assert_eq!(vote.verify(cluster).is_err(), invalid.contains(vote.node));
     }

@@ -1,6 +1,7 @@
 //! The state that a node has while it is the proposer (`docs/protocol.md` section 5).
 
 pub(crate) mod aggregators;
+mod direct_nodes;
 pub(crate) mod pacing;
 mod queue;
 
@@ -12,6 +13,7 @@ use curlew_types::{Author, Height, NodeIndex, RequestId, WireRequest};
 use indexmap::IndexMap;
 
 use self::aggregators::Aggregators;
+use self::direct_nodes::DirectNodes;
 use self::pacing::Pacing;
 use self::queue::{FairQueue, get_request_cost};
 use crate::interface::ReplicaConfig;
@@ -47,6 +49,7 @@ pub(crate) struct Proposer {
     next_direct_at: Duration,
     pub pacing: Pacing,
     pub aggregators: Aggregators,
+    pub direct_nodes: DirectNodes,
 }
 
 impl Proposer {
@@ -66,7 +69,8 @@ impl Proposer {
             keep_alive_at: now,
             next_direct_at: now,
             pacing: Pacing::new(config.cluster.get_node_count()),
-            aggregators: Aggregators::new(config.cluster.clone(), config.node, now),
+            aggregators: Aggregators::new(config.cluster.clone(), config.node),
+            direct_nodes: DirectNodes::new(config.cluster.get_node_count()),
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod deciding;
 mod elections;
+mod fetching;
 mod misbehavior;
 mod peers;
 mod proposing;
@@ -18,6 +19,7 @@ use curlew_types::{Cluster, Evidence, NodeIndex, NodeSet};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
+use self::fetching::Fetching;
 use self::peers::Source;
 use self::startup::Startup;
 use self::voting::Voting;
@@ -61,6 +63,7 @@ pub struct Replica {
     stream: Stream,
     proposals: ProposalStore,
     voting: Voting,
+    fetching: Fetching,
     aggregation: Aggregation,
     certificates: Certificates,
     catch_up: CatchUp,
@@ -105,6 +108,7 @@ impl Replica {
             stream: Stream::new(decided_height, state.decided.get_table().clone()),
             proposals: ProposalStore::default(),
             voting: Voting::new(node_count),
+            fetching: Fetching::new(node_count),
             aggregation: Aggregation::new(cluster.clone(), node),
             certificates: Certificates::new(
                 state

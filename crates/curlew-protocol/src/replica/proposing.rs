@@ -13,6 +13,7 @@ use super::peers::Source;
 use crate::interface::Role;
 use crate::message::{Message, count_request_bytes, is_direct_height};
 use crate::peer_quotas::BOOT_REQUEST_COST_BYTES;
+use crate::proposer::aggregators::Assignment;
 use crate::proposer::{Class, Proposer};
 
 /// A batch up to this size fits in the header's packet, and goes to every node directly.
@@ -162,10 +163,19 @@ impl Replica {
             timestamp_us,
             root,
         });
-        let aggregators =
-            proposer
-                .aggregators
-                .assign_aggregators(height, &self.links, now, &mut self.rng);
+        let Assignment {
+            aggregators,
+            replacements,
+        } = proposer.aggregators.assign_aggregators(
+            height,
+            &self.links,
+            self.terms.get_lag_allowance(),
+            now,
+            &mut self.rng,
+        );
+        for node in (replacements & self.get_other_nodes()).iter() {
+            self.send_stored_proposals(node, self.acceptor.get_decided().get_height(), parent, &[]);
+        }
         let batch_hash = compute_batch_hash(batch.iter().map(WireRequest::get_id));
         let signed = SignedProposal::sign(
             header,
@@ -182,7 +192,7 @@ impl Replica {
         let batch_recipients = if is_inline {
             others
         } else {
-            others & (aggregators | proposer.aggregators.get_direct_nodes(now))
+            others & (aggregators | proposer.direct_nodes.get_nodes(now))
         };
         self.send_proposal(batch_recipients, &signed, Some(batch.clone()));
         if is_direct {

@@ -6,7 +6,6 @@ use curlew_types::{
     Author, Evidence, Height, NodeIndex, NodeSet, Request, SignedProposal, WireRequest,
     compute_batch_hash,
 };
-use rand::seq::IteratorRandom;
 
 use super::Replica;
 use super::misbehavior::{Misbehavior, check_author};
@@ -15,6 +14,7 @@ use crate::acceptor::Rejection;
 use crate::interface::{MAX_MESSAGE_BYTES, Role};
 use crate::message::{Message, Proposal, count_request_bytes, is_direct_height};
 use crate::proposal_store::MAX_PROPOSAL_COUNT;
+use crate::proposer::aggregators::MAX_REGION_AGGREGATOR_COUNT;
 use crate::proposer::pacing::get_min_tick;
 use crate::token_bucket::TokenBucket;
 
@@ -32,14 +32,6 @@ const UNCERTIFIED_BYTES_PER_SECOND: usize = 4 << 20;
 const BOOT_REQUESTS_PER_PROPOSAL: usize = 16;
 /// A node stops building tables while this many log records are unsynced.
 const MAX_UNSYNCED_RECORD_COUNT: u64 = 128;
-/// A stored proposal that cannot be built after this long is fetched from a region peer.
-const REGION_FETCH_TIMEOUT: Duration = Duration::from_millis(50);
-
-/// A node whose view is this much older than the newest certificate catches up instead of fetching.
-const MAX_FETCH_AGE: Duration = Duration::from_secs(3);
-const FETCH_ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
-/// Quota charged for a fetch.
-const FETCH_COST_BYTES: usize = 512;
 /// Messages that a node with a role in a proposal may send for it: copies, a vote, partial certificates, a certificate.
 const MESSAGES_PER_PROPOSAL: usize = 6;
 
@@ -53,10 +45,6 @@ pub(super) struct Voting {
     uncertified_rate: TokenBucket,
     /// The term and the time of the last nack.
     last_nack: (u64, Duration),
-    /// Until when each node may answer a fetch.
-    fetch_deadlines: Vec<Duration>,
-    next_region_fetch_at: Duration,
-    next_proposer_fetch_at: Duration,
 }
 
 impl Voting {
@@ -73,9 +61,6 @@ impl Voting {
                 UNCERTIFIED_BYTES_PER_SECOND,
             ),
             last_nack: (0, Duration::ZERO),
-            fetch_deadlines: vec![Duration::ZERO; node_count],
-            next_region_fetch_at: Duration::ZERO,
-            next_proposer_fetch_at: Duration::ZERO,
         }
     }
 }
@@ -116,7 +101,7 @@ impl Replica {
     /// Returns whether an honest `sender` may have sent this unneeded batch. A faulty proposer must
     /// not be able to make honest nodes exhaust their quotas with each other.
     fn is_expected_copy(&mut self, signed: &SignedProposal, sender: NodeIndex) -> bool {
-        let was_asked = self.voting.fetch_deadlines[usize::from(sender)] > self.now.monotonic;
+        let was_asked = self.fetching.is_answer_expected(sender, self.now.monotonic);
         let is_aggregator = (signed.aggregators & self.get_region_peers()).contains(sender);
         match self.proposals.note_copy(signed, sender) {
             Some(is_first) => is_first && (was_asked || is_aggregator || sender == signed.proposer),
@@ -160,11 +145,12 @@ impl Replica {
                     return Ok(false);
                 };
                 check_author(signed.proposer, proposer)?;
-                let has_extra_aggregator =
-                    !(signed.aggregators - self.cluster.get_all_nodes()).is_empty()
-                        || signed.aggregators.iter().any(|node| {
-                            (signed.aggregators & self.get_region_members(node)).len() > 1
-                        });
+                let has_extra_aggregator = !(signed.aggregators - self.cluster.get_all_nodes())
+                    .is_empty()
+                    || signed.aggregators.iter().any(|node| {
+                        (signed.aggregators & self.get_region_members(node)).len()
+                            > MAX_REGION_AGGREGATOR_COUNT
+                    });
                 if has_extra_aggregator
                     || signed.parent >= height
                     || signed.header.cluster_hash != self.cluster.get_hash()
@@ -349,121 +335,5 @@ impl Replica {
             }
             Err(Rejection::NotSuperset(_) | Rejection::StaleHeight) => {}
         }
-    }
-
-    /// Fetches the proposals and batches that the stream lacks: from the region, then from the proposer.
-    pub(super) fn poll_stream(&mut self) {
-        let now = self.now.monotonic;
-        self.proposals
-            .remove_expired(self.acceptor.get_decided().get_height(), now);
-        let Some(proposer) = self
-            .terms
-            .get_proposer()
-            .filter(|proposer| *proposer != self.config.node)
-        else {
-            return;
-        };
-        self.links.monitor_peer(proposer, now);
-        // Peers no longer store the proposals that follow so old a view.
-        let is_far_behind = self
-            .certificates
-            .get_newest()
-            .zip(self.acceptor.get_decided().get_view())
-            .is_some_and(|(newest, view)| {
-                view.get_certificate()
-                    .get_age(newest.get_header().timestamp_us)
-                    > MAX_FETCH_AGE
-            });
-        if is_far_behind
-            || self.proposals.find_next(&self.stream).is_some()
-            || self
-                .catch_up
-                .get_progress()
-                .is_some_and(|progress| progress.is_bulk)
-        {
-            return;
-        }
-        let after = self.stream.get_tip_height();
-        let lag_allowance = self.terms.get_lag_allowance();
-        let region_timeout = REGION_FETCH_TIMEOUT + lag_allowance;
-        let build_fetch = |until| Message::FetchProposals {
-            after,
-            until,
-            held: self.proposals.list_complete_heights(after, until),
-        };
-
-        if now >= self.voting.next_region_fetch_at
-            && let Some(until) = self
-                .proposals
-                .find_stalled_height(after, region_timeout, now)
-            && let Some(peer) = (self.get_region_peers() & self.links.get_peers())
-                .iter()
-                .choose(&mut self.rng)
-        {
-            self.voting.next_region_fetch_at = now + region_timeout;
-            self.voting.fetch_deadlines[usize::from(peer)] = now + FETCH_ANSWER_TIMEOUT;
-            self.outbox.send(peer, build_fetch(until));
-        }
-
-        let is_bypassed = self.links.needs_bypass(proposer, lag_allowance, now);
-        let is_stalled = self
-            .proposals
-            .find_stalled_height(after, region_timeout, now)
-            .is_some();
-        if now >= self.voting.next_proposer_fetch_at && (is_stalled || is_bypassed) {
-            // The transport repairs a lost packet in little more than one round trip.
-            let timeout = self.links.estimate_round_trip(proposer) * 5 / 4 + region_timeout;
-            let aggregators =
-                self.proposals.get_newest_aggregators() & self.get_region_members(self.config.node);
-            let has_aggregator = aggregators.contains(self.config.node)
-                || !(aggregators & self.links.get_peers()).is_empty();
-            let stall_timeout = if has_aggregator {
-                timeout
-            } else {
-                region_timeout
-            };
-            // An empty fetch around a cut link tells the proposer to answer on such a path.
-            if let Some(until) = self
-                .proposals
-                .find_stalled_height(after, stall_timeout, now)
-                .or(is_bypassed.then_some(after))
-            {
-                self.voting.next_proposer_fetch_at = now + timeout;
-                self.voting.fetch_deadlines[usize::from(proposer)] = now + FETCH_ANSWER_TIMEOUT;
-                self.outbox.send(proposer, build_fetch(until));
-            }
-        }
-    }
-
-    pub(super) fn serve_proposals(
-        &mut self,
-        source: Source,
-        after: Height,
-        until: Height,
-        held: &[Height],
-    ) -> Result<(), Misbehavior> {
-        if held.len() > MAX_PROPOSAL_COUNT {
-            return Err(Misbehavior::Malformed(
-                "a fetch lists more held proposals than a node stores",
-            ));
-        }
-        self.charge_redundant_bytes(source, FETCH_COST_BYTES);
-        let served = self
-            .proposals
-            .serve_fetch(source.origin, after, until, held);
-        if let Some(proposer) = &mut self.proposer
-            && !served.is_empty()
-            && source.origin == source.peer
-        {
-            proposer.aggregators.note_fetch(
-                source.origin,
-                !self.terms.is_progressing(self.now.monotonic),
-                self.now.monotonic,
-            );
-        }
-        for (signed, batch) in served {
-            self.send_proposal(NodeSet::from_node(source.origin), &signed, Some(batch));
-        }
-        Ok(())
     }
 }

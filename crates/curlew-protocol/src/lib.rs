@@ -44,3 +44,8 @@ pub mod timeouts {
     pub use crate::proposer::aggregators::VOTE_ALLOWANCE;
     pub use crate::terms::{PROGRESS_TIMEOUT, SILENCE_TIMEOUT};
 }
+
+/// The traffic that a node accepts from one peer without banning it.
+pub mod quotas {
+    pub use crate::peer_quotas::{get_peer_bytes_per_second, get_peer_messages_per_second};
+}

@@ -1,12 +1,15 @@
 //! Limits the useless work that one peer can cause, and bans peers that send invalid messages.
 //!
-//! Every message and every redundant byte is charged to its sender. The steady allowance is small.
-//! A peer whose role makes it send more, such as a voter to its aggregator, is credited per proposal.
+//! Every redundant byte is charged to its sender, and so is every message above the rate that a
+//! faulty proposer can make an honest node send. The steady allowance is small.
 
 use std::time::Duration;
 
 use curlew_types::{NodeIndex, NodeSet};
 
+use crate::aggregation::MAX_PUBLICATION_COUNT;
+use crate::proposal_store::MAX_PROPOSAL_COUNT;
+use crate::proposer::pacing::get_max_proposal_rate;
 use crate::token_bucket::TokenBucket;
 
 /// The steady allowance of all peers together.
@@ -15,7 +18,9 @@ const TOTAL_BYTES_PER_SECOND: usize = 4 << 20;
 /// honest peer sends the new proposer many requests that it already has.
 const TOTAL_BURST_BYTES: usize = 512 << 20;
 const MIN_BURST_BYTES: usize = 6 << 20;
-/// Every message is charged this much.
+/// What a node may send to one peer for one proposal: partial certificates, a copy, a vote, a certificate.
+const MESSAGES_PER_PROPOSAL: usize = MAX_PUBLICATION_COUNT + 3;
+/// The charge for a message above the free rate.
 pub(crate) const MESSAGE_COST_BYTES: usize = 256;
 /// Extra quota charged for a boot request.
 pub(crate) const BOOT_REQUEST_COST_BYTES: usize = 2 << 10;
@@ -26,16 +31,23 @@ const MIN_BAN_DURATION: Duration = Duration::from_secs(10);
 const MAX_BAN_DURATION: Duration = Duration::from_secs(600);
 
 /// Returns the steady allowance of one peer.
-pub(crate) fn get_peer_bytes_per_second(node_count: usize) -> usize {
+pub fn get_peer_bytes_per_second(node_count: usize) -> usize {
     TOTAL_BYTES_PER_SECOND / node_count
+}
+
+/// Returns the free message rate of one peer. It cannot depend on the proposals that this node
+/// holds, since the proposer may show them to the peer alone.
+pub fn get_peer_messages_per_second(node_count: usize) -> usize {
+    get_max_proposal_rate(node_count) * MESSAGES_PER_PROPOSAL
 }
 
 #[derive(Clone)]
 struct PeerQuota {
+    message_bucket: TokenBucket,
     bucket: TokenBucket,
     /// Half of this node's quota at the peer, for the envelopes that it carries there for others.
     carrier_bucket: TokenBucket,
-    /// Filled by this node's proposals. Faulty nodes can make an honest peer escalate each request once.
+    /// Filled by this node's proposals. A client or a faulty node can make an honest peer forward each request once.
     copy_bucket: TokenBucket,
     banned_until: Duration,
     next_ban_duration: Duration,
@@ -46,6 +58,10 @@ pub(crate) struct PeerQuotas(Vec<PeerQuota>);
 impl PeerQuotas {
     pub fn new(node_count: usize) -> Self {
         let quota = PeerQuota {
+            message_bucket: TokenBucket::new(
+                get_peer_messages_per_second(node_count),
+                MAX_PROPOSAL_COUNT,
+            ),
             bucket: TokenBucket::new(
                 get_peer_bytes_per_second(node_count),
                 MIN_BURST_BYTES.max(TOTAL_BURST_BYTES / node_count),
@@ -61,6 +77,12 @@ impl PeerQuotas {
         Self(vec![quota; node_count])
     }
 
+    /// Counts a message from `peer`, and returns the bytes to charge for it.
+    pub fn count_message(&mut self, peer: NodeIndex, now: Duration) -> usize {
+        let is_free = self.0[usize::from(peer)].message_bucket.try_take(1, now);
+        if is_free { 0 } else { MESSAGE_COST_BYTES }
+    }
+
     /// Charges `byte_count` to `peer`. Returns `false` if that exhausts its quota.
     pub fn try_charge(&mut self, peer: NodeIndex, byte_count: usize, now: Duration) -> bool {
         let bucket = &mut self.0[usize::from(peer)].bucket;
@@ -71,7 +93,7 @@ impl PeerQuotas {
     pub fn try_carry(&mut self, destination: NodeIndex, byte_count: usize, now: Duration) -> bool {
         self.0[usize::from(destination)]
             .carrier_bucket
-            .try_take(MESSAGE_COST_BYTES + byte_count, now)
+            .try_take(byte_count, now)
     }
 
     /// Lets each of `peers` send `message_count` more messages.

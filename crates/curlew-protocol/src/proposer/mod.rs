@@ -78,14 +78,14 @@ impl Proposer {
         self.height
     }
 
-    /// Queues an operator's request. Its signature is verified with the batch.
+    /// Queues an operator's request, unless it is a copy or the queue is full. Its signature is verified with the batch.
     pub fn enqueue_request(
         &mut self,
         sender: NodeIndex,
         request: WireRequest,
         class: Class,
         now: Duration,
-    ) {
+    ) -> bool {
         match class {
             Class::Forwarded => self.forwarded.push(sender, request, now),
             Class::Urgent => self.urgent.push(sender, request, now),

@@ -34,6 +34,11 @@ pub fn get_min_tick(node_count: usize) -> Duration {
     Duration::from_micros(280 * node_count as u64).max(Duration::from_millis(10))
 }
 
+/// Returns how many proposals per second a node accepts: twice what an honest proposer sends.
+pub fn get_max_proposal_rate(node_count: usize) -> usize {
+    Duration::from_secs(2).div_duration_f32(get_min_tick(node_count)) as usize
+}
+
 struct Uncertified {
     height: Height,
     sent_at: Duration,

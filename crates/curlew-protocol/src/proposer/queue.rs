@@ -42,7 +42,8 @@ impl FairQueue {
         self.peers.is_empty()
     }
 
-    pub fn push(&mut self, sender: NodeIndex, request: WireRequest, now: Duration) {
+    /// Returns whether the request was queued.
+    pub fn push(&mut self, sender: NodeIndex, request: WireRequest, now: Duration) -> bool {
         let peer_bytes = self.peers.get(&sender).map_or(0, |queue| queue.byte_count);
         let peer_limit = if self.byte_count < MAX_CLASS_BYTES {
             MAX_PEER_BYTES
@@ -50,7 +51,7 @@ impl FairQueue {
             MIN_PEER_BYTES
         };
         if peer_bytes >= peer_limit {
-            return;
+            return false;
         }
         // A copy behind a long queue must not suppress this one, or its sender could delay any request.
         let holder_bytes = self
@@ -59,7 +60,7 @@ impl FairQueue {
             .and_then(|holder| self.peers.get(holder))
             .map(|queue| queue.byte_count);
         if holder_bytes.is_some_and(|byte_count| byte_count <= peer_bytes + MIN_PEER_BYTES) {
-            return;
+            return false;
         }
         self.senders.insert(request.get_id(), sender);
         let served_cost = self.served_costs.entry(sender).or_default();
@@ -68,6 +69,7 @@ impl FairQueue {
         queue.byte_count += request.get_bytes().len();
         self.byte_count += request.get_bytes().len();
         queue.requests.push_back((request, now));
+        true
     }
 
     /// Removes the next request. Skips those whose ingress has already refused them.

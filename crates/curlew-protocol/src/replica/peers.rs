@@ -30,7 +30,8 @@ impl Source {
 
 impl Replica {
     pub(super) fn receive_bytes(&mut self, peer: NodeIndex, bytes: &[u8]) {
-        if self.charge_peer(peer, MESSAGE_COST_BYTES) {
+        let cost_bytes = self.peer_quotas.count_message(peer, self.now.monotonic);
+        if self.charge_peer(peer, cost_bytes) {
             self.links.note_message(peer, self.now.monotonic);
             self.decode_message(Source::new_direct(peer), bytes);
         }
@@ -115,7 +116,7 @@ impl Replica {
             destination,
             ..
         } = envelope;
-        let cost_bytes = envelope.payload.len() / RELAY_COST_DIVISOR;
+        let cost_bytes = MESSAGE_COST_BYTES + envelope.payload.len() / RELAY_COST_DIVISOR;
         self.charge_peer(peer, cost_bytes);
         if origin == peer && self.get_other_nodes().contains(destination) {
             if self

@@ -68,8 +68,7 @@ impl Replica {
         for request in requests {
             if self.stream.is_proposed(&request) {
                 let byte_count = request.get_bytes().len();
-                let is_expected = class == Class::Urgent
-                    && self.stream.is_recently_proposed(&request.get_id())
+                let is_expected = self.stream.is_recently_proposed(&request.get_id())
                     && source.origin == source.peer
                     && self.peer_quotas.try_take_copy_credit(
                         source.peer,
@@ -86,10 +85,9 @@ impl Replica {
                     proposer.set_boot_request(verify_request(request, &self.cluster)?.to_wire());
                     boot_authors.insert(author);
                 }
-            } else {
+            } else if proposer.enqueue_request(source.origin, request, class, self.now.monotonic) {
                 self.peer_quotas
                     .credit_messages(NodeSet::from_node(source.peer), 1);
-                proposer.enqueue_request(source.origin, request, class, self.now.monotonic);
             }
         }
         self.charge_redundant_bytes(source, redundant_bytes);

@@ -15,7 +15,7 @@ use crate::interface::{MAX_MESSAGE_BYTES, Role};
 use crate::message::{Message, Proposal, count_request_bytes, is_direct_height};
 use crate::proposal_store::MAX_PROPOSAL_COUNT;
 use crate::proposer::aggregators::MAX_REGION_AGGREGATOR_COUNT;
-use crate::proposer::pacing::get_min_tick;
+use crate::proposer::pacing::get_max_proposal_rate;
 use crate::token_bucket::TokenBucket;
 
 /// A node does not vote for a timestamp further than this ahead of its own clock.
@@ -32,8 +32,6 @@ const UNCERTIFIED_BYTES_PER_SECOND: usize = 4 << 20;
 const BOOT_REQUESTS_PER_PROPOSAL: usize = 16;
 /// A node stops building tables while this many log records are unsynced.
 const MAX_UNSYNCED_RECORD_COUNT: u64 = 128;
-/// Messages that a node with a role in a proposal may send for it: copies, a vote, partial certificates, a certificate.
-const MESSAGES_PER_PROPOSAL: usize = 6;
 
 pub(super) struct Voting {
     /// More stored proposals can be built at once.
@@ -49,13 +47,11 @@ pub(super) struct Voting {
 
 impl Voting {
     pub fn new(node_count: usize) -> Self {
-        let proposals_per_second =
-            Duration::from_secs(2).div_duration_f32(get_min_tick(node_count)) as usize;
         Self {
             has_backlog: false,
             aggregated_height: Height::default(),
             built_at: Duration::ZERO,
-            proposal_rate: TokenBucket::new(proposals_per_second, MAX_PROPOSAL_COUNT),
+            proposal_rate: TokenBucket::new(get_max_proposal_rate(node_count), MAX_PROPOSAL_COUNT),
             uncertified_rate: TokenBucket::new(
                 UNCERTIFIED_BYTES_PER_SECOND,
                 UNCERTIFIED_BYTES_PER_SECOND,
@@ -201,14 +197,6 @@ impl Replica {
         } else if signed.proposer == self.config.node {
             self.aggregation.start_round(signed.header, None, now);
         }
-        let mut senders = signed.aggregators | NodeSet::from_node(signed.proposer);
-        if signed.proposer == self.config.node && is_direct_height(signed.header.height) {
-            senders = self.cluster.get_all_nodes();
-        } else if signed.aggregators.contains(self.config.node) {
-            senders |= self.get_region_peers();
-        }
-        self.peer_quotas
-            .credit_messages(senders, MESSAGES_PER_PROPOSAL);
         self.proposals.insert(signed.clone(), batch, now);
     }
 

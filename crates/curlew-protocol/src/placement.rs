@@ -45,8 +45,9 @@ pub(crate) struct Placement {
     cluster: Arc<Cluster>,
     node: NodeIndex,
     round_trips_ms: Vec<Option<u16>>,
-    /// The last known one-way delays between regions.
-    delays_ms: Vec<Vec<f64>>,
+    model: LatencyModel,
+    /// With this node as proposer, how much sooner each region's requests commit than the slowest region's.
+    slacks: Vec<Duration>,
     preferred_term: Option<u64>,
     next_evaluation_at: Duration,
     moves: Backoff,
@@ -55,17 +56,20 @@ pub(crate) struct Placement {
 
 impl Placement {
     pub fn new(cluster: Arc<Cluster>, node: NodeIndex) -> Self {
+        let region_count = cluster.get_region_count();
         Self {
             node,
             round_trips_ms: Vec::new(),
-            delays_ms: vec![
-                vec![UNMEASURED_DELAY_MS; cluster.get_region_count()];
-                cluster.get_region_count()
-            ],
+            model: LatencyModel {
+                delays_ms: vec![vec![UNMEASURED_DELAY_MS; region_count]; region_count],
+                voter_counts: vec![0; region_count],
+                quorum: cluster.get_quorum(),
+            },
+            slacks: vec![Duration::ZERO; region_count],
             preferred_term: None,
             next_evaluation_at: Duration::ZERO,
             moves: Backoff::default(),
-            failures: vec![Backoff::default(); cluster.get_region_count()],
+            failures: vec![Backoff::default(); region_count],
             cluster,
         }
     }
@@ -76,6 +80,11 @@ impl Placement {
 
     pub fn get_preferred_term(&self) -> Option<u64> {
         self.preferred_term
+    }
+
+    /// Returns how long a request from `ingress` can wait here without adding to the tail latency.
+    pub fn get_slack(&self, ingress: NodeIndex) -> Duration {
+        self.slacks[self.cluster.get_region(ingress)]
     }
 
     /// Records the entry into `term`. `failed_proposer` is the previous proposer, if it failed.
@@ -100,7 +109,10 @@ impl Placement {
         }
         self.next_evaluation_at = now + EVALUATION_INTERVAL;
         self.round_trips_ms = links.measure_round_trips_ms();
-        self.update_delays(links);
+        self.update_model(links);
+        self.slacks = self
+            .model
+            .compute_slacks(self.cluster.get_region(self.node));
         // Just after a failure, the next random proposer is more likely to be faulty than usual.
         let has_recent_failure = self
             .failures
@@ -113,14 +125,18 @@ impl Placement {
             .flatten();
     }
 
-    fn update_delays(&mut self, links: &Links) {
+    fn update_model(&mut self, links: &Links) {
+        let nodes = links.get_peers() | links.get_responders() | NodeSet::from_node(self.node);
+        for (region, voter_count) in self.model.voter_counts.iter_mut().enumerate() {
+            *voter_count = (nodes & self.cluster.get_region_nodes(region)).len();
+        }
         let own_region = self.cluster.get_region(self.node);
         let get_report = |from, to| {
             links
                 .get_reported_round_trip_ms(from, to)
                 .or(self.round_trips_ms[to].filter(|_| from == own_region))
         };
-        for (from, row) in self.delays_ms.iter_mut().enumerate() {
+        for (from, row) in self.model.delays_ms.iter_mut().enumerate() {
             for (to, delay_ms) in row.iter_mut().enumerate() {
                 *delay_ms = match (get_report(from, to), get_report(to, from)) {
                     _ if from == to => 0.0,
@@ -134,15 +150,7 @@ impl Placement {
     fn find_better_term(&self, links: &Links, term: u64, now: Duration) -> Option<u64> {
         let region_count = self.cluster.get_region_count();
         let connected = links.get_peers() | NodeSet::from_node(self.node);
-        let nodes = connected | links.get_responders();
-        let model = LatencyModel {
-            delays_ms: self.delays_ms.clone(),
-            voter_counts: (0..region_count)
-                .map(|region| (nodes & self.cluster.get_region_nodes(region)).len())
-                .collect(),
-            quorum: self.cluster.get_quorum(),
-        };
-
+        let model = &self.model;
         let get_region = |term| self.cluster.get_term_region(term);
         let is_eligible = |region: RegionIndex| {
             let Backoff {
@@ -165,7 +173,7 @@ impl Placement {
 const UNMEASURED_DELAY_MS: f64 = 250.0;
 
 struct LatencyModel {
-    /// One-way delays between regions.
+    /// The last known one-way delays between regions.
     delays_ms: Vec<Vec<f64>>,
     voter_counts: Vec<usize>,
     quorum: usize,
@@ -192,6 +200,15 @@ impl LatencyModel {
             vote_count >= self.quorum
         })?;
         Some(self.delays_ms[ingress][proposer] + quorum_ms)
+    }
+
+    fn compute_slacks(&self, proposer: RegionIndex) -> Vec<Duration> {
+        let latencies_ms = (0..self.voter_counts.len())
+            .map(|ingress| self.predict_latency_ms(proposer, ingress).unwrap_or(0.0));
+        let worst_ms = latencies_ms.clone().fold(0.0, f64::max);
+        latencies_ms
+            .map(|latency_ms| Duration::from_secs_f64((worst_ms - latency_ms) / 1000.0))
+            .collect()
     }
 
     /// Returns the worst ingress region's latency, which sets p99, plus a quarter of the mean.

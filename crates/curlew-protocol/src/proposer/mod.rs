@@ -195,6 +195,9 @@ impl Proposer {
         }
         self.pacing
             .note_proposal(self.height, batch.iter().map(get_request_cost).sum(), now);
+        if !self.forwarded.is_empty() {
+            self.pacing.note_request(now);
+        }
         self.height
     }
 }

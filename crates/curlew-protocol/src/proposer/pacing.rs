@@ -3,6 +3,9 @@
 //! The time from proposal to certificate, above the lowest recently seen, is queueing at the
 //! acceptors. It stretches the tick, which cuts the cost per proposal, and shrinks the window of
 //! uncertified work, which moves the queue back to the ingress, where it ends in `overloaded`.
+//!
+//! The tick is a mean. Each request has a deadline that is later by as much as its region's path is
+//! shorter than the longest one, so the requests that set the tail latency wait least.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -28,8 +31,10 @@ const MAX_WINDOW: usize = 400_000;
 const MAX_UNCERTIFIED_SPAN: Duration = Duration::from_millis(600);
 /// One batch takes at most this fraction of the window.
 const BATCHES_PER_WINDOW: usize = 8;
+/// Each proposal corrects the batching delay by this fraction of its interval's difference from the tick.
+const BATCHING_GAIN_DIVISOR: u32 = 16;
 
-/// Returns the shortest interval between proposals. Each one costs every node a signature and an fsync.
+/// Returns the shortest mean interval between proposals. Each one costs every node a signature and an fsync.
 pub fn get_min_tick(node_count: usize) -> Duration {
     Duration::from_micros(280 * node_count as u64).max(Duration::from_millis(10))
 }
@@ -49,6 +54,10 @@ pub(crate) struct Pacing {
     min_tick: Duration,
     tick: Duration,
     proposed_at: Option<Duration>,
+    /// The earliest deadline of the requests queued since the last proposal.
+    request_deadline: Option<Duration>,
+    /// Added to every deadline, and controlled so that the mean interval is the tick.
+    batching_delay: Duration,
     uncertified: VecDeque<Uncertified>,
     uncertified_cost: usize,
     window: usize,
@@ -65,6 +74,8 @@ impl Pacing {
             min_tick,
             tick: min_tick,
             proposed_at: None,
+            request_deadline: None,
+            batching_delay: Duration::ZERO,
             uncertified: VecDeque::new(),
             uncertified_cost: 0,
             window: INITIAL_WINDOW,
@@ -74,14 +85,27 @@ impl Pacing {
         }
     }
 
+    /// Records a queued request, which can wait until `deadline` without adding to the tail latency.
+    pub fn note_request(&mut self, deadline: Duration) {
+        self.request_deadline = Some(self.request_deadline.unwrap_or(deadline).min(deadline));
+    }
+
     pub fn get_deadline(&self, has_requests: bool) -> Duration {
-        self.proposed_at.map_or(Duration::ZERO, |time| {
-            time + if has_requests {
-                self.tick
-            } else {
-                IDLE_INTERVAL
+        let Some(proposed_at) = self.proposed_at else {
+            return Duration::ZERO;
+        };
+        let interval = match self.request_deadline {
+            _ if !has_requests => IDLE_INTERVAL,
+            Some(deadline) if self.tick == self.min_tick => {
+                self.clamp_interval((deadline + self.batching_delay).saturating_sub(proposed_at))
             }
-        })
+            _ => self.tick,
+        };
+        proposed_at + interval
+    }
+
+    fn clamp_interval(&self, interval: Duration) -> Duration {
+        interval.clamp(self.tick / 4, self.tick * 3 / 2)
     }
 
     pub fn get_tick(&self) -> Duration {
@@ -118,7 +142,12 @@ impl Pacing {
     }
 
     pub fn note_proposal(&mut self, height: Height, cost: usize, now: Duration) {
+        let interval = self.clamp_interval(now - self.proposed_at.unwrap_or_default());
         self.proposed_at = Some(now);
+        self.batching_delay = (self.batching_delay + self.tick / BATCHING_GAIN_DIVISOR)
+            .saturating_sub(interval / BATCHING_GAIN_DIVISOR)
+            .min(self.min_tick);
+        self.request_deadline = None;
         self.uncertified.push_back(Uncertified {
             height,
             sent_at: now,
@@ -152,6 +181,52 @@ impl Pacing {
                 self.shrunk_at = now;
                 self.window = MIN_WINDOW.max(self.window * 3 / 4);
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the proposal count and the longest wait of the distant region's requests, in the last
+    /// 10 s of 20. A nearby region sends every millisecond.
+    fn simulate_arrivals(distant_period_ms: u64) -> (u64, u64) {
+        let mut pacing = Pacing::new(120);
+        let (mut proposal_count, mut max_wait_ms, mut queued_at_ms) = (0, 0, None);
+        for time_ms in 0..20_000 {
+            let now = Duration::from_millis(time_ms);
+            pacing.note_request(now + Duration::from_millis(60));
+            if time_ms % distant_period_ms == 0 {
+                pacing.note_request(now);
+                queued_at_ms.get_or_insert(time_ms);
+            }
+            if now >= pacing.get_deadline(true) {
+                pacing.note_proposal(Height::default(), 1, now);
+                pacing.note_certificate(Height::default(), now);
+                let wait_ms = time_ms - queued_at_ms.take().unwrap_or(time_ms);
+                if time_ms >= 10_000 {
+                    proposal_count += 1;
+                    max_wait_ms = wait_ms.max(max_wait_ms);
+                }
+            }
+        }
+        (proposal_count, max_wait_ms)
+    }
+
+    #[test]
+    fn propose_distant_requests_early_without_exceeding_tick_rate() {
+        let tick_ms = get_min_tick(120).as_millis() as u64;
+        for (period_ms, expected_max_wait_ms) in [(1, tick_ms + 2), (71, tick_ms / 4 + 1)] {
+            let (proposal_count, max_wait_ms) = simulate_arrivals(period_ms);
+            assert!(
+                proposal_count <= 10_000 / tick_ms + 1,
+                "{period_ms}: {proposal_count}"
+            );
+            assert!(
+                max_wait_ms <= expected_max_wait_ms,
+                "{period_ms}: {max_wait_ms}"
+            );
         }
     }
 }

@@ -22,7 +22,7 @@ const STREAM_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_STREAM_LAG: Duration = Duration::from_secs(1);
 
 /// A stream whose last proposal is younger than this is expected to bring another soon.
-const BUSY_STREAM_INTERVAL: Duration = Duration::from_millis(40);
+const BUSY_STREAM_INTERVAL: Duration = Duration::from_millis(60);
 
 impl Replica {
     pub(super) fn handle_vote(

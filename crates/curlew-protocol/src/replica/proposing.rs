@@ -86,6 +86,11 @@ impl Replica {
                     boot_authors.insert(author);
                 }
             } else if proposer.enqueue_request(source.origin, request, class, self.now.monotonic) {
+                let slack = match class {
+                    Class::Forwarded => self.placement.get_slack(source.origin),
+                    Class::Urgent => Duration::ZERO,
+                };
+                proposer.pacing.note_request(self.now.monotonic + slack);
                 self.peer_quotas
                     .credit_messages(NodeSet::from_node(source.peer), 1);
             }

@@ -2,7 +2,12 @@
 //!
 //! A node that fails or is slow gets no request that depends on it. It gets occasional probes:
 //! copies of requests that also go to a healthy node, so testing it costs no latency.
+//!
+//! Submissions stay with the ingress that works, since each further node may be faulty, and a faulty
+//! one can answer every probe.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use curlew_types::{NodeIndex, NodeSet};
@@ -21,9 +26,21 @@ const SLOW_FACTOR: f64 = 1.25;
 const SLOW_MARGIN: Duration = Duration::from_millis(50);
 /// Other regions are probed while no node answers faster than this.
 const REMOTE_PROBE_LATENCY: Duration = Duration::from_millis(450);
+/// Divided by the node count, the updates in flight at one ingress above which the next one is used.
+/// It is half of what a node always admits.
+const CLUSTER_IN_FLIGHT_UPDATE_COUNT: usize = 120_000;
 
-#[derive(Clone)]
+/// Counts updates as in flight at an ingress until it is dropped.
+pub struct IngressLoad(Arc<AtomicUsize>, usize);
+
+impl Drop for IngressLoad {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Ordering::Relaxed);
+    }
+}
+
 struct NodeHealth {
+    in_flight_count: Arc<AtomicUsize>,
     /// Moving average of the latency, and the time of its last sample.
     estimate: Option<(Duration, Instant)>,
     is_failing: bool,
@@ -41,13 +58,17 @@ pub struct NodeSelector {
     nodes: NodeSet,
     local_nodes: NodeSet,
     health: Vec<NodeHealth>,
+    /// All nodes, in order of preference as ingress.
+    ingress_order: Vec<NodeIndex>,
     remote_probed_at: Instant,
+    compared_at: Instant,
 }
 
 impl NodeSelector {
     /// `nodes` is not empty. Those that are in `region_nodes` are preferred.
     pub fn new(nodes: NodeSet, region_nodes: NodeSet, now: Instant) -> Self {
-        let health = NodeHealth {
+        let build_health = |_| NodeHealth {
+            in_flight_count: Arc::default(),
             estimate: None,
             is_failing: false,
             failed_at: None,
@@ -55,46 +76,97 @@ impl NodeSelector {
             selected_at: now,
         };
         let index_count = nodes.iter().last().map_or(0, |node| usize::from(node) + 1);
+        let mut ingress_order: Vec<_> = nodes.iter().collect();
+        ingress_order.shuffle(&mut rand::rng());
         Self {
             nodes,
             local_nodes: nodes & region_nodes,
-            health: vec![health; index_count],
+            health: (0..index_count).map(build_health).collect(),
+            ingress_order,
+            compared_at: now,
             remote_probed_at: now,
         }
     }
 
+    /// Selects a random healthy node.
     pub fn select_primary(&mut self, now: Instant) -> Selection {
-        let working = self.filter_nodes(self.nodes, |health| !health.is_failing);
-        let best_latency = (working
-            .iter()
-            .filter_map(|node| self.health[usize::from(node)].estimate))
-        .filter(|(_, sampled_at)| now - *sampled_at < ESTIMATE_LIFETIME)
-        .map(|(latency, _)| latency)
-        .min();
-        let limit = best_latency.map_or(Duration::MAX, |best| {
-            best.mul_f64(SLOW_FACTOR) + SLOW_MARGIN
-        });
-        let healthy = self.filter_nodes(working, |health| {
-            health.estimate.is_none_or(|(latency, _)| latency <= limit)
-        });
+        let healthy = self.find_healthy_nodes(now);
+        let primary = choose_node(self.find_candidates(healthy)).expect("nodes is not empty");
+        self.add_probe(primary, healthy, now)
+    }
+
+    /// Selects the first healthy node that has room for `update_count` more updates, or else the least loaded.
+    pub fn select_ingress(
+        &mut self,
+        update_count: usize,
+        now: Instant,
+    ) -> (Selection, IngressLoad) {
+        let healthy = self.find_healthy_nodes(now);
+        self.demote_nodes(self.filter_nodes(self.nodes - healthy, |health| !health.is_failing));
+        let candidates = self.find_candidates(healthy);
+        let limit = CLUSTER_IN_FLIGHT_UPDATE_COUNT / self.nodes.len();
+        let get_counter = |node: NodeIndex| &self.health[usize::from(node)].in_flight_count;
+        let primary = (self.ingress_order.iter().copied())
+            .filter(|&node| candidates.contains(node))
+            .min_by_key(|&node| limit.max(get_counter(node).load(Ordering::Relaxed) + update_count))
+            .expect("nodes is not empty");
+        get_counter(primary).fetch_add(update_count, Ordering::Relaxed);
+        let load = IngressLoad(get_counter(primary).clone(), update_count);
+
+        let mut selection = self.add_probe(primary, healthy, now);
+        // Only another node's latency shows whether the ingress is slow.
+        if selection.probe.is_none() && now - self.compared_at >= PROBE_INTERVAL {
+            self.compared_at = now;
+            selection.probe = choose_node(candidates - NodeSet::from_node(primary));
+        }
+        (selection, load)
+    }
+
+    /// Moves `nodes` behind all other nodes as ingress.
+    pub fn demote_nodes(&mut self, nodes: NodeSet) {
+        self.ingress_order.sort_by_key(|&node| nodes.contains(node));
+    }
+
+    /// Returns the latency above which a node is slow, if any node has a recent estimate.
+    pub fn find_latency_limit(&self, now: Instant) -> Option<Duration> {
+        Some(self.find_best_latency(now)?.mul_f64(SLOW_FACTOR) + SLOW_MARGIN)
+    }
+
+    fn find_best_latency(&self, now: Instant) -> Option<Duration> {
+        (self.health.iter())
+            .filter_map(|health| health.estimate.filter(|_| !health.is_failing))
+            .filter(|(_, sampled_at)| now - *sampled_at < ESTIMATE_LIFETIME)
+            .map(|(latency, _)| latency)
+            .min()
+    }
+
+    fn find_healthy_nodes(&self, now: Instant) -> NodeSet {
+        let limit = self.find_latency_limit(now).unwrap_or(Duration::MAX);
+        self.filter_nodes(self.nodes, |health| {
+            !health.is_failing && health.estimate.is_none_or(|(latency, _)| latency <= limit)
+        })
+    }
+
+    fn find_candidates(&self, healthy: NodeSet) -> NodeSet {
         let measured = self.filter_nodes(healthy, |health| health.estimate.is_some());
-        let primary = [
+        [
             healthy & self.local_nodes,
             measured,
             healthy,
             self.local_nodes,
-            self.nodes,
         ]
         .into_iter()
-        .find_map(choose_node)
-        .expect("nodes is not empty");
-        self.health[usize::from(primary)].selected_at = now;
+        .find(|nodes| !nodes.is_empty())
+        .unwrap_or(self.nodes)
+    }
 
+    fn add_probe(&mut self, primary: NodeIndex, healthy: NodeSet, now: Instant) -> Selection {
+        self.health[usize::from(primary)].selected_at = now;
         let mut probe = choose_node(self.filter_nodes(self.local_nodes - healthy, |health| {
             now - health.selected_at >= PROBE_INTERVAL * (1 << health.relapse_count)
         }));
         if probe.is_none()
-            && best_latency > Some(REMOTE_PROBE_LATENCY)
+            && self.find_best_latency(now) > Some(REMOTE_PROBE_LATENCY)
             && now - self.remote_probed_at >= PROBE_INTERVAL
         {
             self.remote_probed_at = now;
@@ -208,6 +280,27 @@ mod tests {
             selector.select_primary(later + PROBE_INTERVAL * 2).probe,
             Some(1)
         );
+    }
+
+    #[test]
+    fn keep_one_ingress_until_it_is_full_or_demoted() {
+        let now = Instant::now();
+        let mut selector = build_selector(now);
+        let first = selector.select_ingress(100, now).0.primary;
+        let held: Vec<_> = (0..76).map(|_| selector.select_ingress(100, now)).collect();
+        assert!(
+            held[..75]
+                .iter()
+                .all(|(selection, _)| selection.primary == first)
+        );
+        let second = held[75].0.primary;
+        assert!(second != first && second < 3);
+        drop(held);
+        assert_eq!(selector.select_ingress(100, now).0.primary, first);
+
+        selector.demote_nodes(NodeSet::from_node(first));
+        selector.record_success(first, Some(Duration::from_millis(200)), now);
+        assert_eq!(selector.select_ingress(100, now).0.primary, second);
     }
 
     #[test]

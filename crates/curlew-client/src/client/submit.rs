@@ -8,7 +8,9 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_types::{Certificate, NodeIndex, Outcome, Receipt, WireRequest, verify_request};
+use curlew_types::{
+    Certificate, NodeIndex, NodeSet, Outcome, Receipt, WireRequest, verify_request,
+};
 use governor::clock::MonotonicClock;
 use governor::state::{InMemoryState, NotKeyed};
 use governor::{Quota, RateLimiter};
@@ -28,6 +30,8 @@ use crate::{Error, Result};
 pub const SUBMIT_TIMEOUT: Duration = Duration::from_millis(3300);
 /// Time without a receipt before the first failover. Later failovers wait twice as long.
 const FAILOVER_DELAY: Duration = Duration::from_millis(500);
+/// While receipts arrive, that time follows their latency, down to this.
+const MIN_FAILOVER_DELAY: Duration = Duration::from_millis(350);
 /// Added to `SUBMIT_TIMEOUT` and `FAILOVER_DELAY` for each update of a request.
 const DELAY_PER_UPDATE: Duration = Duration::from_micros(100);
 /// Interval at which a postponed failover is considered again.
@@ -119,12 +123,20 @@ impl Client {
 
     async fn submit_in_epoch(&self, request: WireRequest, deadline: Instant) -> Result<Commit> {
         let started_at = Instant::now();
-        let Selection { primary, probe } =
-            self.0.submits.selector.lock().select_primary(started_at);
+        let ((Selection { primary, probe }, _load), latency_limit) = {
+            let mut selector = self.0.submits.selector.lock();
+            (
+                selector.select_ingress(request.get_update_count(), started_at),
+                selector.find_latency_limit(started_at),
+            )
+        };
+        let failover_delay = latency_limit.map_or(FAILOVER_DELAY, |limit| {
+            limit.clamp(MIN_FAILOVER_DELAY, FAILOVER_DELAY)
+        });
         let mut submission = Submission {
             client: self,
             state: &self.0.submits,
-            failover_delay: FAILOVER_DELAY + compute_size_delay(&request),
+            failover_delay: failover_delay + compute_size_delay(&request),
             request,
             started_at,
             primary,
@@ -205,8 +217,8 @@ impl Submission<'_> {
         let mut failover_at = self.started_at + self.failover_delay;
         loop {
             match self.attempts.wait_for_completion(failover_at).await {
-                Some((_, Ok(commit))) => {
-                    self.handle_receipt();
+                Some((node, Ok(commit))) => {
+                    self.handle_receipt(node);
                     return Ok(commit);
                 }
                 Some((node, Err(failure))) => {
@@ -265,14 +277,17 @@ impl Submission<'_> {
         });
     }
 
-    fn handle_receipt(&self) {
-        let now = Instant::now();
+    fn handle_receipt(&self, node: NodeIndex) {
+        let (mut selector, now) = (self.state.selector.lock(), Instant::now());
         if self.is_primary_overloaded {
-            let mut selector = self.state.selector.lock();
             if !selector.has_answered_within(self.primary, OVERLOAD_ANSWER_INTERVAL, now) {
                 selector.record_failure(self.primary, now);
             }
         }
+        if self.failover_count > 0 && node != self.primary {
+            selector.demote_nodes(NodeSet::from_node(self.primary));
+        }
+        drop(selector);
         let mut newest_start = self.state.newest_committed_start.lock();
         *newest_start = Some(self.started_at).max(*newest_start);
     }

@@ -85,15 +85,20 @@ async fn succeed_despite_faulty_region() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn spread_over_region_and_avoid_failing_ingress() {
+async fn keep_working_ingress_and_avoid_failing_one() {
     for behavior in [
         Behavior::Honest,
         Behavior::Silent,
         Behavior::Refuse(Code::ResourceExhausted),
     ] {
         let mock = MockCluster::start().await;
-        mock.set_behavior([0], behavior);
         let client = mock.open_client();
+        submit_route(&client, &mock.generated.operator_keys[0], 0)
+            .await
+            .unwrap();
+        let (ingress, ..) = std::mem::take(&mut *mock.submissions.lock())[0];
+        assert!(matches!(ingress, 0 | 8), "{ingress}");
+        mock.set_behavior([usize::from(ingress)], behavior);
         for metric in 0..100 {
             submit_route(&client, &mock.generated.operator_keys[0], metric)
                 .await
@@ -107,17 +112,10 @@ async fn spread_over_region_and_avoid_failing_ingress() {
                 .count()
         };
         if behavior == Behavior::Honest {
-            assert!(
-                count_submissions(0) > 0 && count_submissions(8) > 0,
-                "{submissions:?}"
-            );
-            assert!(
-                count_submissions(0) + count_submissions(8) > 80,
-                "{submissions:?}"
-            );
+            assert!(count_submissions(ingress) > 80, "{submissions:?}");
         } else {
             assert!(
-                count_submissions(0) < 20 && count_submissions(8) > 80,
+                count_submissions(ingress) < 20 && count_submissions(8 - ingress) > 80,
                 "{behavior:?}: {submissions:?}"
             );
         }

@@ -12,7 +12,7 @@ use crate::stream::Stream;
 use crate::token_bucket::TokenBucket;
 
 /// An escalated request is overdue if it is still undecided after this long in one term.
-pub const OVERDUE_TIMEOUT: Duration = Duration::from_millis(800);
+pub const OVERDUE_TIMEOUT: Duration = Duration::from_millis(600);
 /// What all nodes together may escalate: about twice the peak load, which a proposer can serve.
 const CLUSTER_BYTES_PER_SECOND: usize = 1_200_000;
 /// From this lag allowance on, a sender charges itself `LAGGING_COST_FACTOR` times as much.
@@ -23,7 +23,7 @@ const MIN_REQUEST_COST_BYTES: usize = 256;
 /// The expected number of nodes that forward an escalated request at once.
 const EARLY_FORWARDER_COUNT: u32 = 8;
 /// The other nodes forward it after this delay, unless a proposal holds it by then.
-const FORWARD_DELAY: Duration = Duration::from_millis(250);
+const FORWARD_DELAY: Duration = Duration::from_millis(200);
 /// An escalated request is dropped after this long, which with the quotas bounds the memory.
 const LIFETIME: Duration = Duration::from_secs(10);
 /// Boot requests that one node may escalate at once. A restart needs two.

@@ -13,10 +13,10 @@ use crate::interface::Refusal;
 /// A client's request that is undecided after this long is refused as `unavailable`.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 /// A request is escalated if it is undecided this long after it was forwarded in the current term.
-pub const ESCALATION_TIMEOUT: Duration = Duration::from_millis(500);
+pub const ESCALATION_TIMEOUT: Duration = Duration::from_millis(300);
 /// A request that a proposal holds is escalated this much later: it is rarely censored, and an
 /// escalation adds load just when certificates are late.
-const PROPOSED_ESCALATION_DELAY: Duration = Duration::from_millis(250);
+const PROPOSED_ESCALATION_DELAY: Duration = Duration::from_millis(200);
 /// A request that no proposal holds is forwarded again at this interval.
 const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(700);
 /// Requests that arrive within this interval share one message to the proposer.

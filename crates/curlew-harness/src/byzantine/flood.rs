@@ -48,6 +48,28 @@ impl Flood {
         }
     }
 
+    pub fn get_proposer(&self) -> Option<NodeIndex> {
+        Some(self.proposal.as_ref()?.signed.proposer)
+    }
+
+    /// Returns the targets and the valid messages of the next round, each with its counter's name.
+    pub fn start_round(
+        &mut self,
+        context: &mut Context,
+    ) -> Option<(NodeSet, Vec<(&'static str, Message)>)> {
+        self.round_count += 1;
+        let proposal = self.proposal.as_ref()?;
+        let (signed, honest) = (&proposal.signed, context.honest_nodes);
+        let mut targets = honest.iter().sample(&mut context.rng, RANDOM_TARGET_COUNT);
+        targets.extend(
+            (signed.aggregators & honest)
+                .iter()
+                .choose(&mut context.rng),
+        );
+        let targets = (NodeSet::from_iter(targets) | NodeSet::from_node(signed.proposer)) & honest;
+        Some((targets, self.build_valid_messages(context, proposal)))
+    }
+
     fn build_valid_messages(
         &self,
         context: &mut Context,
@@ -161,21 +183,14 @@ impl Attack for Flood {
     }
 
     fn handle_timer(&mut self, context: &mut Context) {
-        self.round_count += 1;
-        let Some(proposal) = &self.proposal else {
+        let Some((targets, mut messages)) = self.start_round(context) else {
             return;
         };
-        let (signed, honest, node) = (&proposal.signed, context.honest_nodes, context.config.node);
-        let mut targets = honest.iter().sample(&mut context.rng, RANDOM_TARGET_COUNT);
-        targets.extend(
-            (signed.aggregators & honest)
-                .iter()
-                .choose(&mut context.rng),
-        );
-        let targets = (NodeSet::from_iter(targets) | NodeSet::from_node(signed.proposer)) & honest;
-
-        let mut messages = self.build_valid_messages(context, proposal);
-        if (self.round_count + u64::from(node)).is_multiple_of(OVERSIZED_PERIOD) {
+        let node = context.config.node;
+        if (self.round_count + u64::from(node)).is_multiple_of(OVERSIZED_PERIOD)
+            && let Some(proposal) = &self.proposal
+        {
+            let signed = &proposal.signed;
             let batch = self.build_oversized_batch();
             if node.is_multiple_of(3) {
                 let header = Header {

@@ -13,6 +13,7 @@ pub mod process;
 mod silent;
 mod slow;
 mod stale_read;
+mod sustained_flood;
 mod withhold;
 
 use curlew_protocol::message::Message;
@@ -33,9 +34,11 @@ pub enum Behavior {
     BadSignature,
     StaleRead,
     Slow,
+    SustainedFlood,
 }
 
 impl Behavior {
+    /// One behavior of each kind: `SustainedFlood` is a variant of `Flood`.
     pub const ALL: [Self; 7] = [
         Self::Silent,
         Self::Equivocate,
@@ -55,6 +58,7 @@ impl Behavior {
             Self::BadSignature => Box::new(bad_signature::BadSignature),
             Self::StaleRead => Box::<stale_read::StaleRead>::default(),
             Self::Slow => Box::<slow::Slow>::default(),
+            Self::SustainedFlood => Box::<sustained_flood::SustainedFlood>::default(),
         }
     }
 }

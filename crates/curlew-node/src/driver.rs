@@ -142,6 +142,7 @@ impl Driver {
                 .jobs
                 .send(job)
                 .expect("job threads outlive their sender"),
+            Action::GrantWindow(peer) => self.shared.inbox.grant_window(peer),
             Action::Disconnect {
                 peer,
                 duration,

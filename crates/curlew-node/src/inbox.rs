@@ -17,6 +17,9 @@ use crate::mesh::{CLASS_COUNT, Class};
 /// is served before any backlogged peer.
 const BURST_CREDIT: Duration = Duration::from_millis(20);
 
+/// How long a grant of the full receive window lasts.
+const GRANT_DURATION: Duration = Duration::from_secs(5);
+
 /// Memory charged for a message in addition to its length.
 pub(crate) const MESSAGE_OVERHEAD_BYTES: usize = 128;
 
@@ -25,6 +28,7 @@ struct PeerQueue {
     messages: [VecDeque<Bytes>; CLASS_COUNT],
     queued_bytes: usize,
     virtual_time: Duration,
+    granted_until: Option<Instant>,
 }
 
 struct State {
@@ -183,6 +187,15 @@ impl Inbox {
 
     pub fn get_total_queued_bytes(&self) -> usize {
         self.state.lock().queued_bytes
+    }
+
+    pub fn grant_window(&self, peer: NodeIndex) {
+        self.state.lock().peers[usize::from(peer)].granted_until =
+            Some(Instant::now() + GRANT_DURATION);
+    }
+
+    pub fn has_window_grant(&self, peer: NodeIndex, now: Instant) -> bool {
+        self.state.lock().peers[usize::from(peer)].granted_until > Some(now)
     }
 
     pub fn get_proposer(&self) -> Option<NodeIndex> {

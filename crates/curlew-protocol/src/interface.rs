@@ -93,6 +93,8 @@ pub enum Action {
     RunJob(Job),
     /// The node has durably stopped voting in this epoch.
     AnswerSeal(Box<SealReply>),
+    /// This node expects large messages from the peer: give it the full receive window for a while.
+    GrantWindow(NodeIndex),
     /// Close the connection to `peer` and refuse it for `duration`.
     Disconnect {
         peer: NodeIndex,

@@ -165,6 +165,8 @@ impl Simulator {
                     let delay = self.draw_delay(MAX_JOB_DELAY);
                     self.schedule_task(index, delay, Task::RunJob(Box::new(job)));
                 }
+                // The simulated network has no flow control.
+                Action::GrantWindow(_) => {}
                 Action::Disconnect { peer, duration, .. } => self.ban_node(index, peer, duration),
             }
         }
@@ -294,6 +296,7 @@ fn get_count_name(action: &Action) -> Option<&'static str> {
         }) => "catch_up_adoptions",
         Action::Reply { result: Ok(_), .. } => "receipts",
         Action::Reply { result: Err(_), .. } => "refusals",
+        Action::GrantWindow(_) => "window grants",
         Action::Disconnect { .. } => "bans",
         _ => return None,
     })

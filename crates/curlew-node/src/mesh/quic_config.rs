@@ -22,9 +22,16 @@ pub(super) const ALPN_PROTOCOL: &str = "curlew-peer/1";
 /// Messages in flight to one peer. Stream credit is returned once per eighth of this.
 pub(super) const MAX_STREAM_COUNT: usize = 384;
 
-/// Flow-control window of a peer that is not throttled. It exceeds the largest send window by more
+/// Flow-control window of the proposer and of a peer with a grant. It exceeds the largest send window by more
 /// than the eighth that QUIC leaves unannounced.
 pub(super) const RECEIVE_WINDOW_BYTES: u32 = 3 << 20;
+
+/// The flow-control windows of all peers without a grant together, which limits a flood's rate.
+const TOTAL_DEFAULT_WINDOW_BYTES: u32 = 16 << 20;
+
+pub(super) fn get_default_window_bytes(node_count: usize) -> u32 {
+    RECEIVE_WINDOW_BYTES.min(TOTAL_DEFAULT_WINDOW_BYTES / node_count as u32)
+}
 
 /// Exceeds the largest send window, so that a ping is never blocked.
 const CONGESTION_WINDOW_BYTES: u64 = 3 << 20;
@@ -79,7 +86,7 @@ pub(super) struct QuicConfig {
     transport: Arc<TransportConfig>,
 }
 
-fn build_transport_config() -> TransportConfig {
+fn build_transport_config(node_count: usize) -> TransportConfig {
     let mut ack_frequency = AckFrequencyConfig::default();
     // A gap is reported at once, so that sparse acknowledgments do not delay retransmission.
     ack_frequency
@@ -90,7 +97,7 @@ fn build_transport_config() -> TransportConfig {
         .max_concurrent_bidi_streams(0_u32.into())
         .max_concurrent_uni_streams((MAX_STREAM_COUNT as u32).into())
         .datagram_receive_buffer_size(None)
-        .receive_window(RECEIVE_WINDOW_BYTES.into())
+        .receive_window(get_default_window_bytes(node_count).into())
         .stream_receive_window(RECEIVE_WINDOW_BYTES.into())
         // Messages of one class complete in order instead of all at the end.
         .send_fairness(false)
@@ -106,9 +113,9 @@ fn build_transport_config() -> TransportConfig {
 impl QuicConfig {
     pub fn new(cluster: Arc<Cluster>, keys: &NodeKeys) -> Result<Self, Error> {
         Ok(Self {
-            cluster,
             credential: Credential::from_node_keys(keys)?,
-            transport: Arc::new(build_transport_config()),
+            transport: Arc::new(build_transport_config(cluster.get_node_count())),
+            cluster,
         })
     }
 

@@ -1,6 +1,6 @@
 //! Receive memory policy.
 //!
-//! Every peer has a flow-control window large enough for full speed, and the windows are
+//! A peer whose role needs it has a flow-control window large enough for full speed. The windows are
 //! overcommitted: what is bounded is the memory that incomplete and unprocessed messages really
 //! hold. Above the bound, the peer that has recently held the most memory for the longest time
 //! loses its backlog and is throttled to a small window.
@@ -62,12 +62,19 @@ impl ReceiveBudget {
     /// Returns the flow-control window for a peer with `queued_bytes` of unprocessed messages.
     ///
     /// Each reopening grants a whole window of credit, so it waits until the queue is empty.
-    pub fn update_window(&mut self, queued_bytes: usize, is_proposer: bool, now: Instant) -> u32 {
-        let is_throttled = !is_proposer && self.throttled_until.is_some_and(|time| now < time);
-        let window_bytes = if is_throttled {
+    pub fn update_window(
+        &mut self,
+        queued_bytes: usize,
+        open_window_bytes: u32,
+        is_proposer: bool,
+        now: Instant,
+    ) -> u32 {
+        let window_bytes = if is_proposer {
+            RECEIVE_WINDOW_BYTES
+        } else if self.throttled_until.is_some_and(|time| now < time) {
             THROTTLED_WINDOW_BYTES
         } else {
-            RECEIVE_WINDOW_BYTES
+            open_window_bytes
         };
         self.is_window_closed =
             queued_bytes >= window_bytes as usize || self.is_window_closed && queued_bytes > 0;
@@ -127,8 +134,9 @@ mod tests {
     #[test]
     fn reopen_window_only_when_queue_is_empty() {
         let mut budget = ReceiveBudget::default();
-        let windows = [1, RECEIVE_WINDOW_BYTES as usize, 1, 0]
-            .map(|queued_bytes| budget.update_window(queued_bytes, false, Instant::now()));
+        let windows = [1, RECEIVE_WINDOW_BYTES as usize, 1, 0].map(|queued_bytes| {
+            budget.update_window(queued_bytes, RECEIVE_WINDOW_BYTES, false, Instant::now())
+        });
         assert_eq!(windows, [RECEIVE_WINDOW_BYTES, 0, 0, RECEIVE_WINDOW_BYTES]);
     }
 
@@ -139,24 +147,29 @@ mod tests {
         let mut budget = ReceiveBudget::default();
         budget.throttle_peer(start);
         assert_eq!(
-            budget.update_window(100_000, false, get_time(1) - Duration::from_millis(1)),
+            budget.update_window(
+                100_000,
+                RECEIVE_WINDOW_BYTES,
+                false,
+                get_time(1) - Duration::from_millis(1)
+            ),
             0
         );
         assert_eq!(
-            budget.update_window(0, false, get_time(1)),
+            budget.update_window(0, RECEIVE_WINDOW_BYTES, false, get_time(1)),
             RECEIVE_WINDOW_BYTES
         );
         budget.throttle_peer(get_time(1));
         assert_eq!(
-            budget.update_window(0, false, get_time(2)),
+            budget.update_window(0, RECEIVE_WINDOW_BYTES, false, get_time(2)),
             THROTTLED_WINDOW_BYTES
         );
         assert_eq!(
-            budget.update_window(0, true, get_time(2)),
+            budget.update_window(0, RECEIVE_WINDOW_BYTES, true, get_time(2)),
             RECEIVE_WINDOW_BYTES
         );
         assert_eq!(
-            budget.update_window(0, false, get_time(3)),
+            budget.update_window(0, RECEIVE_WINDOW_BYTES, false, get_time(3)),
             RECEIVE_WINDOW_BYTES
         );
     }

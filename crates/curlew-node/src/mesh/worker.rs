@@ -18,7 +18,7 @@ use super::link::{Link, LinkError};
 use super::outbox::CONGESTED_BACKLOG_BYTES;
 use super::peer::Peer;
 use super::probe::Probe;
-use super::quic_config::QuicConfig;
+use super::quic_config::{QuicConfig, RECEIVE_WINDOW_BYTES, get_default_window_bytes};
 use super::receive_budget::{RESERVED_BYTES, SHARED_BYTES, select_eviction};
 use super::socket::{ReceiveBatch, Socket};
 use super::{Class, Command, MeshConfig};
@@ -353,6 +353,11 @@ impl Worker {
 
     fn poll_link(&mut self, index: NodeIndex, now: Instant) -> Result<(), LinkError> {
         self.report_link_state(index);
+        let open_window_bytes = if self.inbox.has_window_grant(index, now) {
+            RECEIVE_WINDOW_BYTES
+        } else {
+            get_default_window_bytes(self.peers.len())
+        };
         let Peer {
             link: Some(link),
             budget,
@@ -369,8 +374,12 @@ impl Worker {
         })?;
         self.buffered_bytes[usize::from(index)] = link.reassembly.get_buffered_bytes();
         let is_proposer = self.inbox.get_proposer() == Some(index);
-        let window_bytes =
-            budget.update_window(self.inbox.get_queued_bytes(index), is_proposer, now);
+        let window_bytes = budget.update_window(
+            self.inbox.get_queued_bytes(index),
+            open_window_bytes,
+            is_proposer,
+            now,
+        );
         link.quic.connection.set_receive_window(window_bytes.into());
         let timer = self.endpoint.flush_connection(&mut link.quic, now);
         self.deadlines[usize::from(index)] = if budget.is_window_closed() {

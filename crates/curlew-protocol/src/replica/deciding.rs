@@ -295,6 +295,7 @@ impl Replica {
                 } => {
                     if matches!(message, catch_up::Message::Request(_)) {
                         self.peer_quotas.credit_messages(NodeSet::from_node(to), 2);
+                        self.outbox.push_action(Action::GrantWindow(to));
                     }
                     let bytes = Message::CatchUp(Box::new(message)).encode();
                     if !self.get_region_peers().contains(to) {

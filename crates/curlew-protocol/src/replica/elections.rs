@@ -8,6 +8,7 @@ use super::Replica;
 use super::misbehavior::{Misbehavior, check_author};
 use crate::durable::LogRecord;
 use crate::escalation::OVERDUE_TIMEOUT;
+use crate::interface::Action;
 use crate::message::Message;
 use crate::outbox::Effect;
 use crate::proposer::Proposer;
@@ -117,6 +118,7 @@ impl Replica {
         self.placement
             .note_term_entry(term, self.terms.get_proposer().filter(|_| has_failed), now);
 
+        self.outbox.push_action(Action::GrantWindow(proposer));
         // Proposals and heartbeats carry the certificate to all other nodes.
         let to = (self.get_region_peers() | NodeSet::from_node(proposer)) & self.get_other_nodes();
         self.outbox

@@ -10,7 +10,7 @@ use curlew_types::{
 use super::Replica;
 use super::misbehavior::{Misbehavior, check_author};
 use super::peers::Source;
-use crate::interface::Role;
+use crate::interface::{Action, Role};
 use crate::message::{Message, count_request_bytes, is_direct_height};
 use crate::peer_quotas::BOOT_REQUEST_COST_BYTES;
 use crate::proposer::aggregators::Assignment;
@@ -65,6 +65,7 @@ impl Replica {
             return Ok(());
         };
         let (mut redundant_bytes, mut boot_authors) = (0, NodeSet::default());
+        let mut queued_count = 0;
         for request in requests {
             if self.stream.is_proposed(&request) {
                 let byte_count = request.get_bytes().len();
@@ -91,9 +92,13 @@ impl Replica {
                     Class::Urgent => Duration::ZERO,
                 };
                 proposer.pacing.note_request(self.now.monotonic + slack);
-                self.peer_quotas
-                    .credit_messages(NodeSet::from_node(source.peer), 1);
+                queued_count += 1;
             }
+        }
+        if queued_count > 0 {
+            self.peer_quotas
+                .credit_messages(NodeSet::from_node(source.peer), queued_count);
+            self.outbox.push_action(Action::GrantWindow(source.peer));
         }
         self.charge_redundant_bytes(source, redundant_bytes);
         Ok(())

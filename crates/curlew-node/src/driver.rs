@@ -75,7 +75,9 @@ impl Driver {
                 yield_until = now + duration + duration.min(MAX_TIMER_YIELD);
             }
             // If the timer was due, this does not block.
-            let deadline = timer_at.map_or(next_status_at, |time| time.min(next_status_at));
+            let deadline = timer_at
+                .into_iter()
+                .fold(now + STATUS_INTERVAL, Instant::min);
             let Ok(event) = self.shared.inbox.pop_event(deadline) else {
                 return;
             };

@@ -12,9 +12,6 @@ use super::outbox::{Outbox, reset_stream};
 use super::probe::SessionId;
 use super::reassembly::{Reassembly, Violation};
 
-/// An idle link is pinged after this long. The protocol's heartbeats normally come first.
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(2500);
-
 /// Once an acknowledgment is this much later than the round trip, every tick sends a ping. That
 /// overrides QUIC's exponential retransmission backoff.
 const PING_DELAY: Duration = Duration::from_millis(200);
@@ -157,8 +154,13 @@ impl Link {
     }
 
     /// Expires messages, pings an unresponsive peer, or takes the link down. Returns whether it
-    /// did any of these.
-    pub fn check_liveness(&mut self, now: Instant, dropped_messages: &Counter) -> bool {
+    /// did any of these. An idle link is pinged after `keep_alive_interval`.
+    pub fn check_liveness(
+        &mut self,
+        keep_alive_interval: Duration,
+        now: Instant,
+        dropped_messages: &Counter,
+    ) -> bool {
         let connection = &mut self.quic.connection;
         let expired_count = self.outbox.expire_messages(connection, now);
         dropped_messages.inc_by(expired_count);
@@ -180,7 +182,7 @@ impl Link {
                 dropped_messages.inc_by(self.outbox.discard_messages(connection));
             }
             Some(time) if now - time >= round_trip + PING_DELAY => self.send_ping(now),
-            None if now - self.confirmed_at >= KEEP_ALIVE_INTERVAL => self.send_ping(now),
+            None if now - self.confirmed_at >= keep_alive_interval => self.send_ping(now),
             _ => return expired_count > 0,
         }
         true

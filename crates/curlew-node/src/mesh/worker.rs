@@ -29,6 +29,10 @@ use crate::metrics::Metrics;
 /// Interval of liveness checks and probes.
 const TICK_INTERVAL: Duration = Duration::from_millis(125);
 
+/// An idle link is pinged after this long per node, so the protocol's heartbeats normally come first.
+const KEEP_ALIVE_INTERVAL_PER_NODE: Duration = Duration::from_millis(50);
+const MIN_KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(2500);
+
 /// A tick waits for up to this many receive batches. After this node was paused, the
 /// acknowledgments that keep its links up are still in the socket.
 const MAX_TICK_DEFERRAL_COUNT: usize = 256;
@@ -72,6 +76,8 @@ pub(super) struct Worker {
     buffered_bytes: Vec<usize>,
     /// Peers whose link has unprocessed input or unsent output.
     dirty_peers: NodeSet,
+    /// Links fail together, so after one failure all have the minimum keep-alive interval until then.
+    fast_keep_alive_until: Instant,
     commands: Receiver<Command>,
     inbox: Arc<Inbox>,
     metrics: Arc<Metrics>,
@@ -112,6 +118,7 @@ impl Worker {
             deadlines: vec![None; nodes.len()],
             buffered_bytes: vec![0; nodes.len()],
             dirty_peers: NodeSet::default(),
+            fast_keep_alive_until: now,
             commands,
             inbox,
             metrics,
@@ -395,6 +402,13 @@ impl Worker {
 
     fn handle_tick(&mut self, now: Instant) {
         self.handshakes.expire_rate_limits(now);
+        let steady_interval =
+            MIN_KEEP_ALIVE_INTERVAL.max(KEEP_ALIVE_INTERVAL_PER_NODE * self.peers.len() as u32);
+        let keep_alive_interval = if now < self.fast_keep_alive_until {
+            MIN_KEEP_ALIVE_INTERVAL
+        } else {
+            steady_interval
+        };
         let mut total_usage_bytes = 0;
         for index in self.other_nodes.iter() {
             let usage_bytes = self.get_usage_bytes(index);
@@ -402,8 +416,15 @@ impl Worker {
             let peer = &mut self.peers[usize::from(index)];
             peer.budget.sample_usage(usage_bytes);
             if let Some(link) = &mut peer.link
-                && link.check_liveness(now, &self.metrics.sent.dropped_messages)
+                && link.check_liveness(
+                    keep_alive_interval,
+                    now,
+                    &self.metrics.sent.dropped_messages,
+                )
             {
+                if !link.is_up() {
+                    self.fast_keep_alive_until = now + steady_interval;
+                }
                 self.dirty_peers.insert(index);
             }
             if let Some(probe) = peer.poll_probe(now) {

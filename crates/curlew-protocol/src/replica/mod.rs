@@ -42,7 +42,9 @@ use crate::stream::Stream;
 use crate::terms::Terms;
 
 /// Resolution of all timers that are not on the commit path.
-const POLL_INTERVAL: Duration = Duration::from_millis(25);
+const POLL_INTERVAL: Duration = Duration::from_millis(40);
+/// They are polled up to this much earlier if that saves a wake-up.
+const POLL_SLACK: Duration = Duration::from_millis(25);
 
 pub struct Replica {
     config: ReplicaConfig,
@@ -180,16 +182,18 @@ impl Replica {
 
     fn handle_timer(&mut self) {
         let now = self.now.monotonic;
+        let is_poll_due = now + POLL_SLACK >= self.next_poll_at;
         // First, so that the role changes only for adoptions that earlier events gave to the log.
-        if now >= self.next_poll_at {
+        if is_poll_due {
             self.poll_startup();
         }
         self.check_next_share();
         self.aggregation.poll(now);
         self.handle_aggregation_outputs();
         self.advance_stream();
-        if now >= self.next_poll_at {
-            self.terms.note_timer_lateness(now - self.next_poll_at);
+        if is_poll_due {
+            self.terms
+                .note_timer_lateness(now.saturating_sub(self.next_poll_at));
             self.next_poll_at = now + POLL_INTERVAL;
             self.poll_certificates();
 

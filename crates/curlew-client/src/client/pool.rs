@@ -71,6 +71,11 @@ impl ConnectionPool {
         }
     }
 
+    /// Starts the handshake with `node` unless it is connected.
+    pub fn open_connection(&self, node: NodeIndex) {
+        self.get_connection(node);
+    }
+
     fn get_connection(&self, node: NodeIndex) -> Arc<Connection> {
         let mut slot = self.connections[usize::from(node)].lock();
         slot.take_if(|connection| {

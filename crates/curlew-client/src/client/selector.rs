@@ -58,7 +58,7 @@ pub struct NodeSelector {
     nodes: NodeSet,
     local_nodes: NodeSet,
     health: Vec<NodeHealth>,
-    /// All nodes, in order of preference as ingress.
+    /// All nodes in order of preference, which is random at first.
     ingress_order: Vec<NodeIndex>,
     remote_probed_at: Instant,
     compared_at: Instant,
@@ -178,11 +178,11 @@ impl NodeSelector {
         Selection { primary, probe }
     }
 
-    /// Returns up to `count` random nodes outside `excluded`, failing ones last. If `count` is above
+    /// Returns the next `count` nodes outside `excluded`, failing ones last. If `count` is above
     /// 1, one of them is from the client's region, which is all that an isolated client can reach.
     pub fn select_alternatives(&self, count: usize, excluded: NodeSet) -> Vec<NodeIndex> {
-        let mut nodes: Vec<_> = (self.nodes - excluded).iter().collect();
-        nodes.shuffle(&mut rand::rng());
+        let mut nodes = self.ingress_order.clone();
+        nodes.retain(|&node| !excluded.contains(node));
         nodes.sort_by_key(|&node| self.health[usize::from(node)].is_failing);
         if count > 1
             && let Some(index) = nodes

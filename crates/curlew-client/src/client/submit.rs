@@ -149,9 +149,20 @@ impl Client {
         std::iter::once(primary)
             .chain(probe)
             .for_each(|node| submission.send_request(node, false));
+        if probe.is_some() {
+            self.connect_alternatives(primary);
+        }
         let commit = submission.wait_for_receipt().await?;
         self.record_commit(&commit).await?;
         Ok(commit)
+    }
+
+    /// Spares a failover the handshakes, which take longer than a commit.
+    fn connect_alternatives(&self, primary: NodeIndex) {
+        let selector = self.0.submits.selector.lock();
+        for node in selector.select_alternatives(FAILOVER_NODE_COUNT, NodeSet::from_node(primary)) {
+            self.0.pool.open_connection(node);
+        }
     }
 
     async fn fetch_receipt(

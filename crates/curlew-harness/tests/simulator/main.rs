@@ -1,5 +1,6 @@
 //! Tests in simulated time. The simulator checks safety after every event of each of them.
 
+mod aggregators;
 mod attacks;
 mod failures;
 mod forwarding;

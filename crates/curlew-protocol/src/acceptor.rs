@@ -125,6 +125,7 @@ impl Acceptor {
         );
         let change = match &adoption.change {
             Change::Delta(delta) => LoggedChange::Delta(delta.clone()),
+            Change::Compressed(change) => LoggedChange::Compressed(change.get_parts()),
             Change::Requests(joined) => {
                 let (mut pending_ids, mut requests) = (Vec::new(), Vec::new());
                 for request in joined {

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use curlew_table::{Delta, Table};
 use curlew_types::{
-    Cluster, Evidence, Hash, Height, Request, RequestId, TermCertificate, View, WireCertificate,
-    WireRequest, WireTermCertificate, verify_certificate, verify_requests, verify_term_certificate,
+    Cluster, CompressedChange, Evidence, Hash, Height, Request, RequestId, TermCertificate, View,
+    WireCertificate, WireRequest, WireTermCertificate, verify_certificate, verify_requests,
+    verify_term_certificate,
 };
 use indexmap::IndexMap;
 
@@ -56,6 +57,8 @@ pub enum LoggedChange {
         requests: Vec<WireRequest>,
     },
     Delta(#[borsh(serialize_with = "write_delta", deserialize_with = "read_delta")] Arc<Delta>),
+    /// The encoded deltas of a [`CompressedChange`].
+    Compressed(Arc<Vec<Vec<u8>>>),
 }
 
 /// What happens to the decided table at the start of an epoch.
@@ -222,6 +225,8 @@ pub enum RecoveryError {
         request_id: RequestId,
     },
     #[error(transparent)]
+    Decoding(#[from] curlew_table::Error),
+    #[error(transparent)]
     Verification(#[from] curlew_types::Error),
 }
 
@@ -332,7 +337,13 @@ impl Recovery {
                     self.join_requests();
                 }
             }
-            LoggedChange::Delta(delta) => self.table = self.table.join_records(delta.iter()),
+            LoggedChange::Delta(delta) => self.table = self.table.join_delta(&delta),
+            LoggedChange::Compressed(parts) => {
+                for bytes in parts.iter() {
+                    let part = Delta::decode(bytes, CompressedChange::PART_RECORD_COUNT)?;
+                    self.table = self.table.join_delta(&part);
+                }
+            }
         }
         Ok(())
     }

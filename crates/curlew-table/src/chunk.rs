@@ -1,14 +1,16 @@
 //! Verified transfer of key ranges (`docs/protocol.md` section 8).
 //!
 //! A *segment* is a largest subtree of at most [`MAX_SEGMENT_RECORD_COUNT`] records. The reader
-//! sends fingerprints of its segments. The server names those that it has too, and sends the records
-//! of its other segments with a proof of both ends of the range. The reader rebuilds every subtree
+//! sends fingerprints of its segments, which suit adjacent differences, and checksums of its
+//! buckets, which suit scattered ones. The server names those that match, and sends the records that
+//! are in none of them, with a proof of both ends of the range. The reader rebuilds every subtree
 //! that the proof prunes inside the range, so no record can be added, changed or omitted.
 
 use std::{collections::HashMap, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::buckets::{Buckets, Checksum, get_bucket_count};
 use crate::encoding::{EncodedRecord, EncodedRecords, check_limit, merge_records};
 use crate::join::join_sorted;
 use crate::key::Key;
@@ -19,31 +21,63 @@ use crate::{Delta, Error, Hash, KeyRange, Proof, Result, Table, VerifiedProof};
 pub const MAX_CHUNK_RECORD_COUNT: usize = 8192;
 /// Bounds the encoded size of a chunk: incompressible records of the largest size, and a proof.
 pub const MAX_CHUNK_BYTES: usize = 2 << 20;
-const MAX_SEGMENT_RECORD_COUNT: usize = 64;
+const MAX_SEGMENT_RECORD_COUNT: usize = 512;
 /// The largest number of fingerprints in a query.
 const MAX_FINGERPRINT_COUNT: usize = 2048;
+/// The largest number of records in the segments of a query.
+const MAX_QUERY_RECORD_COUNT: usize = 5 * MAX_CHUNK_RECORD_COUNT;
+const MAX_CHECKSUM_COUNT: usize = get_bucket_count(MAX_QUERY_RECORD_COUNT);
+const MAX_BITMAP_BYTES: usize = (MAX_FINGERPRINT_COUNT + MAX_CHECKSUM_COUNT).div_ceil(8);
+/// A server with more records in the queried range compares no checksums: nearly all would differ.
+const MAX_COMPARED_RECORD_COUNT: usize = MAX_QUERY_RECORD_COUNT + 4 * MAX_SEGMENT_RECORD_COUNT;
 
 /// A differing segment matches one of a query's fingerprints with probability 2^-37. The chunk then
-/// fails verification, and a query with another salt succeeds.
+/// fails verification, as after a collision of checksums, and a query with another salt succeeds.
 type Fingerprint = [u8; 6];
 
 /// A request for the leading part of a key range.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ChunkQuery {
-    /// The part of the requested range that `fingerprints` describe.
+    /// The part of the requested range that `fingerprints` and `checksums` describe.
     leading_range: KeyRange,
     end: Key,
     salt: u64,
     #[borsh(deserialize_with = "read_bounded_list::<_, _, MAX_FINGERPRINT_COUNT>")]
     fingerprints: Vec<Fingerprint>,
+    #[borsh(deserialize_with = "read_bounded_list::<_, _, MAX_CHECKSUM_COUNT>")]
+    checksums: Vec<Checksum>,
+}
+
+impl ChunkQuery {
+    fn get_bit_count(&self) -> usize {
+        self.fingerprints.len() + self.checksums.len()
+    }
+
+    fn get_buckets(&self) -> Buckets {
+        Buckets::new(self.salt, self.checksums.len())
+    }
+
+    fn is_in_matched_bucket(&self, record: EncodedRecord, match_bitmap: &[u8]) -> bool {
+        self.get_buckets()
+            .iter_indexes(record)
+            .any(|index| is_bit_set(match_bitmap, self.fingerprints.len() + index))
+    }
+}
+
+fn is_bit_set(bitmap: &[u8], index: usize) -> bool {
+    bitmap[index / 8] >> (index % 8) & 1 == 1
+}
+
+fn set_bit(bitmap: &mut [u8], index: usize) {
+    bitmap[index / 8] |= 1 << (index % 8);
 }
 
 /// An unverified reply to a [`ChunkQuery`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Chunk {
     end: Key,
-    /// One bit per fingerprint of the query, set if the server has that segment.
-    #[borsh(deserialize_with = "read_bounded_list::<_, _, { MAX_FINGERPRINT_COUNT / 8 }>")]
+    /// One bit per fingerprint of the query, then one per checksum, set if the server's is equal.
+    #[borsh(deserialize_with = "read_bounded_list::<_, _, MAX_BITMAP_BYTES>")]
     match_bitmap: Vec<u8>,
     #[borsh(deserialize_with = "read_bounded_list::<_, _, MAX_CHUNK_BYTES>")]
     encoded_delta: Vec<u8>,
@@ -83,34 +117,60 @@ impl Table {
     /// Describes this table's records at the start of `range`. Use a new random `salt` for every
     /// query: an operator who predicts it can craft routes that make honest chunks fail.
     pub fn build_chunk_query(&self, range: KeyRange, salt: u64) -> ChunkQuery {
-        let mut segments = self.iter_segments(range);
-        let fingerprints = segments
-            .by_ref()
-            .take(MAX_FINGERPRINT_COUNT)
-            .map(|segment| compute_fingerprint(segment, salt))
-            .collect();
+        let mut segments = self.iter_segments(range).peekable();
+        let (mut fingerprints, mut record_count) = (Vec::new(), 0);
+        while fingerprints.len() < MAX_FINGERPRINT_COUNT
+            && let Some(segment) = segments.next_if(|segment| {
+                record_count + segment.get_record_count() <= MAX_QUERY_RECORD_COUNT
+            })
+        {
+            fingerprints.push(compute_fingerprint(segment, salt));
+            record_count += segment.get_record_count();
+        }
         let end = segments.next().map_or(range.end, Node::get_lower_bound);
+        let leading_range = KeyRange { end, ..range };
+        let buckets = Buckets::new(salt, get_bucket_count(record_count));
         ChunkQuery {
-            leading_range: KeyRange {
-                start: range.start,
-                end,
-            },
+            leading_range,
             end: range.end,
             salt,
             fingerprints,
+            checksums: buckets.compute_checksums(self.get_root_node().iter_records(leading_range)),
         }
+    }
+
+    /// Returns a match bitmap in which only the bits of checksums are set.
+    fn match_checksums(&self, query: &ChunkQuery) -> Vec<u8> {
+        let mut match_bitmap = vec![0; query.get_bit_count().div_ceil(8)];
+        let mut record_count = 0;
+        let is_comparable = self.iter_segments(query.leading_range).all(|segment| {
+            record_count += segment.get_record_count();
+            record_count <= MAX_COMPARED_RECORD_COUNT
+        });
+        if is_comparable {
+            let records = self.get_root_node().iter_records(query.leading_range);
+            let checksums = query.get_buckets().compute_checksums(records);
+            (0..checksums.len())
+                .filter(|&index| checksums[index] == query.checksums[index])
+                .for_each(|index| set_bit(&mut match_bitmap, query.fingerprints.len() + index));
+        }
+        match_bitmap
     }
 
     pub fn build_chunk(&self, query: &ChunkQuery) -> Chunk {
         let indexes: HashMap<_, _> = query.fingerprints.iter().zip(0usize..).collect();
-        let mut match_bitmap = vec![0; query.fingerprints.len().div_ceil(8)];
+        let mut match_bitmap = self.match_checksums(query);
         let KeyRange { start, mut end } = query.leading_range;
         let mut records = Vec::new();
         for segment in self.iter_segments(query.leading_range) {
-            if let Some(index) = indexes.get(&compute_fingerprint(segment, query.salt)) {
-                match_bitmap[index / 8] |= 1 << (index % 8);
+            if let Some(&index) = indexes.get(&compute_fingerprint(segment, query.salt)) {
+                set_bit(&mut match_bitmap, index);
             } else if records.len() + segment.get_record_count() <= MAX_CHUNK_RECORD_COUNT {
-                records.extend(segment.iter_records(query.leading_range));
+                records.extend(
+                    segment
+                        .iter_records(query.leading_range)
+                        .filter(|&record| !query.is_in_matched_bucket(record, &match_bitmap)),
+                );
             } else {
                 end = segment.get_lower_bound();
                 break;
@@ -143,20 +203,17 @@ impl Table {
                 chunk.end
             ));
         };
-        let (bitmap_size, expected_size) = (
-            chunk.match_bitmap.len(),
-            query.fingerprints.len().div_ceil(8),
-        );
+        let bit_count = query.get_bit_count();
+        let (bitmap_size, expected_size) = (chunk.match_bitmap.len(), bit_count.div_ceil(8));
         if bitmap_size != expected_size {
             return reject_chunk(format!(
                 "match_bitmap has {bitmap_size} bytes, expected {expected_size}"
             ));
         }
-        let is_matched = |index: usize| chunk.match_bitmap[index / 8] >> (index % 8) & 1 == 1;
-        let fingerprint_count = query.fingerprints.len();
-        if let Some(index) = (fingerprint_count..bitmap_size * 8).find(|index| is_matched(*index)) {
+        let is_matched = |index: usize| is_bit_set(&chunk.match_bitmap, index);
+        if let Some(index) = (bit_count..bitmap_size * 8).find(|index| is_matched(*index)) {
             return reject_chunk(format!(
-                "match_bitmap sets bit {index}, expected below fingerprint_count {fingerprint_count}"
+                "match_bitmap sets bit {index}, expected below bit_count {bit_count}"
             ));
         }
         let proof = chunk.boundary_proof.verify(root)?;
@@ -171,8 +228,11 @@ impl Table {
         let matched_records = self
             .iter_segments(range)
             .zip(0..query.fingerprints.len())
-            .filter(|(_, index)| is_matched(*index))
-            .flat_map(|(segment, _)| segment.iter_records(range));
+            .flat_map(|(segment, index)| {
+                segment.iter_records(range).filter(move |&record| {
+                    is_matched(index) || query.is_in_matched_bucket(record, &chunk.match_bitmap)
+                })
+            });
         let records: Vec<_> = merge_records(matched_records, delta.iter_encoded()).collect();
         check_range(&proof, range, &records)?;
         Ok(VerifiedChunk {

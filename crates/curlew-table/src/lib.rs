@@ -3,6 +3,7 @@
 //! `docs/table-format.md` specifies the hashed bytes and the proof format.
 
 mod block;
+mod buckets;
 mod chunk;
 mod compression;
 mod delta;

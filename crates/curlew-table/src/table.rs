@@ -173,6 +173,17 @@ impl Table {
         ))
     }
 
+    /// Returns [`Self::diff`] in parts of at most `max_record_count` records, each built on demand.
+    pub fn iter_diff_parts<'a>(
+        &'a self,
+        older: &'a Table,
+        max_record_count: usize,
+    ) -> impl Iterator<Item = Delta> {
+        let mut records = iter_undominated(self.get_root_node(), older.get_root_node());
+        std::iter::repeat_with(move || Delta::from_sorted(records.by_ref().take(max_record_count)))
+            .take_while(|part| !part.is_empty())
+    }
+
     /// Returns the prefixes whose entry differs from `other`'s, or exists in only one table.
     pub fn list_changed_prefixes(&self, other: &Table) -> Vec<Prefix> {
         let changes = self.diff(other).merge(&other.diff(self));

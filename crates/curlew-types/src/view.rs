@@ -40,9 +40,53 @@ impl View {
 pub enum Change {
     Requests(Vec<Request>),
     Delta(Arc<Delta>),
+    Compressed(Arc<CompressedChange>),
+}
+
+/// A change too large to keep decoded: that would take nearly as much memory as a table.
+#[derive(Debug, Default)]
+pub struct CompressedChange {
+    /// Encoded deltas.
+    parts: Arc<Vec<Vec<u8>>>,
+    record_count: usize,
+    decoded_bytes: usize,
+}
+
+impl CompressedChange {
+    /// The largest number of records in one part.
+    pub const PART_RECORD_COUNT: usize = 1 << 16;
+
+    pub fn get_parts(&self) -> Arc<Vec<Vec<u8>>> {
+        self.parts.clone()
+    }
+
+    fn iter_records(&self) -> impl Iterator<Item = Record> {
+        self.parts.iter().flat_map(|bytes| {
+            let part = Delta::decode(bytes, Self::PART_RECORD_COUNT);
+            Vec::from_iter(part.expect("this process encoded the part").iter())
+        })
+    }
 }
 
 impl Change {
+    /// Returns the records of `newer` that `older` does not dominate.
+    pub fn from_difference(newer: &Table, older: &Table) -> Self {
+        let mut parts = newer
+            .iter_diff_parts(older, CompressedChange::PART_RECORD_COUNT)
+            .peekable();
+        let first = parts.next().unwrap_or_default();
+        if parts.peek().is_none() {
+            return Self::Delta(first.into());
+        }
+        let mut change = CompressedChange::default();
+        for part in std::iter::once(first).chain(parts) {
+            change.record_count += part.len();
+            change.decoded_bytes += part.get_memory_bytes();
+            Arc::make_mut(&mut change.parts).push(part.encode());
+        }
+        Self::Compressed(change.into())
+    }
+
     /// In no particular order, possibly with several records for one key.
     pub fn iter_records(&self) -> Box<dyn Iterator<Item = Record> + Send + '_> {
         match self {
@@ -50,6 +94,7 @@ impl Change {
                 Box::new(requests.iter().flat_map(|request| request.iter_records()))
             }
             Self::Delta(delta) => Box::new(delta.iter()),
+            Self::Compressed(change) => Box::new(change.iter_records()),
         }
     }
 
@@ -60,10 +105,11 @@ impl Change {
                 .map(|request| request.get_update_count())
                 .sum(),
             Self::Delta(delta) => delta.len(),
+            Self::Compressed(change) => change.record_count,
         }
     }
 
-    /// An estimate of the heap bytes that this change keeps alive.
+    /// An estimate of the heap bytes that this change keeps alive, or needs once it is decoded.
     pub fn get_memory_bytes(&self) -> usize {
         match self {
             Self::Requests(requests) => requests
@@ -71,6 +117,7 @@ impl Change {
                 .map(|request| request.get_memory_bytes())
                 .sum(),
             Self::Delta(delta) => delta.get_memory_bytes(),
+            Self::Compressed(change) => change.decoded_bytes,
         }
     }
 }

@@ -215,14 +215,6 @@ pub fn check_chunk(input: &[u8]) -> Result<()> {
         let expected = table
             .verify_chunk(query, &TABLE.build_chunk(query), &TABLE.get_root())
             .unwrap();
-        // The leading fields are `end` and `match_bitmap`. A chunk cannot match more than the honest one.
-        let count_matches = |chunk: &Chunk| {
-            let bytes = encode_borsh(chunk);
-            let mut fields = &bytes[encode_borsh(&KeyRange::FULL).len() / 2..];
-            let bitmap: Vec<u8> = borsh::BorshDeserialize::deserialize(&mut fields).unwrap();
-            bitmap.into_iter().map(u8::count_ones).sum::<u32>()
-        };
-        assert!(count_matches(&chunk) <= count_matches(&TABLE.build_chunk(query)));
         assert_eq!(actual.remainder, expected.remainder);
         assert_eq!(
             table.join_delta(&actual.delta).get_root(),

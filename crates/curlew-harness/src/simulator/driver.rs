@@ -291,7 +291,7 @@ fn get_count_name(action: &Action) -> Option<&'static str> {
         Action::Persist(LogRecord::Evidence(_)) => "evidence_records",
         Action::Persist(LogRecord::Lost(true)) => "old_disks_detected",
         Action::Persist(LogRecord::Adoption {
-            change: LoggedChange::Delta(_),
+            change: LoggedChange::Delta(_) | LoggedChange::Compressed(_),
             ..
         }) => "catch_up_adoptions",
         Action::Reply { result: Ok(_), .. } => "receipts",

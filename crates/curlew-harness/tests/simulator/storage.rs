@@ -11,9 +11,9 @@ use curlew_node::storage::{
     StorageEvent, StorageOptions, StorageThread,
 };
 use curlew_protocol::{Decided, DurableState, LogRecord, LoggedChange};
-use curlew_table::Table;
+use curlew_table::{Entry, Record, Table};
 use curlew_types::frame::FileFormat;
-use curlew_types::{Height, View};
+use curlew_types::{Change, Height, View};
 
 const FILE_NAMES: [&str; 3] = [LOG_FILE_NAMES[0], LOG_FILE_NAMES[1], SNAPSHOT_FILE_NAME];
 
@@ -331,5 +331,50 @@ fn report_nothing_after_storage_thread_fails() -> Result<()> {
     thread.persist(adoption);
     drop(thread);
     assert!(events.recv().is_err());
+    Ok(())
+}
+
+#[test]
+fn recover_compressed_change_of_transfer() -> Result<()> {
+    let workload = Workload::new(1)?;
+    let (records, first) = &workload.rounds[0];
+    let build_record = |index| {
+        let address = std::net::IpAddr::V4(std::net::Ipv4Addr::from_bits(index));
+        let entry = Entry {
+            epoch: 1,
+            version: 1,
+            operator_id: 0,
+            route: None,
+        };
+        Record::Route(address.into(), entry)
+    };
+    let table = first
+        .get_table()
+        .join_records((0..140_000).map(build_record));
+    let change = Change::from_difference(&table, first.get_table());
+    assert_eq!(change.get_record_count(), 140_000);
+    assert!(change.iter_records().eq((0..140_000).map(build_record)));
+    let Change::Compressed(change) = change else {
+        panic!("a change of 140,000 records is not compressed");
+    };
+    let view = workload.keys.certify_table(
+        Height {
+            sequence: 2,
+            ..first.get_height()
+        },
+        table,
+    )?;
+
+    let disk = workload.create_disk(1)?;
+    let (mut storage, _) = Storage::open(disk.clone(), &workload.keys.cluster, build_options(0))?;
+    storage.commit_records(records)?;
+    storage.commit_records(&[LogRecord::Adoption {
+        certificate: view.get_certificate().to_wire(),
+        change: LoggedChange::Compressed(change.get_parts()),
+    }])?;
+    assert_eq!(
+        workload.recover_state(disk)?.decided.get_table(),
+        view.get_table()
+    );
     Ok(())
 }

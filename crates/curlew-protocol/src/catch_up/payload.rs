@@ -129,6 +129,6 @@ pub(super) fn build_adoption(
     base: Height,
 ) -> Result<Adoption, PayloadError> {
     let view = View::new(certificate, table)?;
-    let change = Change::Delta(view.get_table().diff(decided).into());
+    let change = Change::from_difference(view.get_table(), decided);
     Ok(Adoption { view, base, change })
 }

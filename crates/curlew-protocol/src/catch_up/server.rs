@@ -22,7 +22,7 @@ const DELTA_RECORD_COUNT: usize = 100_000;
 /// Charged for every reply in addition to its bytes.
 const REPLY_COST_BYTES: usize = 2 << 10;
 /// The minimum charge for building a plan or a chunk, which can be small and still take work.
-const SCAN_COST_BYTES: usize = 16 << 10;
+const SCAN_COST_BYTES: usize = 48 << 10;
 /// The minimum charge for merging one record, which the merge may drop.
 const RECORD_COST_BYTES: usize = 8;
 

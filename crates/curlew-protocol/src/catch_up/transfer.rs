@@ -21,12 +21,14 @@ use super::step::{Origin, Step};
 use super::{Answer, Context, Output, Query, Reply};
 use crate::token_bucket::TokenBucket;
 
-/// The rate of one reader. Since members share answers, it is also that of a whole region, summed
-/// over its wide-area links.
+/// The rate of one reader whose sources are in its region.
 const BYTES_PER_SECOND: usize = 8 << 20;
+/// A chunk from another region is charged this many times. Such chunks mean that a whole region is
+/// rebuilding its tables, so they are spread over about 7 s for 2 million prefixes.
+const WIDE_AREA_COST_FACTOR: usize = 4;
 /// Bounds of the number of chunks that are in flight, under verification or not yet joined.
 const MIN_WINDOW: usize = 2;
-const MAX_WINDOW: usize = 32;
+const MAX_WINDOW: usize = 16;
 const INITIAL_WINDOW: usize = 4;
 /// A slower chunk shrinks the window by one, and a faster chunk grows it.
 const TARGET_LATENCY: Duration = Duration::from_millis(750);
@@ -299,8 +301,14 @@ impl Transfer {
                         && let Query::Chunk { query, .. } = &fetch.query
                     {
                         if !step.context.is_urgent {
+                            let source = answer.relayed_from.unwrap_or(from);
+                            let factor = if step.sources.region.contains(source) {
+                                1
+                            } else {
+                                WIDE_AREA_COST_FACTOR
+                            };
                             self.budget
-                                .take_tokens(answer.payload.len(), step.context.now);
+                                .take_tokens(factor * answer.payload.len(), step.context.now);
                         }
                         let (base, query) = (pass.base.clone(), query.clone());
                         verify_answer(

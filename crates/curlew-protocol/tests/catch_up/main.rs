@@ -71,7 +71,7 @@ fn transfer_only_the_difference() {
     let mut network = Network::new(16, 4, 100_000, 1);
     network.make_region_stale(1000);
     network.wait_until_current(5 * SECOND);
-    assert_table_copies(&network, 0.1);
+    assert_table_copies(&network, 0.06);
 }
 
 #[test]

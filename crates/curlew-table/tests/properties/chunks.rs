@@ -117,13 +117,13 @@ fn chunks_from_mixed_views_and_deltas_rebuild_the_last_view() {
 }
 
 #[test]
-fn small_difference_costs_under_a_tenth_of_the_table() {
+fn small_difference_costs_under_a_twentieth_of_the_table() {
     let reader: Table = build_host_routes(0..100_000, 1).collect();
     let server = reader.join_records(build_host_routes((0..100_000).step_by(1000), 2));
     let (_, table_bytes) = fetch_range(&Table::default(), &[&server], KeyRange::FULL);
     let (deltas, difference_bytes) = fetch_range(&reader, &[&server], KeyRange::FULL);
     assert!(
-        difference_bytes * 10 < table_bytes,
+        difference_bytes * 20 < table_bytes,
         "{difference_bytes} of {table_bytes} bytes"
     );
     assert_eq!(
@@ -164,7 +164,7 @@ fn refuse_false_matches_stale_views_and_short_chunks() {
 
     let short_query = reader.build_chunk_query(reader.split_key_space(2)[0], 0);
     let short_chunk = change_chunk(&server.build_chunk(&short_query), |fields| {
-        fields.1.resize(8, 0)
+        change_chunk(&chunk, |full| fields.1.resize(full.1.len(), 0));
     });
     let error = verify_chunk(&short_chunk).unwrap_err();
     assert!(error.to_string().contains("partial chunk"), "{error}");

@@ -32,6 +32,19 @@ struct Call {
 }
 
 impl Call {
+    /// Whether the timeout has passed. A chunk that crosses the wide area also gets the time that
+    /// the fastest link needs for it.
+    fn check_overdue(&self, step: &mut Step, query: &Query) -> bool {
+        let wait = step.context.now.saturating_sub(self.sent_at);
+        let remote = step.context.peers - step.sources.region;
+        let mut timeout = self.get_timeout(step);
+        if matches!(query, Query::Chunk { .. }) && (self.may_relay || remote.contains(self.peer)) {
+            step.sources.bandwidth.record_wait(wait);
+            timeout = timeout.max(step.sources.bandwidth.get_chunk_timeout(remote));
+        }
+        wait >= timeout
+    }
+
     fn get_timeout(&self, step: &Step) -> Duration {
         let answer_timeout = step.sources.answer_timeout.get_duration(step.context.now);
         match (step.sources.region.contains(self.peer), self.is_slow) {
@@ -99,10 +112,7 @@ impl Calls {
             if !is_connected && call.is_overdue {
                 step.sources.answer_timeout.cancel_overdue();
             }
-            if is_connected
-                && !call.is_overdue
-                && now.saturating_sub(call.sent_at) >= call.get_timeout(step)
-            {
+            if is_connected && !call.is_overdue && call.check_overdue(step, query) {
                 call.is_overdue = true;
                 step.sources.penalize_overdue(call.peer, query, now);
                 if call.is_slow && step.sources.region.contains(call.peer) {

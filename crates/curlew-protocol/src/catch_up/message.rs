@@ -31,6 +31,8 @@ pub enum Query {
         min_height: Height,
         query: ChunkQuery,
     },
+    /// Asks for a `Reply::Padding`, whose delay shows the link's bandwidth.
+    Probe,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -39,6 +41,7 @@ pub enum Reply {
     Pending,
     Answer(Box<Answer>),
     Refused(Refusal),
+    Padding(Bytes),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -77,6 +80,7 @@ impl Query {
         match *self {
             Self::Delta { since } | Self::SideDelta { since } => get_next_height(since),
             Self::Plan { min_height } | Self::Chunk { min_height, .. } => min_height,
+            Self::Probe => Height::default(),
         }
     }
 

@@ -6,6 +6,7 @@
 //! view or, failing that, its `relay` fetches the answer once for the whole region.
 
 mod answer_timeout;
+mod bandwidth;
 mod calls;
 mod fair_queue;
 mod fetch;
@@ -191,6 +192,9 @@ impl CatchUp {
         match message {
             Message::Request(request) => self.server.handle_request(step, from, request),
             Message::Reply { id, reply } => {
+                step.sources
+                    .bandwidth
+                    .handle_reply(context, from, id, &reply);
                 self.server.handle_reply(step, from, id, &reply);
                 self.follower.handle_reply(step, from, id, &reply);
                 if let Some(transfer) = &mut self.transfer {
@@ -213,8 +217,9 @@ impl CatchUp {
             if self.height < self.target && !is_adopting {
                 self.poll_reader(context, &mut outputs);
             }
-            self.server
-                .poll(&mut Step::new(context, &mut self.sources, &mut outputs));
+            let step = &mut Step::new(context, &mut self.sources, &mut outputs);
+            self.server.poll(step);
+            bandwidth::poll_probes(step);
             let is_loopback =
                 |output: &mut Output| matches!(output, Output::Send { to, .. } if *to == node);
             let Some(Output::Send { message, .. }) = outputs.extract_if(.., is_loopback).next()
@@ -235,7 +240,7 @@ impl CatchUp {
             self.transfer = Some(Transfer::new(context, self.saved_chunks.take()));
         }
         if let Some(transfer) = &mut self.transfer {
-            transfer.poll(step);
+            transfer.poll(step, self.target);
         }
         self.is_bulk = self
             .transfer

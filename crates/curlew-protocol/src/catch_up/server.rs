@@ -2,6 +2,7 @@
 
 use curlew_types::{Certificate, Change, Height, NodeIndex, ViewHistory};
 
+use super::bandwidth::PADDING_BYTES;
 use super::fair_queue::FairQueue;
 use super::job::Finished;
 use super::payload::{self, MAX_DELTA_RECORD_COUNT};
@@ -123,15 +124,14 @@ impl Server {
         Ok(record_count <= SMALL_DELTA_RECORD_COUNT)
     }
 
-    /// Returns the work of answering `query`, and its minimum cost in bytes.
-    fn prepare_reply(
-        &self,
-        context: &Context,
-        query: Query,
-    ) -> Result<(BuildReply, usize), Refusal> {
-        let view = context.view.ok_or(Refusal::Behind)?.clone();
+    /// Returns the work of answering `query`, and its minimum cost in bytes, or a reply that needs no work.
+    fn prepare_reply(&self, context: &Context, query: Query) -> Result<(BuildReply, usize), Reply> {
+        let view = context.view.ok_or(Reply::Refused(Refusal::Behind))?.clone();
         match query {
-            Query::Delta { since } | Query::SideDelta { since } => self.prepare_delta(since),
+            Query::Probe => Err(Reply::Padding([0; PADDING_BYTES].as_slice().into())),
+            Query::Delta { since } | Query::SideDelta { since } => {
+                self.prepare_delta(since).map_err(Reply::Refused)
+            }
             Query::Plan { .. } => Ok((
                 Box::new(move || payload::build_plan(&view)),
                 SCAN_COST_BYTES,
@@ -213,7 +213,7 @@ impl Server {
                     })
                 });
             }
-            Err(refusal) => self.send_reply(step, requester, Reply::Refused(refusal), 0),
+            Err(reply) => self.send_reply(step, requester, reply, 0),
         }
     }
 

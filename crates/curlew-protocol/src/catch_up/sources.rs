@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_types::{Cluster, Hash, Height, NodeIndex, NodeSet, encode_borsh};
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
 use super::answer_timeout::AnswerTimeout;
+use super::bandwidth::Bandwidth;
 use super::{Context, Query};
 
 /// A lower claim replaces a higher one only after this long, since messages are reordered.
@@ -46,6 +47,7 @@ pub(super) struct Sources {
     rng: ChaCha12Rng,
     peers: Vec<Peer>,
     pub answer_timeout: AnswerTimeout,
+    pub bandwidth: Bandwidth,
     /// Peers in order of preference, by `get_order_index`. A peer that fails moves to the back,
     /// so a node stays with sources that work, and tries every other peer before a failed one.
     orders: [Vec<NodeIndex>; 3],
@@ -55,7 +57,7 @@ fn get_order_index(query: &Query) -> usize {
     match query {
         Query::Delta { .. } => 0,
         Query::SideDelta { .. } => 1,
-        Query::Plan { .. } | Query::Chunk { .. } => 2,
+        Query::Plan { .. } | Query::Chunk { .. } | Query::Probe => 2,
     }
 }
 
@@ -75,6 +77,7 @@ impl Sources {
             region,
             newly_blamed: NodeSet::default(),
             answer_timeout: AnswerTimeout::default(),
+            bandwidth: Bandwidth::default(),
             responsive: NodeSet::default(),
             prefer_responsive_until: Duration::ZERO,
             rng,
@@ -85,6 +88,10 @@ impl Sources {
     /// Random, so that a reply to a request from before a restart matches nothing.
     pub fn generate_id(&mut self) -> u64 {
         self.rng.random()
+    }
+
+    pub fn select_random(&mut self, nodes: NodeSet) -> Option<NodeIndex> {
+        nodes.iter().choose(&mut self.rng)
     }
 
     pub fn note_claim(&mut self, peer: NodeIndex, height: Height, now: Duration) {

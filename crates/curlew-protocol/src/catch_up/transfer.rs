@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use curlew_table::{Delta, KeyRange, Table, VerifiedChunk};
-use curlew_types::{Adoption, Certificate, NodeIndex};
+use curlew_types::{Adoption, Certificate, Height, NodeIndex};
 
 use super::fair_queue::create_bucket;
 use super::fetch::Fetch;
@@ -204,7 +204,8 @@ impl Transfer {
         self.phase = Phase::Planning(Fetch::new(query).into());
     }
 
-    pub fn poll(&mut self, step: &mut Step) {
+    /// `target` is the height of a verified certificate.
+    pub fn poll(&mut self, step: &mut Step, target: Height) {
         self.check_pass(step);
         self.start_join(step);
         let (pass, highest) = match (&mut self.phase, &self.highest) {
@@ -242,8 +243,13 @@ impl Transfer {
                 return self.start_completion(step, certificate, delta);
             }
         }
-        pass.side_delta
-            .poll(step, highest.get_height(), has_all_chunks);
+        // On a slow link, the changes up to a chunk's view could expire before that chunk arrives.
+        let needed_height = if has_all_chunks {
+            highest.get_height()
+        } else {
+            target.max(highest.get_height())
+        };
+        pass.side_delta.poll(step, needed_height, has_all_chunks);
     }
 
     fn start_table_job(

@@ -101,7 +101,6 @@ fn outlast_five_retentions_in_one_pass() {
 }
 
 #[test]
-#[ignore = "fails: hedged requests congest links of 10 kbit/s (journal 025)"]
 fn finish_one_pass_when_each_chunk_takes_most_of_retention() {
     check_slow_transfer(150_000);
 }

@@ -1,0 +1,110 @@
+//! Tells a slow link from a silent source, before a chunk is requested twice.
+//!
+//! While a chunk is late, this node probes remote nodes. The time from a probe's acknowledgment to
+//! its padding predicts how long that node needs for a chunk. Only the best prediction counts, so a
+//! faulty node gains nothing by appearing slow.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use curlew_types::{NodeIndex, NodeSet};
+
+use super::step::Step;
+use super::{Context, Message, Output, Query, Reply, Request};
+
+pub(super) const PADDING_BYTES: usize = 2 << 10;
+/// A full chunk has about this many times the bytes of a padding.
+const CHUNK_SIZE_FACTOR: u32 = 32;
+/// A chunk may wait behind the others of a reader's initial window.
+const QUEUE_FACTOR: u32 = 4;
+/// The timeout while no probe has been answered.
+const MAX_TIMEOUT: Duration = Duration::from_secs(300);
+/// Probing starts once a chunk is this late, so the result precedes the shortest answer timeout.
+const PROBE_DELAY: Duration = Duration::from_millis(750);
+/// The pause after a probe, per square of the number of recent probes.
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// A probe is forgotten after this long, or after the timeout that it implies if that is longer.
+const MIN_PROBE_LIFETIME: Duration = Duration::from_secs(30);
+
+struct Probe {
+    id: u64,
+    /// When the probe was acknowledged, or sent if it has not been.
+    started_at: Duration,
+    is_acknowledged: bool,
+    /// `None` until the padding has arrived.
+    chunk_timeout: Option<Duration>,
+}
+
+#[derive(Default)]
+pub(super) struct Bandwidth {
+    probes: BTreeMap<NodeIndex, Probe>,
+    probed_at: Duration,
+    /// The longest wait for a chunk that was reported since the last poll.
+    longest_wait: Duration,
+}
+
+impl Bandwidth {
+    /// The time in which the fastest of the `remote` nodes should deliver a chunk.
+    pub fn get_chunk_timeout(&self, remote: NodeSet) -> Duration {
+        if remote.is_empty() {
+            return Duration::ZERO;
+        }
+        let timeouts = self.probes.values().filter_map(|probe| probe.chunk_timeout);
+        timeouts.fold(MAX_TIMEOUT, Duration::min)
+    }
+
+    pub fn record_wait(&mut self, wait: Duration) {
+        self.longest_wait = self.longest_wait.max(wait);
+    }
+
+    pub fn handle_reply(&mut self, context: &Context, from: NodeIndex, id: u64, reply: &Reply) {
+        let is_awaited = |probe: &&mut Probe| probe.id == id && probe.chunk_timeout.is_none();
+        match (self.probes.get_mut(&from).filter(is_awaited), reply) {
+            (Some(probe), Reply::Pending) if !probe.is_acknowledged => {
+                (probe.started_at, probe.is_acknowledged) = (context.now, true);
+            }
+            (Some(probe), Reply::Padding(_)) => {
+                let duration = context.now.saturating_sub(probe.started_at);
+                probe.chunk_timeout =
+                    Some(MAX_TIMEOUT.min(duration * CHUNK_SIZE_FACTOR * QUEUE_FACTOR));
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Probes another remote node if a chunk is late and none is known to be fast.
+pub(super) fn poll_probes(step: &mut Step) {
+    let Context { now, peers, .. } = *step.context;
+    let (remote, bandwidth) = (peers - step.sources.region, &mut step.sources.bandwidth);
+    bandwidth.probes.retain(|&peer, probe| {
+        let lifetime = MIN_PROBE_LIFETIME.max(probe.chunk_timeout.unwrap_or_default());
+        peers.contains(peer) && now < probe.started_at + lifetime
+    });
+    let interval = PROBE_INTERVAL * (bandwidth.probes.len() as u32).pow(2);
+    let is_due = std::mem::take(&mut bandwidth.longest_wait) >= PROBE_DELAY
+        && bandwidth.get_chunk_timeout(remote) > 2 * PROBE_DELAY
+        && now >= bandwidth.probed_at + interval;
+    let probed: NodeSet = bandwidth.probes.keys().copied().collect();
+    if is_due && let Some(peer) = step.sources.select_random(remote - probed) {
+        let id = step.sources.generate_id();
+        let probe = Probe {
+            id,
+            started_at: now,
+            is_acknowledged: false,
+            chunk_timeout: None,
+        };
+        step.sources.bandwidth.probes.insert(peer, probe);
+        step.sources.bandwidth.probed_at = now;
+        let request = Request {
+            id,
+            query: Query::Probe,
+            may_relay: false,
+        };
+        step.outputs.push(Output::Send {
+            to: peer,
+            message: Message::Request(request),
+            is_bulk: false,
+        });
+    }
+}

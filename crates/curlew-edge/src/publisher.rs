@@ -1,6 +1,7 @@
 //! Hands views from the thread that adopts them to the threads that serve them.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use arc_swap::ArcSwapOption;
 use curlew_types::{Adoption, Change, View};
@@ -22,6 +23,7 @@ struct State {
     view: ArcSwapOption<View>,
     server_queue: ArcSwapOption<mpsc::Sender<Adoption>>,
     metrics: ServerMetrics,
+    is_view_requested: AtomicBool,
 }
 
 impl ViewPublisher {
@@ -47,6 +49,15 @@ impl ViewPublisher {
 
     pub fn get_view(&self) -> Option<View> {
         self.0.view.load().as_deref().cloned()
+    }
+
+    /// Returns `true` once each time that subscribers are due a new view.
+    pub fn take_view_request(&self) -> bool {
+        self.0.is_view_requested.swap(false, Ordering::Relaxed)
+    }
+
+    pub(crate) fn request_view(&self) {
+        self.0.is_view_requested.store(true, Ordering::Relaxed);
     }
 
     /// The measurements of the server that serves this publisher.

@@ -68,6 +68,9 @@ impl Driver {
                 next_status_at = now + STATUS_INTERVAL;
                 self.publish_status();
             }
+            if self.shared.publisher.take_view_request() {
+                self.process_event(Event::ViewRequested);
+            }
             let timer_at = self.shared.clock.to_instant(self.machine.get_deadline());
             let is_timer_due = timer_at.is_some_and(|time| time <= now);
             if is_timer_due && (now >= yield_until || self.shared.inbox.is_empty()) {

@@ -64,6 +64,8 @@ pub enum Event {
     },
     /// Asks for a [`LogRecord::Checkpoint`], which follows once the node has published a view.
     CheckpointRequested,
+    /// Subscribers wait, so the next certificate is verified without delay.
+    ViewRequested,
     JobFinished(JobOutput),
     /// A verified seal of this epoch. Only a voting node answers it, with [`Action::AnswerSeal`].
     Seal,

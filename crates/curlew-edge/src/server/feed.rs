@@ -21,6 +21,10 @@ use crate::publisher::{ViewPublisher, build_initial_adoption};
 const HEIGHT_TIMEOUT: Duration = Duration::from_millis(500);
 /// A delta of more records takes over a few milliseconds, and is encoded on a blocking thread.
 const MAX_INLINE_RECORD_COUNT: usize = 10_000;
+/// Each release costs the node and each relay a pairing and an fsync.
+const MIN_UPDATE_INTERVAL: Duration = Duration::from_millis(30);
+/// A release costs the server about 50 µs per subscriber, so this interval uses a fifth of a core.
+const INTERVAL_PER_SUBSCRIBER: Duration = Duration::from_micros(250);
 
 /// A view with its encoded certificate.
 #[derive(Clone)]
@@ -29,7 +33,7 @@ pub(super) struct ServedView {
     pub certificate: Bytes,
 }
 
-/// A view that subscribers are sent. At most one is released per `update_interval`.
+/// A view that subscribers are sent. At most one is released per update interval.
 #[derive(Clone)]
 pub(super) struct Release {
     pub height: Height,
@@ -68,7 +72,7 @@ impl Feed {
         let mut queue = publisher.open_queue();
         feed.drain_queue(publisher, &mut queue);
         runtime.spawn(Arc::clone(&feed).receive_adoptions(publisher.clone(), queue));
-        runtime.spawn(Arc::clone(&feed).release_views());
+        runtime.spawn(Arc::clone(&feed).release_views(publisher.clone()));
         feed
     }
 
@@ -110,7 +114,7 @@ impl Feed {
         }
     }
 
-    async fn release_views(self: Arc<Self>) {
+    async fn release_views(self: Arc<Self>, publisher: ViewPublisher) {
         let mut newest = self.newest.subscribe();
         let mut previous_height = None;
         loop {
@@ -123,11 +127,25 @@ impl Feed {
             {
                 previous_height = Some(release.height);
                 self.release.send_replace(Some(release));
-                sleep(self.options.update_interval).await;
+                self.pause_releases(&publisher).await;
             }
             self.evict_deltas();
             timeout(IDLE_TIMEOUT, newest.changed()).await.ok();
         }
+    }
+
+    /// Waits for one update interval. A node verifies few certificates unless it is asked, so the
+    /// next view is requested just early enough to be ready at the end.
+    async fn pause_releases(&self, publisher: &ViewPublisher) {
+        let subscriber_count = self.metrics.subscribers.get() as u32;
+        let interval = (INTERVAL_PER_SUBSCRIBER * subscriber_count)
+            .max(MIN_UPDATE_INTERVAL)
+            .min(self.options.update_interval);
+        sleep(interval * 3 / 4).await;
+        if subscriber_count > 0 {
+            publisher.request_view();
+        }
+        sleep(interval / 4).await;
     }
 
     fn evict_deltas(&self) {

@@ -42,7 +42,7 @@ pub struct ServerOptions {
     pub max_subscriber_count: usize,
     /// Most readers that fetch the table by chunks at one time.
     pub max_transfer_count: usize,
-    /// Shortest time between two updates of a subscription.
+    /// Time between two updates of a subscription. With few subscribers it is shorter.
     pub update_interval: Duration,
     /// Threads that serve readers' connections. As many again build chunks and large proofs.
     pub reader_thread_count: usize,

@@ -329,3 +329,16 @@ async fn merge_deltas_for_stalled_subscriber_without_delaying_others() {
         "update_count is {update_count}"
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn request_views_only_for_subscribers() {
+    let (mut fixture, server) = start_cluster();
+    let view = fixture.publish_view(&[&server], generate_routes(1, 0..10));
+    tokio::time::sleep(50 * build_options().update_interval).await;
+    assert!(!server.publisher.take_view_request());
+
+    let mut follower = fixture.start_follower(None);
+    follow_to_view(&mut follower, &view).await;
+    fixture.publish_view(&[&server], generate_routes(2, 0..10));
+    wait_until(async || server.publisher.take_view_request()).await;
+}

@@ -171,6 +171,10 @@ impl Replica {
             Event::Message { from, bytes } => self.receive_bytes(from, &bytes),
             Event::Submit { request, escalate } => self.submit_request(request, escalate),
             Event::Synced { record_count } => self.outbox.release_synced(record_count),
+            Event::ViewRequested => {
+                self.certificates.expedite_verification();
+                self.verify_due_certificates();
+            }
             Event::CheckpointRequested => self.is_checkpoint_requested = true,
             Event::Seal => self.handle_seal(),
             Event::StartingTable(table) => self.adopt_starting_table(table),

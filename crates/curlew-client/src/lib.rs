@@ -1,6 +1,7 @@
 //! The gRPC API and the client library that signs, submits, fails over, reads and verifies.
 
 pub mod chain;
+pub mod chunk_file;
 mod client;
 mod config;
 pub mod connection;

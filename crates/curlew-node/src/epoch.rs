@@ -7,6 +7,7 @@ use std::sync::Arc;
 use axum::Router;
 use curlew_client::Connector;
 use curlew_client::chain::ClusterChain;
+use curlew_client::chunk_file::ChunkFile;
 use curlew_client::tls::Credential;
 use curlew_edge::ViewPublisher;
 use curlew_protocol::{DurableState, Event, Replica, ReplicaConfig};
@@ -17,7 +18,6 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::broadcast;
 
 use crate::api::{ApiServer, EpochsService, Participant, PendingReplies};
-use crate::chunk_file::ChunkFile;
 use crate::clock::Clock;
 use crate::driver::Driver;
 use crate::epoch_poller::{POLL_INTERVAL, poll_cluster_files};

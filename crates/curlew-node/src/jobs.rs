@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use crossbeam_channel::Sender;
+use curlew_client::chunk_file::ChunkFile;
 use curlew_protocol::Event;
 use curlew_protocol::catch_up::Job;
 
 use crate::Error;
-use crate::chunk_file::ChunkFile;
 use crate::inbox::Inbox;
 use crate::threads::{lower_thread_priority, spawn_thread};
 
@@ -27,7 +27,11 @@ pub(crate) fn start_job_threads(
             lower_thread_priority(JOB_NICE_INCREMENT);
             for job in jobs {
                 let output = job.run();
-                chunk_file.record_job(&output);
+                if let Some((certificate, delta)) = output.get_verified_chunk() {
+                    chunk_file.save_chunk(certificate, delta);
+                } else if let Some(height) = output.get_completed_height() {
+                    chunk_file.remove_if_obsolete(height);
+                }
                 inbox.push_event(Event::JobFinished(output));
             }
             Ok(())

@@ -1,7 +1,6 @@
 //! The voting node: drives the protocol with QUIC, disk and timers, and serves the API.
 
 mod api;
-mod chunk_file;
 mod clock;
 mod config;
 mod driver;

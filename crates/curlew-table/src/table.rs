@@ -137,6 +137,13 @@ impl Table {
     }
 
     #[must_use]
+    pub fn join_deltas(self, deltas: &[Delta]) -> Table {
+        deltas
+            .iter()
+            .fold(self, |table, delta| table.join_delta(delta))
+    }
+
+    #[must_use]
     pub fn join(&self, other: &Table) -> Table {
         if other.dominates(self) {
             return other.clone();

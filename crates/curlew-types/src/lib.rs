@@ -51,7 +51,7 @@ pub use term::{
     TermCertificate, TermVote, WireTermCertificate, combine_term_votes, verify_term_certificate,
 };
 pub use text::{FORMAT_VERSION, format_toml, parse_toml};
-pub use view::{Adoption, Change, CompressedChange, View, merge_changes};
+pub use view::{Adoption, Change, CompressedChange, SavedChunks, View, merge_changes};
 
 /// Index into [`ClusterFile::nodes`].
 pub type NodeIndex = u16;

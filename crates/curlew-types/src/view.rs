@@ -135,3 +135,10 @@ pub struct Adoption {
     pub base: Height,
     pub change: Change,
 }
+
+/// Any subset of the chunks that a node or a relay has verified.
+pub struct SavedChunks {
+    /// The highest view that one of them is from.
+    pub highest: Certificate,
+    pub deltas: Vec<Delta>,
+}

@@ -11,6 +11,7 @@ mod sources;
 mod subscription;
 mod transfer;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use curlew_types::{Adoption, Certificate, Height, NodeIndex, RegionIndex, View, WireCertificate};
@@ -47,6 +48,8 @@ pub struct FollowerConfig {
     pub first_node: Option<NodeIndex>,
     /// Edge relays (`HOST:PORT`) to prefer over the connector's nodes.
     pub upstream_relays: Vec<String>,
+    /// Holds a [`crate::chunk_file::ChunkFile`], which the caller removes once it has stored the view.
+    pub chunk_directory: Option<PathBuf>,
 }
 
 impl FollowerConfig {
@@ -59,6 +62,7 @@ impl FollowerConfig {
             minimum_height: Height::default(),
             first_node: None,
             upstream_relays: Vec::new(),
+            chunk_directory: None,
         }
     }
 

@@ -97,9 +97,23 @@ impl Replica for TableReplica {
         let mut table = view.map(View::get_table).cloned().unwrap_or_default();
         let mut base = view.map(View::get_height);
         if batch.transfer_id.is_some() {
-            let transfer = self
-                .transfer
-                .get_or_insert_with(|| Transfer::new(table, minimum_epoch));
+            let transfer = match &mut self.transfer {
+                Some(transfer) => transfer,
+                absent => {
+                    let (newest, cluster_hash) = (newest.clone(), cluster.get_hash());
+                    let directory = context.config.chunk_directory.clone();
+                    let open_transfer = move || {
+                        let cluster = newest.select_epoch(cluster_hash);
+                        Transfer::open(
+                            table,
+                            base.unwrap_or_default(),
+                            cluster,
+                            directory.as_deref(),
+                        )
+                    };
+                    absent.insert(run_computation(open_transfer).await)
+                }
+            };
             table = transfer
                 .fetch_table(&mut batch, subscription, context)
                 .await?;

@@ -3,18 +3,21 @@
 //! The server pins no view. If the transfer starts at height H0 and every chunk is from a view in
 //! H0..=Hn, then the local table, the chunks and the deltas from H0 to Hn join to the table at Hn.
 
+use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_table::{Chunk, Delta, KeyRange, Table, VerifiedChunk};
-use curlew_types::Height;
+use curlew_types::{Cluster, Height};
 use futures::future::try_join_all;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::timeout;
 use tonic::transport::Channel;
 
 use super::Context;
 use super::replica::Batch;
 use super::subscription::{Subscription, finish_call};
+use crate::chunk_file::ChunkFile;
 use crate::client::certificates::run_computation;
 use crate::client::failure::{FailureKind, NodeFailure};
 use crate::proto::views_client::ViewsClient;
@@ -23,6 +26,8 @@ use crate::proto::{EndTransferRequest, GetChunkRequest, SplitKeySpaceRequest};
 /// Key ranges that are fetched in parallel, each with one chunk in flight. As many verified chunks
 /// may wait to be joined.
 const RANGE_COUNT: usize = 32;
+/// Chunks that are verified at one time. More would only wait for the one thread that joins them.
+const MAX_VERIFICATION_COUNT: usize = 3;
 
 /// A source must deliver this many records, or the rest of the transfer, per progress timeout.
 const PROGRESS_RECORD_COUNT: usize = 300_000;
@@ -38,14 +43,24 @@ pub(super) struct Transfer {
     /// A chunk of an earlier epoch may hold routes whose tombstones have been collected.
     pub minimum_epoch: u64,
     progress_timeout: Duration,
+    chunk_file: Option<Arc<ChunkFile>>,
 }
 
 impl Transfer {
-    pub fn new(table: Table, minimum_epoch: u64) -> Self {
+    /// Starts from `table`, which is at `height`, and the chunks saved in `directory`. Blocks.
+    pub fn open(table: Table, height: Height, cluster: &Cluster, directory: Option<&Path>) -> Self {
+        let (chunk_file, saved) = directory
+            .map(|directory| ChunkFile::open(directory, cluster, height))
+            .unzip();
+        let (height, deltas) = saved
+            .flatten()
+            .map(|saved| (saved.highest.get_height(), saved.deltas))
+            .unwrap_or_default();
         Self {
-            table,
-            height: Height::default(),
-            minimum_epoch,
+            table: table.join_deltas(&deltas),
+            height,
+            minimum_epoch: cluster.get_file().minimum_request_epoch,
+            chunk_file: chunk_file.map(Arc::new),
             progress_timeout: INITIAL_PROGRESS_TIMEOUT,
         }
     }
@@ -71,6 +86,8 @@ impl Transfer {
             transfer_id,
             table: self.table.clone(),
             minimum_epoch: self.minimum_epoch,
+            chunk_file: self.chunk_file.clone(),
+            verification_permits: Semaphore::new(MAX_VERIFICATION_COUNT),
             context,
         };
         tokio::select! {
@@ -112,12 +129,7 @@ impl Transfer {
                 let (heights, deltas): (Vec<Height>, Vec<Delta>) = chunks.drain(..).unzip();
                 self.height = heights.into_iter().fold(self.height, Height::max);
                 let table = self.table.clone();
-                self.table = run_computation(move || {
-                    deltas
-                        .iter()
-                        .fold(table, |table, delta| table.join_delta(delta))
-                })
-                .await;
+                self.table = run_computation(move || table.join_deltas(&deltas)).await;
             }
         };
         tokio::join!(try_join_all(fetches), joins).0.map(drop)
@@ -170,6 +182,8 @@ struct ChunkFetcher<'a> {
     table: Table,
     /// Records in the chunks verified so far.
     record_count: watch::Sender<usize>,
+    chunk_file: Option<Arc<ChunkFile>>,
+    verification_permits: Semaphore,
     context: &'a Context,
 }
 
@@ -223,25 +237,25 @@ impl ChunkFetcher<'_> {
             .send_modify(|status| status.chunk_bytes += response.chunk.len() as u64);
         let wire =
             borsh::from_slice(&response.certificate).map_err(NodeFailure::from_invalid_response)?;
-        let header = *self
-            .context
-            .config
-            .verify_certificate(wire)
-            .await?
-            .get_header();
+        let _permit = self.verification_permits.acquire().await;
+        let certificate = self.context.config.verify_certificate(wire).await?;
+        let header = *certificate.get_header();
         if header.height.epoch < self.minimum_epoch {
             return Err(NodeFailure::from_invalid_response(format!(
                 "chunk height is {}, expected at least epoch {}",
                 header.height, self.minimum_epoch
             )));
         }
-        let table = self.table.clone();
+        let (table, chunk_file) = (self.table.clone(), self.chunk_file.clone());
         run_computation(move || {
             let chunk: Chunk =
                 borsh::from_slice(&response.chunk).map_err(NodeFailure::from_invalid_response)?;
             let chunk = table
                 .verify_chunk(&query, &chunk, &header.root)
                 .map_err(NodeFailure::from_invalid_response)?;
+            if let Some(chunk_file) = chunk_file {
+                chunk_file.save_chunk(&certificate, &chunk.delta);
+            }
             Ok((header.height, chunk))
         })
         .await

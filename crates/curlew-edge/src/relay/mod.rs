@@ -111,7 +111,8 @@ pub struct Relay {
 
 impl Relay {
     /// Returns once the stored view, if any, is served. It does not wait for a node.
-    pub async fn start(config: RelayConfig) -> Result<Self> {
+    pub async fn start(mut config: RelayConfig) -> Result<Self> {
+        config.follower.chunk_directory = Some(config.data_directory.clone());
         let connector = config.follower.get_connector().clone();
         let http_listener = bind_listener("HTTP", config.http_listen).await?;
         let grpc_listener = bind_listener("gRPC", config.grpc_listen).await?;

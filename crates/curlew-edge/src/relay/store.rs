@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use curlew_client::chunk_file::ChunkFile;
 use curlew_client::files::{add_path, create_directory, sync_directory};
 use curlew_table::{Delta, KeyRange, Table};
 use curlew_types::frame::{FileFormat, Framing, HeaderError, Tail};
@@ -130,6 +131,10 @@ impl Store {
         let result = self.write_delta_or_snapshot(adoption);
         if result.is_ok() {
             self.view = Some(adoption.view.clone());
+            let is_transfer = adoption.base == adoption.view.get_height();
+            if is_transfer {
+                ChunkFile::remove_from(&self.directory.path);
+            }
         } else {
             // A retried fsync can succeed after data loss, so no existing file is used again.
             self.join_snapshot_thread().ok();

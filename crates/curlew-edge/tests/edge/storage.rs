@@ -7,6 +7,7 @@ use curlew_types::View;
 use curlew_types::frame::FileFormat;
 use tempfile::{TempDir, tempdir};
 
+use crate::faulty_server::{Fault, start_faulty_server};
 use crate::fixture::Fixture;
 use crate::relay::get_path;
 use crate::support::*;
@@ -183,4 +184,34 @@ async fn withhold_view_until_write_succeeds() {
     wait_for_install(&relay, &view).await;
     relay.stop().await;
     check_stored_view(&fixture, &directory, &view).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resume_transfer_after_restart_with_torn_chunk_file() {
+    let (mut fixture, directory) = (Fixture::new(), tempfile::tempdir().unwrap());
+    let view = fixture.publish_view(&[], generate_routes(1, 0..60_000));
+    let faulty_server = start_faulty_server(&fixture, &view, Fault::InterruptedTransfer(7));
+    let relay = fixture.start_relay(&directory).await;
+    wait_until(async || {
+        let last_error = relay.get_follower_status().last_error;
+        last_error.is_some_and(|error| error.contains("interrupted"))
+    })
+    .await;
+    let first_bytes = relay.get_follower_status().chunk_bytes;
+    relay.stop().await;
+    drop(faulty_server);
+    let path = directory.path().join("chunks");
+    edit_file(&path, |bytes| bytes.truncate(bytes.len() - 1000));
+
+    let relay = fixture.start_relay(&directory).await;
+    assert!(relay.get_view().is_none());
+    let server = fixture.start_server(1, build_options());
+    let view = fixture.publish_view(&[&server], generate_routes(2, 0..10));
+    wait_for_install(&relay, &view).await;
+    let second_bytes = relay.get_follower_status().chunk_bytes;
+    assert!(
+        second_bytes < first_bytes / 2,
+        "second_bytes is {second_bytes}, expected under half of first_bytes {first_bytes}"
+    );
+    assert!(!path.exists());
 }

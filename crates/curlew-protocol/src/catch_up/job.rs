@@ -40,7 +40,7 @@ impl JobOutput {
             Finished::Transfer {
                 result: Ok(Verified::Chunk(certificate, chunk)),
                 ..
-            } if !chunk.delta.is_empty() => Some((certificate, &chunk.delta)),
+            } => Some((certificate, &chunk.delta)),
             _ => None,
         }
     }

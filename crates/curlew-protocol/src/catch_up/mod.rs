@@ -25,6 +25,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_table::Table;
+pub use curlew_types::SavedChunks;
 use curlew_types::{Adoption, Cluster, Height, NodeIndex, NodeSet, View};
 
 use self::follower::Follower;
@@ -34,7 +35,6 @@ pub use self::message::{Answer, Message, Query, Refusal, Reply, Request};
 use self::server::Server;
 use self::sources::Sources;
 use self::step::Step;
-pub use self::transfer::SavedChunks;
 use self::transfer::Transfer;
 
 /// The state of the node, as of one call.

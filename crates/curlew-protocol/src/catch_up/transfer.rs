@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use curlew_table::{Delta, KeyRange, Table, VerifiedChunk};
-use curlew_types::{Adoption, Certificate, Height, NodeIndex};
+use curlew_types::{Adoption, Certificate, Height, NodeIndex, SavedChunks};
 
 use super::fair_queue::create_bucket;
 use super::fetch::Fetch;
@@ -35,13 +35,6 @@ const TARGET_LATENCY: Duration = Duration::from_millis(750);
 
 /// A transfer without progress for this long is stalled.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// Any subset of the chunks that a node has verified.
-pub struct SavedChunks {
-    /// The highest view that one of them is from.
-    pub highest: Certificate,
-    pub deltas: Vec<Delta>,
-}
 
 /// The result of a transfer's job.
 pub(super) enum Verified {
@@ -269,11 +262,7 @@ impl Transfer {
         if self.table_job_id.is_none() && !self.unjoined.is_empty() {
             let deltas = std::mem::take(&mut self.unjoined);
             self.start_table_job(step, move |table| {
-                Ok(Verified::Joined(
-                    deltas
-                        .iter()
-                        .fold(table, |table, delta| table.join_delta(delta)),
-                ))
+                Ok(Verified::Joined(table.join_deltas(&deltas)))
             });
         }
     }

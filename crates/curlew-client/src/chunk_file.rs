@@ -6,11 +6,10 @@ use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use curlew_protocol::catch_up::{JobOutput, SavedChunks};
 use curlew_table::{Delta, MAX_CHUNK_RECORD_COUNT};
 use curlew_types::frame::{FileFormat, Framing};
 use curlew_types::{
-    Certificate, Cluster, Height, WireCertificate, encode_borsh, verify_certificate,
+    Certificate, Cluster, Height, SavedChunks, WireCertificate, encode_borsh, verify_certificate,
 };
 use parking_lot::Mutex;
 
@@ -31,7 +30,8 @@ struct Contents {
     height: Option<Height>,
 }
 
-pub(crate) struct ChunkFile {
+/// The file `chunks` in the data directory of a node or a relay.
+pub struct ChunkFile {
     path: PathBuf,
     max_record_count: usize,
     contents: Mutex<Contents>,
@@ -49,11 +49,9 @@ impl ChunkFile {
             max_record_count: cluster.get_file().max_entry_count as usize,
             contents: Mutex::default(),
         };
-        let saved = file
-            .report_error(file.read_chunks(cluster, decided_height))
-            .flatten();
+        let saved = report_error(&file.path, file.read_chunks(cluster, decided_height)).flatten();
         if saved.is_none() {
-            file.report_error(fs::remove_file(&file.path));
+            Self::remove_from(directory);
         }
         (file, saved)
     }
@@ -103,17 +101,26 @@ impl ChunkFile {
         Ok(Some(SavedChunks { highest, deltas }))
     }
 
-    /// Saves a verified chunk, or removes the file once a view contains all saved ones.
-    pub fn record_job(&self, output: &JobOutput) {
-        if let Some((certificate, delta)) = output.get_verified_chunk() {
-            self.report_error(self.append_chunk(certificate, delta));
-        } else if let Some(height) = output.get_completed_height() {
-            let mut contents = self.contents.lock();
-            if contents.height.is_some_and(|saved| saved <= height) {
-                *contents = Contents::default();
-                self.report_error(fs::remove_file(&self.path));
-            }
+    /// Saves the records of a chunk that was verified against `certificate`.
+    pub fn save_chunk(&self, certificate: &Certificate, delta: &Delta) {
+        if !delta.is_empty() {
+            report_error(&self.path, self.append_chunk(certificate, delta));
         }
+    }
+
+    /// Removes the file if the view at `height` contains all saved chunks.
+    pub fn remove_if_obsolete(&self, height: Height) {
+        let mut contents = self.contents.lock();
+        if contents.height.is_some_and(|saved| saved <= height) {
+            *contents = Contents::default();
+            report_error(&self.path, fs::remove_file(&self.path));
+        }
+    }
+
+    /// Removes the file of `directory`, if there is one.
+    pub fn remove_from(directory: &Path) {
+        let path = directory.join(FILE_NAME);
+        report_error(&path, fs::remove_file(&path));
     }
 
     fn append_chunk(&self, certificate: &Certificate, delta: &Delta) -> io::Result<()> {
@@ -135,13 +142,13 @@ impl ChunkFile {
             .open(&self.path)?
             .write_all(&bytes)
     }
+}
 
-    fn report_error<T>(&self, result: io::Result<T>) -> Option<T> {
-        if let Err(error) = &result
-            && error.kind() != io::ErrorKind::NotFound
-        {
-            tracing::warn!(path = %self.path.display(), %error, "a transfer cannot resume from this file");
-        }
-        result.ok()
+fn report_error<T>(path: &Path, result: io::Result<T>) -> Option<T> {
+    if let Err(error) = &result
+        && error.kind() != io::ErrorKind::NotFound
+    {
+        tracing::warn!(path = %path.display(), %error, "a transfer cannot resume from this file");
     }
+    result.ok()
 }

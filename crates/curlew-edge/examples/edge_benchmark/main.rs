@@ -39,9 +39,9 @@ enum Command {
     Relay,
     /// Kernel routes: install and fail over. Run it under `unshare --map-root-user --net`
     Kernel {
-        /// The namespace's net.ipv4.nexthop_compat_mode: 0 enables nexthop objects
-        #[arg(long, default_value_t = 0)]
-        nexthop_compat_mode: u8,
+        /// Distinct next-hop lists, which all start with the next hop that fails
+        #[arg(long, default_value_t = 4096, value_parser = clap::value_parser!(u16).range(1..=16_000))]
+        lists: u16,
     },
     /// The subscriber process of `fan-out`
     #[command(hide = true)]
@@ -64,9 +64,7 @@ async fn main() -> anyhow::Result<()> {
             .await
         }
         Command::Relay => relay::measure_relay(prefixes).await,
-        Command::Kernel {
-            nexthop_compat_mode,
-        } => relay::measure_kernel(prefixes, nexthop_compat_mode).await,
+        Command::Kernel { lists } => relay::measure_kernel(prefixes, lists).await,
         Command::Storm { subscribers } => storm::measure_storm(prefixes, subscribers).await,
         Command::Subscribe { directory, count } => {
             fan_out::run_subscribers(&directory, count).await

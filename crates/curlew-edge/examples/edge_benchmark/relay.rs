@@ -127,7 +127,7 @@ fn run_ip(arguments: &str) -> Result<String> {
 }
 
 /// Every route has the same primary next hop, so one report moves the whole table.
-pub async fn measure_kernel(prefix_count: usize, nexthop_compat_mode: u8) -> Result<()> {
+pub async fn measure_kernel(prefix_count: usize, list_count: u16) -> Result<()> {
     ensure!(
         run_ip("link show up")?.is_empty(),
         "a link is up, expected a new network namespace"
@@ -140,17 +140,15 @@ pub async fn measure_kernel(prefix_count: usize, nexthop_compat_mode: u8) -> Res
     ] {
         run_ip(arguments)?;
     }
-    std::fs::write(
-        "/proc/sys/net/ipv4/nexthop_compat_mode",
-        nexthop_compat_mode.to_string(),
-    )?;
     let get_next_hop = |index| IpAddr::from([0xfd00, 0, 0, 0, 0, 0, 1, index]);
     let next_hops = [get_next_hop(0), get_next_hop(1)];
-    // The worst case: every route of 4,096 distinct lists moves.
+    // The worst case: every route of every list moves.
     let build_route = |index| Route::new(&[next_hops[0], next_hops[1], get_next_hop(index)], 0);
     let workload = Workload {
         prefix_count,
-        routes: (2..4098).map(build_route).collect::<Result<_, _>>()?,
+        routes: (2..2 + list_count)
+            .map(build_route)
+            .collect::<Result<_, _>>()?,
     };
     let (mut fixture, directory) = (Fixture::new(), tempfile::tempdir()?);
     let server = fixture.start_server(0, ServerOptions::default());

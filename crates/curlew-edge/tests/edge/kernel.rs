@@ -1,6 +1,7 @@
 //! Kernel routes, in a network namespace that the test creates.
 
 use std::collections::BTreeSet;
+use std::net::UdpSocket;
 
 use curlew_edge::{KernelConfig, Relay};
 use serde_json::Value;
@@ -13,7 +14,8 @@ fn get_gateway(route: &Value) -> String {
         return gateway.to_owned();
     }
     let objects = run_ip("nexthop show");
-    let object = objects.iter().find(|object| object["id"] == route["nhid"]);
+    let id = route.get("nhid").unwrap_or(&route["group"][0]["id"]);
+    let object = objects.iter().find(|object| object["id"] == *id);
     object.map(get_gateway).unwrap_or_default()
 }
 
@@ -34,19 +36,10 @@ fn wait_for_routes(expected: &[&str]) -> impl Future<Output = ()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn synchronize_only_own_routes() {
-    check_synchronization(false).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn synchronize_with_nexthop_objects() {
-    check_synchronization(true).await;
-}
-
-async fn check_synchronization(has_objects: bool) {
     if !enter_namespace() {
         return;
     }
-    set_up_link(has_objects);
+    set_up_link();
     for arguments in [
         "route add 100.64.0.0/24 via 10.0.0.9 proto static",
         "route add 100.64.1.0/24 via 10.0.0.9 proto static metric 2030",
@@ -81,7 +74,7 @@ async fn check_synchronization(has_objects: bool) {
     .await;
     let get_object_id = || run_ip("route show 192.0.2.0/24")[0]["nhid"].as_u64();
     let object_id = get_object_id();
-    assert_eq!(object_id.is_some(), has_objects);
+    assert!(object_id.is_some());
     for address in ["192.0.2.1", "192.0.2.200"] {
         let found = relay
             .build_forwarding_table()
@@ -143,9 +136,10 @@ async fn check_synchronization(has_objects: bool) {
     wait_for_routes(&["192.0.2.0/24 10.0.0.4", "2001:db8::/32 fd00::1"]).await;
     assert_eq!(list_routes("static"), foreign_routes);
 
-    // An address change starts an audit, which deletes the objects of the previous run.
+    // An address change starts an audit, which deletes unused objects. The foreign object, one
+    // group and two objects for each of its gateways remain.
     run_ip("address add 10.0.1.100/24 dev v0");
-    wait_until(async || run_ip("nexthop show").len() == 1 + usize::from(has_objects)).await;
+    wait_until(async || run_ip("nexthop show").len() == 6).await;
     assert_eq!(
         get_gateway(&run_ip("nexthop show id 4000000000")[0]),
         "10.0.0.9"
@@ -156,4 +150,88 @@ async fn check_synchronization(has_objects: bool) {
     wait_for_routes(&[]).await;
     run_ip("link set v0 up");
     wait_for_routes(&["192.0.2.0/24 10.0.0.4"]).await;
+}
+
+/// Waits until the kernel forwards 16 flows of each family to the gateways that end in `host`.
+async fn wait_for_gateway(host: u8) {
+    let is_forwarded = |address: String, expected: String| {
+        get_gateway(&run_ip(&format!("route get {address}"))[0]) == expected
+    };
+    wait_until(async || {
+        (1..=16).all(|flow| {
+            is_forwarded(format!("192.0.2.{flow}"), format!("10.0.0.{host}"))
+                && is_forwarded(format!("2001:db8::{flow}"), format!("fd00::{host}"))
+        })
+    })
+    .await;
+}
+
+fn report_gateways(relay: &Relay, host: u8, is_healthy: bool) {
+    for address in [format!("10.0.0.{host}"), format!("fd00::{host}")] {
+        relay
+            .report_next_hop(address.parse().unwrap(), is_healthy)
+            .unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fail_over_through_eight_gateways_without_rewriting_routes() {
+    if !enter_namespace() {
+        return;
+    }
+    set_up_link();
+    let (mut fixture, server) = start_cluster();
+    let directory = tempfile::tempdir().unwrap();
+    let mut config = fixture.build_relay_config(&directory);
+    config.kernel = Some(KernelConfig::new(254));
+    let relay = Relay::start(config.clone()).await.unwrap();
+    let routes =
+        [("192.0.2.0/24", "10.0.0."), ("2001:db8::/32", "fd00::")].map(|(prefix, subnet)| {
+            (1..=8).fold(prefix.to_owned(), |text, host| {
+                format!("{text} {subnet}{host}")
+            })
+        });
+    fixture.publish_view(&[&server], parse_routes(1, &[&routes[0], &routes[1]]));
+    wait_for_routes(&["192.0.2.0/24 10.0.0.1", "2001:db8::/32 fd00::1"]).await;
+    let get_group_ids = || {
+        ["-4", "-6"].map(|family| {
+            run_ip(&format!("{family} route show proto 203"))[0]["nhid"]
+                .as_u64()
+                .unwrap()
+        })
+    };
+    let group_ids = get_group_ids();
+    relay.stop().await;
+
+    // A connected socket caches its route. Its datagrams end at the veth pair of this namespace.
+    let sockets =
+        [("0.0.0.0:0", "192.0.2.1:9"), ("[::]:0", "[2001:db8::1]:9")].map(|(local, remote)| {
+            let socket = UdpSocket::bind(local).unwrap();
+            socket.set_nonblocking(true).unwrap();
+            socket.connect(remote).unwrap();
+            socket.send(&[]).unwrap();
+            socket
+        });
+    let relay = Relay::start(config).await.unwrap();
+    report_gateways(&relay, 1, false);
+    wait_until(async || {
+        sockets.iter().for_each(|socket| drop(socket.send(&[])));
+        ["10.0.0.2", "fd00::2"]
+            .iter()
+            .all(|gateway| !run_ip(&format!("neighbor show {gateway}")).is_empty())
+    })
+    .await;
+
+    let failures = (2..=8).map(|host| (host, false, host % 8 + 1));
+    for (host, is_healthy, expected) in failures.chain([
+        (5, true, 5),
+        (7, true, 5),
+        (2, true, 2),
+        (2, false, 5),
+        (5, false, 7),
+    ]) {
+        report_gateways(&relay, host, is_healthy);
+        wait_for_gateway(expected).await;
+    }
+    assert_eq!(get_group_ids(), group_ids);
 }

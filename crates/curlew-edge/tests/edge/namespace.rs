@@ -47,9 +47,7 @@ pub fn run_ip(arguments: &str) -> Vec<Value> {
 }
 
 /// Creates the link `v0` in 10.0.0.0/24 and fd00::/64. Call it only inside the namespace.
-pub fn set_up_link(has_nexthop_objects: bool) {
-    let mode = if has_nexthop_objects { "0" } else { "1" };
-    std::fs::write("/proc/sys/net/ipv4/nexthop_compat_mode", mode).unwrap();
+pub fn set_up_link() {
     for arguments in [
         "link set lo up",
         "link add v0 type veth peer name v1",

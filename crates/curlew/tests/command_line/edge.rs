@@ -43,7 +43,7 @@ fn agree_with_kernel_after_announcements_withdrawals_and_restart() {
     if !enter_namespace() {
         return;
     }
-    set_up_link(true);
+    set_up_link();
     let cluster = TestCluster::start("--nodes 4");
     let start_relay = || {
         let arguments = "edge --data-directory relay --listen 127.0.0.1:0 --kernel-table 254";

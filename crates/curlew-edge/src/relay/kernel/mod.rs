@@ -1,6 +1,7 @@
 //! Keeps a Linux routing table equal to the view, with each route's first usable next hop.
 
 mod netlink;
+mod nexthop_messages;
 mod nexthops;
 
 use std::collections::BTreeSet;
@@ -127,15 +128,9 @@ struct Target {
     down_next_hops: DownNextHops,
 }
 
-/// In order of preference. Linux has no IPv6 route through an IPv4 gateway.
-fn list_gateways(
-    prefix: Prefix,
-    route: &Route,
-    down_next_hops: &DownNextHops,
-) -> impl Iterator<Item = IpAddr> {
-    down_next_hops
-        .order_next_hops(route)
-        .filter(move |gateway| gateway.is_ipv6() || prefix.get_address().is_ipv4())
+/// Linux has no IPv6 route through an IPv4 gateway.
+fn is_valid_gateway(prefix: Prefix, gateway: &IpAddr) -> bool {
+    gateway.is_ipv6() || prefix.get_address().is_ipv4()
 }
 
 impl Target {
@@ -145,7 +140,10 @@ impl Target {
             .objects
             .get_id(prefix, route)
             .map(KernelNextHop::Object);
-        let gateways = list_gateways(prefix, route, &self.down_next_hops);
+        let gateways = self
+            .down_next_hops
+            .order_next_hops(route)
+            .filter(move |gateway| is_valid_gateway(prefix, gateway));
         object
             .into_iter()
             .chain(gateways.map(KernelNextHop::Gateway))
@@ -166,7 +164,7 @@ impl Target {
                 .next_if(|(other, _)| **other == prefix)
                 .map(|(_, next_hop)| *next_hop);
             if next_hop != self.list_next_hops(prefix, &route).next()
-                || self.objects.needs_object(prefix, &route)
+                || self.objects.needs_group(prefix, &route)
             {
                 differences.push(prefix);
             }
@@ -201,6 +199,7 @@ struct Synchronizer {
     /// Prefixes written since the running audit started. Its result is outdated for them.
     written_during_audit: BTreeSet<Prefix>,
     audit_at: Instant,
+    next_group_at: Instant,
     error_log_at: Instant,
 }
 
@@ -211,7 +210,7 @@ impl Synchronizer {
             state,
             netlink: Netlink::open(config)?,
             target: Target {
-                objects: NexthopObjects::new(),
+                objects: NexthopObjects::default(),
                 table: Table::default(),
                 down_next_hops: DownNextHops::default(),
             },
@@ -220,6 +219,7 @@ impl Synchronizer {
             audit: None,
             written_during_audit: BTreeSet::new(),
             audit_at: Instant::now(),
+            next_group_at: Instant::now(),
             error_log_at: Instant::now(),
         })
     }
@@ -239,7 +239,8 @@ impl Synchronizer {
         self.target.down_next_hops = health.borrow_and_update().clone();
         let mut interface_changes = pin!(watch_interfaces()?);
         loop {
-            let pending_count: usize = self.pending.iter().map(BTreeSet::len).sum();
+            let group_count = self.target.objects.get_outdated_count();
+            let pending_count = group_count + self.pending.iter().map(BTreeSet::len).sum::<usize>();
             self.state
                 .metrics
                 .kernel_pending_routes
@@ -261,17 +262,14 @@ impl Synchronizer {
                 Some(result) = OptionFuture::from(self.audit.as_mut()) => self.finish_audit(result.map_err(io::Error::other)?).await,
                 () = sleep_until(self.audit_at), if self.audit.is_none() => self.start_audit().await?,
                 Some(()) = interface_changes.next() => self.schedule_audit(),
-                () = async {}, if pending_count > 0 && self.installed.is_some() => self.write_batch().await,
+                () = async {}, if pending_count > 0 && self.installed.is_some() => self.write_next_change().await,
             }
         }
     }
 
     async fn change_health(&mut self, down_next_hops: DownNextHops) {
-        self.target
-            .objects
-            .apply_health(&self.netlink, &down_next_hops)
-            .await;
         let previous = std::mem::replace(&mut self.target.down_next_hops, down_next_hops.clone());
+        self.update_gateways().await;
         if !down_next_hops.is_subset(&previous) {
             let routes = self
                 .installed
@@ -290,6 +288,20 @@ impl Synchronizer {
         }
     }
 
+    async fn update_gateways(&mut self) {
+        let target = &mut self.target;
+        match target
+            .objects
+            .apply_health(&self.netlink, &target.down_next_hops)
+            .await
+        {
+            Ok(false) => return,
+            Ok(true) => {}
+            Err(error) => self.report_error(format!("cannot delete a nexthop object: {error}")),
+        }
+        self.schedule_audit();
+    }
+
     fn change_table(&mut self, table: &Table) {
         self.pending[Reason::ViewChanged as usize]
             .extend(table.list_changed_prefixes(&self.target.table));
@@ -301,14 +313,12 @@ impl Synchronizer {
     }
 
     async fn start_audit(&mut self) -> io::Result<()> {
-        let Target {
-            objects,
-            down_next_hops,
-            ..
-        } = &mut self.target;
-        if let Err(error) = objects.repair_objects(&self.netlink, down_next_hops).await {
-            self.report_error(format!("cannot list the addresses: {error}"));
+        if let Err(error) = self.target.objects.load_objects(&self.netlink).await {
+            self.report_error(format!(
+                "cannot list the addresses and nexthop objects: {error}"
+            ));
         }
+        self.update_gateways().await;
         let (config, target) = (self.config, self.target.clone());
         self.audit_at = Instant::now() + AUDIT_INTERVAL;
         self.audit = Some(spawn_thread("kernel-audit", async move || {
@@ -345,20 +355,42 @@ impl Synchronizer {
         }
     }
 
+    /// A group takes as long as thousands of routes. While both wait, each gets half of the time.
+    async fn write_next_change(&mut self) {
+        let (started_at, target) = (Instant::now(), &mut self.target);
+        let has_routes = self.pending.iter().any(|prefixes| !prefixes.is_empty());
+        if target.objects.get_outdated_count() == 0
+            || (has_routes && started_at < self.next_group_at)
+        {
+            return self.write_batch().await;
+        }
+        if let Err(error) = target
+            .objects
+            .update_group(&self.netlink, &target.down_next_hops)
+            .await
+        {
+            self.report_error(format!("cannot replace a nexthop group: {error}"));
+        }
+        self.next_group_at = Instant::now() + started_at.elapsed();
+    }
+
     async fn write_batch(&mut self) {
         let prefixes: BTreeSet<Prefix> =
             std::iter::from_fn(|| self.pending.iter_mut().find_map(BTreeSet::pop_first))
                 .take(BATCH_SIZE)
                 .collect();
-        let target = &mut self.target;
         for &prefix in &prefixes {
+            let target = &mut self.target;
             if let Some(route) = target.get_route(prefix)
-                && target.objects.needs_object(prefix, &route)
-            {
-                target
+                && target.objects.needs_group(prefix, &route)
+                && let Err(error) = target
                     .objects
-                    .create_object(&self.netlink, prefix, route, &target.down_next_hops)
-                    .await;
+                    .create_group(&self.netlink, prefix, &route, &target.down_next_hops)
+                    .await
+            {
+                self.report_error(format!(
+                    "cannot create the nexthop group of {prefix}: {error}"
+                ));
             }
         }
         let results = join_all(prefixes.iter().map(|prefix| self.write_prefix(*prefix))).await;

@@ -7,25 +7,13 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use curlew_table::Prefix;
 use futures::{Stream, StreamExt, TryStreamExt};
 use ipnet::IpNet;
-use rtnetlink::packet_core::{
-    DefaultMessage, DefaultNla, NLM_F_ACK, NLM_F_CREATE, NLM_F_DUMP, NLM_F_EXCL, NLM_F_REPLACE,
-    NLM_F_REQUEST, NetlinkMessage, NetlinkPayload, Nla, NlasIterator, parse_u32,
-};
+use rtnetlink::packet_route::AddressFamily;
 use rtnetlink::packet_route::address::AddressAttribute;
 use rtnetlink::packet_route::route::{RouteAddress, RouteAttribute, RouteMessage, RouteVia};
-use rtnetlink::packet_route::{AddressFamily, RouteNetlinkMessage};
 use rtnetlink::{Handle, MulticastGroup, RouteMessageBuilder};
 use rustix::io::Errno;
 
 use super::KernelConfig;
-
-// From `linux/rtnetlink.h` and `linux/nexthop.h`: `netlink-packet-route` has no nexthop messages.
-const RTM_NEWNEXTHOP: u16 = 104;
-const RTM_DELNEXTHOP: u16 = 105;
-const RTM_GETNEXTHOP: u16 = 106;
-const NHA_ID: u16 = 1;
-const NHA_OIF: u16 = 5;
-const NHA_GATEWAY: u16 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum KernelNextHop {
@@ -38,8 +26,8 @@ pub(super) enum KernelNextHop {
 pub(super) type KernelRoutes = BTreeMap<Prefix, KernelNextHop>;
 
 pub(super) struct Netlink {
-    handle: Handle,
-    config: KernelConfig,
+    pub handle: Handle,
+    pub config: KernelConfig,
 }
 
 impl Netlink {
@@ -97,108 +85,6 @@ impl Netlink {
             }
         }
         Ok(routes.into_iter().collect())
-    }
-
-    /// Without `is_replacement`, fails if `id` is in use.
-    pub async fn write_nexthop(
-        &self,
-        id: u32,
-        gateway: IpAddr,
-        interface: u32,
-        is_replacement: bool,
-    ) -> io::Result<()> {
-        let (family, address) = match gateway {
-            IpAddr::V4(address) => (AddressFamily::Inet, address.octets().to_vec()),
-            IpAddr::V6(address) => (AddressFamily::Inet6, address.octets().to_vec()),
-        };
-        let header = [family.into(), 0, self.config.protocol, 0, 0, 0, 0, 0];
-        let attributes = [
-            DefaultNla::new(NHA_ID, id.to_ne_bytes().into()),
-            DefaultNla::new(NHA_OIF, interface.to_ne_bytes().into()),
-            DefaultNla::new(NHA_GATEWAY, address),
-        ];
-        let flags = if is_replacement {
-            NLM_F_REPLACE
-        } else {
-            NLM_F_EXCL
-        };
-        let flags = flags | NLM_F_CREATE | NLM_F_ACK;
-        self.send_nexthop_request(RTM_NEWNEXTHOP, flags, header, &attributes)
-            .await
-            .map(drop)
-    }
-
-    /// Also deletes the routes that use the object. Succeeds if `id` is not in use.
-    pub async fn delete_nexthop(&self, id: u32) -> io::Result<()> {
-        let attributes = [DefaultNla::new(NHA_ID, id.to_ne_bytes().into())];
-        match self
-            .send_nexthop_request(RTM_DELNEXTHOP, NLM_F_ACK, [0; 8], &attributes)
-            .await
-        {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => result.map(drop),
-        }
-    }
-
-    /// An object has no table or metric, so they select a block of ids. Ids from 2^31 are far above
-    /// those that the kernel assigns.
-    pub fn get_nexthop_id_range(&self) -> std::ops::RangeInclusive<u32> {
-        let block = self
-            .config
-            .priority
-            .wrapping_mul(257)
-            .wrapping_add(self.config.table_id);
-        let first_id = 1 << 31 | block << 16;
-        first_id..=first_id | 0xffff
-    }
-
-    /// Lists the objects that have the relay's protocol and an id in its range.
-    pub async fn list_nexthop_ids(&self) -> io::Result<Vec<u32>> {
-        let mut ids = Vec::new();
-        for message in self
-            .send_nexthop_request(RTM_GETNEXTHOP, NLM_F_DUMP, [0; 8], &[])
-            .await?
-        {
-            if let Some((header, attributes)) = message.payload().split_first_chunk::<8>()
-                && header[2] == self.config.protocol
-                && let Ok(mut attributes) = NlasIterator::new(attributes)
-                && let Some(attribute) = attributes.find(|attribute| attribute.kind() == NHA_ID)
-                && let Ok(id) = parse_u32(attribute.value())
-                && self.get_nexthop_id_range().contains(&id)
-            {
-                ids.push(id);
-            }
-        }
-        Ok(ids)
-    }
-
-    /// `header` is a `struct nhmsg`: family, scope, protocol, a reserved byte and 4 bytes of flags.
-    async fn send_nexthop_request(
-        &self,
-        message_type: u16,
-        flags: u16,
-        header: [u8; 8],
-        attributes: &[DefaultNla],
-    ) -> io::Result<Vec<DefaultMessage>> {
-        let mut payload = header.to_vec();
-        for attribute in attributes {
-            attribute.emit(&mut payload).map_err(io::Error::other)?;
-        }
-        let message = RouteNetlinkMessage::Other(DefaultMessage::new(message_type, payload));
-        let mut request = NetlinkMessage::from(message);
-        request.header.flags = NLM_F_REQUEST | flags;
-        let mut responses = self.handle.request(request).map_err(convert_error)?;
-        let mut messages = Vec::new();
-        while let Some(response) = responses.try_next().await.map_err(convert_error)? {
-            match response.payload {
-                NetlinkPayload::Error(error) if error.code != 0 => return Err(error.to_io()),
-                NetlinkPayload::InnerMessage(RouteNetlinkMessage::Other(message)) => {
-                    messages.push(message)
-                }
-                _ => {}
-            }
-        }
-        Ok(messages)
     }
 
     /// Lists the subnet and interface index of each local address, except link-local IPv6 ones.
@@ -268,7 +154,7 @@ pub(super) fn watch_interfaces() -> io::Result<impl Stream<Item = ()>> {
     Ok(messages.map(drop))
 }
 
-fn convert_error(error: rtnetlink::Error) -> io::Error {
+pub(super) fn convert_error(error: rtnetlink::Error) -> io::Error {
     match error {
         rtnetlink::Error::NetlinkError(message) => message.to_io(),
         error => io::Error::other(error),

@@ -3,6 +3,8 @@
 //! BLAKE3 hashes up to 16 messages of equal size in the lanes of one vector register. The messages
 //! must be whole blocks, which is why the format pads them (`journal/111-node-hash.md`).
 
+use std::ops::Range;
+
 use blake3::platform::Platform;
 use blake3::{BLOCK_LEN, CHUNK_LEN, IncrementCounter, OUT_LEN};
 
@@ -113,10 +115,74 @@ impl BatchHasher {
 
     fn flush_batch(&mut self, index: usize, set_hash: &mut impl FnMut(usize, Hash)) {
         let Batch { messages, ids } = &mut self.batches[index];
-        for (id, hash) in ids.drain(..).zip(&LANE_HASHERS[index](messages)) {
-            set_hash(id, Hash(*hash));
+        if let [id] = ids[..] {
+            set_hash(id, Hash(blake3::hash(messages).into()));
+        } else {
+            for (id, hash) in ids.iter().zip(&LANE_HASHERS[index](messages)) {
+                set_hash(*id, Hash(*hash));
+            }
         }
+        ids.clear();
         messages.clear();
+    }
+}
+
+/// The hashed bytes of the nodes of a trie, with gaps for the hashes of their children.
+pub(crate) struct MessageTree {
+    /// The gap for the root's hash, then the messages.
+    bytes: Vec<u8>,
+    /// Each message's level, range in `bytes`, and the offset of the gap for its hash.
+    messages: Vec<(usize, Range<usize>, usize)>,
+}
+
+impl MessageTree {
+    pub const ROOT_GAP_OFFSET: usize = 0;
+
+    pub fn with_capacity(size: usize) -> Self {
+        let mut bytes = Vec::with_capacity(OUT_LEN + size);
+        bytes.resize(OUT_LEN, 0);
+        Self {
+            bytes,
+            messages: Vec::new(),
+        }
+    }
+
+    /// Adds a message of `start` and `gap_count` gaps, and returns the offsets of those. Its hash
+    /// fills the gap at `gap_offset`, which must be in a message of a higher `level`.
+    pub fn add_message(
+        &mut self,
+        start: &[u8],
+        gap_count: usize,
+        level: usize,
+        gap_offset: usize,
+    ) -> impl Iterator<Item = usize> + use<> {
+        let offset = self.bytes.len();
+        let gaps = offset + start.len()..offset + start.len() + gap_count * OUT_LEN;
+        self.bytes.extend_from_slice(start);
+        self.bytes.resize(gaps.end, 0);
+        self.messages.push((level, offset..gaps.end, gap_offset));
+        gaps.step_by(OUT_LEN)
+    }
+
+    pub fn fill_gap(&mut self, gap_offset: usize, hash: Hash) {
+        self.bytes[gap_offset..][..OUT_LEN].copy_from_slice(&hash.0);
+    }
+
+    pub fn compute_root(mut self) -> Hash {
+        let mut messages = std::mem::take(&mut self.messages);
+        messages.sort_unstable_by_key(|(level, ..)| *level);
+        let (mut hasher, mut hashes) = (BatchHasher::default(), Vec::new());
+        for level in messages.chunk_by(|left, right| left.0 == right.0) {
+            let mut set_hash = |gap_offset, hash| hashes.push((gap_offset, hash));
+            for (_, range, gap_offset) in level {
+                hasher.queue_message(&self.bytes[range.clone()], *gap_offset, &mut set_hash);
+            }
+            hasher.flush_messages(set_hash);
+            for (gap_offset, hash) in hashes.drain(..) {
+                self.fill_gap(gap_offset, hash);
+            }
+        }
+        Hash(*self.bytes.first_chunk().expect("the root has a gap"))
     }
 }
 

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::encoding::{EncodedRecord, MAX_RECORD_BYTES, Reader, check_encoding, write_integer};
 use crate::key::{DIGIT_BITS, FAN_OUT, Key, MAX_KEY_BYTES};
 use crate::node::{BRANCH_TAG, MAX_LEAF_RECORD_COUNT, Node, Path};
-use crate::node_hash::hash_message;
+use crate::node_hash::MessageTree;
 use crate::prefetch::{MAX_PREFETCH_KEY_COUNT, prefetch_paths};
 use crate::prefix::iter_covering_prefixes;
 use crate::{Entry, Error, Hash, Prefix, Record, Result, Table};
@@ -17,6 +17,7 @@ use crate::{Entry, Error, Hash, Prefix, Record, Result, Table};
 const FORMAT_VERSION: u8 = 1;
 const LEAF_TAG: u8 = 1;
 const PRUNED_TAG: u8 = 2;
+const MAX_DIGIT_COUNT: usize = MAX_KEY_BYTES * 8 / DIGIT_BITS;
 
 /// An unverified proof. Verification takes time and memory proportional to its size.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -100,8 +101,15 @@ impl Proof {
             record_offsets: Vec::new(),
             pruned_subtrees: Vec::new(),
         };
-        let actual_root = proof.read_node(&mut reader, Path::ROOT, &mut Vec::new())?;
+        let mut tree = MessageTree::with_capacity(self.0.len() * 3 / 2);
+        proof.read_node(
+            &mut reader,
+            Path::ROOT,
+            &mut tree,
+            MessageTree::ROOT_GAP_OFFSET,
+        )?;
         reader.check_end()?;
+        let actual_root = tree.compute_root();
         if actual_root != *root {
             return Err(Error::RootMismatch {
                 actual_root,
@@ -123,16 +131,17 @@ pub struct VerifiedProof {
 }
 
 impl VerifiedProof {
-    /// Reads the subtree at `position` and returns its hash. Every level extends `position`, so
-    /// the key size bounds the recursion.
+    /// Reads the subtree at `position` into `tree`, where its hash belongs at `gap_offset`. Every
+    /// level extends `position`, so the key size bounds the recursion.
     fn read_node(
         &mut self,
         reader: &mut Reader,
         position: Path,
-        buffer: &mut Vec<u8>,
-    ) -> Result<Hash> {
+        tree: &mut MessageTree,
+        gap_offset: usize,
+    ) -> Result<()> {
         match reader.read_limited_integer("proof node tag", PRUNED_TAG.into())? as u8 {
-            BRANCH_TAG => self.read_branch(reader, position, buffer),
+            BRANCH_TAG => self.read_branch(reader, position, tree, gap_offset),
             LEAF_TAG => {
                 let size = reader
                     .read_limited_integer("leaf size", MAX_LEAF_RECORD_COUNT * MAX_RECORD_BYTES)?;
@@ -145,12 +154,14 @@ impl VerifiedProof {
                     remainder.skip_record()?;
                 }
                 self.records.extend_from_slice(records);
-                Ok(hash_message(records))
+                _ = tree.add_message(records, 0, 0, gap_offset);
+                Ok(())
             }
             _ => {
                 let hash = Hash(reader.read_array()?);
                 self.pruned_subtrees.push((position, hash));
-                Ok(hash)
+                tree.fill_gap(gap_offset, hash);
+                Ok(())
             }
         }
     }
@@ -159,10 +170,10 @@ impl VerifiedProof {
         &mut self,
         reader: &mut Reader,
         position: Path,
-        buffer: &mut Vec<u8>,
-    ) -> Result<Hash> {
-        let digit_count = reader
-            .read_limited_integer("branch digit_count", MAX_KEY_BYTES * 8 / DIGIT_BITS - 1)?;
+        tree: &mut MessageTree,
+        gap_offset: usize,
+    ) -> Result<()> {
+        let digit_count = reader.read_limited_integer("branch digit_count", MAX_DIGIT_COUNT - 1)?;
         let child_bitmap =
             reader.read_limited_integer("branch child_bitmap", (1 << FAN_OUT) - 1)?;
         let digits = reader.read_bytes((digit_count * DIGIT_BITS).div_ceil(8))?;
@@ -176,16 +187,20 @@ impl VerifiedProof {
             "a path that extends its parent's path",
         )?;
 
-        let start = buffer.len();
-        buffer.extend_from_slice(&[BRANCH_TAG, digit_count as u8, child_bitmap as u8]);
-        buffer.extend_from_slice(digits);
-        for digit in (0..FAN_OUT).filter(|digit| child_bitmap >> digit & 1 == 1) {
-            let hash = self.read_node(reader, path.append_digit(digit), buffer)?;
-            buffer.extend_from_slice(&hash.0);
+        let mut header = [BRANCH_TAG; 3 + MAX_KEY_BYTES];
+        header[1..3].copy_from_slice(&[digit_count as u8, child_bitmap as u8]);
+        header[3..][..digits.len()].copy_from_slice(digits);
+        let child_gap_offsets = tree.add_message(
+            &header[..3 + digits.len()],
+            child_bitmap.count_ones() as usize,
+            MAX_DIGIT_COUNT - digit_count,
+            gap_offset,
+        );
+        let child_digits = (0..FAN_OUT).filter(|digit| child_bitmap >> digit & 1 == 1);
+        for (digit, gap_offset) in child_digits.zip(child_gap_offsets) {
+            self.read_node(reader, path.append_digit(digit), tree, gap_offset)?;
         }
-        let hash = hash_message(&buffer[start..]);
-        buffer.truncate(start);
-        Ok(hash)
+        Ok(())
     }
 
     /// Returns `None` if `prefix` is proven absent, and an error if the proof does not cover it.

@@ -20,6 +20,7 @@ use tower::Service;
 use tower::util::BoxService;
 
 use crate::chain::ClusterChain;
+use crate::client::certificates::CertificateCache;
 use crate::tls::{self, Credential, ServerIdentity};
 use crate::{ClientConfig, Error, Result};
 
@@ -42,6 +43,8 @@ const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 pub struct Connector {
     cluster: Arc<Cluster>,
     chain: ClusterChain,
+    /// The clients and followers of all clones verify each certificate once.
+    pub(crate) certificates: Arc<CertificateCache>,
     credential: Credential,
     addresses: Arc<[SocketAddr]>,
     nodes: NodeSet,
@@ -73,6 +76,7 @@ impl Connector {
             nodes: cluster.get_all_nodes(),
             region: 0,
             chain: ClusterChain::new(Arc::clone(&cluster)),
+            certificates: Arc::default(),
             is_low_priority: false,
             cluster,
             credential,

@@ -13,6 +13,9 @@ enum Command {
     Generate(workload::GenerateOptions),
     /// Play a workload and its faults on a new testnet, and check the history against the promises.
     Replay(replay::ReplayOptions),
+    /// Replay on several machines, in separate steps.
+    #[command(subcommand)]
+    Distributed(replay::DistributedCommand),
     /// Run seeds of the deterministic simulator.
     Simulate(simulator::SimulateArguments),
     /// Check the safety rules exhaustively on a small cluster.
@@ -32,6 +35,7 @@ fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Generate(options) => workload::generate_workload(&options),
         Command::Replay(options) => replay::run_replay(&options),
+        Command::Distributed(command) => replay::run_distributed(command),
         Command::Simulate(arguments) => simulator::run_simulate(arguments),
         Command::ModelCheck(options) => model::run_model_check(&options),
         Command::Subscribers(options) => replay::run_subscribers(&options),

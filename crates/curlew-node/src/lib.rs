@@ -27,4 +27,5 @@ pub use config::NodeConfig;
 pub use error::Error;
 pub use membership::Membership;
 pub use mesh::probe::Probe;
+pub use metrics::read_process_usage;
 pub use node::{Hooks, create_genesis_directory, restore_directory, run_node, run_node_with};

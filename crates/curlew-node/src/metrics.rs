@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use curlew_client::proto::node_status::Usage;
 use parking_lot::Mutex;
+use procfs::process::Process;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -16,6 +18,24 @@ const LATENCY_BUCKETS: [f64; 13] = [
 
 /// Seconds of history in the status page's latency plot.
 const MAX_SAMPLE_COUNT: usize = 300;
+
+/// Returns the CPU time and resident bytes of the process `pid`, or `None` if `/proc` lacks it.
+pub fn read_process_usage(pid: u32) -> Option<(Duration, u64)> {
+    let stat = Process::new(pid.cast_signed()).ok()?.stat().ok()?;
+    let cpu_time = Duration::from_secs(stat.utime + stat.stime) / procfs::ticks_per_second() as u32;
+    Some((cpu_time, stat.rss * procfs::page_size()))
+}
+
+pub(crate) fn read_own_usage() -> Usage {
+    let (cpu_time, resident_bytes) = read_process_usage(std::process::id()).unwrap_or_default();
+    let counts = curlew_types::get_verification_counts();
+    Usage {
+        cpu_time_us: cpu_time.as_micros() as u64,
+        resident_bytes,
+        bls_verification_count: counts.bls_count,
+        ed25519_verification_count: counts.ed25519_count,
+    }
+}
 
 /// Traffic between nodes, in one direction.
 #[derive(Default)]

@@ -13,7 +13,7 @@ use curlew_types::{Cluster, NodeIndex, NodeKeys, OperatorId, OperatorKey, Region
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Context, ensure_input};
-use crate::{AddressPlan, Error, Result, Topology};
+use crate::{AddressPlan, Error, Host, Result, Topology};
 
 const MANIFEST_VERSION: u64 = 1;
 const MANIFEST_FILE: &str = "testnet.json";
@@ -45,10 +45,13 @@ pub struct TestnetSpec {
     /// The rate limit of each operator.
     pub max_updates_per_second: u32,
     pub max_entry_count: Option<u64>,
+    /// The machines that run the nodes. If it is empty, all run on this one, behind the proxy.
+    #[serde(default)]
+    pub hosts: Vec<Host>,
 }
 
 impl TestnetSpec {
-    fn get_host_count(&self) -> usize {
+    pub(crate) fn get_process_count(&self) -> usize {
         self.node_count.saturating_add(self.standby_count)
     }
 
@@ -62,6 +65,7 @@ impl TestnetSpec {
             operator_scopes: None,
             max_updates_per_second: 1_000_000,
             max_entry_count: None,
+            hosts: Vec::new(),
         }
     }
 }
@@ -84,12 +88,14 @@ impl Testnet {
     pub fn create(directory: &Path, spec: &TestnetSpec) -> Result<Self> {
         let mut spec = spec.clone();
         spec.topology.validate()?;
-        let addresses = AddressPlan::new(spec.base_port, spec.get_host_count())?;
+        let addresses = AddressPlan::new(spec.base_port, spec.get_process_count())?;
         let authority = ClientAuthority::generate().with_operation(|| "generate the client CA")?;
         let generated = generate_cluster(&spec, addresses, &authority)?;
         spec.topology.remove_unused_regions(spec.node_count);
         // The cluster file fixes the ports, so a conflict must be found before it is written.
-        addresses.check_ports_free()?;
+        if !spec.is_distributed() {
+            addresses.check_ports_free()?;
+        }
         let testnet = Self {
             directory: std::path::absolute(directory)?,
             spec,
@@ -114,7 +120,7 @@ impl Testnet {
         )?;
         Ok(Self {
             directory: std::path::absolute(directory)?,
-            addresses: AddressPlan::new(spec.base_port, spec.get_host_count())?,
+            addresses: AddressPlan::new(spec.base_port, spec.get_process_count())?,
             spec,
             cluster: Arc::new(cluster),
         })
@@ -169,24 +175,24 @@ impl Testnet {
 
     /// Like `get_client_config`, but the client bypasses the proxy's delays and cuts.
     pub fn get_direct_client_config(&self, region: RegionIndex) -> ClientConfig {
-        let addresses = list_addresses(&self.spec, self.addresses, AddressPlan::get_node_address);
+        let addresses = list_addresses(&self.spec, self.addresses, |plan, node| {
+            self.spec.get_direct_address(plan, node)
+        });
         ClientConfig {
             node_addresses: Some(addresses),
             ..self.get_client_config(region)
         }
     }
 
-    pub fn load_operator_key(&self, operator_id: OperatorId) -> Result<OperatorKey> {
+    /// Returns the keys by operator id.
+    pub fn load_operator_keys(&self) -> Result<Vec<OperatorKey>> {
+        let parse_key = |(operator_id, line)| {
+            let get_operation = || format!("read operator {operator_id} from {OPERATOR_KEYS_FILE}");
+            let key_text: String = serde_json::from_str(line).with_operation(get_operation)?;
+            OperatorKey::from_toml(&key_text).with_operation(get_operation)
+        };
         let text = files::read_text(&self.directory.join(OPERATOR_KEYS_FILE))?;
-        let line = text.lines().nth(operator_id as usize).ok_or_else(|| {
-            Error::InvalidInput(format!(
-                "operator is {operator_id}, expected below {}",
-                self.spec.operator_count
-            ))
-        })?;
-        let get_operation = || format!("read operator {operator_id} from {OPERATOR_KEYS_FILE}");
-        let key_text: String = serde_json::from_str(line).with_operation(get_operation)?;
-        OperatorKey::from_toml(&key_text).with_operation(get_operation)
+        text.lines().enumerate().map(parse_key).collect()
     }
 
     fn build_client_config(
@@ -201,9 +207,11 @@ impl Testnet {
             operator_key_file: Some(base_directory.join(key_file)),
             state_directory: base_directory.join(format!("clients/{region}")),
             region: self.get_topology().regions[region].clone(),
-            node_addresses: Some(list_addresses(&self.spec, self.addresses, |plan, node| {
-                plan.get_api_address(region, node)
-            })),
+            node_addresses: (!self.spec.is_distributed()).then(|| {
+                list_addresses(&self.spec, self.addresses, |plan, node| {
+                    plan.get_api_address(region, node)
+                })
+            }),
         }
     }
 
@@ -289,8 +297,8 @@ impl Testnet {
             cluster_file: Path::new("../..").join(CLUSTER_FILE),
             key_file: "keys.toml".into(),
             data_directory: "data".into(),
-            peer_listen: self.addresses.get_node_address(node),
-            api_listen: self.addresses.get_node_address(node),
+            peer_listen: self.spec.get_listen_address(&self.addresses, node),
+            api_listen: self.spec.get_listen_address(&self.addresses, node),
             http_listen: self.addresses.get_http_address(node),
         };
         let node_directory = self.get_node_directory(node);
@@ -343,7 +351,7 @@ fn generate_cluster(
         spec.operator_count
     );
     let defaults = genesis::Spec::new(spec.node_count);
-    let genesis_spec = genesis::Spec {
+    let mut genesis_spec = genesis::Spec {
         regions: spec.topology.regions.clone(),
         peer_addresses: list_addresses(spec, addresses, AddressPlan::get_peer_address),
         api_addresses: list_addresses(spec, addresses, |plan, node| {
@@ -359,6 +367,12 @@ fn generate_cluster(
         client_ca_certificates: vec![authority.get_certificate_der()],
         ..defaults
     };
+    if spec.is_distributed() {
+        genesis_spec.peer_addresses = list_addresses(spec, addresses, |plan, node| {
+            spec.get_direct_address(plan, node)
+        });
+        genesis_spec.api_addresses = genesis_spec.peer_addresses.clone();
+    }
     let build_error = |error: curlew_types::Error| Error::InvalidInput(error.to_string());
     let mut generated =
         genesis::generate_cluster(&genesis_spec, &mut rand::rng()).map_err(build_error)?;

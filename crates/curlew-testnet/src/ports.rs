@@ -1,5 +1,6 @@
 //! The assignment of a testnet's 1,000 ports, and the reservation of such a block for tests.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::ops::Range;
@@ -42,6 +43,23 @@ pub(crate) fn bind_port<T>(
             }
         }
     }
+}
+
+/// Returns the local ports of all TCP and UDP sockets. Only these need a trial `bind`, which on
+/// some kernels is too slow to repeat for a whole block.
+fn list_used_ports() -> BTreeSet<u16> {
+    // A kernel without IPv6 has no tables for it.
+    let tcp = [procfs::net::tcp(), procfs::net::tcp6()]
+        .into_iter()
+        .flatten()
+        .flatten();
+    let udp = [procfs::net::udp(), procfs::net::udp6()]
+        .into_iter()
+        .flatten()
+        .flatten();
+    tcp.map(|socket| socket.local_address.port())
+        .chain(udp.map(|socket| socket.local_address.port()))
+        .collect()
 }
 
 /// Maps node indexes to loopback addresses.
@@ -102,12 +120,17 @@ impl AddressPlan {
 
     /// Fails if another program holds a port of the proxy or of a node.
     pub(crate) fn check_ports_free(&self) -> Result<()> {
+        let used_ports = list_used_ports();
+        let is_used = |address: &SocketAddr| used_ports.contains(&address.port());
         for node in self.iter_nodes() {
-            for address in [self.get_peer_address(node), self.get_node_address(node)] {
+            let addresses = [self.get_peer_address(node), self.get_node_address(node)];
+            for address in addresses.into_iter().filter(is_used) {
                 bind_port("UDP", address, UdpSocket::bind)?;
                 bind_port("TCP", address, TcpListener::bind)?;
             }
-            bind_port("TCP", self.get_http_address(node), TcpListener::bind)?;
+            if is_used(&self.get_http_address(node)) {
+                bind_port("TCP", self.get_http_address(node), TcpListener::bind)?;
+            }
         }
         Ok(())
     }
@@ -139,7 +162,7 @@ impl PortBlock {
     fn try_reserve(base_port: u16) -> io::Result<Self> {
         let name = UnixAddress::from_abstract_name(format!("curlew-testnet-ports-{base_port}"))?;
         let reservation = UnixDatagram::bind_addr(&name)?;
-        for port in base_port..base_port + BLOCK_PORT_COUNT {
+        for &port in list_used_ports().range(base_port..base_port + BLOCK_PORT_COUNT) {
             TcpListener::bind((Ipv4Addr::LOCALHOST, port))?;
             UdpSocket::bind((Ipv4Addr::LOCALHOST, port))?;
         }

@@ -72,6 +72,8 @@ pub enum NodeState {
     Killed,
     /// Ended without a request from the supervisor.
     Exited,
+    /// Belongs to the supervisor of another host.
+    Remote,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,11 +102,11 @@ impl PortOwnership {
     /// Phases only advance, so late output of a killed process cannot affect its successor.
     fn advance_phase(&self, next_phase: PortPhase) {
         let mut phase = self.phase.lock();
-        if *phase < next_phase
-            && let Some(proxy) = self.proxy.upgrade()
-        {
+        if *phase < next_phase {
             *phase = next_phase;
-            proxy.set_node_confirmed(self.node, next_phase == PortPhase::Confirmed);
+            if let Some(proxy) = self.proxy.upgrade() {
+                proxy.set_node_confirmed(self.node, next_phase == PortPhase::Confirmed);
+            }
         }
     }
 
@@ -139,7 +141,7 @@ impl NodeProcess {
         testnet: &Testnet,
         node: NodeIndex,
         launch: &NodeLaunch,
-        proxy: &Arc<Proxy>,
+        proxy: Option<&Arc<Proxy>>,
     ) -> Result<Self> {
         let log_path = testnet.get_log_path(node);
         let log = File::options()
@@ -160,7 +162,7 @@ impl NodeProcess {
             .with_operation(|| format!("start node {node} through setpriv (util-linux)"))?;
         let output = BufReader::new(child.stdout.take().expect("standard output is piped"));
         let ports = Arc::new(PortOwnership {
-            proxy: Arc::downgrade(proxy),
+            proxy: proxy.map(Arc::downgrade).unwrap_or_default(),
             node,
             phase: Mutex::new(PortPhase::Unconfirmed),
         });

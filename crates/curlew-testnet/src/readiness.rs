@@ -22,9 +22,14 @@ impl Testnet {
             .get_all_nodes()
             .iter()
             .zip(self.get_status()?.nodes);
-        let is_stopped = |state| matches!(state, NodeState::Killed | NodeState::Paused);
+        let is_excluded = |state| {
+            matches!(
+                state,
+                NodeState::Killed | NodeState::Paused | NodeState::Remote
+            )
+        };
         let nodes: Vec<_> = statuses
-            .filter(|(_, status)| !is_stopped(status.state))
+            .filter(|(_, status)| !is_excluded(status.state))
             .map(|(node, _)| node)
             .collect();
         self.wait_until_nodes_ready(&nodes, timeout)

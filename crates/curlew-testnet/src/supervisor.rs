@@ -13,7 +13,8 @@ use crate::control::{ControlServer, Request, send_response};
 use crate::error::{Context, ensure_input};
 use crate::process::NodeProcess;
 use crate::{
-    DiskState, Fault, NodeLaunch, NodeState, NodeStatus, Proxy, Result, Testnet, TestnetStatus,
+    DiskState, Error, Fault, NodeLaunch, NodeState, NodeStatus, Proxy, Result, Testnet,
+    TestnetStatus,
 };
 
 /// Time from SIGTERM to SIGKILL at shutdown.
@@ -24,6 +25,8 @@ pub struct StartOptions {
     pub launch: NodeLaunch,
     /// Replaces `launch` for some nodes.
     pub overrides: BTreeMap<NodeIndex, NodeLaunch>,
+    /// This machine's index in `TestnetSpec::hosts`. Only its nodes are started.
+    pub host: Option<usize>,
 }
 
 impl StartOptions {
@@ -32,6 +35,7 @@ impl StartOptions {
         Self {
             launch: NodeLaunch::new(program),
             overrides: BTreeMap::new(),
+            host: None,
         }
     }
 }
@@ -49,12 +53,16 @@ impl Testnet {
     pub fn start(&self, options: &StartOptions) -> Result<Supervisor> {
         self.check_nodes(options.overrides.keys())?;
         let server = ControlServer::bind(self.get_directory())?;
-        let nodes: Vec<_> = self.get_addresses().iter_nodes().collect();
+        let nodes = self.get_spec().list_host_nodes(options.host)?;
+        let start_proxy = || Proxy::start(self.get_topology(), self.get_addresses()).map(Arc::new);
         let state = SupervisorState {
             testnet: self.clone(),
             options: options.clone(),
             processes: BTreeMap::new(),
-            proxy: Arc::new(Proxy::start(self.get_topology(), self.get_addresses())?),
+            host_nodes: nodes.clone(),
+            proxy: (!self.get_spec().is_distributed())
+                .then(start_proxy)
+                .transpose()?,
         };
         // Every node is spawned by this thread: the parent-death signal follows the spawning thread.
         let thread = std::thread::Builder::new()
@@ -116,7 +124,8 @@ struct SupervisorState {
     options: StartOptions,
     /// A killed node has no entry.
     processes: BTreeMap<NodeIndex, NodeProcess>,
-    proxy: Arc<Proxy>,
+    host_nodes: Vec<NodeIndex>,
+    proxy: Option<Arc<Proxy>>,
 }
 
 impl SupervisorState {
@@ -153,7 +162,11 @@ impl SupervisorState {
         let get_node_status = |node| match self.processes.get_mut(&node) {
             Some(process) => process.get_status(),
             None => NodeStatus {
-                state: NodeState::Killed,
+                state: if self.host_nodes.contains(&node) {
+                    NodeState::Killed
+                } else {
+                    NodeState::Remote
+                },
                 pid: None,
                 exit_message: None,
             },
@@ -166,8 +179,16 @@ impl SupervisorState {
                 .iter_nodes()
                 .map(get_node_status)
                 .collect(),
-            cut_links: self.proxy.get_links().list_cut_links(),
-            proxy: self.proxy.get_counters(),
+            cut_links: self
+                .proxy
+                .iter()
+                .flat_map(|proxy| proxy.get_links().list_cut_links())
+                .collect(),
+            proxy: self
+                .proxy
+                .as_deref()
+                .map(Proxy::get_counters)
+                .unwrap_or_default(),
         }
     }
 
@@ -181,7 +202,12 @@ impl SupervisorState {
             Fault::Partition { .. }
             | Fault::CutLink { .. }
             | Fault::Heal
-            | Fault::SetLink { .. } => self.proxy.apply_fault(fault),
+            | Fault::SetLink { .. } => match &self.proxy {
+                Some(proxy) => proxy.apply_fault(fault),
+                None => Err(Error::InvalidInput(format!(
+                    "fault is {fault:?}, but a testnet on several hosts has no proxy"
+                ))),
+            },
         }
     }
 
@@ -232,6 +258,11 @@ impl SupervisorState {
         self.testnet.check_nodes(nodes)?;
         for &node in nodes {
             ensure_input!(
+                self.host_nodes.contains(&node),
+                "node is {node}, expected one of this host's nodes {:?}",
+                self.host_nodes
+            );
+            ensure_input!(
                 disk != DiskState::Old || self.testnet.get_saved_directory(node).exists(),
                 "disk is old, but the disk of node {node} has not been saved"
             );
@@ -260,7 +291,7 @@ impl SupervisorState {
                 .unwrap_or(&self.options.launch);
             self.processes.insert(
                 node,
-                NodeProcess::spawn(&self.testnet, node, launch, &self.proxy)?,
+                NodeProcess::spawn(&self.testnet, node, launch, self.proxy.as_ref())?,
             );
         }
         Ok(())

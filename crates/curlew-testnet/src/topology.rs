@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::error::ensure_input;
 use crate::{Error, Result};
 
-/// Each region costs two proxy threads and one TCP listener per node.
+/// Each region costs one TCP listener per node.
 const MAX_REGION_COUNT: usize = 32;
 /// Upper bound of `round_trip_ms` and `extra_delay_ms`.
 pub(crate) const MAX_DELAY_MS: f64 = 600_000.0;

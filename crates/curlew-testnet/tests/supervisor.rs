@@ -19,6 +19,7 @@ fn build_launch(script: &str) -> NodeLaunch {
 
 fn build_options() -> StartOptions {
     StartOptions {
+        host: None,
         launch: build_launch("echo listening mock; exec sleep 600"),
         overrides: Default::default(),
     }
@@ -46,7 +47,7 @@ fn write_keys_and_client_configs() {
         ["us-east", "us-west", "eu-west", "eu-central"]
     );
     let cluster = testnet.get_cluster();
-    let operator_key = testnet.load_operator_key(999).unwrap();
+    let operator_key = &testnet.load_operator_keys().unwrap()[999];
     assert_eq!(
         operator_key.get_public_key(),
         cluster.get_operator(999).unwrap().public_key

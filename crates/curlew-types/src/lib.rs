@@ -31,7 +31,8 @@ pub use cluster::{
     OperatorInfo, compute_max_faulty_count, compute_quorum,
 };
 pub use crypto::{
-    BlsPublicKey, BlsSignature, Domain, OperatorSignature, PublicKey, Signature, Signer, Verifier,
+    BlsPublicKey, BlsSignature, Domain, OperatorSignature, PublicKey, Signature, Signer,
+    VerificationCounts, Verifier, get_verification_counts,
 };
 pub use curlew_table::{Hash, Height, NodeKey};
 pub use epoch::{CoordinatorToken, Seal, SealReplies, SealReply, StartingTable};

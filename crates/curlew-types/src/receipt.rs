@@ -4,7 +4,7 @@ use std::fmt;
 use std::net::IpAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use curlew_table::{Prefix, Proof, Record, Route, Update};
+use curlew_table::{Entry, Prefix, Proof, Record, Route, Update};
 use serde::{Deserialize, Serialize};
 
 use crate::text::{format_json, parse_json};
@@ -45,6 +45,8 @@ pub struct VerifiedReceipt {
     pub certificate: Certificate,
     /// One per update, in request order.
     pub outcomes: Vec<Outcome>,
+    /// The view's entry for each superseded update.
+    pub superseding_entries: Vec<(Prefix, Entry)>,
 }
 
 impl Receipt {
@@ -68,19 +70,24 @@ impl Receipt {
     /// signed the request itself and has already verified the certificate.
     pub fn verify_with_certificate(&self, certificate: &Certificate) -> Result<VerifiedReceipt> {
         let proof = self.proof.verify(&certificate.get_header().root)?;
+        let mut superseding_entries = Vec::new();
         let outcomes = self.request.iter_records().map(|record| {
             let Record::Route(prefix, entry) = record else {
                 return Err(self.build_author_error());
             };
             match proof.get_entry(&prefix)? {
                 Some(decided) if decided == entry => Ok(Outcome::Applied),
-                Some(decided) if decided > entry => Ok(Outcome::Superseded),
+                Some(decided) if decided > entry => {
+                    superseding_entries.push((prefix, decided));
+                    Ok(Outcome::Superseded)
+                }
                 _ => Err(Error::NotDominated(prefix)),
             }
         });
         Ok(VerifiedReceipt {
             certificate: certificate.clone(),
             outcomes: outcomes.collect::<Result<_>>()?,
+            superseding_entries,
         })
     }
 

@@ -116,7 +116,8 @@ impl Fixture {
 #[test]
 fn charge_rate_limit_only_for_authentic_undecided_requests() {
     let fixture = Fixture::start();
-    let [key, other_key] = [0, 1].map(|id| fixture.testnet.load_operator_key(id).unwrap());
+    let mut keys = fixture.testnet.load_operator_keys().unwrap().into_iter();
+    let [key, other_key] = std::array::from_fn(|_| keys.next().unwrap());
     let unlisted_key = OperatorKey::generate(0, &mut rand::rng());
     assert_eq!(fixture.submit_bytes(b"malformed"), Code::InvalidArgument);
     let forged = fixture.sign_updates(&unlisted_key, MAX_REQUEST_UPDATE_COUNT, 1);

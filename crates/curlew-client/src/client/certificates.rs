@@ -11,7 +11,7 @@ use tokio::sync::{OnceCell, Semaphore};
 /// Most headers that the cache holds: about 5 s of views at a 20 ms tick.
 const MAX_CACHED_HEADER_COUNT: usize = 256;
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub struct CertificateCache {
     /// Newest first.
     entries: Mutex<VecDeque<(Header, Arc<OnceCell<Certificate>>)>>,

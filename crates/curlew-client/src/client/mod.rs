@@ -17,15 +17,15 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use certificates::{CertificateCache, run_computation};
+use certificates::run_computation;
 use curlew_table::{Entry, Prefix, Proof, Route, Update};
 use curlew_types::{
-    Certificate, Cluster, Height, MAX_REQUEST_UPDATE_COUNT, NodeIndex, OperatorKey, Outcome,
+    Certificate, Cluster, Height, MAX_REQUEST_UPDATE_COUNT, NodeIndex, OperatorKey,
     WireCertificate, WireRequest, sign_request, verify_request,
 };
 use epochs::EpochState;
 use failure::{FailureKind, NodeFailure};
-use floor::{Durability, HeightFloor};
+use floor::HeightFloor;
 use parking_lot::Mutex;
 use pool::ConnectionPool;
 pub use read::Read;
@@ -43,8 +43,8 @@ use crate::{ClientConfig, Connector, Error, Result};
 
 /// Limit on one status call, connection set-up included.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(1500);
-/// A larger proof is verified on a blocking thread.
-const MAX_INLINE_PROOF_BYTES: usize = 16 << 10;
+/// A larger proof is verified on a blocking thread. One for 100 of 2 million prefixes is smaller.
+const MAX_INLINE_PROOF_BYTES: usize = 128 << 10;
 
 /// An update without its version. `None` withdraws the prefix.
 pub type RouteChange = (Prefix, Option<Route>);
@@ -56,7 +56,6 @@ pub struct Client(Arc<SharedState>);
 struct SharedState {
     connector: Connector,
     pool: ConnectionPool,
-    certificates: CertificateCache,
     floor: Arc<HeightFloor>,
     versions: Mutex<VersionTracker>,
     submits: SubmitState,
@@ -81,7 +80,6 @@ impl Client {
             || NodeSelector::new(connector.get_nodes(), region_nodes, Instant::now());
         Self(Arc::new(SharedState {
             pool: ConnectionPool::new(connector.clone()),
-            certificates: CertificateCache::default(),
             floor,
             versions: Mutex::default(),
             submits: SubmitState::new(build_selector()),
@@ -202,6 +200,7 @@ impl Client {
             borsh::from_slice(bytes).map_err(NodeFailure::from_invalid_response)?;
         let cluster = self.resolve_cluster(node, &wire.header).await?;
         self.0
+            .connector
             .certificates
             .verify_certificate(wire, &cluster)
             .await
@@ -227,33 +226,6 @@ impl Client {
         } else {
             run_computation(verify).await
         }
-    }
-
-    /// Makes later reads include `commit`, and later updates outrank the entries that superseded it.
-    async fn record_commit(&self, commit: &Commit) -> Result<()> {
-        if commit.outcomes.contains(&Outcome::Superseded) {
-            let (client, receipt) = (self.clone(), commit.receipt.clone());
-            let observe_winners = move || -> curlew_types::Result<()> {
-                let proof = receipt.proof.verify(&receipt.certificate.header.root)?;
-                for prefix in receipt.request.iter_prefixes() {
-                    client.observe_entries(
-                        proof
-                            .get_entry(&prefix)?
-                            .iter()
-                            .map(|entry| (prefix, entry)),
-                    );
-                }
-                Ok(())
-            };
-            run_computation(observe_winners)
-                .await
-                .map_err(|error| Error::VerificationFailed(error.to_string()))?;
-        }
-        Ok(self
-            .0
-            .floor
-            .raise_height(commit.certificate.get_height(), Durability::Written)
-            .await?)
     }
 }
 

@@ -4,11 +4,12 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_table::{Entry, Prefix};
+use curlew_table::{Entry, Prefix, Proof, VerifiedProof};
 use curlew_types::{Certificate, Height, NodeIndex, NodeSet};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tonic::transport::Channel;
+use tonic::{Response, Status};
 
 use super::attempts::Attempts;
 use super::failure::{FailureTally, NodeFailure};
@@ -83,41 +84,23 @@ impl Client {
 
     /// Reads the entries of `prefixes`, in their order, from one view.
     pub async fn read_prefixes(&self, prefixes: &[Prefix]) -> Result<Read<Vec<Option<Entry>>>> {
+        let request = proto::GetEntriesRequest {
+            prefixes: prefixes.iter().map(Prefix::to_string).collect(),
+            ..Default::default()
+        };
+        let call = move |mut views: ViewsClient<Channel>, minimum_height| async move {
+            let request = proto::GetEntriesRequest {
+                minimum_height,
+                ..request
+            };
+            views.get_entries(request).await
+        };
         let shared_prefixes: Arc<[Prefix]> = prefixes.into();
-        let read: Read<Vec<Option<Entry>>> = self
-            .run_read(move |client, node, minimum_height| {
-                let prefixes = Arc::clone(&shared_prefixes);
-                async move {
-                    let request = proto::GetEntriesRequest {
-                        prefixes: prefixes.iter().map(Prefix::to_string).collect(),
-                        minimum_height: Some(minimum_height.into()),
-                        include_routes: false,
-                    };
-                    let call =
-                        |channel| async { build_views_client(channel).get_entries(request).await };
-                    let response = client.0.pool.call_node(node, call).await?;
-                    client
-                        .verify_response(
-                            node,
-                            &response.certificate,
-                            response.proof,
-                            move |certificate, proof| {
-                                let proof = proof.verify(&certificate.get_header().root)?;
-                                let value = prefixes
-                                    .iter()
-                                    .map(|prefix| proof.get_entry(prefix))
-                                    .collect::<Result<_, _>>()?;
-                                Ok(Read {
-                                    value,
-                                    certificate,
-                                    node,
-                                })
-                            },
-                        )
-                        .await
-                }
-            })
-            .await?;
+        let get_entries = move |proof: VerifiedProof| {
+            let entries = shared_prefixes.iter().map(|prefix| proof.get_entry(prefix));
+            entries.collect::<Result<Vec<_>, _>>()
+        };
+        let read = self.read_with_proof(call, get_entries).await?;
         self.observe_entries(
             prefixes
                 .iter()
@@ -129,37 +112,50 @@ impl Client {
 
     /// Reads the longest prefix that contains `address` and has a route.
     pub async fn lookup_address(&self, address: IpAddr) -> Result<Read<Option<(Prefix, Entry)>>> {
-        let read = self
-            .run_read(move |client, node, minimum_height| async move {
-                let request = proto::LookupAddressRequest {
-                    address: address.to_string(),
-                    minimum_height: Some(minimum_height.into()),
-                    include_routes: false,
-                };
-                let call =
-                    |channel| async { build_views_client(channel).lookup_address(request).await };
-                let response = client.0.pool.call_node(node, call).await?;
-                client
-                    .verify_response(
-                        node,
-                        &response.certificate,
-                        response.proof,
-                        move |certificate, proof| {
-                            let value = proof
-                                .verify(&certificate.get_header().root)?
-                                .find_longest_match(address)?;
-                            Ok(Read {
-                                value,
-                                certificate,
-                                node,
-                            })
-                        },
-                    )
-                    .await
-            })
-            .await?;
+        let call = move |mut views: ViewsClient<Channel>, minimum_height| async move {
+            let request = proto::LookupAddressRequest {
+                address: address.to_string(),
+                minimum_height,
+                include_routes: false,
+            };
+            views.lookup_address(request).await
+        };
+        let find_match = move |proof: VerifiedProof| proof.find_longest_match(address);
+        let read = self.read_with_proof(call, find_match).await?;
         self.observe_entries(read.value.iter().map(|(prefix, entry)| (*prefix, entry)));
         Ok(read)
+    }
+
+    /// `call` asks one node for a certificate and a proof. Once both are verified,
+    /// `extract_value` takes the answer from the proof.
+    async fn read_with_proof<T, F>(
+        &self,
+        call: impl FnOnce(ViewsClient<Channel>, Option<proto::ViewHeight>) -> F + Clone + Send + 'static,
+        extract_value: impl FnOnce(VerifiedProof) -> curlew_table::Result<T> + Clone + Send + 'static,
+    ) -> Result<Read<T>>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<Response<proto::ProofResponse>, Status>> + Send,
+    {
+        self.run_read(move |client, node, minimum_height| {
+            let (call, extract_value) = (call.clone(), extract_value.clone());
+            let call =
+                move |channel| call(build_views_client(channel), Some(minimum_height.into()));
+            let verify_proof = move |certificate: Certificate, proof: Proof| {
+                Ok(Read {
+                    value: extract_value(proof.verify(&certificate.get_header().root)?)?,
+                    certificate,
+                    node,
+                })
+            };
+            async move {
+                let response = client.0.pool.call_node(node, call).await?;
+                client
+                    .verify_response(node, &response.certificate, response.proof, verify_proof)
+                    .await
+            }
+        })
+        .await
     }
 
     /// Reads the certificate of a recent view.

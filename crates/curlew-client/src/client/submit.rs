@@ -21,6 +21,7 @@ use tokio::time::Instant;
 use super::Client;
 use super::attempts::Attempts;
 use super::failure::{FailureKind, FailureTally, NodeFailure};
+use super::floor::Durability;
 use super::selector::{NodeSelector, Selection};
 use crate::proto::updates_client::UpdatesClient;
 use crate::proto::{MAX_RESPONSE_BYTES, SubmitRequest};
@@ -153,7 +154,12 @@ impl Client {
             self.connect_alternatives(primary);
         }
         let commit = submission.wait_for_receipt().await?;
-        self.record_commit(&commit).await?;
+        // Later reads must include this commit.
+        let height = commit.certificate.get_height();
+        self.0
+            .floor
+            .raise_height(height, Durability::Written)
+            .await?;
         Ok(commit)
     }
 
@@ -182,6 +188,7 @@ impl Client {
                 .await
         };
         let response = self.0.pool.call_node(node, call).await?;
+        let client = self.clone();
         self.verify_response(
             node,
             &response.certificate,
@@ -192,11 +199,13 @@ impl Client {
                     certificate: certificate.to_wire(),
                     proof,
                 };
-                let outcomes = receipt.verify_with_certificate(&certificate)?.outcomes;
+                let verified = receipt.verify_with_certificate(&certificate)?;
+                let entries = verified.superseding_entries.iter();
+                client.observe_entries(entries.map(|(prefix, entry)| (*prefix, entry)));
                 Ok(Commit {
                     receipt,
                     certificate,
-                    outcomes,
+                    outcomes: verified.outcomes,
                     node,
                 })
             },

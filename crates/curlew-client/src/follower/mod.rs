@@ -22,7 +22,6 @@ use self::driver::Driver;
 use self::replica::{CertificateReplica, Replica, TableReplica};
 pub use self::sources::Source;
 pub use self::subscription::{Subscription, UnverifiedUpdate};
-use crate::client::certificates::CertificateCache;
 use crate::client::failure::NodeFailure;
 use crate::{Connector, Error, Result};
 
@@ -39,7 +38,6 @@ const MAX_COMPARISON_COUNT: usize = 4;
 #[derive(Clone)]
 pub struct FollowerConfig {
     connector: Connector,
-    certificates: Arc<CertificateCache>,
     search_permits: Arc<Semaphore>,
     comparison_permits: Arc<Semaphore>,
     /// No view below this height is delivered.
@@ -56,7 +54,6 @@ impl FollowerConfig {
     pub fn new(connector: Connector) -> Self {
         Self {
             connector: connector.with_low_priority(),
-            certificates: Arc::default(),
             search_permits: Arc::new(Semaphore::new(MAX_SEARCH_COUNT)),
             comparison_permits: Arc::new(Semaphore::new(MAX_COMPARISON_COUNT)),
             minimum_height: Height::default(),
@@ -78,6 +75,7 @@ impl FollowerConfig {
 
     async fn verify_certificate(&self, wire: WireCertificate) -> Result<Certificate, NodeFailure> {
         let result = self
+            .connector
             .certificates
             .verify_certificate(wire, &self.connector.get_chain().get_newest())
             .await;

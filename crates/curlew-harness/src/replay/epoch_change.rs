@@ -70,7 +70,7 @@ pub async fn change_epoch(run: &Run) -> Result<Value> {
 /// Selects a node in each standby host's region. Prefers honest ones, so that the faulty nodes
 /// are members of both epochs.
 fn select_replaced_nodes(run: &Run) -> Result<Vec<NodeIndex>> {
-    let (honest_nodes, mut replaced_nodes) = (run.get_honest_running_nodes(), Vec::new());
+    let (honest_nodes, mut replaced_nodes) = (run.get_measured_nodes(), Vec::new());
     for host in run.testnet.iter_standby_hosts() {
         let region = run.testnet.get_topology().get_node_region(host);
         let node = (run.testnet.get_cluster().get_region_nodes(region).iter())

@@ -6,21 +6,22 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use curlew_testnet::{Fault, LinkTable, RegionRef, Testnet};
+use curlew_testnet::{Fault, RegionRef, Testnet};
 use curlew_types::{Cluster, NodeIndex, NodeSet};
 use rand::SeedableRng;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
 use super::Run;
 use super::epoch_change::{EpochChange, change_epoch};
+use super::timeline::Timeline;
 use crate::byzantine::process::write_attack_config;
 use crate::byzantine::{AttackConfig, Behavior};
 use crate::workload::FAULTS_FILE;
 
-#[derive(Clone, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(
     untagged,
     expecting = "expected a node index or a selector such as \"proposer\""
@@ -33,6 +34,8 @@ enum NodeSelector {
 #[derive(Clone, Deserialize)]
 pub struct ScheduledAction {
     pub at_s: f64,
+    /// For an action that another program applied: a time at which it had taken full effect.
+    applied_s: Option<f64>,
     nodes: Option<Vec<NodeSelector>>,
     #[serde(flatten)]
     fields: Map<String, Value>,
@@ -173,9 +176,8 @@ fn replace_region_selectors(value: &mut Value, proposer_region: usize, region_co
 }
 
 /// Returns the actions in order of time.
-pub fn read_faults(directory: &Path) -> Result<Vec<ScheduledAction>> {
-    let path = directory.join(FAULTS_FILE);
-    let text = curlew_client::files::read_text(&path)?;
+pub fn read_faults(path: &Path) -> Result<Vec<ScheduledAction>> {
+    let text = curlew_client::files::read_text(path)?;
     let mut actions: Vec<ScheduledAction> =
         serde_json::from_str(&text).with_context(|| format!("invalid {}", path.display()))?;
     actions.sort_by(|left, right| left.at_s.total_cmp(&right.at_s));
@@ -199,10 +201,7 @@ pub fn count_standby_hosts(actions: &[ScheduledAction]) -> Result<usize> {
 }
 
 pub fn check_faults(actions: &[ScheduledAction], testnet: &Testnet) -> Result<()> {
-    let mut timeline = super::timeline::Timeline::new(
-        LinkTable::new(testnet.get_topology()),
-        testnet.get_cluster(),
-    );
+    let mut timeline = Timeline::new(testnet);
     for scheduled in actions {
         let mut check_action = || {
             Duration::try_from_secs_f64(scheduled.at_s)
@@ -226,7 +225,56 @@ pub fn check_faults(actions: &[ScheduledAction], testnet: &Testnet) -> Result<()
 pub struct AppliedFaults {
     /// Each action with its selectors resolved, and the time at which it had taken effect.
     pub actions: Vec<Value>,
+    /// The `at_s` of each action.
+    pub times_s: Vec<f64>,
     pub behaviors: BTreeMap<NodeIndex, Behavior>,
+}
+
+impl AppliedFaults {
+    fn add_action(&mut self, action: ScheduledAction, nodes: NodeSet, applied_at: Duration) {
+        let mut fields = action.fields;
+        fields.insert("at_s".to_owned(), json!(action.at_s));
+        fields.insert("applied_s".to_owned(), json!(applied_at.as_secs_f64()));
+        if !nodes.is_empty() {
+            fields.insert("nodes".to_owned(), json!(nodes));
+        }
+        self.actions.push(fields.into());
+        self.times_s.push(action.at_s);
+    }
+}
+
+/// Builds the timeline of `actions` that another program applied, each between its `at_s` and `applied_s`.
+pub fn build_external_timeline(
+    actions: Vec<ScheduledAction>,
+    testnet: &Testnet,
+) -> Result<(Timeline, AppliedFaults)> {
+    let (mut timeline, mut applied) = (Timeline::new(testnet), AppliedFaults::default());
+    let (mut selection, cluster) = (Selection::default(), testnet.get_cluster());
+    for scheduled in actions {
+        let (at_s, applied_s) = (scheduled.at_s, scheduled.applied_s);
+        let applied_at = (applied_s.filter(|applied_s| *applied_s >= at_s))
+            .and_then(|applied_s| Duration::try_from_secs_f64(applied_s).ok())
+            .with_context(|| {
+                format!("applied_s is {applied_s:?}, expected at least at_s {at_s}")
+            })?;
+        ensure!(
+            !json!([scheduled.nodes, scheduled.fields])
+                .to_string()
+                .contains("\"proposer"),
+            "the action at_s {at_s} selects the proposer, expected explicit nodes and regions"
+        );
+        let nodes = scheduled.select_nodes(&selection, testnet)?;
+        let Action::Testnet(fault) = scheduled.build_action(nodes, &selection, cluster)? else {
+            bail!("the action at_s {at_s} is not a fault of a process or a link");
+        };
+        timeline.begin_fault(&fault, cluster)?;
+        timeline.set_action_period(Duration::from_secs_f64(at_s), applied_at);
+        if !nodes.is_empty() {
+            selection.previous = nodes;
+        }
+        applied.add_action(scheduled, nodes, applied_at);
+    }
+    Ok((timeline, applied))
 }
 
 pub async fn play_faults(
@@ -235,7 +283,7 @@ pub async fn play_faults(
     start: Instant,
 ) -> Result<AppliedFaults> {
     let (mut applied, mut selection) = (AppliedFaults::default(), Selection::default());
-    for scheduled in actions {
+    for mut scheduled in actions {
         tokio::time::sleep_until((start + Duration::from_secs_f64(scheduled.at_s)).into()).await;
         selection.proposer = run.proposer.lock().1;
         selection.excluded = {
@@ -243,11 +291,12 @@ pub async fn play_faults(
             timeline.faulty | timeline.get_stopped_nodes() | NodeSet::from_node(selection.proposer)
         };
         let nodes = scheduled.select_nodes(&selection, &run.testnet)?;
-        let mut fields = scheduled.fields.clone();
         match scheduled.build_action(nodes, &selection, run.testnet.get_cluster())? {
             Action::Testnet(fault) => apply_fault(&run, fault).await?,
             Action::ChangeEpoch => {
-                fields.insert("result".to_owned(), change_epoch(&run).await?);
+                scheduled
+                    .fields
+                    .insert("result".to_owned(), change_epoch(&run).await?);
             }
             Action::Byzantine(behaviors) => {
                 let mut timeline = run.timeline.lock();
@@ -273,15 +322,10 @@ pub async fn play_faults(
                 applied.behaviors.extend(behaviors);
             }
         }
-        fields.extend([
-            ("at_s".to_owned(), json!(scheduled.at_s)),
-            ("applied_s".to_owned(), json!(start.elapsed().as_secs_f64())),
-        ]);
         if !nodes.is_empty() {
             selection.previous = nodes;
-            fields.insert("nodes".to_owned(), json!(nodes));
         }
-        applied.actions.push(fields.into());
+        applied.add_action(scheduled, nodes, start.elapsed());
     }
     Ok(applied)
 }

@@ -1,12 +1,11 @@
 //! Clients and edge relays that read while the trace plays.
 
 use std::collections::VecDeque;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use curlew_client::{Client, ClientConfig, Error, get_unix_time_us};
+use curlew_client::{Client, ClientConfig, Connector, Error, get_unix_time_us};
 use curlew_table::{Entry, Prefix};
 use curlew_types::{Certificate, Height, NodeIndex, View, WireRequest};
 use parking_lot::Mutex;
@@ -14,11 +13,11 @@ use rand::seq::IteratorRandom;
 use tokio::sync::watch;
 
 use super::Run;
-use crate::history::{IsolatedReply, WatchedPrefixes};
+use super::outcomes::ReadOutcome;
+use super::recorder::HistoryEvent;
+use crate::history::WatchedPrefixes;
 
 const READ_INTERVAL: Duration = Duration::from_millis(200);
-/// No honest node votes for a timestamp further ahead of its clock (`docs/protocol.md` section 4).
-const MAX_TIMESTAMP_LEAD: Duration = Duration::from_millis(500);
 const RECENT_PREFIX_COUNT: usize = 256;
 const PREFIXES_PER_READ: usize = 16;
 
@@ -62,10 +61,11 @@ fn record_read(
     certificate: &Certificate,
     entries: Vec<(Prefix, Option<Entry>)>,
 ) {
-    let header = *certificate.get_header();
-    run.recorder.record_event(move |history| {
-        history.record_view(header.height, header.root);
-        history.record_read(&reader, header.height, entries);
+    let view = run.observe_view(certificate);
+    run.recorder.record_event(move || HistoryEvent::Read {
+        reader,
+        view,
+        entries,
     });
 }
 
@@ -89,71 +89,53 @@ async fn read_recent_prefixes(
     Ok(Some(read.certificate))
 }
 
-/// Classifies a view that a client in `region` read while its side had no quorum.
-fn classify_isolated_view(run: &Run, region: usize, certificate: &Certificate) -> IsolatedReply {
-    let (now, age) = (Instant::now(), certificate.get_age(get_unix_time_us()));
-    let earliest_vote_time = now.checked_sub(age + MAX_TIMESTAMP_LEAD);
-    if earliest_vote_time.is_some_and(|time| {
-        run.timeline
-            .lock()
-            .get_access_since(region, time)
-            .is_isolated
-    }) {
-        IsolatedReply::NewView(certificate.get_height())
-    } else {
-        IsolatedReply::LastView
-    }
-}
-
 /// Reads as a client in `region`, with failover, until the task is aborted.
-pub async fn run_regional_reader(
-    run: Arc<Run>,
-    region: usize,
-    state_directory: PathBuf,
-) -> Result<()> {
-    let client = Client::from_config(
-        &ClientConfig {
-            state_directory,
-            ..run.testnet.get_client_config(region)
-        },
-        None,
-    )?;
+pub async fn run_regional_reader(run: Arc<Run>, region: usize) -> Result<()> {
+    let client = run.build_client(region, "reader")?;
+    let get_trace_time = || run.timeline.lock().get_trace_time();
     loop {
-        let started_at = Instant::now();
-        let result =
-            read_recent_prefixes(&run, format!("the client in region {region}"), &client).await;
-        let access = run.timeline.lock().get_access_since(region, started_at);
-        let reply = match result {
-            _ if !access.is_isolated => None,
-            Ok(certificate) => {
-                certificate.map(|certificate| classify_isolated_view(&run, region, &certificate))
+        let started_at = get_trace_time();
+        let reader = format!("the client in region {region}");
+        match read_recent_prefixes(&run, reader, &client)
+            .await
+            .transpose()
+        {
+            // A client that read from another region just before a cut is right to refuse its own side's view.
+            None | Some(Err(Error::Behind { .. })) => {}
+            Some(result) => {
+                let outcome = ReadOutcome {
+                    region,
+                    started_at,
+                    finished_at: get_trace_time(),
+                    result: result
+                        .map(|view| (view.get_height(), view.get_age(get_unix_time_us())))
+                        .map_err(|error| error.to_string()),
+                };
+                run.read_outcomes.lock().push(outcome);
             }
-            // A client that read from another region just before the cut is right to refuse its own side's view.
-            Err(Error::Behind { .. }) => None,
-            Err(error) => access
-                .has_stable_node
-                .then(|| IsolatedReply::FailedRead(error.to_string())),
-        };
-        if let Some(reply) = reply {
-            run.recorder
-                .record_event(move |history| history.record_isolated_reply(region, &reply));
         }
         tokio::time::sleep(READ_INTERVAL).await;
     }
 }
 
 /// Restarts one client for each read and pins it to a random node, so that it meets stale nodes
-/// on both sides of every cut.
-pub async fn run_pinned_reader(run: Arc<Run>, state_directory: PathBuf) -> Result<()> {
+/// on both sides of every cut. Only the parsed cluster file and its certificate cache are kept.
+pub async fn run_pinned_reader(run: Arc<Run>) -> Result<()> {
     let config = ClientConfig {
-        state_directory,
+        state_directory: run.directory.path().join("pinned-reader"),
+        node_addresses: None,
         ..run.testnet.get_client_config(0)
     };
+    let connector = Connector::from_config(&config, None)?;
+    let reader = format!("restarting client {}", run.regions[0]);
     loop {
         let node = rand::random_range(0..run.testnet.get_cluster().get_node_count()) as NodeIndex;
-        let client = tokio::task::block_in_place(|| Client::from_config(&config, Some(node)))?;
+        let client = Client::new(
+            connector.clone().with_pinned_node(node)?,
+            &config.state_directory,
+        )?;
         // A stopped, stale or lying node yields an error, and the history holds only accepted reads.
-        read_recent_prefixes(&run, "the restarting client".to_owned(), &client)
+        read_recent_prefixes(&run, reader.clone(), &client)
             .await
             .ok();
         tokio::time::sleep(READ_INTERVAL).await;
@@ -185,7 +167,7 @@ pub async fn watch_relay(
                 .collect();
             record_read(
                 &run,
-                format!("relay {index}"),
+                format!("relay {index} in region {}", log.region),
                 view.get_certificate(),
                 entries,
             );

@@ -1,38 +1,91 @@
-//! Feeds the history on its own thread, so that its large maps never delay a client.
+//! Passes what clients saw to a consumer on its own thread, so that it never delays a client.
 
 use std::sync::mpsc;
+use std::thread::JoinHandle;
 
-use crate::history::{History, WatchedPrefixes};
+use borsh::{BorshDeserialize, BorshSerialize};
+use curlew_table::{Entry, Hash, Height, Prefix};
 
-type HistoryEvent = Box<dyn FnOnce(&mut History) + Send>;
+use crate::history::History;
 
-pub struct Recorder(mpsc::Sender<HistoryEvent>);
+/// A view is the height and root of a verified certificate.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum HistoryEvent {
+    /// The updates of one signed request, with the view of its receipt, if any.
+    Request {
+        updates: Vec<(Prefix, Entry)>,
+        view: Option<(Height, Hash)>,
+    },
+    Read {
+        reader: String,
+        view: (Height, Hash),
+        entries: Vec<(Prefix, Option<Entry>)>,
+    },
+    UnauthorizedRefusal,
+}
+
+impl HistoryEvent {
+    pub fn add_to_history(self, history: &mut History) {
+        match self {
+            Self::Request { updates, view } => {
+                if let Some((height, root)) = view {
+                    history.record_view(height, root);
+                }
+                for (prefix, entry) in updates {
+                    history.record_update(prefix, entry, view.map(|(height, _)| height));
+                }
+            }
+            Self::Read {
+                reader,
+                view: (height, root),
+                entries,
+            } => {
+                history.record_view(height, root);
+                history.record_read(&reader, height, entries);
+            }
+            Self::UnauthorizedRefusal => history.record_unauthorized_refusal(),
+        }
+    }
+}
+
+type EventBuilder = Box<dyn FnOnce() -> HistoryEvent + Send>;
+
+/// `None` ends the events.
+pub struct Recorder(mpsc::Sender<Option<EventBuilder>>);
+
+pub struct EventConsumer<T> {
+    recorder: Recorder,
+    thread: JoinHandle<T>,
+}
 
 impl Recorder {
-    pub fn start(watched: WatchedPrefixes) -> Self {
-        let (sender, receiver) = mpsc::channel::<HistoryEvent>();
-        std::thread::spawn(move || {
-            let mut history = History::new(watched);
-            receiver.into_iter().for_each(|event| event(&mut history));
-        });
-        Self(sender)
+    pub fn start<T: Send + 'static>(
+        consume_events: impl FnOnce(&mut dyn Iterator<Item = HistoryEvent>) -> T + Send + 'static,
+    ) -> (Self, EventConsumer<T>) {
+        let (sender, receiver) = mpsc::channel::<Option<EventBuilder>>();
+        let mut events = receiver
+            .into_iter()
+            .map_while(|build_event| Some(build_event?()));
+        let consumer = EventConsumer {
+            recorder: Self(sender.clone()),
+            thread: std::thread::spawn(move || consume_events(&mut events)),
+        };
+        (Self(sender), consumer)
     }
 
-    pub fn record_event(&self, event: impl FnOnce(&mut History) + Send + 'static) {
-        self.0
-            .send(Box::new(event))
-            .expect("the history thread runs until the recorder is dropped");
+    /// `build_event` runs on the consumer's thread.
+    pub fn record_event(&self, build_event: impl FnOnce() -> HistoryEvent + Send + 'static) {
+        // A consumer that has failed returns its error from `finish_events`.
+        self.0.send(Some(Box::new(build_event))).ok();
     }
+}
 
-    /// Runs `query` after all events recorded so far, and returns its result.
-    pub fn query_history<T: Send + 'static>(
-        &self,
-        query: impl FnOnce(&mut History) -> T + Send + 'static,
-    ) -> T {
-        let (sender, receiver) = mpsc::channel();
-        self.record_event(move |history| drop(sender.send(query(history))));
-        receiver
-            .recv()
-            .expect("the history thread answers every query")
+impl<T> EventConsumer<T> {
+    /// Returns the consumer's result for all events recorded so far.
+    pub fn finish_events(self) -> T {
+        self.recorder.0.send(None).ok();
+        self.thread
+            .join()
+            .expect("the event consumer does not panic")
     }
 }

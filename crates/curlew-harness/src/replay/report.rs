@@ -1,23 +1,34 @@
 //! Computes the JSON report from the outcomes, the relay logs and the samples.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::path::PathBuf;
+use std::time::Duration;
 
+use anyhow::{Context, Result, ensure};
 use curlew_testnet::ProxyCounters;
-use curlew_types::{NodeIndex, OperatorId};
+use curlew_types::{Height, NodeIndex, OperatorId};
 use hdrhistogram::Histogram;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::readers::RelayLog;
-use super::sampler::Sample;
-use super::writers::{Outcome, Status};
+use super::outcomes::{Outcome, ReadOutcome, Status};
+use super::sampler::{Sample, set_bytes_per_update};
+use super::timeline::Timeline;
 use crate::byzantine::Behavior;
-use crate::history::Verdict;
+use crate::history::{History, Verdict};
 
 /// Recorded for an update that never arrived, and reported as `null`.
 const INFINITE_LATENCY: Duration = Duration::from_secs(1 << 20);
+
+#[derive(clap::Args)]
+pub struct ReportOptions {
+    /// The JSON report to write.
+    #[arg(long)]
+    report: PathBuf,
+    /// Report these operators' requests separately.
+    #[arg(long, value_delimiter = ',')]
+    report_operators: Vec<OperatorId>,
+}
 
 /// Each field is `None` if it is infinite or there are no values.
 #[derive(Serialize)]
@@ -87,41 +98,81 @@ pub struct Report {
     pub verdict: Verdict,
     /// P5: 99% of the updates whose clients could reach a quorum committed within 2 s.
     pub meets_latency_promise: bool,
+    /// `None` if it is infinite.
+    pub worst_region_p99_ms: Option<f64>,
     pub longest_commit_gap_ms: f64,
     pub term_change_count: usize,
     pub node_cpu_cores: f64,
     pub harness_cpu_cores: f64,
     pub max_node_rss_mib: f64,
-    pub wide_area_bytes: u64,
+    /// The mean over nodes and time.
+    pub mean_node_rss_mib: f64,
+    pub bls_verifications_per_node_s: f64,
+    pub ed25519_verifications_per_node_s: f64,
+    /// `None` without the proxy.
+    pub wide_area_bytes: Option<u64>,
+    pub wide_area_bytes_per_update: Option<f64>,
+    /// From the start of the empty relays until all have stored the table.
+    pub relay_load_s: f64,
     pub submission_lateness_ms: Percentiles,
     pub regions: Vec<Summary>,
     pub intervals: Vec<Interval>,
     pub operators: BTreeMap<OperatorId, Summary>,
     #[serde(flatten)]
     pub details: Details,
+    pub samples: Vec<Sample>,
 }
 
 /// The parts of the report that need no computation.
 #[derive(Serialize)]
 pub struct Details {
     pub table_load_s: f64,
-    /// From the start of the empty relays until all have stored the table.
-    pub relay_load_s: f64,
     pub compressed_table_bytes: usize,
     pub faults: Vec<Value>,
     pub byzantine: Vec<AttackReport>,
-    pub proxy: ProxyCounters,
+    pub proxy: Option<ProxyCounters>,
+}
+
+/// The views that one relay installed, in order. Times count from the start of the trace.
+#[derive(Serialize, Deserialize)]
+pub struct RelayInstalls {
+    pub region: usize,
+    pub installs: Vec<(Duration, Height)>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Measurements {
+    pub region_count: usize,
+    pub subscriber_count: usize,
+    pub relay_load_s: f64,
+    pub outcomes: Vec<Outcome>,
+    pub read_outcomes: Vec<ReadOutcome>,
+    pub relays: Vec<RelayInstalls>,
+    /// Not empty once the trace has been played.
     pub samples: Vec<Sample>,
 }
 
-pub struct Measurements {
-    pub start: Instant,
-    pub region_count: usize,
-    pub outcomes: Vec<Outcome>,
-    pub relays: Vec<Arc<RelayLog>>,
-}
-
 impl Measurements {
+    /// Sets the status of each outcome, and adds the replies to isolated clients to `history`.
+    pub fn judge_replies(&mut self, timeline: &Timeline, history: &mut History) {
+        for outcome in &mut self.outcomes {
+            outcome.judge_reply(timeline, history);
+        }
+        for outcome in self.read_outcomes.drain(..) {
+            outcome.judge_reply(timeline, history);
+        }
+    }
+
+    /// Returns the integral over time of the sum over nodes of a value whose mean is `get_mean`.
+    fn integrate_samples(&self, get_mean: fn(&Sample) -> f64) -> f64 {
+        let integrate_pair = |pair: &[Sample]| {
+            (pair[1].time_s - pair[0].time_s)
+                * pair[1].measured_node_count as f64
+                * get_mean(&pair[1])
+        };
+        self.samples.windows(2).map(integrate_pair).sum()
+    }
+
     /// Summarizes the requests that `filter` selects. With a `region`, commits are those of its
     /// clients, and installs those of its relays.
     fn summarize(&self, region: Option<usize>, filter: &dyn Fn(&Outcome) -> bool) -> Summary {
@@ -147,7 +198,7 @@ impl Measurements {
             .iter()
             .filter(|relay| is_in_region(relay.region))
             .flat_map(|relay| {
-                let installs = relay.installs.borrow();
+                let installs = &relay.installs;
                 iter_selected().filter_map(move |outcome| {
                     let Status::Committed(height) = outcome.status else {
                         return None;
@@ -156,7 +207,7 @@ impl Measurements {
                         .get(installs.partition_point(|(_, installed)| *installed < height));
                     Some((
                         install.map_or(INFINITE_LATENCY, |(time, _)| {
-                            *time - (self.start + outcome.scheduled_at)
+                            time.saturating_sub(outcome.scheduled_at)
                         }),
                         outcome.update_count,
                     ))
@@ -235,26 +286,38 @@ impl Measurements {
     }
 
     pub fn build_report(
-        &self,
+        mut self,
         verdict: Verdict,
         details: Details,
         fault_times_s: &[f64],
-        operators: &[OperatorId],
+        options: &ReportOptions,
     ) -> Report {
-        let last_sample = details
+        set_bytes_per_update(&mut self.samples, &self.outcomes, self.subscriber_count);
+        let last_sample = self
             .samples
             .last()
             .expect("the sampler returns at least one sample");
-        let mut boundaries_s = [&[0.0], fault_times_s, &[last_sample.time_s]].concat();
+        let finish_times = self.outcomes.iter().map(|outcome| outcome.finished_at);
+        let end_s = (last_sample.time_s).max(finish_times.max().unwrap_or_default().as_secs_f64());
+        let mut boundaries_s = [&[0.0], fault_times_s, &[end_s]].concat();
         boundaries_s.dedup();
         let summary = self.summarize(None, &|_| true);
+        let regions = self.summarize_regions(&|_| true);
+        let node_time_s = self.integrate_samples(|_| 1.0);
+        let wide_area_bytes = details.proxy.as_ref().map(|_| last_sample.wide_area_bytes);
         Report {
+            worst_region_p99_ms: regions
+                .iter()
+                .filter(|region| region.committed_count + region.failed_count > 0)
+                .try_fold(0.0, |worst: f64, region| {
+                    Some(worst.max(region.commit_latency_ms.p99?))
+                }),
             meets_latency_promise: summary
                 .commit_latency_ms
                 .p99
                 .is_some_and(|p99| p99 <= 2000.0),
             longest_commit_gap_ms: self.find_longest_commit_gap().as_secs_f64() * 1e3,
-            term_change_count: details
+            term_change_count: self
                 .samples
                 .iter()
                 .map(|sample| sample.term)
@@ -263,23 +326,32 @@ impl Measurements {
                 - 1,
             node_cpu_cores: last_sample.node_cpu_s / last_sample.time_s,
             harness_cpu_cores: last_sample.harness_cpu_s / last_sample.time_s,
-            max_node_rss_mib: details
+            max_node_rss_mib: self
                 .samples
                 .iter()
                 .map(|sample| sample.max_node_rss_mib)
                 .fold(0.0, f64::max),
-            wide_area_bytes: last_sample.wide_area_bytes,
+            mean_node_rss_mib: self.integrate_samples(|sample| sample.mean_node_rss_mib)
+                / node_time_s,
+            bls_verifications_per_node_s: last_sample.bls_verification_count as f64 / node_time_s,
+            ed25519_verifications_per_node_s: last_sample.ed25519_verification_count as f64
+                / node_time_s,
+            wide_area_bytes,
+            wide_area_bytes_per_update: wide_area_bytes
+                .map(|bytes| bytes as f64 / summary.committed_count as f64),
+            relay_load_s: self.relay_load_s,
             submission_lateness_ms: compute_percentiles(
                 self.outcomes
                     .iter()
                     .map(|outcome| (outcome.lateness, outcome.update_count)),
             ),
-            regions: self.summarize_regions(&|_| true),
+            regions,
             intervals: boundaries_s
                 .windows(2)
                 .map(|bounds| self.summarize_interval(bounds[0], bounds[1]))
                 .collect(),
-            operators: operators
+            operators: options
+                .report_operators
                 .iter()
                 .map(|&operator| {
                     (
@@ -291,40 +363,53 @@ impl Measurements {
             summary,
             verdict,
             details,
+            samples: self.samples,
         }
     }
 }
 
 impl Report {
-    pub fn format_summary_line(&self) -> String {
-        let format_ms =
-            |value: Option<f64>| value.map_or("null".to_owned(), |ms| format!("{ms:.1}"));
+    /// Writes the report, prints its summary, and returns an error if it has a violation.
+    pub fn publish_result(&self, options: &ReportOptions) -> Result<()> {
+        std::fs::write(&options.report, serde_json::to_vec_pretty(self)?)
+            .with_context(|| format!("cannot write {}", options.report.display()))?;
+        println!("{}", self.format_summary_line());
+        ensure!(
+            self.verdict.violation_count == 0,
+            "violation_count is {}; the first is {:?}",
+            self.verdict.violation_count,
+            self.verdict.violations[0]
+        );
+        Ok(())
+    }
+
+    fn format_summary_line(&self) -> String {
+        let format_optional =
+            |value: Option<f64>| value.map_or("null".to_owned(), |value| format!("{value:.1}"));
         let summary = &self.summary;
-        let worst_region_p99 = self
-            .regions
-            .iter()
-            .filter(|region| region.committed_count + region.failed_count > 0)
-            .try_fold(0.0, |worst: f64, region| {
-                Some(worst.max(region.commit_latency_ms.p99?))
-            });
         format!(
             "committed={} failed={} unavailable={} overloaded={} violations={} commit_p50_ms={} commit_p99_ms={} worst_region_ms={} edge_ms={} \
-             gap_ms={:.0} term_changes={} node_cores={:.2} harness_cores={:.2} rss_mib={:.0} wide_area_mb={:.1}",
+             gap_ms={:.0} term_changes={} node_cores={:.2} harness_cores={:.2} mean_rss_mib={:.0} rss_mib={:.0} wide_area_mb={} \
+             wide_area_bytes_per_update={} bls_per_node_s={:.1} ed25519_per_node_s={:.1}",
             summary.committed_count,
             summary.failed_count,
             summary.unavailable_count,
             summary.overloaded_count,
             self.verdict.violation_count,
-            format_ms(summary.commit_latency_ms.p50),
-            format_ms(summary.commit_latency_ms.p99),
-            format_ms(worst_region_p99),
-            format_ms(summary.edge_latency_ms.p99),
+            format_optional(summary.commit_latency_ms.p50),
+            format_optional(summary.commit_latency_ms.p99),
+            format_optional(self.worst_region_p99_ms),
+            format_optional(summary.edge_latency_ms.p99),
             self.longest_commit_gap_ms,
             self.term_change_count,
             self.node_cpu_cores,
             self.harness_cpu_cores,
+            self.mean_node_rss_mib,
             self.max_node_rss_mib,
-            self.wide_area_bytes as f64 / 1e6,
+            format_optional(self.wide_area_bytes.map(|bytes| bytes as f64 / 1e6)),
+            format_optional(self.wide_area_bytes_per_update),
+            self.bls_verifications_per_node_s,
+            self.ed25519_verifications_per_node_s,
         )
     }
 }

@@ -1,19 +1,20 @@
 //! Samples the nodes' resource use and progress once per second.
 
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use curlew_client::Client;
+use curlew_client::proto::NodeStatus;
+use curlew_node::read_process_usage;
 use curlew_types::NodeIndex;
 use futures::future::join_all;
-use procfs::process::Process;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 
 use super::Run;
+use super::outcomes::{Outcome, Status};
 use super::subscribers::{SubscriberTotals, Subscribers};
-use super::writers::{Outcome, Status};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
@@ -22,9 +23,10 @@ pub const STALE_AGE_MS: u64 = 2000;
 const MIB: f64 = (1 << 20) as f64;
 
 /// Node figures cover the honest nodes that the faults have not stopped.
-#[derive(Default, Serialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Sample {
     pub time_s: f64,
+    pub measured_node_count: usize,
     /// CPU time since the first sample.
     pub node_cpu_s: f64,
     /// The same for the harness process: clients, relays and the proxy.
@@ -32,10 +34,14 @@ pub struct Sample {
     pub max_node_rss_mib: f64,
     pub mean_node_rss_mib: f64,
     pub max_node_disk_mib: f64,
-    /// Bytes between regions since the first sample.
+    /// Bytes between regions since the first sample, as the proxy counts them.
     pub wide_area_bytes: u64,
     /// Catch-up messages between regions since the nodes started, without QUIC framing.
     pub catch_up_bytes: u64,
+    /// Pairing checks since the first sample.
+    pub bls_verification_count: u64,
+    /// Signatures of nodes and operators verified since the first sample.
+    pub ed25519_verification_count: u64,
     pub stale_node_count: usize,
     pub term: u64,
     pub proposer: NodeIndex,
@@ -46,38 +52,59 @@ pub struct Sample {
     pub subscriber_node_cpu_s: f64,
 }
 
-/// Returns CPU seconds and resident MiB, or `None` if the process has ended.
-pub fn read_process_usage(pid: u32) -> Option<(f64, f64)> {
-    let stat = Process::new(pid.cast_signed())
-        .and_then(|process| process.stat())
-        .ok()?;
-    Some((
-        (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64,
-        (stat.rss * procfs::page_size()) as f64 / MIB,
-    ))
+/// Combines simultaneous samples of disjoint sets of nodes. `parts` is not empty.
+pub fn merge_samples(parts: &[&Sample]) -> Sample {
+    let sum_values = |get: fn(&Sample) -> f64| parts.iter().map(|part| get(part)).sum::<f64>();
+    let sum_counts = |get: fn(&Sample) -> u64| parts.iter().map(|part| get(part)).sum();
+    let find_max = |get: fn(&Sample) -> f64| parts.iter().map(|part| get(part)).fold(0.0, f64::max);
+    let measured_node_count: usize = parts.iter().map(|part| part.measured_node_count).sum();
+    let terms = parts.iter().map(|part| (part.term, part.proposer));
+    let (term, proposer) = terms.max().unwrap_or_default();
+    let total_rss_mib = sum_values(|part| part.mean_node_rss_mib * part.measured_node_count as f64);
+    Sample {
+        time_s: find_max(|part| part.time_s),
+        measured_node_count,
+        node_cpu_s: sum_values(|part| part.node_cpu_s),
+        harness_cpu_s: sum_values(|part| part.harness_cpu_s),
+        max_node_rss_mib: find_max(|part| part.max_node_rss_mib),
+        mean_node_rss_mib: total_rss_mib / measured_node_count.max(1) as f64,
+        max_node_disk_mib: find_max(|part| part.max_node_disk_mib),
+        wide_area_bytes: sum_counts(|part| part.wide_area_bytes),
+        catch_up_bytes: sum_counts(|part| part.catch_up_bytes),
+        bls_verification_count: sum_counts(|part| part.bls_verification_count),
+        ed25519_verification_count: sum_counts(|part| part.ed25519_verification_count),
+        stale_node_count: parts.iter().map(|part| part.stale_node_count).sum(),
+        term,
+        proposer,
+        subscribers: parts.iter().map(|part| part.subscribers).sum(),
+        subscriber_bytes_per_update: 0.0,
+        subscriber_node_cpu_s: sum_values(|part| part.subscriber_node_cpu_s),
+    }
 }
 
-/// Asks the honest nodes for their status, records it in `run`, and returns the number of stale nodes.
-pub async fn poll_statuses(run: &Run, monitor: &Client) -> usize {
-    let nodes = run.get_honest_running_nodes();
-    let statuses = join_all(
-        nodes
-            .iter()
-            .map(|node| tokio::time::timeout(STATUS_TIMEOUT, monitor.get_status(node))),
-    )
-    .await;
+pub fn read_own_cpu_s() -> f64 {
+    read_process_usage(std::process::id()).map_or(0.0, |(cpu_time, _)| cpu_time.as_secs_f64())
+}
+
+/// Asks the measured nodes for their status, and updates `run.proposer`. Returns the number of
+/// stale nodes, and the answers.
+pub async fn poll_statuses(run: &Run) -> (usize, Vec<(NodeIndex, NodeStatus)>) {
+    let nodes = run.get_measured_nodes();
+    let fetch_status = |node| async move {
+        let result = tokio::time::timeout(STATUS_TIMEOUT, run.monitor.get_status(node)).await;
+        Some((node, result.ok()?.ok()?))
+    };
+    let answers = join_all(nodes.iter().map(fetch_status)).await;
+    let statuses: Vec<_> = answers.into_iter().flatten().collect();
     let mut stale_node_count = nodes.len();
-    for status in statuses.into_iter().flatten().flatten() {
+    for (_, status) in &statuses {
         stale_node_count -= usize::from(status.age_ms.is_some_and(|age_ms| age_ms < STALE_AGE_MS));
-        run.catch_up_bytes
-            .lock()
-            .insert(status.node, status.wide_area_catch_up_bytes);
         if let Some(proposer) = status.proposer {
             let mut newest = run.proposer.lock();
             *newest = (status.term, proposer as NodeIndex).max(*newest);
         }
     }
-    stale_node_count
+    (stale_node_count, statuses)
 }
 
 /// Fills in `subscriber_bytes_per_update`, once the requests' outcomes are known.
@@ -101,77 +128,136 @@ pub fn set_bytes_per_update(samples: &mut [Sample], outcomes: &[Outcome], subscr
     }
 }
 
+#[derive(PartialEq, Eq, Hash)]
+enum Counter {
+    CpuMicroseconds,
+    BlsVerifications,
+    Ed25519Verifications,
+}
+
+#[derive(Default)]
+struct Sampler {
+    subscriber_node: Option<NodeIndex>,
+    /// Its totals carry over from one sample to the next.
+    sample: Sample,
+    last_values: HashMap<(NodeIndex, Counter), u64>,
+    catch_up_bytes: BTreeMap<NodeIndex, u64>,
+}
+
+impl Sampler {
+    fn begin_sample(&mut self, time: Duration) {
+        self.sample = Sample {
+            time_s: time.as_secs_f64(),
+            measured_node_count: 0,
+            max_node_rss_mib: 0.0,
+            mean_node_rss_mib: 0.0,
+            max_node_disk_mib: 0.0,
+            ..self.sample
+        };
+    }
+
+    /// Returns the increase since the last value. A lower `value` is that of a restarted node.
+    fn update_counter(&mut self, node: NodeIndex, counter: Counter, value: u64) -> u64 {
+        let last_value = self.last_values.insert((node, counter), value);
+        last_value.map_or(0, |last| value.checked_sub(last).unwrap_or(value))
+    }
+
+    fn add_process(&mut self, node: NodeIndex, cpu_time_us: u64, resident_bytes: u64) {
+        let cpu_s = self.update_counter(node, Counter::CpuMicroseconds, cpu_time_us) as f64 / 1e6;
+        let (sample, rss_mib) = (&mut self.sample, resident_bytes as f64 / MIB);
+        sample.measured_node_count += 1;
+        sample.node_cpu_s += cpu_s;
+        if Some(node) == self.subscriber_node {
+            sample.subscriber_node_cpu_s += cpu_s;
+        }
+        sample.max_node_rss_mib = sample.max_node_rss_mib.max(rss_mib);
+        sample.mean_node_rss_mib +=
+            (rss_mib - sample.mean_node_rss_mib) / sample.measured_node_count as f64;
+    }
+
+    /// Reads the proxy's counters, `/proc` and the data directories, so a stalled node is included.
+    fn add_local_nodes(&mut self, run: &Run) -> Result<()> {
+        let status = run.testnet.get_status()?;
+        self.sample.wide_area_bytes = status.proxy.wide_area_bytes;
+        for node in run.get_measured_nodes().iter() {
+            let pid = status.nodes[usize::from(node)].pid;
+            let Some((cpu_time, resident_bytes)) = pid.and_then(read_process_usage) else {
+                continue;
+            };
+            self.add_process(node, cpu_time.as_micros() as u64, resident_bytes);
+            // A file that log truncation removes meanwhile counts as empty.
+            let files = std::fs::read_dir(run.testnet.get_data_directory(node))
+                .into_iter()
+                .flatten();
+            let disk_bytes: u64 = files
+                .filter_map(|file| Some(file.ok()?.metadata().ok()?.len()))
+                .sum();
+            self.sample.max_node_disk_mib =
+                self.sample.max_node_disk_mib.max(disk_bytes as f64 / MIB);
+        }
+        Ok(())
+    }
+
+    fn add_status(&mut self, node: NodeIndex, status: &NodeStatus, is_remote: bool) {
+        let usage = status.usage.unwrap_or_default();
+        if is_remote {
+            self.add_process(node, usage.cpu_time_us, usage.resident_bytes);
+        }
+        self.sample.bls_verification_count += self.update_counter(
+            node,
+            Counter::BlsVerifications,
+            usage.bls_verification_count,
+        );
+        self.sample.ed25519_verification_count += self.update_counter(
+            node,
+            Counter::Ed25519Verifications,
+            usage.ed25519_verification_count,
+        );
+        self.catch_up_bytes
+            .insert(node, status.wide_area_catch_up_bytes);
+        self.sample.catch_up_bytes = self.catch_up_bytes.values().sum();
+    }
+}
+
 /// Samples until `stop` is cancelled, and once more then.
 pub async fn collect_samples(
     run: Arc<Run>,
-    monitor: Client,
     subscribers: Subscribers,
     subscriber_node: Option<NodeIndex>,
     start: Instant,
     stop: CancellationToken,
 ) -> Result<Vec<Sample>> {
-    let mut samples: Vec<Sample> = Vec::new();
-    let mut cpu_times_s = std::collections::HashMap::new();
-    let mut first_wide_area_bytes = None;
+    let is_remote = run.testnet.get_spec().is_distributed();
+    let mut sampler = Sampler {
+        subscriber_node,
+        ..Sampler::default()
+    };
+    let (mut samples, mut first_wide_area_bytes) = (Vec::new(), None);
+    let first_cpu_s = read_own_cpu_s();
     let mut ticks = tokio::time::interval_at(start.into(), SAMPLE_INTERVAL);
     loop {
         let is_last = stop.run_until_cancelled(ticks.tick()).await.is_none();
-        let mut sample = tokio::task::block_in_place(|| -> Result<Sample> {
-            let status = run.testnet.get_status()?;
-            let mut get_cpu_increase = |pid, cpu_s: f64| {
-                cpu_s
-                    - cpu_times_s
-                        .insert(pid, cpu_s)
-                        .unwrap_or(if samples.is_empty() { cpu_s } else { 0.0 })
-            };
-            let (node_cpu_s, harness_cpu_s) = samples
-                .last()
-                .map_or((0.0, 0.0), |last| (last.node_cpu_s, last.harness_cpu_s));
-            let (own_pid, wide_area_bytes) = (std::process::id(), status.proxy.wide_area_bytes);
-            let mut sample = Sample {
-                time_s: start.elapsed().as_secs_f64(),
-                node_cpu_s,
-                harness_cpu_s: harness_cpu_s
-                    + read_process_usage(own_pid)
-                        .map_or(0.0, |(cpu_s, _)| get_cpu_increase(own_pid, cpu_s)),
-                wide_area_bytes: wide_area_bytes
-                    - *first_wide_area_bytes.get_or_insert(wide_area_bytes),
-                subscribers: subscribers.get_totals(),
-                subscriber_node_cpu_s: samples
-                    .last()
-                    .map_or(0.0, |last| last.subscriber_node_cpu_s),
-                ..Sample::default()
-            };
-            let nodes = run.get_honest_running_nodes();
-            for node in nodes.iter() {
-                let Some((pid, (cpu_s, rss_mib))) = status.nodes[usize::from(node)]
-                    .pid
-                    .and_then(|pid| Some((pid, read_process_usage(pid)?)))
-                else {
-                    continue;
-                };
-                // A file that log truncation removes meanwhile counts as empty.
-                let files = std::fs::read_dir(run.testnet.get_data_directory(node))
-                    .into_iter()
-                    .flatten();
-                let disk_bytes: u64 = files
-                    .filter_map(|file| Some(file.ok()?.metadata().ok()?.len()))
-                    .sum();
-                let cpu_increase_s = get_cpu_increase(pid, cpu_s);
-                sample.node_cpu_s += cpu_increase_s;
-                if Some(node) == subscriber_node {
-                    sample.subscriber_node_cpu_s += cpu_increase_s;
-                }
-                sample.max_node_rss_mib = sample.max_node_rss_mib.max(rss_mib);
-                sample.mean_node_rss_mib += rss_mib / nodes.len() as f64;
-                sample.max_node_disk_mib = sample.max_node_disk_mib.max(disk_bytes as f64 / MIB);
-            }
-            Ok(sample)
-        })?;
-        sample.stale_node_count = poll_statuses(&run, &monitor).await;
-        (sample.term, sample.proposer) = *run.proposer.lock();
-        sample.catch_up_bytes = run.catch_up_bytes.lock().values().sum();
-        samples.push(sample);
+        sampler.begin_sample(start.elapsed());
+        let (harness_cpu_s, subscribers) =
+            (read_own_cpu_s() - first_cpu_s, subscribers.get_totals());
+        if !is_remote {
+            tokio::task::block_in_place(|| sampler.add_local_nodes(&run))?;
+        }
+        let (stale_node_count, statuses) = poll_statuses(&run).await;
+        for (node, status) in &statuses {
+            sampler.add_status(*node, status, is_remote);
+        }
+        let ((term, proposer), total_bytes) =
+            (*run.proposer.lock(), sampler.sample.wide_area_bytes);
+        samples.push(Sample {
+            harness_cpu_s,
+            wide_area_bytes: total_bytes - *first_wide_area_bytes.get_or_insert(total_bytes),
+            stale_node_count,
+            term,
+            proposer,
+            subscribers,
+            ..sampler.sample
+        });
         if is_last {
             return Ok(samples);
         }

@@ -3,6 +3,7 @@
 //! They run in child processes, each of which prints its totals as lines of JSON.
 
 use std::io::Write;
+use std::iter::Sum;
 use std::path::PathBuf;
 use std::process::Stdio;
 use std::sync::Arc;
@@ -24,7 +25,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::SETUP_TIMEOUT;
-use super::sampler::{STALE_AGE_MS, read_process_usage};
+use super::sampler::{STALE_AGE_MS, read_own_cpu_s};
 
 /// Subscribers of one process and its single runtime thread. Each may open 16 connections while it
 /// searches for a source, so a process needs up to 16,000 descriptors.
@@ -67,6 +68,21 @@ pub struct SubscriberTotals {
     pub received_bytes: u64,
     /// CPU time of the subscribers' processes.
     pub cpu_s: f64,
+}
+
+impl Sum for SubscriberTotals {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        let mut sum = Self::default();
+        for totals in parts {
+            sum.connected_count += totals.connected_count;
+            sum.current_count += totals.current_count;
+            sum.subscription_count += totals.subscription_count;
+            sum.view_count += totals.view_count;
+            sum.received_bytes += totals.received_bytes;
+            sum.cpu_s += totals.cpu_s;
+        }
+        sum
+    }
 }
 
 /// The last totals of each child process.
@@ -127,16 +143,7 @@ impl Subscribers {
     }
 
     pub fn get_totals(&self) -> SubscriberTotals {
-        let mut sum = SubscriberTotals::default();
-        for totals in self.0.lock().iter() {
-            sum.connected_count += totals.connected_count;
-            sum.current_count += totals.current_count;
-            sum.subscription_count += totals.subscription_count;
-            sum.view_count += totals.view_count;
-            sum.received_bytes += totals.received_bytes;
-            sum.cpu_s += totals.cpu_s;
-        }
-        sum
+        self.0.lock().iter().copied().sum()
     }
 }
 
@@ -199,7 +206,7 @@ pub async fn run_subscribers(process: &SubscriberProcessOptions) -> Result<()> {
             subscribers.push(Subscriber::start(config));
         }
         let mut totals = SubscriberTotals {
-            cpu_s: read_process_usage(std::process::id()).map_or(0.0, |(cpu_s, _)| cpu_s),
+            cpu_s: read_own_cpu_s(),
             ..SubscriberTotals::default()
         };
         let now_us = get_unix_time_us();

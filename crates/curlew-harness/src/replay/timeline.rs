@@ -1,9 +1,9 @@
 //! Derives from the fault actions which regions could reach a quorum at each time.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use curlew_testnet::{Fault, LinkTable};
+use curlew_testnet::{Fault, LinkTable, Testnet};
 use curlew_types::{Cluster, NodeSet};
 
 /// The situation of one region's clients.
@@ -17,30 +17,39 @@ pub struct Access {
     pub has_stable_node: bool,
 }
 
+/// The result of one action. It overlaps the previous state while the action is being applied.
+struct State {
+    begun_at: Duration,
+    applied_at: Option<Duration>,
+    /// By region.
+    access: Vec<Access>,
+}
+
+/// Times count from the start of the trace.
 pub struct Timeline {
+    pub trace_start: Option<Instant>,
     links: LinkTable,
     stopped: NodeSet,
     /// Nodes that have been stopped or restarted at some time.
     disturbed: NodeSet,
     killed: NodeSet,
     pub faulty: NodeSet,
-    /// The time at which each state's action was fully applied, and its access by region.
-    /// Two states overlap while an action is being applied.
-    states: Vec<(Option<Instant>, Vec<Access>)>,
+    states: Vec<State>,
 }
 
 impl Timeline {
-    pub fn new(links: LinkTable, cluster: &Cluster) -> Self {
+    pub fn new(testnet: &Testnet) -> Self {
         let empty = NodeSet::default();
         let mut timeline = Self {
-            links,
+            trace_start: None,
+            links: LinkTable::new(testnet.get_topology()),
             stopped: empty,
             disturbed: empty,
             killed: empty,
             faulty: empty,
             states: Vec::new(),
         };
-        timeline.begin_state(cluster);
+        timeline.begin_state(testnet.get_cluster());
         timeline.finish_action();
         timeline
     }
@@ -88,31 +97,49 @@ impl Timeline {
                     .is_empty(),
             }
         };
-        self.states
-            .push((None, regions.clone().map(get_access).collect()));
+        self.states.push(State {
+            begun_at: self.get_trace_time(),
+            applied_at: None,
+            access: regions.clone().map(get_access).collect(),
+        });
     }
 
     pub fn finish_action(&mut self) {
-        if let Some((applied_at, _)) = self.states.last_mut() {
-            *applied_at = Some(Instant::now());
+        let now = self.get_trace_time();
+        if let Some(state) = self.states.last_mut() {
+            state.applied_at = Some(now);
         }
+    }
+
+    /// Replaces `finish_action` for an action that another program applied between these times.
+    pub fn set_action_period(&mut self, begun_at: Duration, applied_at: Duration) {
+        if let Some(state) = self.states.last_mut() {
+            (state.begun_at, state.applied_at) = (begun_at, Some(applied_at));
+        }
+    }
+
+    /// Zero before the trace starts.
+    pub fn get_trace_time(&self) -> Duration {
+        self.trace_start
+            .map_or(Duration::ZERO, |start| start.elapsed())
     }
 
     pub fn get_stopped_nodes(&self) -> NodeSet {
         self.stopped
     }
 
-    /// Returns what has held for `region` during the whole time since `start`.
-    pub fn get_access_since(&self, region: usize, start: Instant) -> Access {
+    /// Returns what held for `region` during the whole time from `start` to `end`.
+    pub fn get_access_between(&self, region: usize, start: Duration, end: Duration) -> Access {
         let first_index = self
             .states
             .iter()
-            .rposition(|(applied_at, _)| applied_at.is_some_and(|time| time <= start))
+            .rposition(|state| state.applied_at.is_some_and(|time| time <= start))
             .unwrap_or(0);
         let has_held = |get_flag: fn(&Access) -> bool| {
             self.states[first_index..]
                 .iter()
-                .all(|(_, access)| get_flag(&access[region]))
+                .take_while(|state| state.begun_at <= end)
+                .all(|state| get_flag(&state.access[region]))
         };
         Access {
             has_quorum: has_held(|access| access.has_quorum),

@@ -6,45 +6,24 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use curlew_client::Error;
-use curlew_table::Record;
+use curlew_table::{Entry, Prefix, Record};
 use curlew_types::{Height, OperatorId, WireRequest};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
 use super::Run;
-use crate::history::IsolatedReply;
+use super::outcomes::{Outcome, RETRY_TIMEOUT, Reply, Status};
+use super::recorder::HistoryEvent;
 use crate::workload::{OPERATOR_COUNT, RouteChange, TraceRequest, read_table, read_trace};
 
-/// An update without a receipt after this long has failed, if its client could reach a quorum.
-const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
+/// Where faults are applied from outside, a region without a receipt for this long stops retrying.
+const QUORUM_LOSS_TIMEOUT: Duration = Duration::from_secs(4);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 const LOAD_REQUEST_UPDATE_COUNT: usize = 2000;
 const LOAD_CONCURRENCY: usize = 32;
 const LOAD_REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
-
-#[derive(Clone, Copy, PartialEq)]
-pub enum Status {
-    Committed(Height),
-    /// Refused while the client could not reach a quorum.
-    Unavailable,
-    /// Refused as `overloaded` and, on request, not retried.
-    Overloaded,
-    Failed,
-}
-
-/// The result of one request. Times count from the start of the trace.
-pub struct Outcome {
-    pub scheduled_at: Duration,
-    pub finished_at: Duration,
-    /// How late the harness began to sign the request. It is part of the latency.
-    pub lateness: Duration,
-    pub region: usize,
-    pub operator: OperatorId,
-    pub update_count: u64,
-    pub status: Status,
-}
 
 fn sign_changes(
     run: &Run,
@@ -81,30 +60,34 @@ pub async fn submit_with_retries(
                 tokio::time::sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
                 delay = MAX_RETRY_DELAY.min(delay * 2);
             }
-            result => break result.map(|commit| *commit.certificate.get_header()),
+            result => break result.map(|commit| run.observe_view(&commit.certificate)),
         }
     };
-    let header = result.as_ref().ok().copied();
+    let view = result.as_ref().ok().copied();
     run.recent_prefixes.insert_from(&request);
-    run.recorder.record_event(move |history| {
-        if let Some(header) = header {
-            history.record_view(header.height, header.root);
-        }
-        for record in request.iter_records() {
-            if let Record::Route(prefix, entry) = record {
-                history.record_update(prefix, entry, header.map(|header| header.height));
-            }
-        }
+    run.recorder.record_event(move || HistoryEvent::Request {
+        updates: filter_route_entries(request.iter_records()).collect(),
+        view,
     });
-    result.map(|header| header.height)
+    result.map(|(height, _)| height)
 }
 
-/// Commits `table.csv`, and returns the height of the highest receipt.
-pub async fn load_table(run: &Arc<Run>, directory: &Path) -> Result<Height> {
+pub fn filter_route_entries(
+    records: impl Iterator<Item = Record>,
+) -> impl Iterator<Item = (Prefix, Entry)> {
+    records.filter_map(|record| match record {
+        Record::Route(prefix, entry) => Some((prefix, entry)),
+        Record::Boot(..) => None,
+    })
+}
+
+/// Commits `table.csv`, and returns the height of the highest receipt and the duration in seconds.
+pub async fn load_table(run: &Arc<Run>, directory: &Path) -> Result<(Height, f64)> {
+    let start = Instant::now();
     let submit_rows = |(index, rows): (usize, Vec<Result<RouteChange>>)| {
         let run = run.clone();
         tokio::spawn(async move {
-            let region = index % run.writers.len();
+            let region = run.regions[index % run.regions.len()];
             let changes = rows.into_iter().collect::<Result<Vec<_>>>()?;
             let request = sign_changes(&run, 0, index as OperatorId % OPERATOR_COUNT, &changes)?;
             let result = submit_with_retries(
@@ -118,7 +101,7 @@ pub async fn load_table(run: &Arc<Run>, directory: &Path) -> Result<Height> {
             result.context("cannot load the table")
         })
     };
-    stream::iter(read_table(directory)?)
+    let height = stream::iter(read_table(directory)?)
         .chunks(LOAD_REQUEST_UPDATE_COUNT)
         .enumerate()
         .map(submit_rows)
@@ -127,10 +110,14 @@ pub async fn load_table(run: &Arc<Run>, directory: &Path) -> Result<Height> {
         .try_fold(Height::default(), async |highest, height| {
             Ok(highest.max(height))
         })
-        .await
+        .await?;
+    let table_load_s = start.elapsed().as_secs_f64();
+    eprintln!("loaded the table in {table_load_s:.1} s");
+    Ok((height, table_load_s))
 }
 
-/// Starts each request at its time, whatever became of earlier ones. Blocks until all have ended.
+/// Starts each request of `run.regions` at its time, whatever became of earlier ones. Blocks until
+/// all have ended.
 pub fn play_trace(
     run: &Arc<Run>,
     directory: &Path,
@@ -139,7 +126,12 @@ pub fn play_trace(
 ) -> Result<Vec<Outcome>> {
     let (mut tasks, mut outcomes) = (JoinSet::new(), Vec::new());
     for request in read_trace(directory)? {
-        let request = request?;
+        let mut request = request?;
+        // A cluster of fewer than 8 nodes has fewer regions than the trace.
+        request.region %= run.writers.len();
+        if !run.regions.contains(&request.region) {
+            continue;
+        }
         std::thread::sleep((start + request.time).saturating_duration_since(Instant::now()));
         tasks.spawn_on(play_request(run.clone(), request, start), runtime);
         while let Some(outcome) = tasks.try_join_next() {
@@ -152,6 +144,17 @@ pub fn play_trace(
     Ok(outcomes)
 }
 
+/// Whether the clients of `region` can reach a quorum now, so that a retry can succeed.
+fn is_quorum_reachable(run: &Run, region: usize) -> bool {
+    let timeline = run.timeline.lock();
+    let now = timeline.get_trace_time();
+    if run.testnet.get_spec().is_distributed() {
+        now < *run.last_receipt_times[region].lock() + QUORUM_LOSS_TIMEOUT
+    } else {
+        timeline.get_access_between(region, now, now).has_quorum
+    }
+}
+
 async fn play_request(run: Arc<Run>, request: TraceRequest, start: Instant) -> Result<Outcome> {
     let TraceRequest {
         time,
@@ -159,23 +162,13 @@ async fn play_request(run: Arc<Run>, request: TraceRequest, start: Instant) -> R
         operator,
         changes,
     } = request;
-    // A cluster of fewer than 8 nodes has fewer regions than the trace.
-    let region = region % run.writers.len();
     let (scheduled_at, update_count) = (start + time, changes.len() as u64);
     let lateness = scheduled_at.elapsed();
     let request = sign_changes(&run, region, operator, &changes)?;
     drop(changes);
 
-    let get_access = || run.timeline.lock().get_access_since(region, scheduled_at);
     let is_dropped = |error: &Error| run.drop_overloaded && matches!(error, Error::Overloaded(_));
-    let is_final = |error: &Error| {
-        is_dropped(error)
-            || !run
-                .timeline
-                .lock()
-                .get_access_since(region, Instant::now())
-                .has_quorum
-    };
+    let is_final = |error: &Error| is_dropped(error) || !is_quorum_reachable(&run, region);
     let result = submit_with_retries(
         &run,
         region,
@@ -184,24 +177,16 @@ async fn play_request(run: Arc<Run>, request: TraceRequest, start: Instant) -> R
         is_final,
     )
     .await;
-    let (finished_at, access) = (start.elapsed(), get_access());
-
-    let status = match &result {
-        Ok(_) if access.has_quorum && finished_at > time + RETRY_TIMEOUT => Status::Failed,
-        Ok(height) => Status::Committed(*height),
-        Err(error) if is_dropped(error) => Status::Overloaded,
-        Err(_) if access.has_quorum => Status::Failed,
-        Err(_) => Status::Unavailable,
+    let finished_at = start.elapsed();
+    let reply = match result {
+        Ok(height) => {
+            *run.last_receipt_times[region].lock() = finished_at;
+            Reply::Receipt(height)
+        }
+        Err(Error::Unavailable(_)) => Reply::Unavailable,
+        Err(error) if is_dropped(&error) => Reply::DroppedAsOverloaded,
+        Err(error) => Reply::OtherRefusal(error.to_string()),
     };
-    if access.is_isolated {
-        let reply = match result {
-            Ok(height) => IsolatedReply::Receipt(height),
-            Err(Error::Unavailable(_)) => IsolatedReply::Unavailable,
-            Err(error) => IsolatedReply::OtherRefusal(error.to_string()),
-        };
-        run.recorder
-            .record_event(move |history| history.record_isolated_reply(region, &reply));
-    }
     Ok(Outcome {
         scheduled_at: time,
         finished_at,
@@ -209,6 +194,7 @@ async fn play_request(run: Arc<Run>, request: TraceRequest, start: Instant) -> R
         region,
         operator,
         update_count,
-        status,
+        reply,
+        status: Status::default(),
     })
 }

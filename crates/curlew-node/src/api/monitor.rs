@@ -62,6 +62,7 @@ pub(crate) fn build_node_status(shared: &Shared, status: &Status) -> NodeStatus 
         evidence: status.evidence.iter().map(encode_field).collect(),
         version: env!("CARGO_PKG_VERSION").to_owned(),
         wide_area_catch_up_bytes: status.counters.wide_area_catch_up_bytes,
+        usage: Some(crate::metrics::read_own_usage()),
         ..NodeStatus::default()
     };
     if let Some(view) = shared.publisher.get_view() {

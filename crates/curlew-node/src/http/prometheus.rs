@@ -11,7 +11,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
 use super::readiness::{check_reads, check_writes};
-use crate::metrics::Metrics;
+use crate::metrics::{Metrics, read_own_usage};
 use crate::shared::{Shared, StatusSnapshot};
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -22,6 +22,7 @@ pub(super) async fn export_metrics(State(shared): State<Arc<Shared>>) -> impl In
     register_status_gauges(&mut registry, &shared, &status);
     register_status_counters(&mut registry, &status);
     register_measurements(&mut registry, &shared.metrics);
+    register_usage(&mut registry);
     shared.publisher.get_metrics().register(&mut registry);
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry)
@@ -80,13 +81,20 @@ fn register_status_counters(registry: &mut Registry, snapshot: &StatusSnapshot) 
         ("escalated_requests", "Requests offered to all nodes", totals.escalated_request_count),
         ("relayed_messages", "Messages routed around a cut link", totals.relayed_message_count),
         ("wide_area_catch_up_bytes", "Catch-up bytes sent to other regions", totals.wide_area_catch_up_bytes),
-        ("bls_verifications", "BLS aggregates verified", totals.bls_verification_count),
-        ("ed25519_verifications", "Ed25519 signatures from peers verified", totals.ed25519_verification_count),
         ("snapshots", "Snapshots written", snapshot.storage.snapshot_count),
     ];
     for (name, help, value) in counters {
         registry.register(name, help, ConstCounter::new(value));
     }
+}
+
+#[rustfmt::skip]
+fn register_usage(registry: &mut Registry) {
+    let usage = read_own_usage();
+    registry.register("cpu_seconds", "CPU time of the process", ConstCounter::new(usage.cpu_time_us as f64 / 1e6));
+    registry.register("resident_bytes", "Resident memory of the process", ConstGauge::new(usage.resident_bytes as f64));
+    registry.register("bls_verifications", "BLS pairing checks", ConstCounter::new(usage.bls_verification_count));
+    registry.register("ed25519_verifications", "Ed25519 signatures verified", ConstCounter::new(usage.ed25519_verification_count));
 }
 
 #[rustfmt::skip]

@@ -27,8 +27,10 @@ use crate::{AddressPlan, Fault, LinkTable, Result, Topology};
 /// A thread starts at most one iteration per interval, which batches system calls under load.
 /// Traffic is delivered up to this much late, and never early (journal/063-proxy-timing.md).
 const MIN_ITERATION_INTERVAL: Duration = Duration::from_micros(400);
-/// A wake-up costs more than forwarding a datagram, so small machines use few UDP threads.
-const CORES_PER_UDP_THREAD: usize = 2;
+/// A wake-up costs more than forwarding a datagram, so each transport has few threads
+/// (journal/140-harness-cost.md).
+const UDP_THREAD_COUNT: usize = 4;
+const TCP_THREAD_COUNT: usize = 2;
 /// Readiness events that one iteration handles.
 const MAX_EVENT_COUNT: usize = 256;
 
@@ -100,17 +102,16 @@ impl Proxy {
             workers: Vec::new(),
         };
         let region_count = topology.get_region_count();
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let udp_thread_count = core_count.div_ceil(CORES_PER_UDP_THREAD).min(region_count);
-        for index in 0..udp_thread_count {
-            let regions = (index..region_count).step_by(udp_thread_count);
+        for index in 0..UDP_THREAD_COUNT {
+            let regions = (index..region_count).step_by(UDP_THREAD_COUNT);
             proxy.spawn_worker(format!("proxy-udp-{index}"), |poller| {
                 udp::UdpShard::new(network.clone(), regions, sockets.clone(), &poller)
             })?;
         }
-        for region in 0..region_count {
-            proxy.spawn_worker(format!("proxy-tcp-{region}"), |poller| {
-                tcp::TcpShard::new(network.clone(), region, poller)
+        for index in 0..TCP_THREAD_COUNT {
+            let regions = (index..region_count).step_by(TCP_THREAD_COUNT);
+            proxy.spawn_worker(format!("proxy-tcp-{index}"), |poller| {
+                tcp::TcpShard::new(network.clone(), regions, poller)
             })?;
         }
         Ok(proxy)

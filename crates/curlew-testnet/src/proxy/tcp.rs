@@ -1,4 +1,4 @@
-//! Clients' TCP connections to the nodes of one region. The listener's address identifies the
+//! Clients' TCP connections to the nodes of some regions. The listener's address identifies the
 //! client's region.
 
 use std::collections::{BTreeSet, HashMap};
@@ -50,9 +50,13 @@ fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 impl TcpShard {
-    pub fn new(network: Arc<Network>, region: usize, poller: Arc<Poller>) -> Result<Self> {
+    pub fn new(
+        network: Arc<Network>,
+        regions: impl Iterator<Item = usize>,
+        poller: Arc<Poller>,
+    ) -> Result<Self> {
         let mut listeners = Vec::new();
-        for node in network.iter_region_nodes(region) {
+        for node in regions.flat_map(|region| network.iter_region_nodes(region)) {
             for client_region in 0..network.topology.get_region_count() {
                 let socket = bind_port(
                     "TCP",

@@ -60,6 +60,7 @@ pub(crate) fn verify_signature(
     if *key == PublicKey::default() || signature.validate(true).is_err() {
         return false;
     }
+    super::counts::count_bls_verification();
     let hash = G1Affine::from(G1Projective::hash_to_curve(message, domain.get_tag(), &[]));
     let keys = [*(-G2Affine::generator()).as_ref(), (*key).into()];
     let points = [(*signature).into(), *hash.as_ref()];

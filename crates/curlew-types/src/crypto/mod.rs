@@ -1,6 +1,7 @@
 //! Signature types, and the two traits through which the protocol signs and verifies.
 
 pub(crate) mod bls;
+mod counts;
 pub(crate) mod ed25519;
 pub(crate) mod threshold;
 mod verifier;
@@ -8,6 +9,7 @@ mod verifier;
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use counts::{VerificationCounts, get_verification_counts};
 use serde::{Deserialize, Serialize};
 pub(crate) use verifier::ClusterVerifier;
 

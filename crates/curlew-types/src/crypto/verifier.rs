@@ -3,6 +3,7 @@ use std::collections::HashMap;
 use blst::MultiPoint;
 use blst::min_sig::{self, AggregatePublicKey};
 
+use super::counts::count_ed25519_verifications;
 use super::{
     BlsPublicKey, BlsSignature, Domain, OperatorSignature, PublicKey, Signature, Verifier, bls,
     ed25519, threshold,
@@ -83,11 +84,13 @@ impl Verifier for ClusterVerifier {
         message: &[u8],
         signature: &Signature,
     ) -> bool {
+        count_ed25519_verifications(1);
         let key = self.identity_keys.get(usize::from(node));
         key.is_some_and(|&key| ed25519::verify_message(key, domain, message, signature))
     }
 
     fn verify_operator_signatures(&self, signatures: &[OperatorSignature]) -> bool {
+        count_ed25519_verifications(signatures.len());
         let mut batch = ed25519_zebra::batch::Verifier::new();
         for signed in signatures {
             let Some(&key) = self.operator_keys.get(&signed.operator_id) else {

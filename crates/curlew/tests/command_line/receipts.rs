@@ -122,8 +122,9 @@ async fn outrank_version_from_faster_clock() {
     });
     let key = curlew_testnet::Testnet::open(&cluster.get_path("net"))
         .unwrap()
-        .load_operator_key(999)
-        .unwrap();
+        .load_operator_keys()
+        .unwrap()
+        .remove(999);
     let request = sign_request(client.get_cluster(), &key, &updates).unwrap();
     client
         .submit_request_until(

@@ -44,6 +44,9 @@ pub(super) struct UpArguments {
     /// Table size at which new prefixes are refused
     #[arg(long, value_name = "COUNT")]
     max_entry_count: Option<u64>,
+    /// In a testnet on several machines, the index of this one
+    #[arg(long, value_name = "INDEX")]
+    host: Option<usize>,
     /// How long to wait for certificates
     #[arg(long, default_value_t = 120, value_name = "SECONDS")]
     ready_timeout_s: u32,
@@ -69,6 +72,7 @@ impl UpArguments {
                 .max_updates_per_second
                 .unwrap_or(spec.max_updates_per_second),
             max_entry_count: self.max_entry_count.or(spec.max_entry_count),
+            hosts: spec.hosts,
         })
     }
 }
@@ -79,14 +83,10 @@ pub(super) fn run_up(directory: &Path, arguments: &UpArguments, json: bool) -> R
     }
     let testnet = open_or_create_testnet(directory, arguments)?;
     if arguments.detach {
-        spawn_supervisor_process(&testnet, arguments.ready_timeout_s)?;
+        spawn_supervisor_process(&testnet, arguments)?;
         return print_ready(&testnet, json);
     }
-    block_on(run_supervisor(
-        testnet,
-        Duration::from_secs(arguments.ready_timeout_s.into()),
-        json,
-    ))
+    block_on(run_supervisor(testnet, arguments, json))
 }
 
 fn open_or_create_testnet(directory: &Path, arguments: &UpArguments) -> Result<Testnet> {
@@ -114,8 +114,12 @@ fn open_or_create_testnet(directory: &Path, arguments: &UpArguments) -> Result<T
 }
 
 /// Runs until SIGINT, SIGTERM or `testnet down`.
-async fn run_supervisor(testnet: Testnet, ready_timeout: Duration, json: bool) -> Result<()> {
-    let supervisor = testnet.start(&StartOptions::new(std::env::current_exe()?))?;
+async fn run_supervisor(testnet: Testnet, arguments: &UpArguments, json: bool) -> Result<()> {
+    let ready_timeout = Duration::from_secs(arguments.ready_timeout_s.into());
+    let supervisor = testnet.start(&StartOptions {
+        host: arguments.host,
+        ..StartOptions::new(std::env::current_exe()?)
+    })?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     let supervision = async {
@@ -137,7 +141,7 @@ async fn run_supervisor(testnet: Testnet, ready_timeout: Duration, json: bool) -
 }
 
 /// Runs `testnet up` as a daemon, and waits for its one line of JSON: readiness or an error.
-fn spawn_supervisor_process(testnet: &Testnet, ready_timeout_s: u32) -> Result<()> {
+fn spawn_supervisor_process(testnet: &Testnet, arguments: &UpArguments) -> Result<()> {
     let log_path = testnet.get_directory().join("supervisor.log");
     let log = std::fs::File::options()
         .create(true)
@@ -151,10 +155,11 @@ fn spawn_supervisor_process(testnet: &Testnet, ready_timeout_s: u32) -> Result<(
             "--json",
             "--new-session",
             "--ready-timeout-s",
-            &ready_timeout_s.to_string(),
+            &arguments.ready_timeout_s.to_string(),
             "--directory",
         ])
         .arg(testnet.get_directory())
+        .args(arguments.host.map(|host| format!("--host={host}")))
         .stdin(Stdio::null())
         .stdout(Stdio::piped())
         .stderr(log)

@@ -1,0 +1,238 @@
+//! Replay on several machines. Each step is a command that writes a recording, and the commands
+//! share nothing but the testnet directory, the workload and a start time.
+
+mod merge;
+mod recording;
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result};
+use curlew_client::{Client, get_unix_time_us};
+use curlew_testnet::{Host, RegionRef, Testnet, TestnetSpec};
+use curlew_types::Height;
+use futures::future::join_all;
+
+use self::recording::{Item, Preamble, RecordingWriter, Trailer};
+use super::playback::{Playback, PlaybackOptions};
+use super::recorder::{EventConsumer, Recorder};
+use super::run::{Run, choose_watched_prefixes, fetch_view};
+use super::{ClusterOptions, SETUP_TIMEOUT, compute_compressed_bytes, writers};
+
+/// Longest wait for `start_time`. A later one is probably in the wrong unit.
+const MAX_START_DELAY: Duration = Duration::from_secs(3600);
+/// Relays run this long after their process's last request, for the last receipts of other processes.
+const RELAY_EXTRA_TIME: Duration = Duration::from_secs(3);
+const CERTIFICATE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(clap::Subcommand)]
+pub enum DistributedCommand {
+    /// Write a testnet directory for several machines. Each runs `curlew testnet up --host INDEX` on a copy.
+    Create {
+        #[arg(long)]
+        directory: PathBuf,
+        #[command(flatten)]
+        cluster: ClusterOptions,
+        /// The first of 1,000 ports.
+        #[arg(long)]
+        base_port: u16,
+        /// The machines that run nodes, in the order of their indexes.
+        #[arg(required = true, value_name = "IP_ADDRESS=REGION")]
+        hosts: Vec<Host>,
+    },
+    /// Commit table.csv to the running testnet.
+    Load {
+        workload_directory: PathBuf,
+        #[command(flatten)]
+        step: StepOptions,
+    },
+    /// Play the rows of trace.csv that belong to some regions, and measure those regions' nodes.
+    Play {
+        #[command(flatten)]
+        playback: PlaybackOptions,
+        #[command(flatten)]
+        step: StepOptions,
+        /// Region names or indexes.
+        #[arg(long, required = true, value_delimiter = ',')]
+        regions: Vec<RegionRef>,
+        /// When the trace starts, in seconds since the Unix epoch. All processes need the same value.
+        #[arg(long)]
+        start_time: u64,
+    },
+    /// Record the final table, after every `play` has ended.
+    SaveTable {
+        workload_directory: PathBuf,
+        #[command(flatten)]
+        step: StepOptions,
+    },
+    /// Check the recordings of all steps against the promises, and write the report.
+    Merge(merge::MergeOptions),
+}
+
+#[derive(clap::Args)]
+pub struct StepOptions {
+    /// A copy of the directory that `create` wrote.
+    #[arg(long)]
+    directory: PathBuf,
+    /// The new file that `merge` reads.
+    #[arg(long)]
+    recording: PathBuf,
+}
+
+type RecordingConsumer = EventConsumer<io::Result<RecordingWriter>>;
+
+impl StepOptions {
+    fn create_recording(&self, testnet: &Testnet, workload: &Path) -> Result<RecordingWriter> {
+        let preamble = Preamble {
+            cluster_id: testnet.get_cluster().get_file().cluster_id,
+            watched_period: choose_watched_prefixes(workload)?.period.try_into()?,
+        };
+        RecordingWriter::create(&self.recording, preamble)
+    }
+
+    fn attach_run(&self, workload: &Path) -> Result<(Run, RecordingConsumer)> {
+        let testnet = Testnet::open(&self.directory)?;
+        let writer = self.create_recording(&testnet, workload)?;
+        let (recorder, consumer) =
+            Recorder::start(|events| writer.write_items(events.map(Item::Event)));
+        let run = Run::new(testnet, choose_watched_prefixes(workload)?, recorder)?;
+        Ok((run, consumer))
+    }
+}
+
+#[tokio::main]
+pub async fn run_distributed(command: DistributedCommand) -> Result<()> {
+    match command {
+        DistributedCommand::Create {
+            directory,
+            cluster,
+            base_port,
+            hosts,
+        } => {
+            let spec = TestnetSpec::from_hosts(cluster.nodes, base_port, hosts);
+            Testnet::create(&directory, &cluster.apply_limits(spec))?;
+            Ok(())
+        }
+        DistributedCommand::Load {
+            workload_directory,
+            step,
+        } => load_table(&workload_directory, &step).await,
+        DistributedCommand::Play {
+            playback,
+            step,
+            regions,
+            start_time,
+        } => play_regions(&playback, &step, &regions, start_time).await,
+        DistributedCommand::SaveTable {
+            workload_directory,
+            step,
+        } => save_table(&workload_directory, &step).await,
+        DistributedCommand::Merge(options) => merge::merge_recordings(&options),
+    }
+}
+
+async fn load_table(workload: &Path, step: &StepOptions) -> Result<()> {
+    let (run, consumer) = step.attach_run(workload)?;
+    let (_, table_load_s) = writers::load_table(&Arc::new(run), workload).await?;
+    Ok(consumer
+        .finish_events()?
+        .write_trailer(&Trailer::Load { table_load_s })?)
+}
+
+async fn play_regions(
+    options: &PlaybackOptions,
+    step: &StepOptions,
+    regions: &[RegionRef],
+    start_time: u64,
+) -> Result<()> {
+    convert_start_time(start_time)?;
+    let (run, consumer) = step.attach_run(&options.workload_directory)?;
+    let resolve_region = |region| run.testnet.get_topology().resolve_region(region);
+    let run = Arc::new(Run {
+        regions: regions
+            .iter()
+            .map(resolve_region)
+            .collect::<Result<_, _>>()?,
+        drop_overloaded: options.drop_overloaded,
+        ..run
+    });
+    let client = run.build_client(run.regions[0], "heights")?;
+    let loaded_height = wait_for_new_certificate(&client).await?;
+    let mut playback = Playback::start_readers(&run, options, loaded_height).await?;
+    connect_writers(&run).await;
+
+    let start = convert_start_time(start_time)?;
+    tokio::time::sleep_until(start.into()).await;
+    playback.play_trace(start, Vec::new()).await?;
+    tokio::time::sleep(RELAY_EXTRA_TIME).await;
+    let final_height = *run.highest_height.lock();
+    let trailer = Trailer::Play {
+        start_time,
+        regions: run.regions.clone(),
+        measurements: playback.stop_readers(final_height).await?,
+    };
+    Ok(consumer.finish_events()?.write_trailer(&trailer)?)
+}
+
+/// Opens each writer's connections to its region, as loading the table does in a local replay.
+async fn connect_writers(run: &Run) {
+    for &region in &run.regions {
+        let nodes = run.testnet.get_cluster().get_region_nodes(region);
+        join_all(
+            nodes
+                .iter()
+                .map(|node| run.writers[region].get_status(node)),
+        )
+        .await;
+    }
+}
+
+fn convert_start_time(start_time: u64) -> Result<Instant> {
+    let now = SystemTime::UNIX_EPOCH.elapsed()?;
+    let delay = (Duration::from_secs(start_time).checked_sub(now))
+        .filter(|delay| *delay <= MAX_START_DELAY)
+        .with_context(|| {
+            format!(
+                "start_time is {start_time}, expected up to {MAX_START_DELAY:?} after the current time {}",
+                now.as_secs()
+            )
+        })?;
+    Ok(Instant::now() + delay)
+}
+
+/// Returns the height of a view that was proposed after this call began.
+async fn wait_for_new_certificate(client: &Client) -> Result<Height> {
+    let start_us = get_unix_time_us();
+    let poll_certificates = async {
+        loop {
+            match client
+                .read_certificate()
+                .await
+                .map(|read| *read.certificate.get_header())
+            {
+                Ok(header) if header.timestamp_us >= start_us => return header.height,
+                _ => tokio::time::sleep(CERTIFICATE_POLL_INTERVAL).await,
+            }
+        }
+    };
+    tokio::time::timeout(SETUP_TIMEOUT, poll_certificates)
+        .await
+        .with_context(|| format!("the testnet certified no view within {SETUP_TIMEOUT:?}"))
+}
+
+async fn save_table(workload: &Path, step: &StepOptions) -> Result<()> {
+    let testnet = Testnet::open(&step.directory)?;
+    let writer = step.create_recording(&testnet, workload)?;
+    let client = Client::from_config(&testnet.get_client_config(0), None)?;
+    let view = fetch_view(&testnet, wait_for_new_certificate(&client).await?).await?;
+    let entries = writers::filter_route_entries(view.get_table().iter());
+    let writer =
+        writer.write_items(entries.map(|(prefix, entry)| Item::FinalEntry(prefix, entry)))?;
+    Ok(writer.write_trailer(&Trailer::FinalTable {
+        height: view.get_height(),
+        root: view.get_table().get_root(),
+        compressed_table_bytes: compute_compressed_bytes(view.get_table()),
+    })?)
+}

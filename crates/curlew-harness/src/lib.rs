@@ -1,5 +1,6 @@
 //! Test tools: workload replay, history checker, simulator, model check and Byzantine nodes.
 
+pub mod benchmark;
 pub mod byzantine;
 pub mod fuzz;
 pub mod history;

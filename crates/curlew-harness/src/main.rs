@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Parser;
-use curlew_harness::{byzantine, model, replay, simulator, workload};
+use curlew_harness::{benchmark, byzantine, model, replay, simulator, workload};
 
 /// Test tools for Curlew.
 #[derive(Parser)]
@@ -16,6 +16,9 @@ enum Command {
     /// Replay on several machines, in separate steps.
     #[command(subcommand)]
     Distributed(replay::DistributedCommand),
+    /// The measurements and the plot of scripts/benchmark.
+    #[command(subcommand)]
+    Benchmark(benchmark::BenchmarkCommand),
     /// Run seeds of the deterministic simulator.
     Simulate(simulator::SimulateArguments),
     /// Check the safety rules exhaustively on a small cluster.
@@ -36,6 +39,7 @@ fn main() -> anyhow::Result<()> {
         Command::Generate(options) => workload::generate_workload(&options),
         Command::Replay(options) => replay::run_replay(&options),
         Command::Distributed(command) => replay::run_distributed(command),
+        Command::Benchmark(command) => benchmark::run_benchmark(command),
         Command::Simulate(arguments) => simulator::run_simulate(arguments),
         Command::ModelCheck(options) => model::run_model_check(&options),
         Command::Subscribers(options) => replay::run_subscribers(&options),

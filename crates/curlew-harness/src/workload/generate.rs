@@ -31,9 +31,9 @@ pub struct GenerateOptions {
     /// Rows of table.csv.
     #[arg(long, default_value_t = 100_000, value_parser = clap::value_parser!(u32).range(1..=50_000_000))]
     prefixes: u32,
-    /// Updates per second.
-    #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(1..))]
-    rate: u32,
+    /// Updates per second. Several values each get an equal part of the duration, in order.
+    #[arg(long, default_value = "2000", value_delimiter = ',', value_parser = clap::value_parser!(u32).range(1..))]
+    rate: Vec<u32>,
     /// Updates per request.
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..=MAX_REQUEST_UPDATE_COUNT as i64))]
     batch_size: u32,
@@ -113,13 +113,17 @@ pub fn generate_workload(options: &GenerateOptions) -> Result<()> {
         "time_us,region,operator,action,prefix,next_hop,metric"
     )?;
     let ranks = Zipf::new(f64::from(updated_prefixes), *zipf_exponent)?;
-    let gaps_us = Exp::new(f64::from(options.rate) / f64::from(*batch_size) / 1e6)?;
+    let build_gaps_us = |time_us: f64| {
+        let step_us = f64::from(options.duration_s) * 1e6 / options.rate.len() as f64;
+        let rate = options.rate[((time_us / step_us) as usize).min(options.rate.len() - 1)];
+        Exp::new(f64::from(rate) / f64::from(*batch_size) / 1e6)
+    };
     let busy_region = rng.random_range(0..REGION_COUNT);
     let rewrite_period_us = options.rewrite.get_period_us();
     let mut rewrites = options.rewrite.iter_requests(prefixes.len()).peekable();
     let mut time_us = 0.0;
     loop {
-        time_us += rng.sample(gaps_us);
+        time_us += rng.sample(build_gaps_us(time_us)?);
         let has_ended = time_us >= f64::from(options.duration_s) * 1e6;
         while let Some(request) =
             rewrites.next_if(|request| has_ended || request.time_us <= time_us as u64)

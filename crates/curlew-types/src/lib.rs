@@ -43,7 +43,7 @@ pub use keys::{AdministratorKey, BeaconShare, NodeKeys, OperatorKey, deal_beacon
 pub use node_public_keys::NodePublicKeys;
 pub use node_set::NodeSet;
 pub use proposal::{SignedProposal, compute_batch_hash};
-pub use receipt::{Outcome, Receipt, VerifiedReceipt};
+pub use receipt::{Outcome, ProvenUpdates, Receipt, VerifiedReceipt};
 pub use request::{
     Author, MAX_REQUEST_BYTES, MAX_REQUEST_UPDATE_COUNT, Request, WireRequest, sign_boot_request,
     sign_request, sign_request_with, verify_request, verify_requests,

@@ -45,7 +45,13 @@ pub struct VerifiedReceipt {
     pub certificate: Certificate,
     /// One per update, in request order.
     pub outcomes: Vec<Outcome>,
-    /// The view's entry for each superseded update.
+}
+
+/// What a receipt's proof shows about the table with its header's root.
+pub struct ProvenUpdates {
+    /// One per update, in request order.
+    pub outcomes: Vec<Outcome>,
+    /// The table's entry for each superseded update.
     pub superseding_entries: Vec<(Prefix, Entry)>,
 }
 
@@ -63,13 +69,16 @@ impl Receipt {
         let cluster = cluster.select_epoch(self.certificate.header.cluster_hash);
         let certificate = verify_certificate(self.certificate.clone(), cluster)?;
         verify_request(self.request.clone(), cluster)?;
-        self.verify_with_certificate(&certificate)
+        Ok(VerifiedReceipt {
+            certificate,
+            outcomes: self.verify_proof()?.outcomes,
+        })
     }
 
-    /// Checks only the proof, against `certificate` instead of the receipt's own. For a caller that
-    /// signed the request itself and has already verified the certificate.
-    pub fn verify_with_certificate(&self, certificate: &Certificate) -> Result<VerifiedReceipt> {
-        let proof = self.proof.verify(&certificate.get_header().root)?;
+    /// Checks only the proof. For a caller that signed the request itself, and that verifies the
+    /// certificate before it uses the result.
+    pub fn verify_proof(&self) -> Result<ProvenUpdates> {
+        let proof = self.proof.verify(&self.certificate.header.root)?;
         let mut superseding_entries = Vec::new();
         let outcomes = self.request.iter_records().map(|record| {
             let Record::Route(prefix, entry) = record else {
@@ -84,8 +93,7 @@ impl Receipt {
                 _ => Err(Error::NotDominated(prefix)),
             }
         });
-        Ok(VerifiedReceipt {
-            certificate: certificate.clone(),
+        Ok(ProvenUpdates {
             outcomes: outcomes.collect::<Result<_>>()?,
             superseding_entries,
         })

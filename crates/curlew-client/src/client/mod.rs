@@ -43,8 +43,8 @@ use crate::{ClientConfig, Connector, Error, Result};
 
 /// Limit on one status call, connection set-up included.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(1500);
-/// A larger proof is verified on a blocking thread. One for 100 of 2 million prefixes is smaller.
-const MAX_INLINE_PROOF_BYTES: usize = 128 << 10;
+/// A larger proof is verified on a blocking thread.
+const MAX_INLINE_PROOF_BYTES: usize = 16 << 10;
 
 /// An update without its version. `None` withdraws the prefix.
 pub type RouteChange = (Prefix, Option<Route>);
@@ -196,8 +196,15 @@ impl Client {
         node: NodeIndex,
         bytes: &[u8],
     ) -> Result<Certificate, NodeFailure> {
-        let wire: WireCertificate =
-            borsh::from_slice(bytes).map_err(NodeFailure::from_invalid_response)?;
+        let wire = borsh::from_slice(bytes).map_err(NodeFailure::from_invalid_response)?;
+        self.verify_wire_certificate(node, wire).await
+    }
+
+    async fn verify_wire_certificate(
+        &self,
+        node: NodeIndex,
+        wire: WireCertificate,
+    ) -> Result<Certificate, NodeFailure> {
         let cluster = self.resolve_cluster(node, &wire.header).await?;
         self.0
             .connector
@@ -207,25 +214,31 @@ impl Client {
             .map_err(NodeFailure::from_invalid_response)
     }
 
-    /// Verifies `certificate`, and passes it to `verify_proof` with the decoded `proof`.
+    /// Verifies `certificate` while `verify_proof` checks `proof` against its header. `verify_proof`
+    /// must have no side effect, since the header may be forged.
     async fn verify_response<T: Send + 'static>(
         &self,
         node: NodeIndex,
         certificate: &[u8],
         proof: Bytes,
-        verify_proof: impl FnOnce(Certificate, Proof) -> curlew_types::Result<T> + Send + 'static,
-    ) -> Result<T, NodeFailure> {
-        let certificate = self.decode_certificate(node, certificate).await?;
+        verify_proof: impl FnOnce(WireCertificate, Proof) -> curlew_types::Result<T> + Send + 'static,
+    ) -> Result<(Certificate, T), NodeFailure> {
+        let wire: WireCertificate =
+            borsh::from_slice(certificate).map_err(NodeFailure::from_invalid_response)?;
+        let certificate_check = self.verify_wire_certificate(node, wire.clone());
         let is_small = proof.len() <= MAX_INLINE_PROOF_BYTES;
         let verify = move || {
             let proof = borsh::from_slice(&proof).map_err(NodeFailure::from_invalid_response)?;
-            verify_proof(certificate, proof).map_err(NodeFailure::from_invalid_response)
+            verify_proof(wire, proof).map_err(NodeFailure::from_invalid_response)
         };
-        if is_small {
-            verify()
-        } else {
-            run_computation(verify).await
-        }
+        let proof_check = async {
+            if is_small {
+                verify()
+            } else {
+                run_computation(verify).await
+            }
+        };
+        futures::future::try_join(certificate_check, proof_check).await
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_table::{Entry, Prefix, Proof, VerifiedProof};
-use curlew_types::{Certificate, Height, NodeIndex, NodeSet};
+use curlew_types::{Certificate, Height, NodeIndex, NodeSet, WireCertificate};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tonic::transport::Channel;
@@ -141,18 +141,19 @@ impl Client {
             let (call, extract_value) = (call.clone(), extract_value.clone());
             let call =
                 move |channel| call(build_views_client(channel), Some(minimum_height.into()));
-            let verify_proof = move |certificate: Certificate, proof: Proof| {
-                Ok(Read {
-                    value: extract_value(proof.verify(&certificate.get_header().root)?)?,
-                    certificate,
-                    node,
-                })
+            let verify_proof = move |wire: WireCertificate, proof: Proof| {
+                Ok(extract_value(proof.verify(&wire.header.root)?)?)
             };
             async move {
                 let response = client.0.pool.call_node(node, call).await?;
-                client
+                let (certificate, value) = client
                     .verify_response(node, &response.certificate, response.proof, verify_proof)
-                    .await
+                    .await?;
+                Ok(Read {
+                    value,
+                    certificate,
+                    node,
+                })
             }
         })
         .await

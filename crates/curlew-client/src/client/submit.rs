@@ -188,29 +188,27 @@ impl Client {
                 .await
         };
         let response = self.0.pool.call_node(node, call).await?;
-        let client = self.clone();
-        self.verify_response(
+        let verify_proof = move |certificate, proof| {
+            let receipt = Receipt {
+                request,
+                certificate,
+                proof,
+            };
+            Ok((receipt.verify_proof()?, receipt))
+        };
+        let (certificate, (proven, mut receipt)) = self
+            .verify_response(node, &response.certificate, response.proof, verify_proof)
+            .await?;
+        // The cache may have verified another aggregate of this header instead of the node's.
+        receipt.certificate = certificate.to_wire();
+        let entries = proven.superseding_entries.iter();
+        self.observe_entries(entries.map(|(prefix, entry)| (*prefix, entry)));
+        Ok(Commit {
+            receipt,
+            certificate,
+            outcomes: proven.outcomes,
             node,
-            &response.certificate,
-            response.proof,
-            move |certificate, proof| {
-                let receipt = Receipt {
-                    request,
-                    certificate: certificate.to_wire(),
-                    proof,
-                };
-                let verified = receipt.verify_with_certificate(&certificate)?;
-                let entries = verified.superseding_entries.iter();
-                client.observe_entries(entries.map(|(prefix, entry)| (*prefix, entry)));
-                Ok(Commit {
-                    receipt,
-                    certificate,
-                    outcomes: verified.outcomes,
-                    node,
-                })
-            },
-        )
-        .await
+        })
     }
 }
 

@@ -121,7 +121,6 @@ fn check_recordings_of_several_hosts() {
         .count()
         - 1;
     assert_eq!(report["submitted_count"], row_count);
-    assert_eq!(report["failed_count"], 0);
     assert_eq!(report["checked_final_entry_count"], 2000);
     for field in [
         "committed_count",

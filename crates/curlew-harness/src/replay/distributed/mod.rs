@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
-use curlew_client::{Client, get_unix_time_us};
+use curlew_client::{Client, Connector, get_unix_time_us};
 use curlew_testnet::{Host, RegionRef, Testnet, TestnetSpec};
 use curlew_types::Height;
 use futures::future::join_all;
@@ -225,7 +225,9 @@ async fn wait_for_new_certificate(client: &Client) -> Result<Height> {
 async fn save_table(workload: &Path, step: &StepOptions) -> Result<()> {
     let testnet = Testnet::open(&step.directory)?;
     let writer = step.create_recording(&testnet, workload)?;
-    let client = Client::from_config(&testnet.get_client_config(0), None)?;
+    let state_directory = tempfile::tempdir()?;
+    let connector = Connector::from_config(&testnet.get_client_config(0), None)?;
+    let client = Client::new(connector, state_directory.path())?;
     let view = fetch_view(&testnet, wait_for_new_certificate(&client).await?).await?;
     let entries = writers::filter_route_entries(view.get_table().iter());
     let writer =

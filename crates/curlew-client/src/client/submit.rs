@@ -297,10 +297,10 @@ impl Submission<'_> {
 
     fn handle_receipt(&self, node: NodeIndex) {
         let (mut selector, now) = (self.state.selector.lock(), Instant::now());
-        if self.is_primary_overloaded {
-            if !selector.has_answered_within(self.primary, OVERLOAD_ANSWER_INTERVAL, now) {
-                selector.record_failure(self.primary, now);
-            }
+        if self.is_primary_overloaded
+            && !selector.has_answered_within(self.primary, OVERLOAD_ANSWER_INTERVAL, now)
+        {
+            selector.record_failure(self.primary, now);
         }
         if self.failover_count > 0 && node != self.primary {
             selector.demote_nodes(NodeSet::from_node(self.primary));

@@ -13,7 +13,7 @@ use crate::key::{
 };
 use crate::node_hash::hash_message;
 
-pub(crate) const MAX_LEAF_RECORD_COUNT: usize = 32;
+pub(crate) const MAX_LEAF_RECORD_COUNT: usize = 16;
 /// The first hashed byte of a branch. That of a leaf is a record's size, which is never 0.
 pub(crate) const BRANCH_TAG: u8 = 0;
 

@@ -11,8 +11,13 @@ use crate::peer_quotas::{BOOT_REQUEST_COST_BYTES, get_peer_bytes_per_second};
 use crate::stream::Stream;
 use crate::token_bucket::TokenBucket;
 
-/// An escalated request is overdue if it is still undecided after this long in one term.
+/// An escalated request is overdue if it is still undecided this long after this node offered it.
 pub const OVERDUE_TIMEOUT: Duration = Duration::from_millis(600);
+/// A failed aggregator delays an honest proposer too. So a request that may be in a proposal gets
+/// this much longer, from a budget that a proposer cannot use steadily.
+const MAX_EXTENSION: Duration = Duration::from_millis(400);
+const EXTENSION_BUDGET_MS: usize = 1000;
+const EXTENSION_MS_PER_SECOND: usize = 10;
 /// What all nodes together may escalate: about twice the peak load, which a proposer can serve.
 const CLUSTER_BYTES_PER_SECOND: usize = 1_200_000;
 /// From this lag allowance on, a sender charges itself `LAGGING_COST_FACTOR` times as much.
@@ -20,7 +25,9 @@ const LAGGING_ALLOWANCE: Duration = Duration::from_millis(12);
 const LAGGING_COST_FACTOR: usize = 32;
 /// Each request counts as at least this size, for the cost of its signature.
 const MIN_REQUEST_COST_BYTES: usize = 256;
-/// The expected number of nodes that forward an escalated request at once.
+/// A node forwards escalated requests at once up to this fraction of its quota at the proposer.
+const IMMEDIATE_QUOTA_DIVISOR: usize = 4;
+/// Past that, the expected number of nodes that forward a request at once.
 const EARLY_FORWARDER_COUNT: u32 = 8;
 /// The other nodes forward it after this delay, unless a proposal holds it by then.
 const FORWARD_DELAY: Duration = Duration::from_millis(200);
@@ -62,18 +69,16 @@ impl EscalationQuota {
         } else {
             1
         };
-        self.0.try_take(
-            request.get_bytes().len().max(MIN_REQUEST_COST_BYTES) * factor,
-            now,
-        )
+        self.0.try_take(get_cost_bytes(request) * factor, now)
     }
 }
 
 struct Entry {
     request: Request,
     received_at: Duration,
-    /// `None` once the request has been forwarded in the current term.
-    forward_at: Option<Duration>,
+    /// When the request is, or was, offered to the current term's proposer.
+    offer_time: Duration,
+    is_offered: bool,
 }
 
 pub(crate) struct EscalatedRequests {
@@ -82,12 +87,21 @@ pub(crate) struct EscalatedRequests {
     quotas: Vec<EscalationQuota>,
     /// Each sender's share of this node's quota at the proposer, which charges for boot requests.
     boot_quotas: Vec<TokenBucket>,
+    immediate_quota: TokenBucket,
+    extension_budget: TokenBucket,
+    checked_at: Duration,
+    has_overdue_request: bool,
 }
 
 impl EscalatedRequests {
     pub fn new(node_count: usize) -> Self {
+        let immediate_rate = get_peer_bytes_per_second(node_count) / IMMEDIATE_QUOTA_DIVISOR;
         Self {
             entries: IndexMap::new(),
+            immediate_quota: TokenBucket::new(immediate_rate, immediate_rate),
+            extension_budget: TokenBucket::new(EXTENSION_MS_PER_SECOND, EXTENSION_BUDGET_MS),
+            checked_at: Duration::ZERO,
+            has_overdue_request: false,
             quotas: vec![EscalationQuota::new_for_receiver(node_count); node_count],
             boot_quotas: vec![
                 TokenBucket::new(
@@ -124,18 +138,36 @@ impl EscalatedRequests {
     }
 
     pub fn insert(&mut self, request: Request, now: Duration, rng: &mut impl Rng) {
-        let forward_at = Some(choose_forward_time(self.quotas.len(), now, rng));
+        self.schedule_offer(request, now, now, rng);
+    }
+
+    fn schedule_offer(
+        &mut self,
+        request: Request,
+        received_at: Duration,
+        now: Duration,
+        rng: &mut impl Rng,
+    ) {
+        let is_immediate = self.immediate_quota.try_take(get_cost_bytes(&request), now)
+            || rng.random_range(0..self.quotas.len() as u32) < EARLY_FORWARDER_COUNT;
         self.entries.entry(request.get_id()).or_insert(Entry {
             request,
-            received_at: now,
-            forward_at,
+            received_at,
+            offer_time: if is_immediate {
+                now
+            } else {
+                now + FORWARD_DELAY
+            },
+            is_offered: false,
         });
     }
 
     /// Schedules every request for the proposer of a new term.
     pub fn restart_forwarding(&mut self, now: Duration, rng: &mut impl Rng) {
-        for entry in self.entries.values_mut() {
-            entry.forward_at = Some(choose_forward_time(self.quotas.len(), now, rng));
+        self.has_overdue_request = false;
+        self.extension_budget.add_tokens(EXTENSION_BUDGET_MS);
+        for entry in std::mem::take(&mut self.entries).into_values() {
+            self.schedule_offer(entry.request, entry.received_at, now, rng);
         }
     }
 
@@ -143,17 +175,16 @@ impl EscalatedRequests {
     pub fn poll(&mut self, stream: &Stream, now: Duration) -> Vec<WireRequest> {
         self.entries
             .retain(|_, entry| now < entry.received_at + LIFETIME);
-        self.entries
-            .values_mut()
-            .filter_map(|entry| {
-                entry
-                    .forward_at
-                    .take_if(|time| now >= *time)
-                    .map(|_| &entry.request)
-            })
-            .filter(|request| !stream.is_proposed(request))
-            .map(Request::to_wire)
-            .collect()
+        let mut requests = Vec::new();
+        for entry in self.entries.values_mut() {
+            if !entry.is_offered && now >= entry.offer_time {
+                (entry.is_offered, entry.offer_time) = (true, now);
+                if !stream.is_proposed(&entry.request) {
+                    requests.push(entry.request.to_wire());
+                }
+            }
+        }
+        requests
     }
 
     pub fn remove_decided(&mut self, stream: &Stream) {
@@ -161,12 +192,38 @@ impl EscalatedRequests {
             .retain(|_, entry| !stream.is_decided(&entry.request));
     }
 
-    pub fn get_oldest_arrival(&self) -> Option<Duration> {
-        self.entries.first().map(|(_, entry)| entry.received_at)
+    /// Iterates over the requests that were offered at least `age` ago.
+    pub fn iter_older(&self, age: Duration, now: Duration) -> impl Iterator<Item = &Request> {
+        (self.entries.values())
+            .filter(move |entry| entry.is_offered && now >= entry.offer_time + age)
+            .map(|entry| &entry.request)
+    }
+
+    /// Updates [`Self::has_overdue_request`]. `is_omitted` says that no proposal holds a request.
+    pub fn check_deadlines(
+        &mut self,
+        timeout: Duration,
+        is_omitted: impl Fn(&Request) -> bool,
+        now: Duration,
+    ) {
+        let elapsed = now - std::mem::replace(&mut self.checked_at, now);
+        let is_late = self.iter_older(timeout, now).next().is_some();
+        self.has_overdue_request = is_late
+            && (self
+                .iter_older(timeout + MAX_EXTENSION, now)
+                .next()
+                .is_some()
+                || self.iter_older(timeout, now).any(is_omitted)
+                || !self
+                    .extension_budget
+                    .try_take(elapsed.as_millis() as usize, now));
+    }
+
+    pub fn has_overdue_request(&self) -> bool {
+        self.has_overdue_request
     }
 }
 
-fn choose_forward_time(node_count: usize, now: Duration, rng: &mut impl Rng) -> Duration {
-    let is_early = rng.random_range(0..node_count as u32) < EARLY_FORWARDER_COUNT;
-    if is_early { now } else { now + FORWARD_DELAY }
+fn get_cost_bytes(request: &WireRequest) -> usize {
+    request.get_bytes().len().max(MIN_REQUEST_COST_BYTES)
 }

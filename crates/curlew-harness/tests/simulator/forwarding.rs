@@ -113,3 +113,24 @@ fn accept_late_requests_for_missed_term_as_proposer() -> Result<()> {
     simulator.run_for(10 * SECOND)?;
     commit_update(&mut simulator, absent, COMMIT_TIMEOUT).map(drop)
 }
+
+#[test]
+fn keep_term_when_each_node_alone_gets_an_escalation() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(120, 4))?;
+    let faulty: [_; 39] = select_others(&simulator, proposer);
+    let honest = simulator.get_honest_nodes() - NodeSet::from_iter(faulty);
+    let term = get_term(&simulator);
+    for version in 1..=10 {
+        for (target, &sender) in honest.iter().zip(faulty.iter().cycle()) {
+            let request =
+                simulator.sign_updates(&[build_update(target.into(), version, Some(1))])?;
+            let escalation = Message::Escalation(vec![request.to_wire()]);
+            simulator.inject_message(sender, NodeSet::from_node(target), &escalation)?;
+            simulator.inject_message(sender, honest, &Message::Complaint { term })?;
+        }
+        simulator.run_for(3 * SECOND / 10)?;
+    }
+    simulator.run_for(SECOND)?;
+    assert_eq!(get_term(&simulator), term);
+    Ok(())
+}

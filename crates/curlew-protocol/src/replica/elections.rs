@@ -1,7 +1,8 @@
 //! Complains about the proposer, and enters new terms (`docs/protocol.md` section 6).
 
 use curlew_types::{
-    NodeIndex, NodeSet, TermCertificate, TermVote, WireTermCertificate, verify_term_certificate,
+    NodeIndex, NodeSet, Request, TermCertificate, TermVote, WireTermCertificate,
+    verify_term_certificate,
 };
 
 use super::Replica;
@@ -20,10 +21,6 @@ impl Replica {
         let Some(proposer) = self.terms.get_proposer() else {
             return Some("no proposer has been elected");
         };
-        let is_overdue = |arrival| {
-            now >= self.terms.get_entry_time().max(arrival)
-                + self.terms.scale_timeout(OVERDUE_TIMEOUT)
-        };
         if self.evidence.contains_key(&proposer) || self.peer_quotas.is_banned(proposer, now) {
             Some("the proposer has sent conflicting or invalid messages")
         } else if self.terms.is_proposer_silent(now) {
@@ -36,15 +33,30 @@ impl Replica {
             Some("the proposer is unreachable")
         } else if self.terms.is_stalled(now) {
             Some("no fresh certificate has arrived")
-        } else if self.escalated.get_oldest_arrival().is_some_and(is_overdue) {
+        } else if self.escalated.has_overdue_request() {
             Some("an escalated request is overdue")
         } else {
             None
         }
     }
 
+    fn check_escalation_deadlines(&mut self) {
+        let (timeout, now) = (
+            self.terms.scale_timeout(OVERDUE_TIMEOUT),
+            self.now.monotonic,
+        );
+        if self.escalated.iter_older(timeout, now).next().is_some() {
+            self.certificates.expedite_verification();
+            self.verify_due_certificates();
+        }
+        let lacks_batches = self.find_stalled_height().is_some();
+        let is_omitted = |request: &Request| !lacks_batches && !self.stream.is_proposed(request);
+        self.escalated.check_deadlines(timeout, is_omitted, now);
+    }
+
     pub(super) fn poll_complaint(&mut self) {
         let now = self.now.monotonic;
+        self.check_escalation_deadlines();
         if let Some(preferred_term) = self.placement.get_preferred_term() {
             self.terms
                 .add_preference(self.config.node, preferred_term, now);

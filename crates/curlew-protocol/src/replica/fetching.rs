@@ -59,9 +59,7 @@ impl Replica {
         let after = self.stream.get_tip_height();
         let lag_allowance = self.terms.get_lag_allowance();
         let region_timeout = REGION_FETCH_TIMEOUT + lag_allowance;
-        let stalled_height = self
-            .proposals
-            .find_stalled_height(after, region_timeout, now);
+        let stalled_height = self.find_stalled_height();
         let region_peers = self.get_region_peers() & self.links.get_peers();
         let aggregators = self.proposals.get_newest_aggregators();
         let has_peer_aggregator = !(aggregators & region_peers).is_empty();
@@ -99,6 +97,16 @@ impl Replica {
                 self.send_fetch(proposer, until);
             }
         }
+    }
+
+    /// Returns the highest proposal that has waited too long for its batch or for an earlier proposal.
+    pub(super) fn find_stalled_height(&self) -> Option<Height> {
+        let timeout = REGION_FETCH_TIMEOUT + self.terms.get_lag_allowance();
+        (self.proposals).find_stalled_height(
+            self.stream.get_tip_height(),
+            timeout,
+            self.now.monotonic,
+        )
     }
 
     /// Returns whether peers no longer store the proposals that follow this node's view.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use curlew_types::{Certificate, Height, NodeIndex, WireCertificate};
 
 /// Interval between verifications of certificates that no request at this node waits for.
-const VERIFICATION_INTERVAL: Duration = Duration::from_millis(150);
+const VERIFICATION_INTERVAL: Duration = Duration::from_millis(250);
 /// Upper bound on verified certificates whose tables have not arrived.
 const MAX_UNADOPTED_COUNT: usize = 32;
 

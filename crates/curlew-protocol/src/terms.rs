@@ -208,7 +208,7 @@ impl Terms {
     pub fn is_progressing(&self, now: Duration) -> bool {
         self.timers
             .progress_at
-            .is_some_and(|time| now < time + PROGRESS_TIMEOUT / 2)
+            .is_some_and(|time| now < time + PROGRESS_TIMEOUT * 2 / 3)
             && !self.is_proposer_silent(now)
     }
 

@@ -5,12 +5,11 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use crossbeam_channel::Sender;
-use curlew_protocol::catch_up::Job;
 use curlew_protocol::{Action, Event, Role, StateMachine};
 use curlew_types::{Adoption, Change};
 
 use crate::handover::Handover;
+use crate::jobs::JobThreads;
 use crate::mesh::Mesh;
 use crate::shared::{Shared, StatusSnapshot};
 use crate::status_log::log_status_changes;
@@ -26,7 +25,7 @@ pub(crate) struct Driver {
     pub machine: Box<dyn StateMachine>,
     pub mesh: Mesh,
     pub storage: StorageThread,
-    pub jobs: Sender<Job>,
+    pub jobs: JobThreads,
     pub shared: Arc<Shared>,
 }
 
@@ -143,10 +142,7 @@ impl Driver {
                 // Without a receiver, the call has timed out and will be repeated.
                 self.shared.seal_replies.send(reply).ok();
             }
-            Action::RunJob(job) => self
-                .jobs
-                .send(job)
-                .expect("job threads outlive their sender"),
+            Action::RunJob(job) => self.jobs.submit_job(job),
             Action::GrantWindow(peer) => self.shared.inbox.grant_window(peer),
             Action::Disconnect {
                 peer,

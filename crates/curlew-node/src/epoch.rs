@@ -23,7 +23,7 @@ use crate::driver::Driver;
 use crate::epoch_poller::{POLL_INTERVAL, poll_cluster_files};
 use crate::handover::{self, BootNonce, Handover};
 use crate::inbox::Inbox;
-use crate::jobs::start_job_threads;
+use crate::jobs::JobThreads;
 use crate::memory::release_collected_memory;
 use crate::mesh::{Mesh, MeshConfig};
 use crate::metrics::Metrics;
@@ -266,7 +266,7 @@ impl Host {
             inbox: inbox.clone(),
             metrics: self.metrics.clone(),
         })?;
-        let jobs = start_job_threads(&inbox, chunk_file.into())?;
+        let jobs = JobThreads::start(&inbox, &chunk_file.into())?;
         let shared = Arc::new(Shared {
             cluster,
             node,

@@ -11,20 +11,48 @@ use crate::Error;
 use crate::inbox::Inbox;
 use crate::threads::{lower_thread_priority, spawn_thread};
 
-const JOB_THREAD_COUNT: usize = 3;
-const JOB_NICE_INCREMENT: i32 = 5;
+/// The name, thread count and nice increment of a pool.
+type PoolConfig = (&'static str, usize, i32);
 
-/// Starts the job threads, which end when the returned sender is dropped. The protocol bounds the
-/// number of outstanding jobs, and thereby the queue.
-pub(crate) fn start_job_threads(
+const NORMAL_POOL: PoolConfig = ("job", 3, 5);
+/// Against a voter's thread, one of these gets 3% of a core.
+const LOW_PRIORITY_POOL: PoolConfig = ("serve", 2, 15);
+
+/// The job threads, which end when this value is dropped. The protocol bounds the number of
+/// outstanding jobs, and thereby the queues.
+pub(crate) struct JobThreads {
+    normal: Sender<Job>,
+    low_priority: Sender<Job>,
+}
+
+impl JobThreads {
+    pub fn start(inbox: &Arc<Inbox>, chunk_file: &Arc<ChunkFile>) -> Result<Self, Error> {
+        Ok(Self {
+            normal: start_pool(NORMAL_POOL, inbox, chunk_file)?,
+            low_priority: start_pool(LOW_PRIORITY_POOL, inbox, chunk_file)?,
+        })
+    }
+
+    pub fn submit_job(&self, job: Job) {
+        let pool = if job.is_low_priority {
+            &self.low_priority
+        } else {
+            &self.normal
+        };
+        pool.send(job).expect("job threads outlive their sender");
+    }
+}
+
+fn start_pool(
+    (name, thread_count, nice_increment): PoolConfig,
     inbox: &Arc<Inbox>,
-    chunk_file: Arc<ChunkFile>,
+    chunk_file: &Arc<ChunkFile>,
 ) -> Result<Sender<Job>, Error> {
     let (sender, jobs) = crossbeam_channel::unbounded::<Job>();
-    for _ in 0..JOB_THREAD_COUNT {
+    for _ in 0..thread_count {
         let (jobs, inbox, chunk_file) = (jobs.clone(), inbox.clone(), chunk_file.clone());
-        spawn_thread("job", move || {
-            lower_thread_priority(JOB_NICE_INCREMENT);
+        spawn_thread(name, move || {
+            lower_thread_priority(nice_increment);
             for job in jobs {
                 let output = job.run();
                 if let Some((certificate, delta)) = output.get_verified_chunk() {

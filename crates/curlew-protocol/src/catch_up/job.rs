@@ -10,7 +10,11 @@ use super::server::Served;
 use super::transfer::Verified;
 
 /// A deterministic computation on immutable data.
-pub struct Job(pub(super) Box<dyn FnOnce() -> Finished + Send + Sync>);
+pub struct Job {
+    pub(super) work: Box<dyn FnOnce() -> Finished + Send + Sync>,
+    /// Whether the job builds bulk data for a peer, and should get only spare CPU time.
+    pub is_low_priority: bool,
+}
 
 pub struct JobOutput(pub(super) Box<Finished>);
 
@@ -29,7 +33,7 @@ pub(super) enum Finished {
 
 impl Job {
     pub fn run(self) -> JobOutput {
-        JobOutput(Box::new((self.0)()))
+        JobOutput(Box::new((self.work)()))
     }
 }
 

@@ -60,7 +60,7 @@ pub enum Refusal {
     Behind,
     /// The server's view is high enough, but it has no delta from the query's height.
     NotRetained,
-    /// The server's queue is full, or its relay got no answer.
+    /// The server's queue is full, the sender's allowance is exhausted, or the relay got no answer.
     Unavailable,
 }
 

@@ -5,6 +5,7 @@
 //! ask only members of their own region, this node included. A member's `server` answers from its
 //! view or, failing that, its `relay` fetches the answer once for the whole region.
 
+mod allowances;
 mod answer_timeout;
 mod bandwidth;
 mod calls;
@@ -124,7 +125,7 @@ impl CatchUp {
     /// Must see every adoption, including those of [`Output::Adopt`].
     pub fn record_adoption(&mut self, adoption: &Adoption) {
         self.set_height(adoption.view.get_height());
-        self.server.history.push(adoption);
+        self.server.record_adoption(adoption);
     }
 
     /// `None` at or above the requested height.

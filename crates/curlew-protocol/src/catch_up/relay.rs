@@ -138,8 +138,13 @@ impl Relay {
             }
             _ => {
                 step.sources.demote_peer(from, &download.query);
-                // A member that has just caught up has the view but no deltas, so its refusal is not final.
-                if matches!(reply, Reply::Refused(_)) && !step.sources.region.contains(from) {
+                // Another source can answer if this one is at its limit, or is a member that has
+                // just caught up and has no deltas.
+                if matches!(
+                    reply,
+                    Reply::Refused(Refusal::Behind | Refusal::NotRetained)
+                ) && !step.sources.region.contains(from)
+                {
                     self.finish_download(key, reply);
                 }
             }

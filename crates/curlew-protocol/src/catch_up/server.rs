@@ -1,14 +1,17 @@
 //! Answers queries from the decided view and its history, within limits per peer and in total.
 
-use curlew_types::{Certificate, Change, Height, NodeIndex, ViewHistory};
+use curlew_table::MAX_CHUNK_RECORD_COUNT;
+use curlew_types::{Adoption, Certificate, Change, Height, NodeIndex, ViewHistory};
 
+use super::allowances::Allowances;
 use super::bandwidth::PADDING_BYTES;
 use super::fair_queue::FairQueue;
 use super::job::Finished;
 use super::payload::{self, MAX_DELTA_RECORD_COUNT};
 use super::relay::Relay;
 use super::step::Step;
-use super::{Context, Query, Refusal, Reply, Request};
+use super::{Context, Job, Output, Query, Refusal, Reply, Request};
+use crate::token_bucket::TokenBucket;
 
 /// The requests of one peer in one queue, or waiting in the relay. Exceeds a reader's window.
 pub(super) const MAX_REQUESTS_PER_PEER: usize = 40;
@@ -26,6 +29,11 @@ const REPLY_COST_BYTES: usize = 2 << 10;
 const SCAN_COST_BYTES: usize = 48 << 10;
 /// The minimum charge for merging one record, which the merge may drop.
 const RECORD_COST_BYTES: usize = 8;
+/// Shared by all peers that have exhausted their allowance: about 1% of a core, and 0.25 MB/s.
+const SPARE_RECORDS_PER_SECOND: usize = 30_000;
+const SPARE_BURST_RECORD_COUNT: usize = 750_000;
+/// The minimum charge for an answer.
+const MIN_ANSWER_RECORD_COUNT: usize = 100;
 
 /// Each class has its own queue and limits, so that none can starve another.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -75,7 +83,9 @@ pub(super) struct Served {
 type BuildReply = Box<dyn FnOnce() -> Reply + Send + Sync>;
 
 pub(super) struct Server {
-    pub history: ViewHistory,
+    history: ViewHistory,
+    allowances: Allowances,
+    spare_budget: TokenBucket,
     relay: Relay,
     /// By `Class`.
     queues: [FairQueue; Class::ALL.len()],
@@ -86,10 +96,50 @@ impl Server {
     pub fn new() -> Self {
         Self {
             history: ViewHistory::default(),
+            allowances: Allowances::default(),
+            spare_budget: TokenBucket::new(SPARE_RECORDS_PER_SECOND, SPARE_BURST_RECORD_COUNT),
             relay: Relay::default(),
             queues: Class::ALL.map(Class::create_queue),
             job_counts: [0; _],
         }
+    }
+
+    pub fn record_adoption(&mut self, adoption: &Adoption) {
+        self.history.push(adoption);
+        self.allowances
+            .record_changes(adoption.change.get_record_count());
+    }
+
+    /// Charges the work of `query` to the allowance of `peer`, or else to the spare budget.
+    fn admit_query(&mut self, step: &Step, peer: NodeIndex, query: &Query) -> bool {
+        let Context {
+            now,
+            table,
+            is_urgent,
+            ..
+        } = *step.context;
+        let count_since = |height| self.history.count_records_since(height).unwrap_or(0);
+        let record_count = match *query {
+            Query::Delta { since } | Query::SideDelta { since } => {
+                count_since(since).min(DELTA_RECORD_COUNT)
+            }
+            Query::Chunk { .. } => table.get_record_count().min(MAX_CHUNK_RECORD_COUNT),
+            Query::Plan { .. } | Query::Probe => 0,
+        }
+        .max(MIN_ANSWER_RECORD_COUNT);
+        let retained_count = self.history.get_oldest_base().map_or(0, count_since);
+        self.allowances
+            .advance_time(table.get_record_count().max(retained_count), now);
+        let cluster = &step.sources.cluster;
+        let region_size = cluster.get_region_nodes(cluster.get_region(peer)).len();
+        let source_count = if step.sources.region.contains(peer) {
+            region_size - 1
+        } else {
+            cluster.get_node_count() - region_size
+        };
+        is_urgent
+            || self.allowances.try_charge(peer, record_count, source_count)
+            || self.spare_budget.try_take(record_count, now)
     }
 
     pub fn handle_request(&mut self, step: &mut Step, from: NodeIndex, request: Request) {
@@ -101,7 +151,8 @@ impl Server {
             Err(_) if request.may_relay && is_member => Class::Relayed,
             Err(refusal) => return step.send_reply(from, id, Reply::Refused(refusal), false),
         };
-        if !self.queues[class as usize].push_request(from, request) {
+        let is_admitted = class == Class::Relayed || self.admit_query(step, from, &request.query);
+        if !is_admitted || !self.queues[class as usize].push_request(from, request) {
             step.send_reply(from, id, Reply::Refused(Refusal::Unavailable), false);
         } else if class != Class::SmallDelta || !is_member {
             // Between regions even a small delta can take longer than the reply timeout.
@@ -205,13 +256,18 @@ impl Server {
         match self.prepare_reply(step.context, request.query) {
             Ok((build_reply, min_cost_bytes)) => {
                 self.job_counts[requester.class as usize] += 1;
-                step.run_job(move || {
+                let work = Box::new(move || {
                     Finished::Server(Served {
                         requester,
                         reply: build_reply(),
                         min_cost_bytes,
                     })
                 });
+                let is_bulk = requester.class != Class::SmallDelta && !step.context.is_urgent;
+                step.outputs.push(Output::RunJob(Job {
+                    work,
+                    is_low_priority: is_bulk,
+                }));
             }
             Err(reply) => self.send_reply(step, requester, reply, 0),
         }

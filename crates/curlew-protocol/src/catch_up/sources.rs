@@ -23,7 +23,7 @@ const MAX_BACKOFF: Duration = Duration::from_secs(128);
 const SKIP_FACTOR: u32 = 40;
 /// After an overdue reply, a relay tries no new source for this long while a known one answers.
 const RESPONSIVE_PREFERENCE: Duration = Duration::from_secs(30);
-/// A relay spreads its chunk queries over this many remote nodes.
+/// A relay spreads its chunk queries over all region members, or over this many remote nodes.
 const CHUNK_SOURCE_COUNT: usize = 4;
 
 #[derive(Clone, Default)]
@@ -182,10 +182,9 @@ impl Sources {
         ]
         .into_iter()
         .find(|nodes| !nodes.is_empty())?;
-        let source_count = if matches!(query, Query::Chunk { .. }) {
-            CHUNK_SOURCE_COUNT
-        } else {
-            1
+        let source_count = match query {
+            Query::Chunk { .. } => CHUNK_SOURCE_COUNT.max((candidates & self.region).len()),
+            _ => 1,
         };
         let preferred: Vec<_> = self
             .iter_preferred(query, candidates)

@@ -46,7 +46,10 @@ impl<'a> Step<'a> {
     }
 
     pub fn run_job(&mut self, job: impl FnOnce() -> Finished + Send + Sync + 'static) {
-        self.outputs.push(Output::RunJob(Job(Box::new(job))));
+        self.outputs.push(Output::RunJob(Job {
+            work: Box::new(job),
+            is_low_priority: false,
+        }));
     }
 
     /// Reacts to an invalid answer. Only its author is reported: an honest relay passes on lies.

@@ -213,19 +213,23 @@ fn adopt_lower_view_when_only_holder_disappears() {
     });
 }
 
-#[test]
-fn limit_bytes_served_to_flooding_peers() {
-    let mut network = Network::new(16, 4, 10_000, 1);
-    network.commit_expired_updates(1);
+fn build_chunk_request() -> Message {
     let query = Query::Chunk {
         min_height: Height::default(),
         query: Table::default().build_chunk_query(KeyRange::FULL, 0),
     };
-    let request = Message::Request(Request {
+    Message::Request(Request {
         id: 0,
         query,
         may_relay: true,
-    });
+    })
+}
+
+#[test]
+fn limit_bytes_served_to_flooding_peers() {
+    let mut network = Network::new(16, 4, 10_000, 1);
+    network.commit_expired_updates(1);
+    let request = build_chunk_request();
     for (peers, mib_per_second) in [(&[1][..], 3), (&[1, 2, 3, 5, 6][..], 4)] {
         network.counters.wide_area_bytes = 0;
         for _ in 0..20 {
@@ -242,4 +246,39 @@ fn limit_bytes_served_to_flooding_peers() {
             network.counters
         );
     }
+}
+
+#[test]
+fn serve_honest_reader_while_flooders_get_only_long_run_budget() {
+    let mut network = Network::new(16, 4, 20_000, 1);
+    network.stop_stream(NodeSet::from_node(1));
+    network.commit_expired_updates(1);
+    let flooders = [2, 3, 4, 6, 7];
+    for peer in flooders {
+        network.nodes[usize::from(peer)].fault = Some(|_| None);
+    }
+    // Node 0 is the only honest source of node 1, which joins it later.
+    network.isolated = flooders.into_iter().chain([0]).collect();
+    let flood_for = |network: &mut Network, second_count| {
+        network.counters.wide_area_bytes = 0;
+        for _ in 0..second_count {
+            for peer in flooders.repeat(10) {
+                network.send_message(peer, 0, build_chunk_request(), false);
+            }
+            network.advance_time(SECOND);
+        }
+        network.counters.wide_area_bytes / second_count
+    };
+    flood_for(&mut network, 5);
+    let bytes_per_second = flood_for(&mut network, 10);
+    assert!(
+        bytes_per_second < 300_000,
+        "bytes_per_second is {bytes_per_second}"
+    );
+    network.isolated.insert(1);
+    flood_for(&mut network, 20);
+    assert_eq!(
+        get_height(&network.nodes[1].view),
+        get_height(&network.newest)
+    );
 }

@@ -65,7 +65,9 @@ impl<R: Replica> Driver<R> {
                 .max(self.context.config.minimum_height);
             let search_result = {
                 let _permit = self.context.config.search_permits.acquire().await;
-                self.sources.find_candidate(sources, minimum_height).await
+                self.sources
+                    .find_candidate(sources, minimum_height, Duration::MAX)
+                    .await
             };
             let (error, is_reported) = match search_result {
                 Ok(candidate) => (

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_types::{Certificate, Height};
-use rand::seq::IndexedRandom;
+use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -28,6 +28,8 @@ const MAX_COMPARISON_DELAY: Duration = Duration::from_secs(16);
 const MAX_LATE_SOURCE_DELAY: Duration = Duration::from_secs(8);
 /// Most time added to the grace period of a source that still delivers views.
 const MAX_GRACE_EXTENSION: Duration = Duration::from_millis(600);
+/// Most random sources asked when the current one is silent. All are faulty with probability 1/27.
+const SILENCE_PROBE_COUNT: usize = 3;
 
 enum State {
     Waiting,
@@ -142,19 +144,20 @@ impl Monitor {
         }
     }
 
-    /// Asks the best other source for a newer view, then a random one, since a whole region may lag or lie.
+    /// Asks the best other source for a newer view, then random ones, since a whole region may lag or lie.
     fn spawn_probe(&self) -> AbortOnDropHandle<Option<Candidate>> {
         let mut others = self.sources.list_sources();
         others.retain(|source| *source != self.current);
-        let random_source = others
-            .get(1..)
-            .and_then(|rest| rest.choose(&mut rand::rng()));
-        let selection = others
-            .first()
-            .into_iter()
-            .chain(random_source)
-            .cloned()
-            .collect();
+        // Faulty sources that fell silent together may each be slightly ahead of the previous one.
+        let (random_count, max_age) = if Instant::now() >= self.silent_at {
+            (SILENCE_PROBE_COUNT, STALE_AGE)
+        } else {
+            (1, Duration::MAX)
+        };
+        if let Some(rest) = others.get_mut(1..) {
+            rest.shuffle(&mut rand::rng());
+        }
+        others.truncate(1 + random_count);
         let next_height = self.height.map(|height| Height {
             sequence: height.sequence.saturating_add(1),
             ..height
@@ -162,7 +165,7 @@ impl Monitor {
         let sources = Arc::clone(&self.sources);
         AbortOnDropHandle::new(tokio::spawn(async move {
             sources
-                .find_comparison_candidate(selection, next_height.unwrap_or_default())
+                .find_comparison_candidate(others, next_height.unwrap_or_default(), max_age)
                 .await
         }))
     }

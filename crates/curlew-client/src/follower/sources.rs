@@ -17,7 +17,7 @@ use super::FollowerConfig;
 use crate::client::failure::{FailureKind, NodeFailure};
 use crate::proto::GetCertificateRequest;
 use crate::proto::views_client::ViewsClient;
-use crate::{Error, Result};
+use crate::{Error, Result, get_unix_time_us};
 
 /// Limit on connecting to one candidate and getting its certificate.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -50,6 +50,7 @@ pub(super) struct Candidate {
     pub source: Source,
     pub channel: Channel,
     pub height: Height,
+    age: Duration,
 }
 
 pub(super) struct Sources {
@@ -140,29 +141,34 @@ impl Sources {
         &self,
         sources: Vec<Source>,
         minimum_height: Height,
+        max_age: Duration,
     ) -> Option<Candidate> {
         let _permit = self.config.comparison_permits.try_acquire().ok()?;
-        self.find_candidate(sources, minimum_height).await.ok()
+        self.find_candidate(sources, minimum_height, max_age)
+            .await
+            .ok()
     }
 
     /// Returns the first of `sources` to show a valid certificate at or above `minimum_height`.
+    /// A certificate older than `max_age` counts only if no source shows a higher one.
     pub async fn find_candidate(
         &self,
         sources: Vec<Source>,
         minimum_height: Height,
+        max_age: Duration,
     ) -> Result<Candidate> {
         let mut waiting = sources.into_iter().map(|source| async move {
             (self.probe_source(&source, minimum_height).await, source)
         });
         let mut probes: FuturesUnordered<_> = waiting.next().into_iter().collect();
         let mut step_at = Instant::now() + SEARCH_STEP;
-        let (mut newest_height, mut failures) = (None, Vec::new());
+        let (mut newest, mut failures) = (None::<Candidate>, Vec::new());
         while !probes.is_empty() {
             let start_count = tokio::select! {
                 Some((result, source)) = probes.next() => {
                     match result {
-                        Ok(candidate) if candidate.height >= minimum_height => return Ok(candidate),
-                        Ok(candidate) => newest_height = newest_height.max(Some(candidate.height)),
+                        Ok(candidate) if candidate.height >= minimum_height && candidate.age <= max_age => return Ok(candidate),
+                        Ok(candidate) => newest = [candidate].into_iter().chain(newest).max_by_key(|candidate| candidate.height),
                         Err(failure) => {
                             self.record_failure(&source, failure.kind);
                             failures.push((source, failure));
@@ -177,19 +183,18 @@ impl Sources {
             };
             probes.extend(waiting.by_ref().take(start_count));
         }
-        Err(
-            match (
-                newest_height,
-                failures.iter().max_by_key(|(_, failure)| failure.kind),
-            ) {
-                (Some(newest_height), _) => Error::Behind {
-                    newest_height,
-                    minimum_height,
-                },
-                (None, Some((source, failure))) => build_error(source, failure),
-                (None, None) => Error::Unavailable("there is no source to ask".into()),
-            },
-        )
+        match (
+            newest,
+            failures.iter().max_by_key(|(_, failure)| failure.kind),
+        ) {
+            (Some(newest), _) if newest.height >= minimum_height => Ok(newest),
+            (Some(newest), _) => Err(Error::Behind {
+                newest_height: newest.height,
+                minimum_height,
+            }),
+            (None, Some((source, failure))) => Err(build_error(source, failure)),
+            (None, None) => Err(Error::Unavailable("there is no source to ask".into())),
+        }
     }
 
     async fn probe_source(
@@ -229,11 +234,12 @@ impl Sources {
                 .await
                 .ok();
         }
-        let height = self.config.verify_certificate(wire?).await?.get_height();
+        let certificate = self.config.verify_certificate(wire?).await?;
         Ok(Candidate {
             source: source.clone(),
             channel,
-            height,
+            height: certificate.get_height(),
+            age: certificate.get_age(get_unix_time_us()),
         })
     }
 }

@@ -235,3 +235,24 @@ async fn move_all_followers_of_stopped_node_to_one_node() {
         follow_to_view(follower, &view).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn skip_sources_that_fell_silent_slightly_later() {
+    let (mut fixture, server) = start_cluster();
+    fixture.view_age_us = 5_000_000;
+    let mut follower = fixture.start_follower(None);
+    let view = fixture.publish_view(&[&server], generate_routes(1, 0..10));
+    follow_to_view(&mut follower, &view).await;
+    // The source counts as silent from here on.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    let adoptions = [1, 2, 3].map(|node| (node, fixture.certify_view(Delta::default())));
+    let expected = adoptions[2].1.view.clone();
+    let mut servers = Vec::new();
+    for (node, adoption) in adoptions.into_iter().rev() {
+        let server = fixture.start_server(node, build_options());
+        server.publisher.publish(adoption);
+        servers.push(server);
+    }
+    follow_to_view(&mut follower, &expected).await;
+    assert_eq!(get_status(&follower).subscription_count, 2);
+}

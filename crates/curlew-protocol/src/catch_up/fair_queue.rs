@@ -31,14 +31,18 @@ impl FairQueue {
         }
     }
 
-    /// Returns `false` if the queue of `peer` is full.
-    pub fn push_request(&mut self, peer: NodeIndex, request: Request) -> bool {
+    pub fn has_capacity(&self, peer: NodeIndex) -> bool {
+        self.waiting
+            .iter()
+            .all(|(other, requests)| *other != peer || requests.len() < MAX_REQUESTS_PER_PEER)
+    }
+
+    /// The caller checks [`Self::has_capacity`] first.
+    pub fn push_request(&mut self, peer: NodeIndex, request: Request) {
         match self.waiting.iter_mut().find(|(other, _)| *other == peer) {
-            Some((_, requests)) if requests.len() >= MAX_REQUESTS_PER_PEER => return false,
             Some((_, requests)) => requests.push_back(request),
             None => self.waiting.push_back((peer, [request].into())),
         }
-        true
     }
 
     /// The next request of a peer that is within the limits.

@@ -31,7 +31,7 @@ const SCAN_COST_BYTES: usize = 48 << 10;
 const RECORD_COST_BYTES: usize = 8;
 /// Shared by all peers that have exhausted their allowance: about 1% of a core, and 0.25 MB/s.
 const SPARE_RECORDS_PER_SECOND: usize = 30_000;
-const SPARE_BURST_RECORD_COUNT: usize = 750_000;
+const SPARE_BURST_RECORD_COUNT: usize = 1_000_000;
 /// The minimum charge for an answer.
 const MIN_ANSWER_RECORD_COUNT: usize = 100;
 
@@ -151,10 +151,13 @@ impl Server {
             Err(_) if request.may_relay && is_member => Class::Relayed,
             Err(refusal) => return step.send_reply(from, id, Reply::Refused(refusal), false),
         };
-        let is_admitted = class == Class::Relayed || self.admit_query(step, from, &request.query);
-        if !is_admitted || !self.queues[class as usize].push_request(from, request) {
-            step.send_reply(from, id, Reply::Refused(Refusal::Unavailable), false);
-        } else if class != Class::SmallDelta || !is_member {
+        let is_admitted = self.queues[class as usize].has_capacity(from)
+            && (class == Class::Relayed || self.admit_query(step, from, &request.query));
+        if !is_admitted {
+            return step.send_reply(from, id, Reply::Refused(Refusal::Unavailable), false);
+        }
+        self.queues[class as usize].push_request(from, request);
+        if class != Class::SmallDelta || !is_member {
             // Between regions even a small delta can take longer than the reply timeout.
             step.send_reply(from, id, Reply::Pending, false);
         }

@@ -85,6 +85,12 @@ fn name_field_and_value_of_each_error() {
         ),
         ("127.0.0.1", "0.0.0.0", "nodes[0].peer_address is 0.0.0.0:"),
         ("region-1", "region-0", "region-0 with 2 of 4 votes"),
+        (
+            "region-1",
+            "Region-0 ",
+            "expected the spelling \"region-0\"",
+        ),
+        ("name = 'lab'", "name = ''", "operators[1].name is \"\""),
         ("0.0.0.0/0", "10.0.0.1/8", "10.0.0.1/8"),
         (
             "revoked_credentials = []",

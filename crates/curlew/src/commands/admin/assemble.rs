@@ -106,6 +106,28 @@ fn check_dialable(field: String, address: SocketAddr) -> anyhow::Result<()> {
     Ok(())
 }
 
+fn check_name(field: String, name: &str) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        !name.trim().is_empty(),
+        "{field} is {name:?}, expected a name"
+    );
+    Ok(())
+}
+
+/// A second spelling would count as another region, and so evade the limit on a region's votes.
+fn check_region(field: String, name: &str, regions: &[String]) -> anyhow::Result<()> {
+    let normalize_name = |name: &str| {
+        name.trim_matches(|character: char| !character.is_alphanumeric())
+            .to_lowercase()
+    };
+    let is_other_spelling =
+        |region: &&String| *region != name && normalize_name(region) == normalize_name(name);
+    if let Some(region) = regions.iter().find(is_other_spelling) {
+        anyhow::bail!("{field} is {name:?}, expected the spelling {region:?} of an earlier node");
+    }
+    check_name(field, name)
+}
+
 fn build_first_epoch(
     specification: Specification,
     directory: &Path,
@@ -150,6 +172,12 @@ fn build_first_epoch(
             .push(public.authority_certificate);
     }
     for (index, (node, share)) in specification.nodes.into_iter().zip(shares).enumerate() {
+        check_name(format!("nodes[{index}].name"), &node.name)?;
+        check_region(
+            format!("nodes[{index}].region"),
+            &node.region,
+            &file.regions,
+        )?;
         check_dialable(format!("nodes[{index}].peer_address"), node.peer_address)?;
         check_dialable(format!("nodes[{index}].api_address"), node.api_address)?;
         let public: NodePublicKeys = read_public_file(
@@ -175,6 +203,7 @@ fn build_first_epoch(
         });
     }
     for (index, operator) in specification.operators.into_iter().enumerate() {
+        check_name(format!("operators[{index}].name"), &operator.name)?;
         let public: OperatorPublicFile = read_public_file(
             format!("operators[{index}].public_key_file"),
             &directory.join(&operator.public_key_file),

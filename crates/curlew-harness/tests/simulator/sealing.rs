@@ -112,3 +112,24 @@ fn start_epoch_after_holder_of_starting_table_falls_silent() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn withhold_votes_until_holder_of_starting_table_returns() -> Result<()> {
+    let (mut simulator, _) = start_cluster(Config::new(4, 0))?;
+    let (all, holders) = (simulator.get_all_processes(), NodeSet::from_node(0));
+    simulator.commit_updates(0, &[build_update(7, 1, Some(1))], TIMEOUT)?;
+    all.iter().for_each(|node| simulator.send_seal(node));
+    simulator.run_for(SECOND)?;
+    simulator.change_epoch(EpochChange {
+        holders,
+        replaced_nodes: all - holders,
+        collects_tombstones: false,
+    })?;
+    simulator.apply_fault(all - holders, Fault::Start)?;
+    simulator.run_for(10 * SECOND)?;
+    assert_eq!(simulator.get_certifiable_height(), None);
+
+    let view = heal_and_converge(&mut simulator)?;
+    assert!(view.get_table().get_entry(&build_prefix(7)).is_some());
+    Ok(())
+}

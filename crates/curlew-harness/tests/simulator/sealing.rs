@@ -9,7 +9,9 @@ use curlew_harness::simulator::{
 };
 use curlew_types::NodeSet;
 
-use crate::{SECOND, TIMEOUT, heal_and_converge, restart_nodes, select_others, start_cluster};
+use crate::{
+    SECOND, TIMEOUT, commit_update, heal_and_converge, restart_nodes, select_others, start_cluster,
+};
 
 /// Submits a request for a new prefix every 10 ms.
 fn run_load(simulator: &mut Simulator, request_count: u64) -> Result<()> {
@@ -131,5 +133,36 @@ fn withhold_votes_until_holder_of_starting_table_returns() -> Result<()> {
 
     let view = heal_and_converge(&mut simulator)?;
     assert!(view.get_table().get_entry(&build_prefix(7)).is_some());
+    Ok(())
+}
+
+/// The oracle fails if the node with the empty disk bans the late node for a delta that assumes
+/// the late node's old table.
+#[test]
+fn serve_empty_disk_after_catching_up_from_previous_epoch() -> Result<()> {
+    for seed in 0..4 {
+        let (mut simulator, _) = start_cluster(Config::new(4, seed))?;
+        let holders = NodeSet::from_iter(0..3);
+        simulator.commit_updates(3, &[build_update(7, 1, Some(1))], TIMEOUT)?;
+        simulator.apply_fault(NodeSet::from_node(3), Fault::Kill)?;
+        commit_update(&mut simulator, 0, TIMEOUT)?;
+        holders.iter().for_each(|node| simulator.send_seal(node));
+        simulator.run_for(SECOND)?;
+        simulator.change_epoch(EpochChange {
+            holders,
+            ..EpochChange::default()
+        })?;
+        simulator.apply_fault(holders, Fault::Start)?;
+        let height = commit_update(&mut simulator, 0, TIMEOUT)?.get_height();
+        simulator.wait_until_current(holders, height, TIMEOUT)?;
+        heal_and_converge(&mut simulator)?;
+
+        restart_nodes(
+            &mut simulator,
+            NodeSet::from_node(0),
+            Fault::DamageDisk(DiskFault::Empty),
+        )?;
+        heal_and_converge(&mut simulator)?;
+    }
     Ok(())
 }

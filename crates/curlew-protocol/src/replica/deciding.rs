@@ -223,7 +223,9 @@ impl Replica {
         }
     }
 
-    fn adopt_view(&mut self, adoption: Adoption) {
+    fn adopt_view(&mut self, mut adoption: Adoption) {
+        // Below the starting height, a height does not identify a table: other nodes may hold less.
+        adoption.base = adoption.base.max(self.cluster.get_starting_height());
         let view = adoption.view.clone();
         if view.get_height() <= self.acceptor.get_decided().get_height() {
             return;

@@ -117,7 +117,13 @@ impl Acceptor {
     }
 
     /// Rules 3 and 4. Returns the record to persist. The adoption must be above the decided height.
-    pub fn adopt_view(&mut self, adoption: &Adoption) -> LogRecord {
+    ///
+    /// Requests in `proposed` are not looked up in the table, since a later adoption removes them by id.
+    pub fn adopt_view(
+        &mut self,
+        adoption: &Adoption,
+        proposed: &IndexMap<RequestId, Request>,
+    ) -> LogRecord {
         let view = &adoption.view;
         assert!(
             view.get_height() > self.decided.get_height(),
@@ -143,8 +149,9 @@ impl Acceptor {
         if view.get_height() >= self.signed_height {
             self.pending.clear();
         } else {
-            self.pending
-                .retain(|_, request| !request.is_dominated_by(view.get_table()));
+            self.pending.retain(|id, request| {
+                proposed.contains_key(id) || !request.is_dominated_by(view.get_table())
+            });
         }
         self.decided = Decided::Certified(view.clone());
         LogRecord::Adoption {

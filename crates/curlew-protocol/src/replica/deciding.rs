@@ -237,8 +237,10 @@ impl Replica {
             self.note_certificate(view.get_certificate());
         }
         self.detect_old_disk(view.get_certificate());
-        self.outbox
-            .persist_record(self.acceptor.adopt_view(&adoption));
+        self.outbox.persist_record(
+            self.acceptor
+                .adopt_view(&adoption, self.stream.get_requests()),
+        );
         self.counters.adoption_count += 1;
         self.certificates.remove_adopted(view.get_height());
         self.catch_up.record_adoption(&adoption);

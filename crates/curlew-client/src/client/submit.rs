@@ -42,9 +42,10 @@ const FAILOVER_NODE_COUNT: usize = 5;
 const MAX_FAILOVER_COUNT: usize = 4;
 /// A request counts as overtaken once one that was submitted this much later has a receipt.
 const OVERTAKE_MARGIN: Duration = Duration::from_millis(200);
-/// Most updates that one client has in escalation. Each request counts as at least `MIN_ESCALATION_WEIGHT`.
+/// Most updates that one client has in escalation.
 const MAX_ESCALATED_UPDATE_COUNT: usize = 4096;
-const MIN_ESCALATION_WEIGHT: usize = 32;
+/// A request counts as at least this many updates, for its signature and its call.
+const MIN_REQUEST_WEIGHT: usize = 32;
 /// Most retries per second, and their burst size, that one client makes after `overloaded`.
 const OVERLOAD_RETRY_RATE: NonZeroU32 = NonZeroU32::new(20).unwrap();
 /// An honest node under overload still accepts some request within this time.
@@ -127,7 +128,10 @@ impl Client {
         let ((Selection { primary, probe }, _load), latency_limit) = {
             let mut selector = self.0.submits.selector.lock();
             (
-                selector.select_ingress(request.get_update_count(), started_at),
+                selector.select_ingress(
+                    request.get_update_count().max(MIN_REQUEST_WEIGHT),
+                    started_at,
+                ),
                 selector.find_latency_limit(started_at),
             )
         };
@@ -377,7 +381,7 @@ impl Submission<'_> {
             let weight = self
                 .request
                 .get_update_count()
-                .clamp(MIN_ESCALATION_WEIGHT, MAX_ESCALATED_UPDATE_COUNT / 2);
+                .clamp(MIN_REQUEST_WEIGHT, MAX_ESCALATED_UPDATE_COUNT / 2);
             self.escalation_permit = Arc::clone(&self.state.escalation_permits)
                 .try_acquire_many_owned(weight as u32)
                 .ok();

@@ -71,7 +71,9 @@ impl Peer {
 
     /// Returns the probe to send on this tick, if any.
     pub fn poll_probe(&mut self, now: Instant) -> Option<Probe> {
-        if self.is_up() || now < self.next_probe_at.max(self.banned_until) {
+        // An echo during a handshake has no effect, and all links start one at an epoch change.
+        let is_dialing = self.link.is_none() && now < self.next_dial_at;
+        if self.is_up() || is_dialing || now < self.next_probe_at.max(self.banned_until) {
             return None;
         }
         if !self.is_dialed {

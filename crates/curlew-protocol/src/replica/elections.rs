@@ -17,6 +17,10 @@ use crate::proposer::Proposer;
 impl Replica {
     /// Returns why this node considers the current proposer failed.
     pub(super) fn find_complaint(&self) -> Option<&'static str> {
+        // A sealed node votes for no proposer, and an election would compete with the handover.
+        if self.is_sealed {
+            return None;
+        }
         let now = self.now.monotonic;
         let Some(proposer) = self.terms.get_proposer() else {
             return Some("no proposer has been elected");

@@ -58,8 +58,8 @@ pub struct Replica {
 
     acceptor: Acceptor,
     fence: Fence,
-    /// The cluster file names this process: see [`Self::skip_fence`].
-    skips_fence: bool,
+    /// The start time, if the cluster file names this process: see [`Self::skip_fence`].
+    entered_epoch_at: Option<Duration>,
     is_sealed: bool,
     startup: Startup,
     stream: Stream,
@@ -104,7 +104,7 @@ impl Replica {
                 state.signed_height.max(decided_height),
                 now.monotonic,
             ),
-            skips_fence: false,
+            entered_epoch_at: None,
             is_sealed: state.is_sealed,
             startup: Startup::new(now.monotonic),
             stream: Stream::new(decided_height, state.decided.get_table().clone()),

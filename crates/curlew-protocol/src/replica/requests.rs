@@ -41,7 +41,7 @@ impl Replica {
         if self.ingress.get_request(&request.get_id()).is_some() {
             return Ok(());
         }
-        if !self.can_reach_quorum() {
+        if !self.can_reach_quorum() && !self.is_entering_epoch() {
             let (reachable_count, quorum) =
                 (self.links.get_reachable().len(), self.cluster.get_quorum());
             return Err(Refusal::Unavailable(format!(

@@ -1,6 +1,7 @@
 //! The end of an epoch, and the start of the next (`docs/protocol.md` section 10).
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use curlew_table::Table;
 use curlew_types::{Request, SealReply};
@@ -12,11 +13,21 @@ use crate::interface::{Action, Role};
 use crate::outbox::Effect;
 use crate::stream::Stream;
 
+/// The time that the links of a new epoch get to come up, before requests are refused without them.
+const EPOCH_ENTRY_TIMEOUT: Duration = Duration::from_secs(2);
+
 impl Replica {
+    /// Whether a request should wait for a quorum. Every node lacks one now, so a refusal would
+    /// only make each client try all of them.
+    pub(super) fn is_entering_epoch(&self) -> bool {
+        self.entered_epoch_at
+            .is_some_and(|time| self.now.monotonic < time + EPOCH_ENTRY_TIMEOUT)
+    }
+
     /// Votes as soon as the node holds the starting table. Only for a node whose current
     /// process the cluster file names: no earlier process can have voted in this epoch.
     pub fn skip_fence(&mut self) {
-        self.skips_fence = true;
+        self.entered_epoch_at.get_or_insert(self.now.monotonic);
         if self.has_epoch_table() && self.fence.get_role() == Role::Fenced {
             self.fence.start_cold();
         }
@@ -44,7 +55,7 @@ impl Replica {
             self.acceptor.get_pending().values().cloned().collect(),
             self.acceptor.get_signed_height(),
         );
-        if self.skips_fence {
+        if self.entered_epoch_at.is_some() {
             self.skip_fence();
         }
     }

@@ -125,7 +125,8 @@ impl Replica {
         let newest_height = self
             .certificates
             .get_newest_height()
-            .max(decided.get_height());
+            .max(decided.get_height())
+            .max(self.cluster.get_starting_height());
         match self
             .fence
             .advance(decided_record, newest_height, &mut self.rng)

@@ -140,7 +140,7 @@ impl Allocator {
 ///
 /// Each block must be non-empty, be freed once, and not be read afterwards through any pointer.
 pub(crate) unsafe fn free_blocks(blocks: Vec<Block>) {
-    let mut pool = LocalPool::default();
+    let mut pool = LocalPool::new();
     for block in blocks {
         #[cfg(test)]
         assert!(ALLOCATED_ADDRESSES.with_borrow_mut(|set| set.remove(&block.get_address())));

@@ -26,7 +26,7 @@ pub(crate) fn join_sorted<'a>(
     table: &Table,
     records: impl Iterator<Item = EncodedRecord<'a>>,
 ) -> Table {
-    join_with_pool(table, records, LocalPool::default())
+    join_with_pool(table, records, LocalPool::new())
 }
 
 /// Like [`join_sorted`], and allocates the new nodes from `pool`.

@@ -10,10 +10,13 @@ use std::ptr::{NonNull, slice_from_raw_parts_mut};
 
 use parking_lot::Mutex;
 
-use crate::prefetch::{CACHE_LINE_BYTES, prefetch_bytes};
+use crate::encoding::MAX_RECORD_BYTES;
+use crate::node::MAX_LEAF_RECORD_COUNT;
+use crate::prefetch::prefetch_bytes;
 
-/// Blocks of class `c` have `c + 1` cache lines. Larger ones come from the global allocator.
-const CLASS_COUNT: usize = 32;
+/// The alignment of a block, and the difference between the capacities of consecutive classes.
+const CLASS_STEP_BYTES: usize = 32;
+const CLASS_COUNT: usize = (MAX_LEAF_RECORD_COUNT * MAX_RECORD_BYTES).div_ceil(CLASS_STEP_BYTES);
 /// The size and alignment of a slab, which holds blocks of one class.
 const SLAB_BYTES: usize = 16 << 10;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
@@ -51,20 +54,19 @@ impl Address {
 
 type FreeLists = [Vec<Address>; CLASS_COUNT];
 
+const EMPTY_LISTS: FreeLists = [const { Vec::new() }; CLASS_COUNT];
+
 fn get_class(size: usize) -> usize {
-    (size - 1) / CACHE_LINE_BYTES
+    (size - 1) / CLASS_STEP_BYTES
 }
 
 fn get_capacity(class: usize) -> usize {
-    (class + 1) * CACHE_LINE_BYTES
+    (class + 1) * CLASS_STEP_BYTES
 }
 
-fn build_layout(size: usize, alignment: usize) -> Layout {
-    Layout::from_size_align(size, alignment).expect("size is at most that of a region")
-}
-
-fn allocate_globally(layout: Layout) -> Address {
-    assert!(layout.size() > 0, "size is 0, expected at least 1");
+fn allocate_region() -> Address {
+    let layout =
+        Layout::from_size_align(REGION_BYTES, HUGE_PAGE_BYTES).expect("the layout is valid");
     // SAFETY: the size is not zero.
     let address = NonNull::new(unsafe { alloc::alloc(layout) });
     Address(address.unwrap_or_else(|| alloc::handle_alloc_error(layout)))
@@ -99,7 +101,7 @@ static POOL: Mutex<Pool> = Mutex::new(Pool::new());
 impl Pool {
     const fn new() -> Self {
         Self {
-            free_lists: [const { Vec::new() }; CLASS_COUNT],
+            free_lists: EMPTY_LISTS,
             free_bytes: 0,
             min_free_bytes: 0,
             spare_slabs: Vec::new(),
@@ -126,7 +128,7 @@ impl Pool {
         if let Some(slab) = self.spare_slabs.pop().or_else(|| self.unused_slabs.pop()) {
             return slab;
         }
-        let region = allocate_globally(build_layout(REGION_BYTES, HUGE_PAGE_BYTES));
+        let region = allocate_region();
         // The start keeps small pages, so that a small table takes little memory.
         let start = region.0.as_ptr().wrapping_add(HUGE_PAGE_BYTES);
         advise_huge_pages(slice_from_raw_parts_mut(
@@ -189,28 +191,32 @@ pub fn release_unused_memory() {
 }
 
 /// Free blocks that one thread uses without a lock. They return to the pool when this is dropped.
-#[derive(Default)]
 pub(crate) struct LocalPool {
     free_lists: FreeLists,
     is_compacting: bool,
 }
 
 impl LocalPool {
+    pub fn new() -> Self {
+        Self {
+            free_lists: EMPTY_LISTS,
+            is_compacting: false,
+        }
+    }
+
     /// Returns a pool that fills empty slabs, instead of the gaps between other blocks.
     pub fn new_compacting() -> Self {
         Self {
-            free_lists: FreeLists::default(),
+            free_lists: EMPTY_LISTS,
             is_compacting: true,
         }
     }
 
-    /// Returns `size` uninitialized bytes, aligned to a cache line if `size` has a class.
+    /// Returns `size` uninitialized bytes, at most the size of the largest leaf.
     #[inline(always)]
     pub fn allocate(&mut self, size: usize) -> Address {
         let class = get_class(size);
-        let Some(list) = self.free_lists.get_mut(class) else {
-            return allocate_globally(build_layout(size, 1));
-        };
+        let list = &mut self.free_lists[class];
         if list.is_empty() {
             refill_list(list, class, self.is_compacting);
         }
@@ -224,11 +230,7 @@ impl LocalPool {
     ///
     /// `address` must come from [`Self::allocate`] with `size`, and must not be used afterwards.
     pub unsafe fn free(&mut self, address: Address, size: usize) {
-        match self.free_lists.get_mut(get_class(size)) {
-            Some(list) => list.push(address),
-            // SAFETY: `allocate` used this layout.
-            None => unsafe { alloc::dealloc(address.0.as_ptr(), build_layout(size, 1)) },
-        }
+        self.free_lists[get_class(size)].push(address);
     }
 }
 
@@ -257,7 +259,7 @@ mod tests {
     fn collect_only_slabs_whose_blocks_are_all_free() {
         let mut pool = Pool::new();
         for class in 0..CLASS_COUNT {
-            let mut lists = FreeLists::default();
+            let mut lists = EMPTY_LISTS;
             (0..3).for_each(|_| pool.take_blocks(class, 0, &mut lists[class]));
             let slab_block_count = lists[class].len() / 3;
             let used = lists[class].swap_remove(slab_block_count);

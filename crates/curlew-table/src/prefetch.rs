@@ -6,7 +6,7 @@
 use crate::key::Key;
 use crate::node::Node;
 
-pub(crate) const CACHE_LINE_BYTES: usize = 64;
+const CACHE_LINE_BYTES: usize = 64;
 /// The paths of this many keys fit in a level 2 cache.
 pub(crate) const MAX_PREFETCH_KEY_COUNT: usize = 128;
 
@@ -22,18 +22,15 @@ fn prefetch_line(_address: *const u8) {
     }
 }
 
-/// Omits the last bytes unless `address` is aligned to a cache line.
 #[inline(always)]
 pub(crate) fn prefetch_bytes(address: *const u8, size: usize) {
-    for index in 0..size.div_ceil(CACHE_LINE_BYTES) {
+    for index in 0..(address.addr() % CACHE_LINE_BYTES + size).div_ceil(CACHE_LINE_BYTES) {
         prefetch_line(address.wrapping_add(index * CACHE_LINE_BYTES));
     }
 }
 
 pub(crate) fn prefetch_value<T>(value: &T) {
-    let address = std::ptr::from_ref(value).cast::<u8>();
-    prefetch_bytes(address, size_of::<T>());
-    prefetch_line(address.wrapping_add(size_of::<T>() - 1));
+    prefetch_bytes(std::ptr::from_ref(value).cast(), size_of::<T>());
 }
 
 /// Prefetches the nodes from `root` to the leaf of each of `keys`.

@@ -2,11 +2,16 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Read};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use curlew_client::files::{add_path, create_directory};
-use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
+use nix::fcntl::{OFlag, PosixFadviseAdvice, posix_fadvise};
+
+/// The alignment of the memory, offset and length of a write that bypasses the page cache.
+const DIRECT_ALIGNMENT_BYTES: usize = 4096;
+/// A longer direct write is split, which bounds its buffer.
+const MAX_DIRECT_WRITE_BYTES: usize = 1 << 20;
 
 /// One flat directory. A change to its names is durable only after [`Disk::sync_directory`].
 pub trait Disk: Send + Sync {
@@ -15,6 +20,7 @@ pub trait Disk: Send + Sync {
     fn read_durable(&self, name: &str) -> io::Result<Vec<u8>>;
     /// Creates an empty file, or empties an existing one.
     fn create_file(&self, name: &str) -> io::Result<Box<dyn DiskFile>>;
+    /// Opens an existing file for small writes that are each synced.
     fn open_file(&self, name: &str) -> io::Result<Box<dyn DiskFile>>;
     /// Atomically replaces `to`.
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()>;
@@ -39,6 +45,14 @@ pub struct FileDisk {
 struct OpenFile {
     file: File,
     path: PathBuf,
+}
+
+/// A file whose aligned writes bypass the page cache (`journal/113-snapshot-and-log-cost.md`).
+struct DirectFile {
+    buffered: OpenFile,
+    /// `None` if the file system refuses direct writes.
+    direct: Option<File>,
+    buffer: Vec<u8>,
 }
 
 fn add_context<T>(result: io::Result<T>, operation: &str, path: &Path) -> io::Result<T> {
@@ -69,17 +83,17 @@ impl FileDisk {
         self.directory.path.join(name)
     }
 
-    fn open_for_writing(&self, name: &str, is_new: bool) -> io::Result<Box<dyn DiskFile>> {
+    fn open_for_writing(&self, name: &str, is_new: bool) -> io::Result<OpenFile> {
         let path = self.get_path(name);
         let file = File::options()
             .write(true)
             .create(is_new)
             .truncate(is_new)
             .open(&path);
-        Ok(Box::new(OpenFile {
+        Ok(OpenFile {
             file: add_context(file, "open", &path)?,
             path,
-        }))
+        })
     }
 }
 
@@ -105,11 +119,20 @@ impl Disk for FileDisk {
     }
 
     fn create_file(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
-        self.open_for_writing(name, true)
+        Ok(Box::new(self.open_for_writing(name, true)?))
     }
 
     fn open_file(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
-        self.open_for_writing(name, false)
+        let buffered = self.open_for_writing(name, false)?;
+        let direct = File::options()
+            .write(true)
+            .custom_flags(OFlag::O_DIRECT.bits())
+            .open(&buffered.path);
+        Ok(Box::new(DirectFile {
+            buffered,
+            direct: direct.ok(),
+            buffer: Vec::new(),
+        }))
     }
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
@@ -145,5 +168,69 @@ impl DiskFile for OpenFile {
 
     fn sync_data(&mut self) -> io::Result<()> {
         add_context(self.file.sync_data(), "sync", &self.path)
+    }
+}
+
+impl DiskFile for DirectFile {
+    fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let is_aligned = (offset as usize | bytes.len()).is_multiple_of(DIRECT_ALIGNMENT_BYTES);
+        let Some(file) = self.direct.as_ref().filter(|_| is_aligned) else {
+            return self.buffered.write_at(offset, bytes);
+        };
+        let buffer_size = bytes.len().min(MAX_DIRECT_WRITE_BYTES) + DIRECT_ALIGNMENT_BYTES;
+        self.buffer.resize(self.buffer.len().max(buffer_size), 0);
+        let start = self.buffer.as_ptr().align_offset(DIRECT_ALIGNMENT_BYTES);
+        let offsets = (offset..).step_by(MAX_DIRECT_WRITE_BYTES);
+        for (part, part_offset) in bytes.chunks(MAX_DIRECT_WRITE_BYTES).zip(offsets) {
+            let aligned = &mut self.buffer[start..][..part.len()];
+            aligned.copy_from_slice(part);
+            match file.write_all_at(aligned, part_offset) {
+                // The file system needs a larger alignment.
+                Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
+                    self.direct = None;
+                    return self.buffered.write_at(offset, bytes);
+                }
+                result => add_context(result, "write", &self.buffered.path)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn truncate(&mut self, max_length: u64) -> io::Result<()> {
+        self.buffered.truncate(max_length)
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        self.buffered.get_length()
+    }
+
+    fn sync_data(&mut self) -> io::Result<()> {
+        self.buffered.sync_data()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn read_back_overlapping_aligned_and_unaligned_writes() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = FileDisk::open(directory.path()).unwrap();
+        disk.create_file("log").unwrap();
+        let (mut file, mut expected) = (disk.open_file("log").unwrap(), Vec::new());
+        for (offset, size) in [
+            (0, 4096),
+            (4000, 5000),
+            (8192, 5 << 19),
+            (12_288, 7),
+            (0, 4096),
+        ] {
+            let bytes: Vec<u8> = rand::random_iter().take(size).collect();
+            file.write_at(offset as u64, &bytes).unwrap();
+            expected.resize(expected.len().max(offset + size), 0);
+            expected[offset..][..size].copy_from_slice(&bytes);
+        }
+        assert!(disk.read_durable("log").unwrap() == expected);
     }
 }

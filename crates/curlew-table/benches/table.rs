@@ -163,15 +163,19 @@ fn sample_skewed_index(rng: &mut StdRng, count: usize) -> usize {
     rank as usize * 2_654_435_761 % count
 }
 
+fn get_cpu_us(who: UsageWho) -> i64 {
+    let usage = getrusage(who).unwrap();
+    (usage.user_time() + usage.system_time()).num_microseconds()
+}
+
 /// Returns the result of `operation` and its CPU time in microseconds.
 fn measure_cpu<T>(operation: impl FnOnce() -> T) -> (T, f64) {
-    let get_cpu_us = || {
-        let usage = getrusage(UsageWho::RUSAGE_SELF).unwrap();
-        (usage.user_time() + usage.system_time()).num_microseconds()
-    };
-    let start_us = get_cpu_us();
+    let start_us = get_cpu_us(UsageWho::RUSAGE_SELF);
     let result = black_box(operation());
-    (result, (get_cpu_us() - start_us) as f64)
+    (
+        result,
+        (get_cpu_us(UsageWho::RUSAGE_SELF) - start_us) as f64,
+    )
 }
 
 fn add_cpu_time<T>(total_us: &mut f64, operation: impl FnOnce() -> T) -> T {
@@ -242,6 +246,7 @@ fn measure_joins(workload: &mut Workload, table: &mut Table, initial_bytes: f64)
         .flat_map(|size| [(size, false), (size, true)])
     {
         let mut versions = VecDeque::new();
+        let start_us = get_cpu_us(UsageWho::RUSAGE_THREAD) - get_cpu_us(UsageWho::RUSAGE_SELF);
         let mut samples_us: Vec<_> = (0..15)
             .map(|_| {
                 let records = workload.build_batch(30_000, is_skewed);
@@ -253,12 +258,15 @@ fn measure_joins(workload: &mut Workload, table: &mut Table, initial_bytes: f64)
                 }) / batch_size as f64
             })
             .collect();
+        let other_threads_us =
+            start_us + get_cpu_us(UsageWho::RUSAGE_SELF) - get_cpu_us(UsageWho::RUSAGE_THREAD);
         samples_us.sort_by(f64::total_cmp);
         println!(
-            "join, batches of {batch_size}, {}: median {:.2} us/update, minimum {:.2}; {:.1} resident bytes/entry",
+            "join, batches of {batch_size}, {}: median {:.2} us/update, minimum {:.2}, mean on other threads {:.2}; {:.1} resident bytes/entry",
             if is_skewed { "skewed" } else { "uniform" },
             samples_us[samples_us.len() / 2],
             samples_us[0],
+            other_threads_us as f64 / (15.0 * 30_000.0),
             (get_resident_bytes() - initial_bytes) / table.get_entry_count() as f64,
         );
     }

@@ -7,12 +7,10 @@ use crate::node::Branch;
 use crate::pool::{Address, LocalPool};
 use crate::prefetch::prefetch_bytes;
 
+/// The blocks that are allocated. Only one unit test may build tables.
 #[cfg(test)]
-thread_local! {
-    /// The blocks that this thread has allocated and not freed.
-    pub(crate) static ALLOCATED_ADDRESSES: std::cell::RefCell<std::collections::HashSet<usize>> =
-        Default::default();
-}
+pub(crate) static ALLOCATED_ADDRESSES: parking_lot::Mutex<std::collections::BTreeSet<usize>> =
+    parking_lot::Mutex::new(std::collections::BTreeSet::new());
 
 /// A pointer to the immutable contents of a node. It neither owns nor counts references: the
 /// [version tree](crate::version) decides when the memory is freed.
@@ -126,7 +124,7 @@ impl Allocator {
     fn allocate_block(&mut self, size: usize, size_tag: u16) -> Block {
         let address = self.pool.allocate(size);
         #[cfg(test)]
-        assert!(ALLOCATED_ADDRESSES.with_borrow_mut(|set| set.insert(address.0.addr().get())));
+        assert!(ALLOCATED_ADDRESSES.lock().insert(address.0.addr().get()));
         Block {
             address,
             tag: self.generation << u16::BITS | u64::from(size_tag),
@@ -143,7 +141,7 @@ pub(crate) unsafe fn free_blocks(blocks: Vec<Block>) {
     let mut pool = LocalPool::new();
     for block in blocks {
         #[cfg(test)]
-        assert!(ALLOCATED_ADDRESSES.with_borrow_mut(|set| set.remove(&block.get_address())));
+        assert!(ALLOCATED_ADDRESSES.lock().remove(&block.get_address()));
         let size = block.get_size();
         // SAFETY: the block was allocated with its size.
         unsafe { pool.free(block.address, size) };

@@ -5,7 +5,7 @@ use std::{fmt, net::IpAddr, sync::Arc};
 use crate::delta::{encode_records, sort_records};
 use crate::diff::iter_undominated;
 use crate::encoding::EncodedRecord;
-use crate::join::{join_sorted, join_with_pool};
+use crate::join::{MAX_PASS_RECORD_COUNT, join_sorted, join_with_pool};
 use crate::key::{DIGIT_BITS, Key};
 use crate::node::Node;
 use crate::pool::LocalPool;
@@ -15,8 +15,6 @@ use crate::{BootRecord, Delta, Entry, Hash, KeyRange, NodeKey, Prefix, Record, R
 
 /// A longer input is joined in batches of this many records, which bounds temporary memory.
 const MAX_BATCH_RECORD_COUNT: usize = 1 << 19;
-/// A join releases the nodes that it has replaced after this many records.
-const MAX_STEP_RECORD_COUNT: usize = 1 << 14;
 /// The largest number of ranges that [`Table::split_key_space`] returns.
 pub const MAX_KEY_RANGE_COUNT: usize = 4096;
 
@@ -126,7 +124,7 @@ impl Table {
     fn join_encoded(&mut self, unsorted_records: &[u8]) {
         let mut records = sort_records(unsorted_records).peekable();
         while records.peek().is_some() {
-            *self = join_sorted(self, records.by_ref().take(MAX_STEP_RECORD_COUNT));
+            *self = join_sorted(self, records.by_ref().take(MAX_PASS_RECORD_COUNT));
         }
     }
 
@@ -212,8 +210,8 @@ impl Table {
         {
             return self.clone();
         }
-        let pool = LocalPool::new_compacting();
-        join_with_pool(&Table::default(), iter_records().filter(is_kept), pool)
+        let records = iter_records().filter(is_kept);
+        join_with_pool(&Table::default(), records, LocalPool::new_compacting)
     }
 
     /// Returns the first `max_record_count` records of `range`, and the remainder of `range` if it

@@ -141,12 +141,30 @@ pub(crate) struct Edit<'a> {
 impl<'a> Edit<'a> {
     /// `parent` is `None` for the empty trie.
     pub fn new(parent: Option<&'a Arc<Version>>, pool: LocalPool) -> Self {
+        let generation = NEXT_GENERATION.fetch_add(1, Ordering::Relaxed);
+        Self::with_allocator(parent, Allocator::new(generation, pool))
+    }
+
+    fn with_allocator(parent: Option<&'a Arc<Version>>, allocator: Allocator) -> Self {
         Self {
             parent,
-            allocator: Allocator::new(NEXT_GENERATION.fetch_add(1, Ordering::Relaxed), pool),
+            allocator,
             replaced: Vec::new(),
             discarded: Vec::new(),
         }
+    }
+
+    /// Returns a part of this edit for another thread. Pass it to [`Self::merge_edit`] afterwards.
+    pub fn split_edit(&self, pool: LocalPool) -> Self {
+        Self::with_allocator(
+            self.parent,
+            Allocator::new(self.allocator.get_generation(), pool),
+        )
+    }
+
+    pub fn merge_edit(&mut self, part: Self) {
+        self.replaced.extend(part.replaced);
+        self.discarded.extend(part.discarded);
     }
 
     /// Records that the new trie lacks `block`, which stays readable until [`Self::finish`].
@@ -194,7 +212,7 @@ impl<'a> Edit<'a> {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::HashSet;
+    use std::collections::BTreeSet;
     use std::net::Ipv4Addr;
 
     use rand::prelude::*;
@@ -205,7 +223,7 @@ mod tests {
 
     fn build_record(rng: &mut StdRng) -> Record {
         let shift = rng.random_range(0..3) * 11;
-        let address = Ipv4Addr::from_bits(rng.random_range(0..600) << shift).into();
+        let address = Ipv4Addr::from_bits(rng.random_range(0..2000) << shift).into();
         let entry = Entry {
             epoch: rng.random_range(0..3),
             version: rng.random_range(0..1000),
@@ -219,7 +237,7 @@ mod tests {
 
     /// Checks that exactly the nodes of the linked versions are allocated, and that few are linked.
     fn check_allocations(tables: &[Table]) {
-        let (mut addresses, mut generations) = (HashSet::new(), HashSet::new());
+        let (mut addresses, mut generations) = (BTreeSet::new(), BTreeSet::new());
         for version in tables.iter().filter_map(|table| table.version.as_ref()) {
             let tree = version.tree.lock();
             assert!(tree.0.contains_key(&version.generation));
@@ -233,17 +251,17 @@ mod tests {
             }
         }
         assert!(generations.len() <= 2 * tables.len());
-        ALLOCATED_ADDRESSES.with_borrow(|allocated| assert!(*allocated == addresses));
+        assert!(*ALLOCATED_ADDRESSES.lock() == addresses);
     }
 
     #[test]
     fn free_exactly_the_unreachable_nodes() {
-        for seed in 0..20 {
+        for seed in 0..5 {
             let rng = &mut StdRng::seed_from_u64(seed);
             let mut tables: Vec<Table> = Vec::new();
             for _ in 0..150 {
                 let parent = tables.choose(rng).cloned().unwrap_or_default();
-                let record_count = *[1, 5, 40, 3000].choose(rng).unwrap();
+                let record_count = *[1, 1, 5, 5, 40, 500, 6000].choose(rng).unwrap();
                 tables.push(match rng.random_range(0..8) {
                     0 => parent.remove_tombstones(rng.random_range(0..4)),
                     1 => parent.join(tables.choose(rng).unwrap_or(&parent)),

@@ -152,3 +152,21 @@ fn match_each_of_129_nested_prefixes() {
         }
     }
 }
+
+#[test]
+fn parallel_join_of_several_passes_equals_small_joins() {
+    let base = build_table(&generate_records(1, 20_000));
+    let mut records = generate_records(2, 20_000);
+    records.extend((0..40_000u128).map(|index| {
+        let address = IpAddr::from(Ipv6Addr::from_bits((index * index) << 90));
+        build_announcement(address.into(), 1)
+    }));
+    let expected = (records.chunks(100)).fold(base.clone(), |table, batch| {
+        table.join_records(batch.to_vec())
+    });
+    let actual = base.join_delta(&records.into_iter().collect());
+    assert_eq!(actual, expected);
+    assert_eq!(actual.get_route_count(), expected.iter_routes().count());
+    assert_eq!(actual.get_record_count(), expected.iter().count());
+    assert!(actual.iter().eq(expected.iter()));
+}

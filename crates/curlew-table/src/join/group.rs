@@ -1,73 +1,28 @@
-//! The copy-on-write join of sorted records into a trie.
+//! The join of sorted records into a group of subtrees, on one thread.
 //!
 //! The join descends breadth-first and rewrites the leaves, then rebuilds the branches level by
 //! level. The nodes of a level are independent, so their cache misses and their hashes overlap.
-#![expect(unsafe_code, reason = "the new trie shares nodes through raw pointers")]
 
 use std::ops::Range;
 
-use crate::Table;
 use crate::block::Block;
 use crate::encoding::{EncodedRecord, merge_records};
 use crate::key::{count_common_digits, get_digit};
 use crate::node::{Branch, Counts, MAX_LEAF_RECORD_COUNT, Node, Path};
 use crate::node_hash::BatchHasher;
-use crate::pool::LocalPool;
 use crate::prefetch::prefetch_value;
 use crate::version::Edit;
 
-/// Records are joined in groups of at most this many, whose branches fit in a level 2 cache.
-const MAX_GROUP_RECORD_COUNT: usize = 384;
 /// A task's node is prefetched this many tasks before its use.
 const PREFETCH_DISTANCE: usize = 8;
 
-/// Joins `records`, which have strictly increasing keys, into `table`.
-pub(crate) fn join_sorted<'a>(
-    table: &Table,
-    records: impl Iterator<Item = EncodedRecord<'a>>,
-) -> Table {
-    join_with_pool(table, records, LocalPool::new())
-}
-
-/// Like [`join_sorted`], and allocates the new nodes from `pool`.
-pub(crate) fn join_with_pool<'a>(
-    table: &Table,
-    records: impl Iterator<Item = EncodedRecord<'a>>,
-    pool: LocalPool,
-) -> Table {
-    let mut records = records.peekable();
-    let mut edit = Edit::new(table.version.as_ref(), pool);
-    let mut hasher = BatchHasher::default();
-    let mut root = None;
-    while records.peek().is_some() {
-        let group = GroupJoin {
-            edit: &mut edit,
-            hasher: &mut hasher,
-            records: records.by_ref().take(MAX_GROUP_RECORD_COUNT).collect(),
-            tasks: Vec::new(),
-            buffer: Vec::with_capacity(2048),
-        };
-        root = group
-            .join_into(root.as_ref().unwrap_or(table.get_root_node()))
-            .or(root);
-    }
-    match root {
-        None => table.clone(),
-        // SAFETY: each node is the subject of one task of a group, which replaces it exactly if
-        // its result lacks it. Every changed result becomes a child of its parent task's result.
-        Some(root) => Table {
-            version: Some(unsafe { edit.finish(root) }),
-        },
-    }
-}
-
 /// The join of some records into one subtree.
-struct Task<'a> {
+pub(super) struct Task<'a> {
     old: &'a Node,
     /// A copy of `old.block`, which is read when `old` may have left the cache.
     old_block: Block,
     /// `None` if the subtree is unchanged. The hash is set when the hasher completes it.
-    new: Option<Node>,
+    pub new: Option<Node>,
     /// Indexes into [`GroupJoin::records`].
     records: Range<u32>,
     /// Indexes into [`GroupJoin::tasks`]. Empty if the result is a leaf.
@@ -80,13 +35,19 @@ struct Task<'a> {
     digit_count: u8,
 }
 
-struct GroupJoin<'a, 'parent> {
-    edit: &'a mut Edit<'parent>,
-    hasher: &'a mut BatchHasher,
+impl Task<'_> {
+    pub fn get_record_range(&self) -> Range<usize> {
+        widen_range(&self.records)
+    }
+}
+
+pub(super) struct GroupJoin<'a, 'edit, 'parent> {
+    pub edit: &'edit mut Edit<'parent>,
+    pub hasher: &'edit mut BatchHasher,
     /// The input, then all records of each leaf that has become too large.
-    records: Vec<EncodedRecord<'a>>,
+    pub records: Vec<EncodedRecord<'a>>,
     /// In breadth-first order.
-    tasks: Vec<Task<'a>>,
+    pub tasks: Vec<Task<'a>>,
     buffer: Vec<u8>,
 }
 
@@ -94,24 +55,58 @@ fn widen_range(range: &Range<u32>) -> Range<usize> {
     range.start as usize..range.end as usize
 }
 
-impl<'a> GroupJoin<'a, '_> {
-    /// Returns `None` if `root` dominates all records.
-    fn join_into(mut self, root: &'a Node) -> Option<Node> {
+impl<'a, 'edit, 'parent> GroupJoin<'a, 'edit, 'parent> {
+    pub fn new(edit: &'edit mut Edit<'parent>, hasher: &'edit mut BatchHasher) -> Self {
+        Self {
+            edit,
+            hasher,
+            records: Vec::new(),
+            tasks: Vec::new(),
+            buffer: Vec::new(),
+        }
+    }
+
+    pub fn add_subtree(&mut self, root: &'a Node, records: &[EncodedRecord<'a>]) {
+        let start = self.records.len();
+        self.records.extend_from_slice(records);
+        self.push_task(root, 0, start..self.records.len());
+    }
+
+    /// Completes `tasks`, which another group with `records` has skipped.
+    pub fn complete_tasks(&mut self, tasks: &mut [&mut Task<'a>], records: &[EncodedRecord<'a>]) {
+        self.records.clear();
+        for task in &*tasks {
+            self.add_subtree(task.old, &records[task.get_record_range()]);
+        }
         self.tasks.reserve(16 + 8 * self.records.len());
-        self.push_task(root, 0, 0..self.records.len());
+        let levels = self.descend_levels(1);
+        self.build_levels(levels);
+        for (task, result) in tasks.iter_mut().zip(self.tasks.drain(..)) {
+            (task.new, task.count_change) = (result.new, result.count_change);
+        }
+    }
+
+    /// Skips the tasks with fewer than `min_record_count` records. Returns each level's tasks.
+    pub fn descend_levels(&mut self, min_record_count: usize) -> Vec<Range<usize>> {
         let mut levels = Vec::new();
-        let mut level = 0..1;
+        let mut level = 0..self.tasks.len();
         while !level.is_empty() {
             for index in level.clone() {
                 if let Some(task) = self.tasks.get(index + PREFETCH_DISTANCE) {
                     prefetch_value(&task.old.block);
                     task.old_block.prefetch_contents();
                 }
-                self.descend_task(index);
+                if self.tasks[index].records.len() >= min_record_count {
+                    self.descend_task(index);
+                }
             }
             levels.push(level.clone());
             level = level.end..self.tasks.len();
         }
+        levels
+    }
+
+    pub fn build_levels(&mut self, levels: Vec<Range<usize>>) {
         for level in levels.into_iter().rev() {
             for index in level.rev() {
                 if let Some(task) = self.tasks.get(index.wrapping_sub(PREFETCH_DISTANCE))
@@ -123,7 +118,6 @@ impl<'a> GroupJoin<'a, '_> {
             }
             self.hasher.flush_messages(set_hash(&mut self.tasks));
         }
-        self.tasks[0].new.take()
     }
 
     #[inline(always)]

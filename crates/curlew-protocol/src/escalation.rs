@@ -171,15 +171,20 @@ impl EscalatedRequests {
         }
     }
 
-    /// Drops expired requests, and returns those to forward now because `stream` lacks them.
-    pub fn poll(&mut self, stream: &Stream, now: Duration) -> Vec<WireRequest> {
+    pub fn remove_expired(&mut self, now: Duration) {
         self.entries
             .retain(|_, entry| now < entry.received_at + LIFETIME);
+    }
+
+    /// Returns the requests to forward now because no proposal of `term` holds them. The proposer
+    /// may never have seen the proposals of an earlier term.
+    pub fn take_offers(&mut self, stream: &Stream, term: u64, now: Duration) -> Vec<WireRequest> {
+        let is_stream_current = stream.get_tip_height().term == term;
         let mut requests = Vec::new();
         for entry in self.entries.values_mut() {
             if !entry.is_offered && now >= entry.offer_time {
                 (entry.is_offered, entry.offer_time) = (true, now);
-                if !stream.is_proposed(&entry.request) {
+                if !(is_stream_current && stream.is_proposed(&entry.request)) {
                     requests.push(entry.request.to_wire());
                 }
             }
@@ -208,15 +213,13 @@ impl EscalatedRequests {
     ) {
         let elapsed = now - std::mem::replace(&mut self.checked_at, now);
         let is_late = self.iter_older(timeout, now).next().is_some();
+        // All late time is charged. Otherwise a proposer, which needs only two honest nodes not to
+        // complain, could use the budgets of all nodes in turn.
+        let cost_ms = elapsed.min(MAX_EXTENSION).as_millis() as usize;
         self.has_overdue_request = is_late
-            && (self
-                .iter_older(timeout + MAX_EXTENSION, now)
-                .next()
-                .is_some()
-                || self.iter_older(timeout, now).any(is_omitted)
-                || !self
-                    .extension_budget
-                    .try_take(elapsed.as_millis() as usize, now));
+            && (!self.extension_budget.try_take(cost_ms, now)
+                || (self.iter_older(timeout + MAX_EXTENSION, now).next()).is_some()
+                || self.iter_older(timeout, now).any(is_omitted));
     }
 
     pub fn has_overdue_request(&self) -> bool {

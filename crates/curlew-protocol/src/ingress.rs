@@ -35,6 +35,9 @@ struct Entry {
     retransmit_at: Duration,
     /// `None` once the request has been escalated in the current term.
     escalate_at: Option<Duration>,
+    /// The client has asked several nodes to escalate the request. Only then does another node's
+    /// escalation postpone this node's, since a faulty node can send one to this node alone.
+    is_failover: bool,
     /// The height of a table in the stream that dominates the request. Only a hint for scheduling.
     proposed_height: Option<Height>,
 }
@@ -125,6 +128,7 @@ impl Ingress {
                 } else {
                     now + ESCALATION_TIMEOUT
                 }),
+                is_failover: escalate,
                 proposed_height: None,
             },
         );
@@ -208,16 +212,18 @@ impl Ingress {
         &mut self,
         escalated: &EscalatedRequests,
         lag_allowance: Duration,
+        distance_allowance: Duration,
         now: Duration,
     ) -> Vec<WireRequest> {
         let mut requests = Vec::new();
         for (id, entry) in &mut self.entries {
             let delay = lag_allowance
+                + distance_allowance
                 + entry
                     .proposed_height
                     .map_or(Duration::ZERO, |_| PROPOSED_ESCALATION_DELAY);
             if entry.escalate_at.is_some_and(|time| now >= time + delay)
-                && !escalated.is_recent(id, now)
+                && !(entry.is_failover && escalated.is_recent(id, now))
             {
                 if !self
                     .escalation_quota

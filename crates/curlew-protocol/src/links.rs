@@ -280,6 +280,14 @@ impl Links {
             .unwrap_or(DEFAULT_ROUND_TRIP)
     }
 
+    /// Returns the longest round trip after the `f` longest, so at most that of an honest node.
+    /// Absent peers keep their last measurement.
+    pub fn measure_quorum_round_trip(&self) -> Duration {
+        let mut round_trips: Vec<_> = self.links.iter().map(Link::get_round_trip).collect();
+        let index = round_trips.len() - 1 - self.cluster.get_max_faulty_count();
+        round_trips.select_nth_unstable(index).1.unwrap_or_default()
+    }
+
     /// Returns this node's median round trip to each region.
     pub fn measure_round_trips_ms(&self) -> Vec<Option<u16>> {
         (0..self.cluster.get_region_count())

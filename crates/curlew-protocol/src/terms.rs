@@ -29,6 +29,11 @@ const LAG_FACTOR: u32 = 12;
 /// Lateness up to this is normal scheduling, and does not count.
 const TOLERATED_LAG: Duration = Duration::from_millis(10);
 const MAX_LAG: Duration = Duration::from_millis(150);
+/// The timeouts are sized for round trips of 180 ms, which measure up to this much.
+const BASE_ROUND_TRIP: Duration = Duration::from_millis(200);
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(600);
+/// Timeouts grow by this multiple of the round trip's excess: a commit takes up to two round trips.
+const DISTANCE_FACTOR: u32 = 2;
 /// Mean interval at which one more node begins to verify single shares. That costs a pairing per
 /// share, and the first node to finish sends the term certificate to the others.
 const SHARE_CHECK_SPACING: Duration = Duration::from_millis(30);
@@ -86,6 +91,7 @@ pub(crate) struct Terms {
     failed_term_count: u32,
     /// A decaying maximum of this node's timer lateness.
     lag: Duration,
+    quorum_round_trip: Duration,
     elections: BTreeMap<u64, Election>,
 }
 
@@ -97,6 +103,7 @@ impl Terms {
             timers: Timers::new(now),
             failed_term_count: 0,
             lag: Duration::ZERO,
+            quorum_round_trip: Duration::ZERO,
             elections: BTreeMap::new(),
         };
         if let Some(certificate) = certificate {
@@ -167,9 +174,20 @@ impl Terms {
         self.lag * LAG_FACTOR
     }
 
-    /// Extends `timeout` according to the recent failed terms and this node's lag.
+    pub fn set_quorum_round_trip(&mut self, round_trip: Duration) {
+        self.quorum_round_trip = round_trip.min(MAX_ROUND_TRIP);
+    }
+
+    pub fn get_distance_allowance(&self) -> Duration {
+        self.quorum_round_trip.saturating_sub(BASE_ROUND_TRIP) * DISTANCE_FACTOR
+    }
+
+    /// Extends `timeout` according to the recent failed terms, this node's lag and its round trips.
     pub fn scale_timeout(&self, timeout: Duration) -> Duration {
-        timeout + timeout * self.failed_term_count / 8 + self.get_lag_allowance()
+        timeout
+            + timeout * self.failed_term_count / 8
+            + self.get_lag_allowance()
+            + self.get_distance_allowance()
     }
 
     /// A term's first event gets half as long again, since nodes enter a term at different times.

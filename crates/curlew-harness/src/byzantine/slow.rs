@@ -1,4 +1,7 @@
 //! Does everything, as late as each timeout allows, and never helps to replace a proposer.
+//!
+//! As proposer it holds requests longer and longer until honest nodes begin to complain. So it uses
+//! whatever time they grant, including delayed offers and their extension budgets.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,14 +24,40 @@ const CATCH_UP_DELAY: Duration = Duration::from_millis(1700);
 const PUBLICATION_DELAY: Duration = Duration::from_millis(700);
 /// Just inside the time after which a client tries other nodes.
 const RECEIPT_LATENCY: Duration = Duration::from_millis(480);
+/// The extra delay of requests grows by this much per `ATTACK_INTERVAL` while few nodes complain.
+const DELAY_INCREMENT: Duration = Duration::from_millis(2);
+const DELAY_DECREMENT: Duration = Duration::from_millis(6);
+/// A node repeats a standing complaint within this time.
+const COMPLAINT_LIFETIME: Duration = Duration::from_millis(600);
 
 #[derive(Default)]
 pub(super) struct Slow {
     submission_times: BTreeMap<RequestId, Duration>,
+    /// Messages with requests, each with its sender and its due time without `extra_delay`.
+    held_messages: Vec<(NodeIndex, Message, Duration)>,
+    extra_delay: Duration,
+    complaint_times: BTreeMap<NodeIndex, Duration>,
+}
+
+impl Slow {
+    fn adjust_extra_delay(&mut self, context: &Context) {
+        self.complaint_times
+            .retain(|_, time| context.now < *time + COMPLAINT_LIFETIME);
+        let is_proposer = (self.held_messages.iter())
+            .any(|(_, message, _)| matches!(message, Message::Forward { .. }));
+        if self.complaint_times.len() * 2 > context.honest_nodes.len() {
+            self.extra_delay = self.extra_delay.saturating_sub(DELAY_DECREMENT);
+        } else if is_proposer {
+            self.extra_delay += DELAY_INCREMENT;
+        }
+    }
 }
 
 impl Attack for Slow {
     fn receive_message(&mut self, context: &mut Context, from: NodeIndex, message: Message) {
+        if matches!(message, Message::Complaint { .. }) {
+            self.complaint_times.insert(from, context.now);
+        }
         let delay = match &message {
             Message::Forward {
                 is_escalated: false,
@@ -37,10 +66,11 @@ impl Attack for Slow {
             Message::Forward { .. } | Message::Escalation(_) => {
                 OVERDUE_TIMEOUT - CERTIFICATION_TIME
             }
-            _ => Duration::ZERO,
+            _ => return context.deliver_message(from, &message),
         };
-        context.count_attack("delayed_request_messages", usize::from(!delay.is_zero()));
-        context.delay_steps(delay, |context| context.deliver_message(from, &message));
+        context.count_attack("delayed_request_messages", 1);
+        self.held_messages
+            .push((from, message, context.now + delay));
     }
 
     fn receive_request(&mut self, context: &mut Context, request: Request, _: bool) {
@@ -103,5 +133,13 @@ impl Attack for Slow {
     fn handle_timer(&mut self, context: &mut Context) {
         self.submission_times
             .retain(|_, time| context.now < *time + REQUEST_TIMEOUT);
+        self.adjust_extra_delay(context);
+        let due_time = context.now.saturating_sub(self.extra_delay);
+        for (from, message, _) in self
+            .held_messages
+            .extract_if(.., |(.., time)| *time <= due_time)
+        {
+            context.deliver_message(from, &message);
+        }
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::fmt;
 use std::hash::{DefaultHasher, Hasher};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,6 +31,8 @@ pub struct Config {
     pub node_count: usize,
     pub seed: u64,
     pub has_real_signatures: bool,
+    /// The range of the round trips between regions, by default 60 to 180 ms.
+    pub round_trips_ms: Option<RangeInclusive<u64>>,
     /// Faulty nodes that run twice. The twins' process indexes follow the nodes', in this order.
     pub twins: NodeSet,
     /// Faulty nodes that run another state machine.
@@ -119,7 +122,11 @@ impl Simulator {
             .map(|process| keys.cluster.get_region(process.node))
             .collect();
         let mut simulator = Self {
-            network: Network::new(&regions, &mut rng),
+            network: Network::new(
+                &regions,
+                config.round_trips_ms.clone().unwrap_or(60..=180),
+                &mut rng,
+            ),
             config,
             keys,
             rng,

@@ -2,6 +2,7 @@
 //!
 //! A short cut only delays messages. A longer one ends in `Disconnected` and loses them.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -56,11 +57,15 @@ pub(super) struct Network {
 }
 
 impl Network {
-    /// Draws round trips of 60 to 180 ms between regions. `regions` is indexed by process.
-    pub fn new(regions: &[RegionIndex], rng: &mut impl Rng) -> Self {
+    /// Draws the round trips between regions. `regions` is indexed by process.
+    pub fn new(
+        regions: &[RegionIndex],
+        round_trips_ms: RangeInclusive<u64>,
+        rng: &mut impl Rng,
+    ) -> Self {
         let region_count = regions.iter().max().map_or(0, |region| region + 1);
         let delays_ms: Vec<u64> = (0..region_count * region_count)
-            .map(|_| rng.random_range(30..=90))
+            .map(|_| rng.random_range(round_trips_ms.start() / 2..=round_trips_ms.end() / 2))
             .collect();
         let build_link = |from: RegionIndex, to: RegionIndex| Link {
             delay: Duration::from_millis(if from == to {

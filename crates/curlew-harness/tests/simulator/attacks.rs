@@ -68,6 +68,25 @@ fn build_proposal(
     }))
 }
 
+/// Changes the header of the proposal in `message`, and signs it again.
+fn edit_header(simulator: &Simulator, message: &mut Message, edit: impl FnOnce(&mut Header)) {
+    let Message::Proposal(proposal) = message else {
+        panic!("message is not a proposal");
+    };
+    let SignedProposal {
+        mut header,
+        parent,
+        batch_hash,
+        aggregators,
+        proposer,
+        ..
+    } = proposal.signed;
+    edit(&mut header);
+    let signer = simulator.get_keys().get_signer(proposer);
+    proposal.signed =
+        SignedProposal::sign(header, parent, batch_hash, aggregators, proposer, &*signer);
+}
+
 #[test]
 fn commit_in_time_when_proposer_releases_certificates_late() -> Result<()> {
     for max_delay_ms in [400, 800, 1200, 1600, 2400] {
@@ -188,26 +207,11 @@ fn continue_in_next_term_after_maximum_sequence() -> Result<()> {
     let request = simulator.sign_updates(&[build_update(1, 1, Some(1))])?;
     let proposal = build_proposal(&simulator, proposer, &base, u64::MAX, &request);
 
-    let Message::Proposal(mut future) = proposal.clone() else {
-        unreachable!()
-    };
-    let SignedProposal {
-        mut header,
-        parent,
-        batch_hash,
-        aggregators,
-        ..
-    } = future.signed;
-    header.height.term = u64::MAX;
-    future.signed = SignedProposal::sign(
-        header,
-        parent,
-        batch_hash,
-        aggregators,
-        proposer,
-        &*simulator.get_keys().get_signer(proposer),
-    );
-    for message in [Message::Proposal(future), proposal] {
+    let mut future = proposal.clone();
+    edit_header(&simulator, &mut future, |header| {
+        header.height.term = u64::MAX
+    });
+    for message in [future, proposal] {
         simulator.inject_message(proposer, simulator.get_honest_nodes(), &message)?;
         simulator.run_for(SECOND / 10)?;
     }
@@ -291,5 +295,44 @@ fn commit_through_ingress_that_alone_has_banned_proposer() -> Result<()> {
     for _ in 0..3 {
         commit_update(&mut simulator, ingress, COMMIT_TIMEOUT)?;
     }
+    Ok(())
+}
+
+#[test]
+fn offer_escalated_requests_that_only_previous_term_proposed() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(16, 8))?;
+    let base = take_over_proposer(&mut simulator, proposer)?;
+    let term = get_term(&simulator);
+    let mut requests = Vec::new();
+    for node in simulator.get_honest_nodes().iter() {
+        let request = simulator.sign_updates(&[build_update(node.into(), 1, Some(1))])?;
+        let mut message = build_proposal(
+            &simulator,
+            proposer,
+            &base,
+            1_000 + u64::from(node),
+            &request,
+        );
+        // Nobody votes for this timestamp, so no nack brings the request to the next proposer.
+        edit_header(&simulator, &mut message, |header| {
+            header.timestamp_us = u64::MAX
+        });
+        for message in [message, Message::Escalation(vec![request.to_wire()])] {
+            simulator.inject_message(proposer, NodeSet::from_node(node), &message)?;
+        }
+        requests.push(request);
+    }
+    simulator.run_for(3 * SECOND)?;
+    assert_eq!(get_term(&simulator), term + 1);
+    let [node] = select_others(&simulator, proposer);
+    let table = simulator
+        .get_published_view(node)
+        .context("no view")?
+        .get_table();
+    assert!(
+        requests
+            .iter()
+            .all(|request| request.is_dominated_by(table))
+    );
     Ok(())
 }

@@ -4,15 +4,15 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use curlew_harness::simulator::{Config, Fault, build_update};
 use curlew_protocol::message::Message;
 use curlew_table::{BootRecord, Route, Update};
-use curlew_types::{Height, NodeSet, sign_boot_request};
+use curlew_types::{Height, NodeSet, TermVote, sign_boot_request};
 
 use crate::{
-    COMMIT_TIMEOUT, SECOND, TIMEOUT, certify_term, commit_update, get_term, heal_and_converge,
-    select_others, start_cluster,
+    COMMIT_TIMEOUT, SECOND, TIMEOUT, certify_term, commit_update, get_counters, get_region_peers,
+    get_term, heal_and_converge, select_others, start_cluster,
 };
 
 /// Returns `update_count` updates of one prefix, each of about the maximum size.
@@ -116,14 +116,26 @@ fn accept_late_requests_for_missed_term_as_proposer() -> Result<()> {
 
 #[test]
 fn keep_term_when_each_node_alone_gets_an_escalation() -> Result<()> {
-    let (mut simulator, proposer) = start_cluster(Config::new(120, 4))?;
+    let (mut simulator, proposer) = start_cluster(Config {
+        round_trips_ms: Some(180..=180),
+        ..Config::new(120, 4)
+    })?;
     let faulty: [_; 39] = select_others(&simulator, proposer);
     let honest = simulator.get_honest_nodes() - NodeSet::from_iter(faulty);
     let term = get_term(&simulator);
+    // The proposer is busy: it meets a deadline that starts at the offer, and no earlier one.
+    simulator.set_message_filter(|_, _, message| {
+        Some(SECOND / 4 * u32::from(matches!(message, Message::Forward { .. })))
+    });
     for version in 1..=10 {
+        // The first request exhausts the quota of immediate offers.
+        let update_count = if version == 1 { 150 } else { 1 };
         for (target, &sender) in honest.iter().zip(faulty.iter().cycle()) {
-            let request =
-                simulator.sign_updates(&[build_update(target.into(), version, Some(1))])?;
+            let request = simulator.sign_updates(&build_large_updates(
+                target.into(),
+                version,
+                update_count,
+            ))?;
             let escalation = Message::Escalation(vec![request.to_wire()]);
             simulator.inject_message(sender, NodeSet::from_node(target), &escalation)?;
             simulator.inject_message(sender, honest, &Message::Complaint { term })?;
@@ -132,5 +144,74 @@ fn keep_term_when_each_node_alone_gets_an_escalation() -> Result<()> {
     }
     simulator.run_for(SECOND)?;
     assert_eq!(get_term(&simulator), term);
+    Ok(())
+}
+
+#[test]
+fn keep_lagging_node_connected_when_decided_requests_are_escalated_to_it() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(64, 5))?;
+    let [lagging, faulty @ ..] = select_others::<10>(&simulator, proposer);
+    simulator.set_message_filter(move |_, to, message| {
+        let is_dropped =
+            to == lagging && matches!(message, Message::Proposal(_) | Message::CatchUp(_));
+        (!is_dropped).then_some(Duration::ZERO)
+    });
+    simulator.commit_updates(proposer, &[build_update(1, 100, None)], COMMIT_TIMEOUT)?;
+    simulator.run_for(4 * SECOND)?;
+    for node in faulty {
+        let request =
+            simulator.sign_updates(&build_large_updates(1, u64::from(node) + 1, 5_000))?;
+        let escalation = Message::Escalation(vec![request.to_wire()]);
+        simulator.inject_message(node, NodeSet::from_node(lagging), &escalation)?;
+    }
+    simulator.run_for(SECOND)?;
+    assert_eq!(get_counters(&simulator, proposer).disconnect_count, 0);
+    Ok(())
+}
+
+#[test]
+fn escalate_on_time_after_escalation_to_ingress_alone() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(16, 6))?;
+    let [ingress] = select_others(&simulator, proposer);
+    simulator.set_message_filter(|_, _, message| {
+        (!matches!(message, Message::Forward { .. })).then_some(Duration::ZERO)
+    });
+    let previous_count = get_counters(&simulator, ingress).escalated_request_count;
+    let request = simulator.sign_updates(&[build_update(1, 1, Some(1))])?;
+    simulator.submit_request(ingress, &request, false);
+    simulator.run_for(SECOND / 5)?;
+    let escalation = Message::Escalation(vec![request.to_wire()]);
+    simulator.inject_message(proposer, NodeSet::from_node(ingress), &escalation)?;
+    simulator.run_for(SECOND / 5)?;
+    assert_eq!(
+        get_counters(&simulator, ingress).escalated_request_count,
+        previous_count + 1
+    );
+    Ok(())
+}
+
+#[test]
+fn propose_request_whose_first_sender_is_banned() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(16, 7))?;
+    let faulty =
+        (get_region_peers(&simulator, proposer).iter().next()).context("no region peer")?;
+    let (keys, to) = (simulator.get_keys().clone(), NodeSet::from_node(proposer));
+    // The rest happens within the tick that this request starts.
+    let first = simulator.sign_updates(&[build_update(1, 1, Some(1))])?;
+    simulator.submit_request(proposer, &first, false);
+    let request = simulator.sign_updates(&[build_update(2, 1, Some(1))])?;
+    let forward = Message::Forward {
+        term_certificate: certify_term(&simulator, get_term(&simulator)).to_wire(),
+        requests: vec![request.to_wire()],
+        is_escalated: false,
+    };
+    simulator.inject_message(faulty, to, &forward)?;
+    simulator.run_for(Duration::from_millis(3))?;
+    simulator.submit_request(proposer, &request, false);
+    let invalid_vote = TermVote::sign(&keys.cluster, 0, proposer, &*keys.get_signer(faulty));
+    simulator.inject_message(faulty, to, &Message::TermVote(invalid_vote))?;
+    simulator.run_for(curlew_protocol::timeouts::ESCALATION_TIMEOUT)?;
+    assert_eq!(simulator.get_statistics().counts["bans"], 1);
+    assert!(matches!(simulator.get_reply(&request), Some(Ok(_))));
     Ok(())
 }

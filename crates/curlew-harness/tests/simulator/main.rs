@@ -8,11 +8,13 @@ mod fuzz;
 mod sealing;
 mod seeds;
 mod storage;
+mod timeouts;
 
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use curlew_harness::simulator::{Config, Fault, Simulator, build_update};
+use curlew_protocol::Counters;
 use curlew_types::{
     Height, NodeIndex, NodeSet, TermCertificate, TermVote, View, combine_term_votes,
 };
@@ -36,6 +38,16 @@ fn get_term(simulator: &Simulator) -> u64 {
     simulator
         .get_term_and_proposer()
         .map_or(0, |(term, _)| term)
+}
+
+fn get_counters(simulator: &Simulator, node: NodeIndex) -> Counters {
+    simulator.get_status(node).expect("the node runs").counters
+}
+
+/// Returns the other nodes of `node`'s region.
+fn get_region_peers(simulator: &Simulator, node: NodeIndex) -> NodeSet {
+    let cluster = &simulator.get_keys().cluster;
+    cluster.get_region_nodes(cluster.get_region(node)) - NodeSet::from_node(node)
 }
 
 fn certify_term(simulator: &Simulator, term: u64) -> TermCertificate {

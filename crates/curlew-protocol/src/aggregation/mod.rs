@@ -1,8 +1,8 @@
 //! Turns votes into regional partial certificates, and those into certificates.
 //!
 //! Signatures are aggregated first and the result is verified once. After a failure every sender is
-//! a suspect until one of its signatures has been verified singly. Those checks run one per timer
-//! event, so 39 invalid votes cannot block the node.
+//! a suspect until it has passed a single verification: of its parts in the failed round, if it has
+//! any. Those checks run one per timer event, so 39 invalid votes cannot block the node.
 
 mod round;
 
@@ -51,6 +51,9 @@ pub(crate) struct Aggregation {
     opened_counts: Vec<usize>,
     voted_at: Vec<Option<Duration>>,
     suspects: NodeSet,
+    /// The unverified parts of failed rounds, so that no other signature can clear their senders.
+    /// At most two per sender, since a suspect's parts are in no further aggregate.
+    failed_parts: Vec<(NodeIndex, PartialCertificate)>,
     /// Rounds up to this height are finished.
     certified_height: Height,
     /// No publication or check is due before this.
@@ -68,6 +71,7 @@ impl Aggregation {
             opened_counts: vec![0; cluster.get_node_count()],
             voted_at: vec![None; cluster.get_node_count()],
             suspects: NodeSet::default(),
+            failed_parts: Vec::new(),
             certified_height: Height::default(),
             deadline: None,
             verification_count: 0,
@@ -216,14 +220,20 @@ impl Aggregation {
             (self.rounds.values_mut().flatten())
                 .map(|round| (&mut round.partials, &mut round.votes))
                 .unzip();
-        let Some((sender, is_valid)) = (partials.into_iter().chain(votes))
-            .find_map(|parts| parts.check_suspect(self.suspects, &self.cluster))
+        let Some((sender, parts)) = (partials.into_iter().chain(votes))
+            .find_map(|parts| Some((parts.find_suspect(self.suspects)?, parts)))
         else {
             return;
         };
+        let failed = (self
+            .failed_parts
+            .extract_if(.., |(node, _)| *node == sender))
+        .next();
         self.verification_count += 1;
-        if is_valid {
-            self.suspects.remove(sender);
+        if parts.verify_part(sender, failed.map(|(_, part)| part), &self.cluster) {
+            if self.failed_parts.iter().all(|(node, _)| *node != sender) {
+                self.suspects.remove(sender);
+            }
             return;
         }
         for round in self.rounds.values_mut().flatten() {
@@ -236,10 +246,13 @@ impl Aggregation {
     fn advance_round(&mut self, header: Header, now: Duration) {
         let result =
             (self.publish_partial(&header, now)).and_then(|()| self.form_certificate(&header));
-        if let Err(InvalidAggregate) = result {
-            self.suspects = self.cluster.get_all_nodes();
-        }
         if let Some(round) = find_round(&mut self.rounds, &header) {
+            if let Err(InvalidAggregate) = result {
+                for parts in [&round.partials, &round.votes] {
+                    self.failed_parts.extend(parts.list_trusted(self.suspects));
+                }
+                self.suspects = self.cluster.get_all_nodes();
+            }
             let check_at = round.has_suspect(self.suspects).then_some(now);
             self.deadline = [self.deadline, round.publish_at, check_at]
                 .into_iter()
@@ -249,7 +262,8 @@ impl Aggregation {
     }
 
     /// Publishes the region's votes once all expected ones are there, or a delay after the first
-    /// unpublished one.
+    /// unpublished one. After a wrong expectation, as at a new aggregator, all votes are expected:
+    /// single votes must not use up `MAX_PUBLICATION_COUNT`.
     fn publish_partial(&mut self, header: &Header, now: Duration) -> Result<(), InvalidAggregate> {
         let Some(round) = find_round(&mut self.rounds, header) else {
             return Ok(());
@@ -267,7 +281,8 @@ impl Aggregation {
             return Ok(());
         }
         let is_expected = |node: NodeIndex| {
-            self.voted_at[usize::from(node)].is_some_and(|time| now < time + VOTER_TIMEOUT)
+            round.has_published_early
+                || self.voted_at[usize::from(node)].is_some_and(|time| now < time + VOTER_TIMEOUT)
         };
         if now < publish_at && (missing - voters).iter().any(is_expected) {
             round.publish_at = Some(publish_at);
@@ -281,6 +296,7 @@ impl Aggregation {
             .map_err(|_| InvalidAggregate)?;
         round.partials.insert(self.node, partial.clone(), true);
         round.publication_count += 1;
+        round.has_published_early |= now < publish_at;
         self.outputs.push(Output::Partial {
             to: recipients,
             partial,

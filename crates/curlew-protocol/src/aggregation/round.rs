@@ -43,24 +43,35 @@ impl Parts {
         (self.senders - suspects) | self.verified
     }
 
-    fn find_suspect(&self, suspects: NodeSet) -> Option<NodeIndex> {
+    pub fn find_suspect(&self, suspects: NodeSet) -> Option<NodeIndex> {
         (self.senders - self.get_usable_senders(suspects))
             .iter()
             .next()
     }
 
-    /// Verifies the part of one suspect. Returns its sender, and whether it is valid.
-    pub fn check_suspect(
+    /// Returns the parts that may go into an aggregate without being verified.
+    pub fn list_trusted(&self, suspects: NodeSet) -> Vec<(NodeIndex, PartialCertificate)> {
+        let senders = self.senders - suspects - self.verified;
+        let parts = self
+            .parts
+            .iter()
+            .filter(|(node, _)| senders.contains(*node));
+        parts.cloned().collect()
+    }
+
+    /// Verifies `failed_part`, or without one the part of `sender`.
+    pub fn verify_part(
         &mut self,
-        suspects: NodeSet,
+        sender: NodeIndex,
+        failed_part: Option<PartialCertificate>,
         cluster: &Cluster,
-    ) -> Option<(NodeIndex, bool)> {
-        let sender = self.find_suspect(suspects)?;
-        let is_valid = self.get(sender)?.verify(cluster).is_ok();
-        if is_valid {
+    ) -> bool {
+        let part = failed_part.as_ref().or(self.get(sender));
+        let is_valid = part.is_some_and(|part| part.verify(cluster).is_ok());
+        if is_valid && part == self.get(sender) {
             self.verified.insert(sender);
         }
-        Some((sender, is_valid))
+        is_valid
     }
 }
 
@@ -77,6 +88,8 @@ pub(super) struct Round {
     pub recipients: Option<NodeSet>,
     pub publish_at: Option<Duration>,
     pub publication_count: usize,
+    /// A publication did not wait for its delay, since no further vote was expected.
+    pub has_published_early: bool,
 }
 
 impl Round {
@@ -91,6 +104,7 @@ impl Round {
             recipients: None,
             publish_at: None,
             publication_count: 0,
+            has_published_early: false,
         }
     }
 

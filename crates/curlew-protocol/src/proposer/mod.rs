@@ -9,12 +9,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use curlew_table::Table;
-use curlew_types::{Author, Height, NodeIndex, RequestId, WireRequest};
+use curlew_types::{Author, Height, NodeIndex, NodeSet, RequestId, WireRequest};
 use indexmap::IndexMap;
 
 use self::aggregators::Aggregators;
 use self::direct_nodes::DirectNodes;
 use self::pacing::Pacing;
+pub(crate) use self::queue::QueuedRequest;
 use self::queue::{FairQueue, get_request_cost};
 use crate::interface::ReplicaConfig;
 use crate::message::{REQUEST_BUNDLE_BYTES, is_direct_height};
@@ -109,6 +110,12 @@ impl Proposer {
         self.carried_over.extend(requests);
     }
 
+    /// Queues a dequeued request again for the senders of its copies.
+    pub fn restore_copies(&mut self, queued: &QueuedRequest, now: Duration) {
+        let senders = queued.copy_senders - NodeSet::from_node(queued.sender);
+        self.urgent.push_copies(senders, &queued.request, now);
+    }
+
     pub fn remove_peer(&mut self, peer: NodeIndex) {
         self.urgent.remove_peer(peer);
         self.forwarded.remove_peer(peer);
@@ -142,12 +149,8 @@ impl Proposer {
     }
 
     /// Dequeues the next batch, each request with its sender. Drops requests that `tip_table` dominates.
-    pub fn take_batch(
-        &mut self,
-        tip_table: &Table,
-        now: Duration,
-    ) -> Vec<(NodeIndex, WireRequest)> {
-        let mut batch: IndexMap<RequestId, (NodeIndex, WireRequest)> = IndexMap::new();
+    pub fn take_batch(&mut self, tip_table: &Table, now: Duration) -> Vec<QueuedRequest> {
+        let mut batch: IndexMap<RequestId, QueuedRequest> = IndexMap::new();
         if now >= self.next_boot_records_at && !self.boot_requests.is_empty() {
             self.next_boot_records_at = now + BOOT_RECORD_INTERVAL;
             self.carried_over
@@ -156,21 +159,28 @@ impl Proposer {
         let (mut cost, mut byte_count) = (0, 0);
         while cost < self.pacing.get_max_batch_cost()
             && byte_count < REQUEST_BUNDLE_BYTES
-            && let Some((sender, request)) = self.pop_request(now)
+            && let Some(queued) = self.pop_request(now)
         {
-            if !batch.contains_key(&request.get_id()) && !request.is_dominated_by(tip_table) {
-                cost += get_request_cost(&request);
+            let request = &queued.request;
+            if let Some(first) = batch.get_mut(&request.get_id()) {
+                first.copy_senders |= queued.copy_senders | NodeSet::from_node(queued.sender);
+            } else if !request.is_dominated_by(tip_table) {
+                cost += get_request_cost(request);
                 byte_count += request.get_bytes().len();
-                batch.insert(request.get_id(), (sender, request));
+                batch.insert(request.get_id(), queued);
             }
         }
         batch.into_values().collect()
     }
 
-    fn pop_request(&mut self, now: Duration) -> Option<(NodeIndex, WireRequest)> {
+    fn pop_request(&mut self, now: Duration) -> Option<QueuedRequest> {
         self.carried_over
             .pop_front()
-            .map(|request| (self.node, request))
+            .map(|request| QueuedRequest {
+                request,
+                sender: self.node,
+                copy_senders: NodeSet::default(),
+            })
             .or_else(|| self.urgent.pop(now))
             .or_else(|| {
                 self.pacing

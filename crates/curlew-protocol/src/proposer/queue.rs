@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Duration;
 
-use curlew_types::{NodeIndex, RequestId, WireRequest};
+use curlew_types::{NodeIndex, NodeSet, RequestId, WireRequest};
 
 use crate::ingress::REQUEST_TIMEOUT;
 
@@ -20,6 +20,13 @@ pub(crate) fn get_request_cost(request: &WireRequest) -> usize {
     request.get_update_count() + SIGNATURE_COST
 }
 
+pub(crate) struct QueuedRequest {
+    pub request: WireRequest,
+    pub sender: NodeIndex,
+    /// The other peers that sent the request. If `sender` is banned, it is queued again for them.
+    pub copy_senders: NodeSet,
+}
+
 #[derive(Default)]
 struct PeerQueue {
     requests: VecDeque<(WireRequest, Duration)>,
@@ -34,6 +41,8 @@ pub(crate) struct FairQueue {
     served_costs: BTreeMap<NodeIndex, usize>,
     virtual_time: usize,
     senders: HashMap<RequestId, NodeIndex>,
+    /// The peers whose copies of a queued request were discarded.
+    copy_senders: HashMap<RequestId, NodeSet>,
     byte_count: usize,
 }
 
@@ -60,6 +69,10 @@ impl FairQueue {
             .and_then(|holder| self.peers.get(holder))
             .map(|queue| queue.byte_count);
         if holder_bytes.is_some_and(|byte_count| byte_count <= peer_bytes + MIN_PEER_BYTES) {
+            self.copy_senders
+                .entry(request.get_id())
+                .or_default()
+                .insert(sender);
             return false;
         }
         self.senders.insert(request.get_id(), sender);
@@ -73,7 +86,7 @@ impl FairQueue {
     }
 
     /// Removes the next request. Skips those whose ingress has already refused them.
-    pub fn pop(&mut self, now: Duration) -> Option<(NodeIndex, WireRequest)> {
+    pub fn pop(&mut self, now: Duration) -> Option<QueuedRequest> {
         loop {
             let (&sender, queue) = self
                 .peers
@@ -85,20 +98,41 @@ impl FairQueue {
             if queue.requests.is_empty() {
                 self.peers.remove(&sender);
             }
-            self.senders.remove(&request.get_id());
+            let copy_senders = self.remove_senders(&request, sender);
             if now < queued_at + REQUEST_TIMEOUT {
                 self.virtual_time = self.served_costs[&sender];
                 self.served_costs
                     .insert(sender, self.virtual_time + get_request_cost(&request));
-                return Some((sender, request));
+                return Some(QueuedRequest {
+                    request,
+                    sender,
+                    copy_senders,
+                });
             }
         }
     }
 
+    /// Forgets who sent `request`, and returns the senders of its copies other than `sender`.
+    fn remove_senders(&mut self, request: &WireRequest, sender: NodeIndex) -> NodeSet {
+        let id = request.get_id();
+        self.senders.remove(&id);
+        self.copy_senders.remove(&id).unwrap_or_default() - NodeSet::from_node(sender)
+    }
+
+    pub fn push_copies(&mut self, senders: NodeSet, request: &WireRequest, now: Duration) {
+        for sender in senders.iter() {
+            self.push(sender, request.clone(), now);
+        }
+    }
+
+    /// Drops the requests that only `peer` has sent.
     pub fn remove_peer(&mut self, peer: NodeIndex) {
         if let Some(queue) = self.peers.remove(&peer) {
             self.byte_count -= queue.byte_count;
-            self.senders.retain(|_, sender| *sender != peer);
+            for (request, queued_at) in queue.requests {
+                let copy_senders = self.remove_senders(&request, peer);
+                self.push_copies(copy_senders, &request, queued_at);
+            }
         }
     }
 }

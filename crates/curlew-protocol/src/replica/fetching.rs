@@ -110,7 +110,7 @@ impl Replica {
     }
 
     /// Returns whether peers no longer store the proposals that follow this node's view.
-    fn needs_catch_up(&self) -> bool {
+    pub(super) fn needs_catch_up(&self) -> bool {
         let is_far_behind = (self.certificates.get_newest())
             .zip(self.acceptor.get_decided().get_view())
             .is_some_and(|(newest, view)| {

@@ -250,6 +250,10 @@ impl Replica {
             ));
         }
         self.links.handle_report(peer, &heartbeat.link, self.now);
+        if heartbeat.link.echo.is_some() {
+            self.terms
+                .set_quorum_round_trip(self.links.measure_quorum_round_trip());
+        }
         if heartbeat.link.probe.is_some() {
             self.send_heartbeat(peer, heartbeat.link.probe);
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use curlew_types::{
-    Author, Header, NodeIndex, NodeSet, Request, SignedProposal, WireRequest, WireTermCertificate,
+    Author, Header, NodeSet, Request, SignedProposal, WireRequest, WireTermCertificate,
     compute_batch_hash, verify_request, verify_term_certificate,
 };
 
@@ -14,7 +14,7 @@ use crate::interface::{Action, Role};
 use crate::message::{Message, count_request_bytes, is_direct_height};
 use crate::peer_quotas::BOOT_REQUEST_COST_BYTES;
 use crate::proposer::aggregators::Assignment;
-use crate::proposer::{Class, Proposer};
+use crate::proposer::{Class, Proposer, QueuedRequest};
 
 /// A batch up to this size fits in the header's packet, and goes to every node directly.
 const INLINE_BATCH_BYTES: usize = 400;
@@ -215,22 +215,23 @@ impl Replica {
 
     /// Dequeues a batch and verifies it. After a failure, drops and bans the senders of invalid requests.
     fn take_verified_batch(&mut self, proposer: &mut Proposer) -> Vec<Request> {
-        let mut batch: Vec<(NodeIndex, WireRequest)> =
-            proposer.take_batch(self.stream.get_tip_table(), self.now.monotonic);
-        let list_requests = |entries: &[(NodeIndex, WireRequest)]| {
-            entries.iter().map(|(_, request)| request.clone()).collect()
-        };
+        let mut batch = proposer.take_batch(self.stream.get_tip_table(), self.now.monotonic);
+        let list_requests =
+            |entries: &[QueuedRequest]| entries.iter().map(|entry| entry.request.clone()).collect();
         if let Ok(requests) = self.verify_new_requests(list_requests(&batch)) {
             return requests;
         }
         let mut requests = Vec::new();
-        batch.sort_by_key(|(sender, _)| *sender);
-        for entries in batch.chunk_by(|left, right| left.0 == right.0) {
+        batch.sort_by_key(|entry| entry.sender);
+        for entries in batch.chunk_by(|left, right| left.sender == right.sender) {
             match self.verify_new_requests(list_requests(entries)) {
                 Ok(verified) => requests.extend(verified),
                 Err(error) => {
-                    proposer.remove_peer(entries[0].0);
-                    self.ban_peer(entries[0].0, error.into());
+                    for entry in entries {
+                        proposer.restore_copies(entry, self.now.monotonic);
+                    }
+                    proposer.remove_peer(entries[0].sender);
+                    self.ban_peer(entries[0].sender, error.into());
                 }
             }
         }

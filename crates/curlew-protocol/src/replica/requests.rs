@@ -128,17 +128,27 @@ impl Replica {
 
         // Without certificates every request is late, and the complaint about that needs no escalation.
         if self.terms.is_progressing(now) || self.terms.is_excluded(now) {
-            let requests =
-                self.ingress
-                    .take_escalations(&self.escalated, self.terms.get_lag_allowance(), now);
+            let requests = self.ingress.take_escalations(
+                &self.escalated,
+                self.terms.get_lag_allowance(),
+                self.terms.get_distance_allowance(),
+                now,
+            );
             if !requests.is_empty() {
                 self.counters.escalated_request_count += requests.len() as u64;
                 self.outbox
                     .multicast(self.cluster.get_all_nodes(), Message::Escalation(requests));
             }
         }
-        let requests = self.escalated.poll(&self.stream, now);
-        self.forward_requests(requests, true);
+        self.escalated.remove_expired(now);
+        // With an old view this node would forward replayed requests, which the proposer charges for.
+        // Their timers run anyway, so that a proposer gains nothing by keeping nodes behind.
+        let requests = self
+            .escalated
+            .take_offers(&self.stream, self.terms.get_term(), now);
+        if !self.needs_catch_up() {
+            self.forward_requests(requests, true);
+        }
     }
 
     /// Answers the requests that `view` dominates. If it is from the stream, their heights are known.

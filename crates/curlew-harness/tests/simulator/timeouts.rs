@@ -1,0 +1,98 @@
+//! The timeouts on long links, and against a proposer that stays just inside them.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use curlew_harness::byzantine::{AttackConfig, Behavior};
+use curlew_harness::simulator::adversary::build_attack_factory;
+use curlew_harness::simulator::{Config, Fault, Simulator, build_update};
+use curlew_types::NodeSet;
+
+use crate::{COMMIT_TIMEOUT, SECOND, get_counters, get_term, start_cluster};
+
+const REQUEST_INTERVAL: Duration = Duration::from_millis(25);
+
+/// Submits `request_count` requests at the honest nodes in turn, and returns their sorted latencies.
+fn measure_latencies(simulator: &mut Simulator, request_count: usize) -> Result<Vec<Duration>> {
+    let nodes: Vec<_> = simulator.get_honest_nodes().iter().collect();
+    let mut submissions = (0..).zip(nodes.iter().cycle()).take(request_count);
+    let (mut pending, mut latencies) = (Vec::new(), Vec::new());
+    while latencies.len() < request_count {
+        let now = simulator.get_time();
+        if let Some((index, &node)) = submissions.next() {
+            let update = build_update(index, now.as_micros() as u64, Some(1));
+            let request = simulator.sign_updates(&[update])?;
+            simulator.submit_request(node, &request, false);
+            pending.push((request, now));
+        }
+        let committed = pending.extract_if(.., |(request, _)| {
+            matches!(simulator.get_reply(request), Some(Ok(_)))
+        });
+        latencies.extend(committed.map(|(_, submitted_at)| now - submitted_at));
+        ensure!(
+            pending.iter().all(|(_, time)| now < *time + COMMIT_TIMEOUT),
+            "no receipt within {COMMIT_TIMEOUT:?}\n{simulator}"
+        );
+        simulator.run_for(REQUEST_INTERVAL)?;
+    }
+    latencies.sort();
+    Ok(latencies)
+}
+
+#[test]
+fn keep_term_and_rarely_escalate_with_long_round_trips() -> Result<()> {
+    for round_trips_ms in [100..=300, 300..=300, 150..=450, 450..=450] {
+        let (mut simulator, proposer) = start_cluster(Config {
+            round_trips_ms: Some(round_trips_ms.clone()),
+            ..Config::new(16, 1)
+        })?;
+        let count_escalations = |simulator: &Simulator| -> u64 {
+            (simulator.get_honest_nodes().iter())
+                .map(|node| get_counters(simulator, node).escalated_request_count)
+                .sum()
+        };
+        let (term, previous_count) = (get_term(&simulator), count_escalations(&simulator));
+        let latencies = measure_latencies(&mut simulator, 200)?;
+        let escalation_count = count_escalations(&simulator) - previous_count;
+        println!(
+            "{round_trips_ms:?}: {escalation_count} escalations, median {:?}",
+            latencies[100]
+        );
+        assert!(escalation_count <= 10);
+        assert_eq!(get_term(&simulator), term);
+
+        simulator.apply_fault(NodeSet::from_node(proposer), Fault::Kill)?;
+        simulator.run_for(5 * SECOND)?;
+        assert_eq!(get_term(&simulator), term + 1);
+    }
+    Ok(())
+}
+
+#[test]
+fn commit_in_time_under_slow_proposer_that_keeps_its_term() -> Result<()> {
+    for seed in 0..3 {
+        let (_, proposer) = start_cluster(Config::new(16, seed))?;
+        let faulty_nodes: NodeSet = (proposer..).take(5).map(|node| node % 16).collect();
+        let factory = build_attack_factory(AttackConfig {
+            behavior: Behavior::Slow,
+            faulty_nodes,
+        });
+        let (mut simulator, proposer) = start_cluster(Config {
+            behaviors: faulty_nodes
+                .iter()
+                .map(|node| (node, factory.clone()))
+                .collect(),
+            ..Config::new(16, seed)
+        })?;
+        assert!(faulty_nodes.contains(proposer));
+        let term = get_term(&simulator);
+        let latencies = measure_latencies(&mut simulator, 800)?;
+        println!(
+            "seed {seed}: median {:?}, maximum {:?}",
+            latencies[400], latencies[799]
+        );
+        assert_eq!(get_term(&simulator), term);
+        assert!(latencies[400] >= SECOND * 9 / 10);
+    }
+    Ok(())
+}

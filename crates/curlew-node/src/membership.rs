@@ -15,7 +15,7 @@ pub struct Membership {
 }
 
 impl Membership {
-    /// Reads `key_file`, or `KEY_FILE.next` if `cluster` lists those keys: they rotate the node's keys.
+    /// Reads `key_file`, or `KEY_FILE.next` if `cluster` lists only those keys: they rotate the node's keys.
     pub fn load(key_file: &Path, cluster: &Cluster) -> Result<Self, Error> {
         let path = select_key_file(key_file, cluster.get_file())?;
         Ok(parse_file("key_file", &path, |text| {
@@ -65,11 +65,12 @@ fn is_listed(keys: &NodeKeys, file: &ClusterFile) -> bool {
 
 fn select_key_file(key_file: &Path, file: &ClusterFile) -> Result<PathBuf, Error> {
     let next_key_file = key_file.with_added_extension("next");
+    let lists_file =
+        |path| parse_file("key_file", path, NodeKeys::from_toml).map(|keys| is_listed(&keys, file));
+    // An unreadable next key must not stop a node that does not need it yet.
     let is_rotated = next_key_file.exists()
-        && is_listed(
-            &parse_file("key_file", &next_key_file, NodeKeys::from_toml)?,
-            file,
-        );
+        && !lists_file(key_file).unwrap_or(false)
+        && lists_file(&next_key_file)?;
     Ok(if is_rotated {
         next_key_file
     } else {

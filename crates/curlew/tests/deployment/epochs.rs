@@ -274,6 +274,7 @@ fn follow_missed_epochs_and_rotate_keys() {
         &format!("{CHANGE_EPOCH} --key dave.key"),
         "1 administrator_keys of epoch 1",
     );
+    deployment.write_file("node-2.key.next", "not a key");
     deployment.run_json(&format!("{CHANGE_EPOCH} --key carol.key"));
 
     deployment.run_json("admin generate-key node node-1.key.next");

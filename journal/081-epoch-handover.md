@@ -31,4 +31,4 @@ connection, moved to another runtime, still polled a keepalive timer there, and 
 
 **Open.** The coordinator waits 300 ms beyond the quorum for slower members. If faulty members of that quorum then fall silent before the first certificate,
 honest members without the starting table cannot help, and the new epoch has no view from which to start another change. A node that restarts twice after the seal can
-draw a boot record below one that is still pending; its reply is then discarded until it restarts again. Both are reasoned, not observed.
+draw a boot record below one that is still pending; its reply is then discarded until it restarts again. Both are reasoned, not observed. Journal 130 fixes both.

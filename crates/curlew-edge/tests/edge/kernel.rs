@@ -3,20 +3,28 @@
 use std::collections::BTreeSet;
 use std::net::UdpSocket;
 
-use curlew_edge::{KernelConfig, Relay};
+use curlew_edge::{KernelConfig, Relay, RelayConfig};
 use serde_json::Value;
+use tempfile::TempDir;
 
+use crate::fixture::Fixture;
 use crate::namespace::{enter_namespace, run_ip, set_up_link};
 use crate::support::*;
 
+fn build_kernel_config(fixture: &Fixture) -> (RelayConfig, TempDir) {
+    let directory = tempfile::tempdir().unwrap();
+    let mut config = fixture.build_relay_config(&directory);
+    config.kernel = Some(KernelConfig::new(254));
+    (config, directory)
+}
+
+/// Of a group, returns the first member.
 fn get_gateway(route: &Value) -> String {
-    if let Some(gateway) = route["gateway"].as_str().or(route["via"]["host"].as_str()) {
-        return gateway.to_owned();
-    }
-    let objects = run_ip("nexthop show");
-    let id = route.get("nhid").unwrap_or(&route["group"][0]["id"]);
-    let object = objects.iter().find(|object| object["id"] == *id);
-    object.map(get_gateway).unwrap_or_default()
+    let next_hop = route["nexthops"].get(0).unwrap_or(route);
+    let gateway = next_hop["gateway"]
+        .as_str()
+        .or(next_hop["via"]["host"].as_str());
+    gateway.unwrap_or_default().to_owned()
 }
 
 fn list_routes(protocol: &str) -> BTreeSet<String> {
@@ -49,9 +57,7 @@ async fn synchronize_only_own_routes() {
     }
     let foreign_routes = list_routes("static");
     let (mut fixture, server) = start_cluster();
-    let directory = tempfile::tempdir().unwrap();
-    let mut config = fixture.build_relay_config(&directory);
-    config.kernel = Some(KernelConfig::new(254));
+    let (config, _directory) = build_kernel_config(&fixture);
     let relay = Relay::start(config.clone()).await.unwrap();
 
     let routes = [
@@ -181,9 +187,7 @@ async fn fail_over_through_eight_gateways_without_rewriting_routes() {
     }
     set_up_link();
     let (mut fixture, server) = start_cluster();
-    let directory = tempfile::tempdir().unwrap();
-    let mut config = fixture.build_relay_config(&directory);
-    config.kernel = Some(KernelConfig::new(254));
+    let (config, _directory) = build_kernel_config(&fixture);
     let relay = Relay::start(config.clone()).await.unwrap();
     let routes =
         [("192.0.2.0/24", "10.0.0."), ("2001:db8::/32", "fd00::")].map(|(prefix, subnet)| {
@@ -234,4 +238,30 @@ async fn fail_over_through_eight_gateways_without_rewriting_routes() {
         wait_for_gateway(expected).await;
     }
     assert_eq!(get_group_ids(), group_ids);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fail_over_and_back_with_many_lists() {
+    if !enter_namespace() {
+        return;
+    }
+    set_up_link();
+    let (mut fixture, server) = start_cluster();
+    let (config, _directory) = build_kernel_config(&fixture);
+    let relay = Relay::start(config).await.unwrap();
+    let routes = Vec::from_iter(
+        (3..99).map(|host| format!("100.64.{host}.0/24 10.0.0.1 10.0.0.2 10.0.0.{host}")),
+    );
+    fixture.publish_view(
+        &[&server],
+        parse_routes(1, &Vec::from_iter(routes.iter().map(String::as_str))),
+    );
+    for gateway in [1, 2, 1, 2, 1] {
+        report_gateways(&relay, 1, gateway == 1);
+        let expected =
+            BTreeSet::from_iter((3..99).map(|host| format!("100.64.{host}.0/24 10.0.0.{gateway}")));
+        wait_until(async || list_routes("203") == expected).await;
+    }
+    run_ip("address add 10.0.1.100/24 dev v0");
+    wait_until(async || run_ip("nexthop show groups").len() == routes.len()).await;
 }

@@ -19,6 +19,8 @@ use crate::relay::health::DownNextHops;
 
 /// Routes of further lists name their gateway. The other half of the ids is left for gateways.
 const MAX_GROUP_COUNT: usize = 16_384;
+/// With more outdated groups, moving their routes to new groups is faster than replacing each group.
+const MAX_REPLACED_GROUP_COUNT: usize = 64;
 
 /// A gateway has two objects. The permanent one is the last member of a group, because deleting that
 /// would delete the group's routes. The removable one exists only while the gateway is healthy.
@@ -204,7 +206,7 @@ impl NexthopObjects {
     }
 
     /// Removes the gateways that are down from all groups, and lists the groups that are still
-    /// outdated. Returns whether a group has lost its last member, and with it its routes.
+    /// outdated. Returns whether a group was lost or abandoned, so that its routes need an audit.
     pub async fn apply_health(
         &mut self,
         netlink: &Netlink,
@@ -248,6 +250,11 @@ impl NexthopObjects {
         }
         outdated.sort();
         self.outdated_lists = outdated.into_iter().map(|(.., list)| list).collect();
+        if self.outdated_lists.len() > MAX_REPLACED_GROUP_COUNT {
+            for list in self.outdated_lists.drain(..) {
+                self.groups.remove(&list);
+            }
+        }
     }
 
     /// Replaces the members of one outdated group, for which the kernel walks its routing tables.

@@ -1,5 +1,7 @@
 //! Answers queries from the decided view and its history, within limits per peer and in total.
 
+use std::time::Duration;
+
 use curlew_table::MAX_CHUNK_RECORD_COUNT;
 use curlew_types::{Adoption, Certificate, Change, Height, NodeIndex, ViewHistory};
 
@@ -32,6 +34,8 @@ const RECORD_COST_BYTES: usize = 8;
 /// Shared by all peers that have exhausted their allowance: about 1% of a core, and 0.25 MB/s.
 const SPARE_RECORDS_PER_SECOND: usize = 30_000;
 const SPARE_BURST_RECORD_COUNT: usize = 1_000_000;
+/// Allowances apply this long into a stall, so that a proposer change is not slowed by a flood.
+const ALLOWANCE_LIFT_DELAY: Duration = Duration::from_secs(3);
 /// The minimum charge for an answer.
 const MIN_ANSWER_RECORD_COUNT: usize = 100;
 
@@ -86,6 +90,7 @@ pub(super) struct Server {
     history: ViewHistory,
     allowances: Allowances,
     spare_budget: TokenBucket,
+    urgent_since: Option<Duration>,
     relay: Relay,
     /// By `Class`.
     queues: [FairQueue; Class::ALL.len()],
@@ -98,6 +103,7 @@ impl Server {
             history: ViewHistory::default(),
             allowances: Allowances::default(),
             spare_budget: TokenBucket::new(SPARE_RECORDS_PER_SECOND, SPARE_BURST_RECORD_COUNT),
+            urgent_since: None,
             relay: Relay::default(),
             queues: Class::ALL.map(Class::create_queue),
             job_counts: [0; _],
@@ -112,12 +118,7 @@ impl Server {
 
     /// Charges the work of `query` to the allowance of `peer`, or else to the spare budget.
     fn admit_query(&mut self, step: &Step, peer: NodeIndex, query: &Query) -> bool {
-        let Context {
-            now,
-            table,
-            is_urgent,
-            ..
-        } = *step.context;
+        let Context { now, table, .. } = *step.context;
         let count_since = |height| self.history.count_records_since(height).unwrap_or(0);
         let record_count = match *query {
             Query::Delta { since } | Query::SideDelta { since } => {
@@ -137,7 +138,8 @@ impl Server {
         } else {
             cluster.get_node_count() - region_size
         };
-        is_urgent
+        self.urgent_since
+            .is_some_and(|since| now >= since + ALLOWANCE_LIFT_DELAY)
             || self.allowances.try_charge(peer, record_count, source_count)
             || self.spare_budget.try_take(record_count, now)
     }
@@ -229,6 +231,10 @@ impl Server {
     }
 
     pub fn poll(&mut self, step: &mut Step) {
+        self.urgent_since = step
+            .context
+            .is_urgent
+            .then(|| self.urgent_since.unwrap_or(step.context.now));
         self.relay.evict_answers(step);
         for class in Class::ALL {
             while self.job_counts[class as usize] < MAX_JOB_COUNT

@@ -24,7 +24,7 @@ pub enum Reply {
     OtherRefusal(String),
 }
 
-#[derive(Clone, Copy, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub enum Status {
     Committed(Height),
     /// Refused while the client could not reach a quorum.
@@ -105,5 +105,98 @@ impl ReadOutcome {
             Err(_) => return,
         };
         history.record_isolated_reply(self.region, &reply);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use curlew_testnet::{Fault, Testnet, TestnetSpec};
+
+    use super::*;
+
+    const HEIGHT: Height = Height::new(1, 1, 1);
+
+    /// Region 0 is cut off between seconds 20 and 22, and reconnected between 40 and 42.
+    fn build_timeline() -> Timeline {
+        let hosts = (0..4).map(|index| {
+            format!("127.0.1.{}=region-{index}", index + 1)
+                .parse()
+                .unwrap()
+        });
+        let spec = TestnetSpec::from_hosts(4, 7000, hosts.collect());
+        let testnet = Testnet::create(tempfile::tempdir().unwrap().path(), &spec).unwrap();
+        let partition = Fault::Partition {
+            sides: vec![vec![0.into()], (1..4).map(Into::into).collect()],
+            one_way: false,
+        };
+        let mut timeline = Timeline::new(&testnet);
+        for (fault, at_s) in [(partition, 20), (Fault::Heal, 40)] {
+            timeline.begin_fault(&fault, testnet.get_cluster()).unwrap();
+            timeline.set_action_period(Duration::from_secs(at_s), Duration::from_secs(at_s + 2));
+        }
+        timeline
+    }
+
+    fn count_violations(judge_reply: impl FnOnce(&mut History)) -> u64 {
+        let mut history = History::new(crate::history::WatchedPrefixes { period: 1 });
+        judge_reply(&mut history);
+        history.check_promises(std::iter::empty()).violation_count
+    }
+
+    #[test]
+    fn judge_request_by_faults_between_submission_and_reply() {
+        let timeline = build_timeline();
+        #[rustfmt::skip]
+        let cases = [
+            (0, 1, 11, Reply::Unavailable, Status::Failed, 0),
+            (0, 1, 12, Reply::Receipt(HEIGHT), Status::Failed, 0),
+            (0, 19, 21, Reply::Unavailable, Status::Unavailable, 0),
+            (0, 21, 23, Reply::Receipt(HEIGHT), Status::Committed(HEIGHT), 0),
+            (0, 23, 24, Reply::Receipt(HEIGHT), Status::Committed(HEIGHT), 1),
+            (0, 23, 24, Reply::DroppedAsOverloaded, Status::Overloaded, 1),
+            (0, 23, 24, Reply::Unavailable, Status::Unavailable, 0),
+            (1, 23, 33, Reply::Unavailable, Status::Failed, 0),
+            (0, 39, 41, Reply::Receipt(HEIGHT), Status::Committed(HEIGHT), 0),
+            (0, 43, 53, Reply::Unavailable, Status::Failed, 0),
+        ];
+        for (region, start_s, end_s, reply, expected_status, expected_count) in cases {
+            let mut outcome = Outcome {
+                scheduled_at: Duration::from_secs(start_s),
+                finished_at: Duration::from_secs(end_s),
+                lateness: Duration::ZERO,
+                region,
+                operator: 0,
+                update_count: 1,
+                reply,
+                status: Status::default(),
+            };
+            let count = count_violations(|history| outcome.judge_reply(&timeline, history));
+            assert_eq!(
+                (outcome.status, count),
+                (expected_status, expected_count),
+                "region {region} from {start_s} to {end_s} s"
+            );
+        }
+    }
+
+    #[test]
+    fn report_new_view_or_failed_read_of_isolated_region() {
+        let timeline = build_timeline();
+        let build_view = |age_s| Ok((HEIGHT, Duration::from_secs(age_s)));
+        for (region, result, expected_count) in [
+            (0, build_view(9), 0),
+            (0, build_view(1), 1),
+            (0, Err("timeout".to_owned()), 1),
+            (1, build_view(1), 0),
+        ] {
+            let outcome = ReadOutcome {
+                region,
+                started_at: Duration::from_secs(29),
+                finished_at: Duration::from_secs(30),
+                result: result.clone(),
+            };
+            let count = count_violations(|history| outcome.judge_reply(&timeline, history));
+            assert_eq!(count, expected_count, "region {region}: {result:?}");
+        }
     }
 }

@@ -19,6 +19,9 @@ use crate::workload::{OPERATOR_COUNT, RouteChange, TraceRequest, read_table, rea
 
 /// Where faults are applied from outside, a region without a receipt for this long stops retrying.
 const QUORUM_LOSS_TIMEOUT: Duration = Duration::from_secs(4);
+/// Requests that are due within this time after a dispatch start together, which saves most
+/// wake-ups at high request rates. The wait counts as latency.
+const MIN_DISPATCH_INTERVAL: Duration = Duration::from_micros(500);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 const LOAD_REQUEST_UPDATE_COUNT: usize = 2000;
@@ -125,6 +128,7 @@ pub fn play_trace(
     runtime: &Handle,
 ) -> Result<Vec<Outcome>> {
     let (mut tasks, mut outcomes) = (JoinSet::new(), Vec::new());
+    let mut next_dispatch_at = start;
     for request in read_trace(directory)? {
         let mut request = request?;
         // A cluster of fewer than 8 nodes has fewer regions than the trace.
@@ -132,7 +136,12 @@ pub fn play_trace(
         if !run.regions.contains(&request.region) {
             continue;
         }
-        std::thread::sleep((start + request.time).saturating_duration_since(Instant::now()));
+        let (due_at, now) = (start + request.time, Instant::now());
+        if due_at > now {
+            let dispatch_at = due_at.max(next_dispatch_at);
+            std::thread::sleep(dispatch_at - now);
+            next_dispatch_at = dispatch_at + MIN_DISPATCH_INTERVAL;
+        }
         tasks.spawn_on(play_request(run.clone(), request, start), runtime);
         while let Some(outcome) = tasks.try_join_next() {
             outcomes.push(outcome??);

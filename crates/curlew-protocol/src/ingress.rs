@@ -9,6 +9,7 @@ use indexmap::IndexMap;
 
 use crate::escalation::{EscalatedRequests, EscalationQuota};
 use crate::interface::Refusal;
+use crate::stream::Stream;
 
 /// A client's request that is undecided after this long is refused as `unavailable`.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -239,11 +240,11 @@ impl Ingress {
         requests
     }
 
-    /// Removes the requests that the decided `table` dominates, and returns the ids of clients'.
+    /// Removes the requests that the base of `stream` dominates, and returns the ids of clients'.
     /// With `Some(height)`, checks only requests that were proposed up to that height.
     pub fn remove_decided(
         &mut self,
-        table: &Table,
+        stream: &Stream,
         height: Option<Height>,
         now: Duration,
     ) -> Vec<RequestId> {
@@ -253,7 +254,7 @@ impl Ingress {
                 entry
                     .proposed_height
                     .is_some_and(|proposed| proposed <= height)
-            }) && entry.request.is_dominated_by(table)
+            }) && stream.is_decided(&entry.request)
         });
         if !ids.is_empty() {
             self.commits

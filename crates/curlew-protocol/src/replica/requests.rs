@@ -156,7 +156,7 @@ impl Replica {
         let height = is_from_stream.then(|| view.get_height());
         for request_id in self
             .ingress
-            .remove_decided(view.get_table(), height, self.now.monotonic)
+            .remove_decided(&self.stream, height, self.now.monotonic)
         {
             self.send_receipt(request_id, view.clone());
         }

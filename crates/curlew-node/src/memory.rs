@@ -1,5 +1,7 @@
 //! Returns unused memory to the operating system.
 
+use std::sync::Once;
+use std::thread;
 use std::time::Duration;
 
 use curlew_edge::ViewPublisher;
@@ -7,9 +9,42 @@ use curlew_edge::ViewPublisher;
 /// Time for the last readers of the previous epoch's table to finish.
 const RELEASE_DELAY: Duration = Duration::from_secs(2);
 
+/// The interval at which the memory that a burst has left free is returned.
+const TRIM_INTERVAL: Duration = Duration::from_secs(3);
+/// Less free memory in glibc's heaps is likely to be used again soon.
+#[cfg(target_env = "gnu")]
+const MIN_TRIM_BYTES: u32 = 24 << 20;
+
+/// Configures the allocator and starts a thread that returns free memory, once per process.
+pub(crate) fn start_memory_release() {
+    static START: Once = Once::new();
+    START.call_once(|| {
+        configure_allocator();
+        thread::spawn(|| {
+            loop {
+                thread::sleep(TRIM_INTERVAL);
+                curlew_table::release_idle_memory();
+                trim_heaps();
+            }
+        });
+    });
+}
+
+/// By itself glibc returns only the free memory at the end of a heap.
+fn trim_heaps() {
+    #[cfg(target_env = "gnu")]
+    #[expect(unsafe_code)]
+    // SAFETY: these functions have no precondition, and take the allocator's locks.
+    unsafe {
+        if nix::libc::mallinfo().fordblks as u32 >= MIN_TRIM_BYTES {
+            nix::libc::malloc_trim(0);
+        }
+    }
+}
+
 /// Fixes glibc's thresholds. By default they rise to the size of the largest freed buffer, after which
 /// each heap keeps that much free memory (`journal/112-node-memory.md`).
-pub(crate) fn configure_allocator() {
+fn configure_allocator() {
     #[cfg(target_env = "gnu")]
     #[expect(unsafe_code)]
     // SAFETY: `mallopt` has no precondition, and takes the allocator's lock.

@@ -78,7 +78,7 @@ pub fn run_node(config: NodeConfig) -> Result<(), Error> {
 
 /// Like [`run_node`], with `hooks` applied.
 pub fn run_node_with(config: NodeConfig, hooks: Hooks) -> Result<(), Error> {
-    crate::memory::configure_allocator();
+    crate::memory::start_memory_release();
     install_panic_hook();
     let directory = &config.data_directory;
     let chain = config.load_chain()?;

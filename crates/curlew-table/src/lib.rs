@@ -32,7 +32,7 @@ pub use hash::Hash;
 pub use height::Height;
 pub use key::KeyRange;
 pub use lookup::LookupIndex;
-pub use pool::release_unused_memory;
+pub use pool::{release_idle_memory, release_unused_memory};
 pub use prefix::Prefix;
 pub use proof::{Proof, VerifiedProof};
 pub use record::{BootRecord, Entry, MAX_NEXT_HOP_COUNT, NodeKey, Record, Route, Update};

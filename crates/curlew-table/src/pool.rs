@@ -26,6 +26,8 @@ const REGION_BYTES: usize = 64 << 20;
 const COLLECTION_INTERVAL_BYTES: usize = 16 << 20;
 /// Empty slabs beyond this total return their memory to the operating system.
 const MAX_SPARE_BYTES: usize = 32 << 20;
+/// Less idle memory is not worth splitting huge pages for.
+const MIN_IDLE_BYTES: usize = 8 << 20;
 /// The number of blocks that a [`LocalPool`] takes from the pool at once.
 const REFILL_BLOCK_COUNT: usize = 64;
 /// A block is prefetched this many allocations of its class before its use.
@@ -92,6 +94,8 @@ struct Pool {
     min_free_bytes: usize,
     /// Empty slabs that are resident.
     spare_slabs: Vec<Address>,
+    /// The minimum length of `spare_slabs` since [`release_idle_memory`].
+    idle_slab_count: usize,
     /// Empty slabs that were never used, or whose memory was returned.
     unused_slabs: Vec<Address>,
 }
@@ -105,6 +109,7 @@ impl Pool {
             free_bytes: 0,
             min_free_bytes: 0,
             spare_slabs: Vec::new(),
+            idle_slab_count: 0,
             unused_slabs: Vec::new(),
         }
     }
@@ -126,6 +131,7 @@ impl Pool {
 
     fn take_slab(&mut self) -> Address {
         if let Some(slab) = self.spare_slabs.pop().or_else(|| self.unused_slabs.pop()) {
+            self.idle_slab_count = self.idle_slab_count.min(self.spare_slabs.len());
             return slab;
         }
         let region = allocate_region();
@@ -188,6 +194,15 @@ impl Pool {
 /// in reserve.
 pub fn release_unused_memory() {
     POOL.lock().collect_slabs(0);
+}
+
+/// Like [`release_unused_memory`], but only if much memory was unused since the previous call.
+pub fn release_idle_memory() {
+    let mut pool = POOL.lock();
+    if pool.idle_slab_count * SLAB_BYTES >= MIN_IDLE_BYTES {
+        pool.collect_slabs(0);
+    }
+    pool.idle_slab_count = pool.spare_slabs.len();
 }
 
 /// Free blocks that one thread uses without a lock. They return to the pool when this is dropped.

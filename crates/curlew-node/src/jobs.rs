@@ -15,8 +15,8 @@ use crate::threads::{lower_thread_priority, spawn_thread};
 type PoolConfig = (&'static str, usize, i32);
 
 const NORMAL_POOL: PoolConfig = ("job", 3, 5);
-/// Against a voter's thread, one of these gets 3% of a core.
-const LOW_PRIORITY_POOL: PoolConfig = ("serve", 2, 15);
+/// Against a voter's thread, one of these gets an eighth of a core, so a busy node still serves.
+const LOW_PRIORITY_POOL: PoolConfig = ("serve", 2, 9);
 
 /// The job threads, which end when this value is dropped. The protocol bounds the number of
 /// outstanding jobs, and thereby the queues.

@@ -12,7 +12,7 @@ use super::transfer::Verified;
 /// A deterministic computation on immutable data.
 pub struct Job {
     pub(super) work: Box<dyn FnOnce() -> Finished + Send + Sync>,
-    /// Whether the job builds bulk data for a peer, and should get only spare CPU time.
+    /// Whether the job builds bulk data for a peer.
     pub is_low_priority: bool,
 }
 

@@ -34,6 +34,8 @@ enum Section {
     Chunk,
     Snapshot,
     Tombstones,
+    /// The memory during 10 minutes of updates that follow a burst.
+    Burst,
     Lookup,
 }
 
@@ -238,6 +240,25 @@ fn measure_stream(workload: &mut Workload, table: &mut Table, initial_bytes: f64
         "stream, median per update: join {join_us:.2} us, release {release_us:.2} us; {:.1} resident bytes/entry",
         (get_resident_bytes() - initial_bytes) / table.get_entry_count() as f64,
     );
+}
+
+fn measure_burst_memory(workload: &mut Workload, table: &mut Table, initial_bytes: f64) {
+    let mut versions = Vec::new();
+    for _ in 0..20 {
+        table.extend(workload.build_batch(10_000, false));
+        versions.push(table.clone());
+    }
+    drop(versions);
+    for time_s in (0..=600).step_by(3) {
+        if time_s % 120 == 0 {
+            let megabytes = (get_resident_bytes() - initial_bytes) / 1e6;
+            println!("{time_s} s after a burst: {megabytes:.0} MB");
+        }
+        for _ in 0..3 * 20_000 / TICK_UPDATE_COUNT {
+            table.extend(workload.build_batch(TICK_UPDATE_COUNT, true));
+        }
+        curlew_table::release_idle_memory();
+    }
 }
 
 fn measure_joins(workload: &mut Workload, table: &mut Table, initial_bytes: f64) {
@@ -488,6 +509,9 @@ fn main() {
 
     if is_selected(Section::Stream) {
         measure_stream(&mut workload, &mut table, initial_bytes);
+    }
+    if is_selected(Section::Burst) {
+        measure_burst_memory(&mut workload, &mut table, initial_bytes);
     }
     if is_selected(Section::Join) {
         measure_joins(&mut workload, &mut table, initial_bytes);

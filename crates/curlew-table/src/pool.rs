@@ -26,6 +26,8 @@ const REGION_BYTES: usize = 64 << 20;
 const COLLECTION_INTERVAL_BYTES: usize = 16 << 20;
 /// Empty slabs beyond this total return their memory to the operating system.
 const MAX_SPARE_BYTES: usize = 32 << 20;
+/// Partly used slabs are drained if their free blocks have at least this size.
+const MIN_DRAINING_BYTES: usize = 24 << 20;
 /// Less idle memory is not worth splitting huge pages for.
 const MIN_IDLE_BYTES: usize = 8 << 20;
 /// The number of blocks that a [`LocalPool`] takes from the pool at once.
@@ -47,6 +49,10 @@ impl Address {
         (0..size / part_size).rev().map(move |index| {
             Self((self.0).map_addr(|address| address.saturating_add(index * part_size)))
         })
+    }
+
+    fn is_in_same_slab(&self, other: &Self) -> bool {
+        self.get_slab_number() == other.get_slab_number()
     }
 
     fn get_slab_number(&self) -> usize {
@@ -89,7 +95,11 @@ pub(crate) fn advise_huge_pages<T>(memory: *mut [T]) {
 
 struct Pool {
     free_lists: FreeLists,
-    /// The capacity of the blocks in `free_lists`, and its minimum since the last collection.
+    /// Free blocks that are used only if there is no other, so that their slabs become empty.
+    draining_lists: FreeLists,
+    /// For each class, the number of the lowest slab that is being drained.
+    first_draining_slabs: [usize; CLASS_COUNT],
+    /// The capacity of all free blocks, and its minimum since the last collection.
     free_bytes: usize,
     min_free_bytes: usize,
     /// Empty slabs that are resident.
@@ -106,6 +116,8 @@ impl Pool {
     const fn new() -> Self {
         Self {
             free_lists: EMPTY_LISTS,
+            draining_lists: EMPTY_LISTS,
+            first_draining_slabs: [usize::MAX; CLASS_COUNT],
             free_bytes: 0,
             min_free_bytes: 0,
             spare_slabs: Vec::new(),
@@ -116,7 +128,10 @@ impl Pool {
 
     /// Moves free blocks of `class` to `list`, or else the blocks of an empty slab.
     fn take_blocks(&mut self, class: usize, max_reused_count: usize, list: &mut Vec<Address>) {
-        let pooled = &mut self.free_lists[class];
+        let mut pooled = &mut self.free_lists[class];
+        if pooled.is_empty() {
+            pooled = &mut self.draining_lists[class];
+        }
         let count = pooled.len().min(max_reused_count);
         list.extend(pooled.drain(pooled.len() - count..));
         self.free_bytes -= count * get_capacity(class);
@@ -148,6 +163,9 @@ impl Pool {
     fn return_blocks(&mut self, free_lists: &mut FreeLists) {
         for (class, list) in free_lists.iter_mut().enumerate() {
             self.free_bytes += list.len() * get_capacity(class);
+            let first_slab = self.first_draining_slabs[class];
+            let draining = list.extract_if(.., |address| address.get_slab_number() >= first_slab);
+            self.draining_lists[class].extend(draining);
             self.free_lists[class].append(list);
         }
         if self.free_bytes > self.min_free_bytes + COLLECTION_INTERVAL_BYTES {
@@ -155,13 +173,26 @@ impl Pool {
         }
     }
 
-    /// Makes the slabs whose blocks are all free available to every class. The lowest of the other
-    /// blocks are used first, so that more slabs become empty.
+    /// Drains slabs for three quarters of the free blocks of `class`, whose list must be sorted.
+    fn start_draining(&mut self, class: usize) {
+        let list = &mut self.free_lists[class];
+        let slab_count = list.len() * 3 / 4 / (SLAB_BYTES / get_capacity(class));
+        let slabs = list.chunk_by(Address::is_in_same_slab).take(slab_count);
+        let block_count: usize = slabs.map(<[_]>::len).sum();
+        self.draining_lists[class].extend(list.drain(..block_count));
+        if let Some(lowest) = self.draining_lists[class].last() {
+            self.first_draining_slabs[class] = lowest.get_slab_number();
+        }
+    }
+
+    /// Makes the slabs whose blocks are all free available to every class. If much other memory
+    /// is free, starts to drain the highest slabs, which updates gradually empty.
     fn collect_slabs(&mut self, max_spare_bytes: usize) {
         for (class, list) in self.free_lists.iter_mut().enumerate() {
-            let mut blocks = std::mem::take(list);
-            blocks.sort_unstable_by(|left, right| right.cmp(left));
-            for slab in blocks.chunk_by(|a, b| a.get_slab_number() == b.get_slab_number()) {
+            let mut blocks = std::mem::take(&mut self.draining_lists[class]);
+            blocks.append(&mut std::mem::take(list));
+            blocks.sort_by(|left, right| right.cmp(left));
+            for slab in blocks.chunk_by(Address::is_in_same_slab) {
                 let addresses = slab.iter().map(|address| Address(address.0));
                 if slab.len() == SLAB_BYTES / get_capacity(class) {
                     self.spare_slabs.extend(addresses.min());
@@ -172,6 +203,10 @@ impl Pool {
             }
         }
         self.min_free_bytes = self.free_bytes;
+        self.first_draining_slabs.fill(usize::MAX);
+        if self.free_bytes >= MIN_DRAINING_BYTES {
+            (0..CLASS_COUNT).for_each(|class| self.start_draining(class));
+        }
         // Returning adjacent slabs at once keeps whole huge pages whole.
         self.spare_slabs.sort_unstable();
         let kept_count = self.spare_slabs.len().min(max_spare_bytes / SLAB_BYTES);
@@ -201,6 +236,8 @@ pub fn release_idle_memory() {
     let mut pool = POOL.lock();
     if pool.idle_slab_count * SLAB_BYTES >= MIN_IDLE_BYTES {
         pool.collect_slabs(0);
+    } else if pool.min_free_bytes >= MIN_DRAINING_BYTES {
+        pool.collect_slabs(MAX_SPARE_BYTES);
     }
     pool.idle_slab_count = pool.spare_slabs.len();
 }
@@ -269,6 +306,30 @@ impl Drop for LocalPool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn empty_the_highest_slabs_as_their_blocks_are_replaced() {
+        let (mut pool, class) = (Pool::new(), get_class(1024));
+        let mut lists = EMPTY_LISTS;
+        let slab_count = 2 * MIN_DRAINING_BYTES / SLAB_BYTES;
+        (0..slab_count).for_each(|_| pool.take_blocks(class, 0, &mut lists[class]));
+        let is_used = |address: &mut Address| address.0.addr().get().is_multiple_of(4096);
+        let used: Vec<_> = lists[class].extract_if(.., is_used).collect();
+        pool.return_blocks(&mut lists);
+        assert!(pool.spare_slabs.is_empty());
+
+        let mut replacements = Vec::new();
+        for address in used {
+            pool.take_blocks(class, 1, &mut replacements);
+            lists[class].push(address);
+            pool.return_blocks(&mut lists);
+        }
+        pool.collect_slabs(MAX_SPARE_BYTES);
+        assert!(pool.spare_slabs.len() > slab_count / 2);
+        replacements.sort();
+        replacements.dedup();
+        assert_eq!(replacements.len(), slab_count * SLAB_BYTES / 4096);
+    }
 
     #[test]
     fn collect_only_slabs_whose_blocks_are_all_free() {

@@ -36,7 +36,7 @@ Storing each child's hash in its parent is easy. The sibling's reference count i
 | Link the copies of each branch in a list | Two misses per branch on release |
 | **A tree of versions, like the dead lists of ZFS snapshots** | Each version lists the nodes that it replaced, and each pointer carries its node's generation and size. Releasing a version filters one array and reads no node. Forks work, and a pinned version retains only its own nodes. |
 
-The price is raw pointers in five files. A test forks, joins and drops tables at random, and checks after each drop that exactly the reachable nodes are allocated.
+The price is raw pointers in six files. A test forks, joins and drops tables at random, and checks after each drop that exactly the reachable nodes are allocated.
 The join became breadth-first in the same change, which replaces the separate prefetch pass.
 
 ## Result
@@ -49,7 +49,4 @@ The join became breadth-first in the same change, which replaces the separate pr
 With entries 111 and 112, run at once: 3.54 + 0.90 before, 1.60 + 0.08 after, and leaves of 16 then took off another 8%. That is 2.9 times faster, and still over twice the roofline. By `perf`, about a third of the
 remainder waits for memory at prefetch instructions, a fifth is hashing and a sixth is copying.
 
-## Parallel joins: not built
-
-Batches of 10,000 skewed updates cost 0.92 µs per update (1.44 uniform). So 400,000 updates/s take 0.37 core, and a 10 ms tick's join takes under 4 ms. A second thread could save
-2 ms of a 1 s target and no CPU.
+On the 32-core machine, full load went from 22.0 cores to 18.9 with entry 112; other changes landed between those builds too.

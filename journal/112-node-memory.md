@@ -33,6 +33,15 @@ A slab of 16 KiB is reusable by another class, or returned, only when all its bl
 Removing tombstones in place would leave nearly every old slab partly used. It now copies the table into empty slabs, which also deleted the code for collapsing branches. Removing 786,552 tombstones of
 2 million entries took 332 ms and returned 72.7 MB. The cost is two tables in memory for a moment.
 
-**Weak.** After a burst that held many versions, live nodes are scattered over all slabs, so most of the peak stays resident.
+I first accepted that a burst's peak stays resident. Then a 120-node run had a largest node of 300 MiB against a mean of 179, already at the end of the import, during which some nodes had caught up.
+The node now returns idle slabs and free glibc memory every 3 s. That is not enough for the trie, whose live nodes end up scattered over all slabs. So when 24 MiB are free, the highest slabs
+are *drained*: their free blocks are not reused, and ordinary updates empty them. The benchmark's `burst` section, in resident MB:
+
+| Seconds of 20,000 updates/s after the burst | 0 | 120 | 600 |
+| --- | --- | --- | --- |
+| Returning empty slabs | 319 | 296 | 299 |
+| Also draining | 317 | 175 | 167 |
+
+Without updates nothing drains, and neither change lowers the peak itself. Relays do not run the periodic release.
 
 Separately, sorting a batch of 500,000 records left 22 MB resident (69.0 against 58.0 bytes per entry), because glibc raises its thresholds to the largest freed buffer. The node now fixes them at 4 and 8 MiB.

@@ -16,3 +16,6 @@ Million lookups per second of CPU time, including the first next hop, for 2 mill
 | IPv6 only | | 1.21; 3.35 |
 
 The index grew from 61 to 99 bytes per entry. IPv6 takes a sixth of the lookups and half of the time, and misses the target.
+
+On the 32-core machine a relay then answered **3.6 million single lookups per second**, and 13.8 million in groups. Two more attempts at IPv6, both dropped: choosing the length without branches (0.90 against 0.92 million/s), and
+huge pages for the tree through a glibc setting (1.26, which raised the mix by 14%).

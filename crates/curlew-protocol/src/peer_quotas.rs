@@ -24,8 +24,11 @@ const MESSAGES_PER_PROPOSAL: usize = MAX_PUBLICATION_COUNT + 3;
 pub(crate) const MESSAGE_COST_BYTES: usize = 256;
 /// Extra quota charged for a boot request.
 pub(crate) const BOOT_REQUEST_COST_BYTES: usize = 2 << 10;
-/// Upper bound on a peer's credit for copies of proposed requests.
-const MAX_COPY_CREDIT_BYTES: usize = 1 << 20;
+/// A peer's credit for copies of proposed requests is at most the larger of this, and the bytes
+/// proposed in the last one to two `COPY_CREDIT_INTERVAL`s.
+const BASE_COPY_CREDIT_BYTES: usize = 1 << 20;
+/// How far a node can be behind and still forward escalated requests.
+const COPY_CREDIT_INTERVAL: Duration = Duration::from_secs(3);
 /// A peer's first ban. Each further one lasts four times as long, up to `MAX_BAN_DURATION`.
 const MIN_BAN_DURATION: Duration = Duration::from_secs(10);
 const MAX_BAN_DURATION: Duration = Duration::from_secs(600);
@@ -53,7 +56,12 @@ struct PeerQuota {
     next_ban_duration: Duration,
 }
 
-pub(crate) struct PeerQuotas(Vec<PeerQuota>);
+pub(crate) struct PeerQuotas {
+    peers: Vec<PeerQuota>,
+    /// The bytes proposed in the previous and the current `COPY_CREDIT_INTERVAL`.
+    proposed_bytes: [usize; 2],
+    next_rotation_at: Duration,
+}
 
 impl PeerQuotas {
     pub fn new(node_count: usize) -> Self {
@@ -70,28 +78,34 @@ impl PeerQuotas {
                 get_peer_bytes_per_second(node_count) / 2,
                 MIN_BURST_BYTES / 2,
             ),
-            copy_bucket: TokenBucket::new(0, MAX_COPY_CREDIT_BYTES),
+            copy_bucket: TokenBucket::new(0, BASE_COPY_CREDIT_BYTES),
             banned_until: Duration::ZERO,
             next_ban_duration: MIN_BAN_DURATION,
         };
-        Self(vec![quota; node_count])
+        Self {
+            peers: vec![quota; node_count],
+            proposed_bytes: [0; 2],
+            next_rotation_at: Duration::ZERO,
+        }
     }
 
     /// Counts a message from `peer`, and returns the bytes to charge for it.
     pub fn count_message(&mut self, peer: NodeIndex, now: Duration) -> usize {
-        let is_free = self.0[usize::from(peer)].message_bucket.try_take(1, now);
+        let is_free = self.peers[usize::from(peer)]
+            .message_bucket
+            .try_take(1, now);
         if is_free { 0 } else { MESSAGE_COST_BYTES }
     }
 
     /// Charges `byte_count` to `peer`. Returns `false` if that exhausts its quota.
     pub fn try_charge(&mut self, peer: NodeIndex, byte_count: usize, now: Duration) -> bool {
-        let bucket = &mut self.0[usize::from(peer)].bucket;
+        let bucket = &mut self.peers[usize::from(peer)].bucket;
         bucket.try_take(byte_count, now) && bucket.try_take(0, now)
     }
 
     /// Returns whether this node can carry an envelope that `destination` charges `byte_count` for.
     pub fn try_carry(&mut self, destination: NodeIndex, byte_count: usize, now: Duration) -> bool {
-        self.0[usize::from(destination)]
+        self.peers[usize::from(destination)]
             .carrier_bucket
             .try_take(byte_count, now)
     }
@@ -99,15 +113,22 @@ impl PeerQuotas {
     /// Lets each of `peers` send `message_count` more messages.
     pub fn credit_messages(&mut self, peers: NodeSet, message_count: usize) {
         for peer in peers.iter() {
-            self.0[usize::from(peer)]
+            self.peers[usize::from(peer)]
                 .bucket
                 .add_tokens(message_count * MESSAGE_COST_BYTES);
         }
     }
 
     /// Lets every peer send `byte_count` more bytes of requests that are already proposed.
-    pub fn credit_copies(&mut self, byte_count: usize) {
-        for quota in &mut self.0 {
+    pub fn credit_copies(&mut self, byte_count: usize, now: Duration) {
+        if now >= self.next_rotation_at {
+            self.next_rotation_at = now + COPY_CREDIT_INTERVAL;
+            self.proposed_bytes = [self.proposed_bytes[1], 0];
+        }
+        self.proposed_bytes[1] += byte_count;
+        let capacity = BASE_COPY_CREDIT_BYTES.max(self.proposed_bytes.iter().sum());
+        for quota in &mut self.peers {
+            quota.copy_bucket.set_capacity(capacity);
             quota.copy_bucket.add_tokens(byte_count);
         }
     }
@@ -118,18 +139,18 @@ impl PeerQuotas {
         byte_count: usize,
         now: Duration,
     ) -> bool {
-        self.0[usize::from(peer)]
+        self.peers[usize::from(peer)]
             .copy_bucket
             .try_take(byte_count, now)
     }
 
     pub fn is_banned(&self, peer: NodeIndex, now: Duration) -> bool {
-        now < self.0[usize::from(peer)].banned_until
+        now < self.peers[usize::from(peer)].banned_until
     }
 
     /// Bans `peer`, at least until its quota is positive again, and returns the duration.
     pub fn ban_peer(&mut self, peer: NodeIndex, now: Duration) -> Duration {
-        let quota = &mut self.0[usize::from(peer)];
+        let quota = &mut self.peers[usize::from(peer)];
         let duration =
             MAX_BAN_DURATION.min(quota.next_ban_duration + quota.bucket.get_repayment_time());
         quota.banned_until = now + duration;

@@ -23,6 +23,10 @@ impl TokenBucket {
         }
     }
 
+    pub fn set_capacity(&mut self, capacity: usize) {
+        self.capacity = capacity as f64;
+    }
+
     pub fn add_tokens(&mut self, token_count: usize) {
         self.balance = self.capacity.min(self.balance + token_count as f64);
     }

@@ -5,10 +5,10 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use curlew_harness::simulator::{Config, Fault, build_update};
+use curlew_harness::simulator::{Config, Fault, Simulator, build_update};
 use curlew_protocol::message::Message;
 use curlew_table::{BootRecord, Route, Update};
-use curlew_types::{Height, NodeSet, TermVote, sign_boot_request};
+use curlew_types::{Height, NodeIndex, NodeSet, TermVote, sign_boot_request};
 
 use crate::{
     COMMIT_TIMEOUT, SECOND, TIMEOUT, certify_term, commit_update, get_counters, get_region_peers,
@@ -26,6 +26,13 @@ fn build_large_updates(prefix_index: u32, version: u64, update_count: u32) -> Ve
             ..build_update(prefix_index, version, None)
         })
         .collect()
+}
+
+fn delay_forwards(simulator: &mut Simulator, sender: NodeIndex, delay: Duration) {
+    simulator.set_message_filter(move |from, _, message| {
+        let is_delayed = from == sender && matches!(message, Message::Forward { .. });
+        Some(if is_delayed { delay } else { Duration::ZERO })
+    });
 }
 
 #[test]
@@ -64,14 +71,7 @@ fn keep_honest_forwarder_of_already_proposed_escalations_connected() -> Result<(
     let (mut simulator, proposer) = start_cluster(Config::new(64, 2))?;
     let [forwarder, faulty @ ..] = select_others::<22>(&simulator, proposer);
     let term = get_term(&simulator);
-    simulator.set_message_filter(move |from, _, message| {
-        let is_delayed = from == forwarder && matches!(message, Message::Forward { .. });
-        Some(if is_delayed {
-            SECOND / 2
-        } else {
-            Duration::ZERO
-        })
-    });
+    delay_forwards(&mut simulator, forwarder, SECOND / 2);
     for version in 1..=100 {
         let mut requests = Vec::new();
         for node in faulty {
@@ -213,5 +213,26 @@ fn propose_request_whose_first_sender_is_banned() -> Result<()> {
     simulator.run_for(curlew_protocol::timeouts::ESCALATION_TIMEOUT)?;
     assert_eq!(simulator.get_statistics().counts["bans"], 1);
     assert!(matches!(simulator.get_reply(&request), Some(Ok(_))));
+    Ok(())
+}
+
+#[test]
+fn keep_honest_forwarder_of_large_escalations_connected() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(64, 8))?;
+    let [forwarder, faulty @ ..] = select_others::<10>(&simulator, proposer);
+    delay_forwards(&mut simulator, forwarder, SECOND / 2);
+    let mut requests = Vec::new();
+    for node in faulty {
+        let request = simulator.sign_updates(&build_large_updates(node.into(), 1, 5_000))?;
+        let escalation = Message::Escalation(vec![request.to_wire()]);
+        simulator.inject_message(node, NodeSet::from_node(forwarder), &escalation)?;
+        requests.push((node, request));
+    }
+    simulator.run_for(3 * SECOND / 10)?;
+    for (node, request) in requests {
+        simulator.submit_request(node, &request, false);
+    }
+    simulator.run_for(SECOND)?;
+    assert_eq!(get_counters(&simulator, proposer).disconnect_count, 0);
     Ok(())
 }

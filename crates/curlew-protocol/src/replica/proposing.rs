@@ -207,7 +207,8 @@ impl Replica {
             self.send_proposal(others - batch_recipients, &signed, None);
         }
         self.counters.proposal_count += 1;
-        self.peer_quotas.credit_copies(count_request_bytes(&batch));
+        self.peer_quotas
+            .credit_copies(count_request_bytes(&batch), now);
 
         self.store_proposal(&signed, Some(batch));
         self.finish_link(&signed, &requests);

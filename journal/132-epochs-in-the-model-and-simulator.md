@@ -33,9 +33,9 @@ at its next start, through the production `Handover`. A node that lingers in the
 
 **A real bug**, in 2 of the first 3,500 seeds. A member that missed the change catches up from its old table, which has height 0, and recorded the result as "the delta since height 0".
 A node with an *empty* disk also has height 0. It got that delta, failed the root check and banned an honest peer. The delta's base is now at least the starting height,
-and a scenario fails without that line.
+and a scenario fails without that line. After it, 4,000 seeds at 4 nodes passed, with 1,008 epoch changes.
 
 ## Decoders
 
 Five new fuzz targets cover backups, starting tables, seal messages, height files and link probes. Random edits never pass a checksum, so the file targets can also frame a
-mutated payload themselves. Their 21,000 seeded mutations found nothing.
+mutated payload themselves. Their 21,000 seeded mutations found nothing, and neither did 20 s of libFuzzer on each (2.0 million inputs in all).

@@ -6,6 +6,7 @@ I followed the manual outside the checkout, on 4 loopback nodes set up with `cur
 | Step | Result |
 | --- | --- |
 | Release package, installed with apt | One node and a relay ran as the package's users, with the units' command lines. 1,062,046 real prefixes were imported and undone; backup, restore and key rotation worked. A purge kept keys and data. |
+| `cargo install --git file://...` | A second cluster certified a route, the Python client submitted and verified another, and a relay served it. |
 | systemd | `systemd-analyze verify` accepts both units. This machine has no running systemd, so they were never started by it. |
 | Prometheus 2.42 | 4 targets up, 13 rules healthy. With two nodes stopped, `NodeDown`, `QuorumLost` and `ViewStale` fired. |
 | grpcurl 1.9.3 | Listed the services, checked health and read a route. Without a credential it cannot connect. |
@@ -22,4 +23,4 @@ I followed the manual outside the checkout, on 4 loopback nodes set up with `cur
 
 **Left as it is.** A metric such as `1.0E+01` or `2.000` is refused with its line and value, since a spreadsheet's exponent form may have lost digits.
 
-**A trap.** `cargo install --git` failed in a target directory that had built an older commit from a path: Cargo reused the old output of the `.proto` build script.
+**A trap.** `cargo install --git` failed in a target directory that had built an older commit from a path: Cargo reused the old output of the `.proto` build script. It passed once that output was deleted.

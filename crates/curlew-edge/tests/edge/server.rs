@@ -3,7 +3,7 @@ use std::sync::Arc;
 use curlew_client::follower::Subscription;
 use curlew_client::proto::views_client::ViewsClient;
 use curlew_client::proto::{
-    GetCertificateRequest, GetChunkRequest, GetEntriesRequest, LookupAddressRequest,
+    GetCertificateRequest, GetChunkRequest, GetEntriesRequest, LookupAddressRequest, ProofResponse,
     SplitKeySpaceRequest,
 };
 use curlew_client::tls::ClientAuthority;
@@ -341,4 +341,40 @@ async fn request_views_only_for_subscribers() {
     follow_to_view(&mut follower, &view).await;
     fixture.publish_view(&[&server], generate_routes(2, 0..10));
     wait_until(async || server.publisher.take_view_request()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn bound_responses_of_client_that_stops_reading() {
+    let (mut fixture, server) = start_cluster();
+    let view = fixture.publish_view(&[&server], generate_routes(1, 0..64_000));
+    let mut client = connect_client(&fixture).await;
+    let build_request = |prefix_count: u32| GetEntriesRequest {
+        prefixes: (0..prefix_count)
+            .map(|index| format!("10.0.{}.{}/32", index / 4, index % 4 * 64))
+            .collect(),
+        ..Default::default()
+    };
+    // As a stream, a response can be left unread.
+    let mut stalled_client = tonic::client::Grpc::new(fixture.connector.connect_node(0).unwrap());
+    let mut unread_responses = Vec::new();
+    while server.publisher.get_metrics().refusals.get() == 0 {
+        assert!(
+            unread_responses.len() < 250,
+            "250 unread responses of over 500 kB were not refused"
+        );
+        let path = "/curlew.v1.Views/GetEntries".parse().unwrap();
+        let codec = tonic_prost::ProstCodec::<_, ProofResponse>::default();
+        stalled_client.ready().await.unwrap();
+        let call =
+            stalled_client.server_streaming(tonic::Request::new(build_request(1000)), path, codec);
+        unread_responses.push(run_with_timeout(call).await);
+    }
+
+    client.get_entries(build_request(1)).await.unwrap();
+    let mut follower = fixture.start_follower(Some(view));
+    let view = fixture.publish_view(&[&server], generate_routes(2, 0..20_000));
+    follow_to_view(&mut follower, &view).await;
+
+    drop((unread_responses, stalled_client));
+    wait_until(async || client.get_entries(build_request(1000)).await.is_ok()).await;
 }

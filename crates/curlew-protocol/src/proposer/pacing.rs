@@ -13,7 +13,8 @@ use std::time::Duration;
 use curlew_types::Height;
 
 /// Interval between proposals when there are no requests. They keep the certified age fresh.
-pub const IDLE_INTERVAL: Duration = Duration::from_millis(200);
+pub const IDLE_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_TICK: Duration = Duration::from_millis(100);
 /// Queueing delay that does not stretch the tick.
 const TOLERATED_DELAY: Duration = Duration::from_millis(30);
 /// Queueing delay above which the window shrinks.
@@ -155,8 +156,7 @@ impl Pacing {
         });
         self.uncertified_cost += cost;
         let delay = self.get_queueing_delay(now - self.uncertified[0].sent_at);
-        self.tick =
-            (self.min_tick + delay.saturating_sub(TOLERATED_DELAY) / 4).min(IDLE_INTERVAL / 2);
+        self.tick = (self.min_tick + delay.saturating_sub(TOLERATED_DELAY) / 4).min(MAX_TICK);
     }
 
     pub fn note_certificate(&mut self, height: Height, now: Duration) {

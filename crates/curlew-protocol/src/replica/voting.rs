@@ -182,7 +182,11 @@ impl Replica {
     ) {
         let now = self.now.monotonic;
         if signed.aggregators.contains(self.config.node) {
-            if batch.is_some() {
+            // Every node gets an empty direct proposal from the proposer.
+            if batch
+                .as_ref()
+                .is_some_and(|batch| !batch.is_empty() || !is_direct_height(signed.header.height))
+            {
                 self.send_proposal(
                     self.get_region_peers() - NodeSet::from_node(signed.proposer),
                     signed,

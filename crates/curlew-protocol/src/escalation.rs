@@ -23,6 +23,8 @@ const CLUSTER_BYTES_PER_SECOND: usize = 1_200_000;
 /// From this lag allowance on, a sender charges itself `LAGGING_COST_FACTOR` times as much.
 const LAGGING_ALLOWANCE: Duration = Duration::from_millis(12);
 const LAGGING_COST_FACTOR: usize = 32;
+/// The expected size of one attempt to escalate at such a sender.
+const SAMPLE_BYTES: usize = 1 << 10;
 /// Each request counts as at least this size, for the cost of its signature.
 const MIN_REQUEST_COST_BYTES: usize = 256;
 /// A node forwards escalated requests at once up to this fraction of its quota at the proposer.
@@ -225,6 +227,16 @@ impl EscalatedRequests {
     pub fn has_overdue_request(&self) -> bool {
         self.has_overdue_request
     }
+}
+
+/// Draws whether to escalate `request` now. The quota admits one request of any size, and in a
+/// burst every ingress would send one to every node.
+pub(crate) fn is_sampled(
+    request: &WireRequest,
+    lag_allowance: Duration,
+    rng: &mut impl Rng,
+) -> bool {
+    lag_allowance < LAGGING_ALLOWANCE || rng.random_range(0..get_cost_bytes(request)) < SAMPLE_BYTES
 }
 
 fn get_cost_bytes(request: &WireRequest) -> usize {

@@ -6,8 +6,9 @@ use std::time::Duration;
 use curlew_table::Table;
 use curlew_types::{Author, Height, Request, RequestId, WireRequest};
 use indexmap::IndexMap;
+use rand::Rng;
 
-use crate::escalation::{EscalatedRequests, EscalationQuota};
+use crate::escalation::{EscalatedRequests, EscalationQuota, is_sampled};
 use crate::interface::Refusal;
 use crate::stream::Stream;
 
@@ -215,6 +216,7 @@ impl Ingress {
         lag_allowance: Duration,
         distance_allowance: Duration,
         now: Duration,
+        rng: &mut impl Rng,
     ) -> Vec<WireRequest> {
         let mut requests = Vec::new();
         for (id, entry) in &mut self.entries {
@@ -226,6 +228,10 @@ impl Ingress {
             if entry.escalate_at.is_some_and(|time| now >= time + delay)
                 && !(entry.is_failover && escalated.is_recent(id, now))
             {
+                if !is_sampled(&entry.request, lag_allowance, rng) {
+                    entry.escalate_at = Some(now + ESCALATION_TIMEOUT - delay);
+                    continue;
+                }
                 if !self
                     .escalation_quota
                     .try_take_with_lag(&entry.request, lag_allowance, now)

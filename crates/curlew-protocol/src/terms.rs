@@ -29,6 +29,10 @@ const LAG_FACTOR: u32 = 12;
 /// Lateness up to this is normal scheduling, and does not count.
 const TOLERATED_LAG: Duration = Duration::from_millis(10);
 const MAX_LAG: Duration = Duration::from_millis(150);
+/// Uncertified requests up to this size are normal at the peak load.
+pub(crate) const NORMAL_UNCERTIFIED_BYTES: usize = 384 << 10;
+/// Each further byte extends the timeouts by this much: it is sent dozens of times, again in a new term.
+const DELAY_PER_UNCERTIFIED_BYTE: Duration = Duration::from_nanos(750);
 /// The timeouts are sized for round trips of 180 ms, which measure up to this much.
 const BASE_ROUND_TRIP: Duration = Duration::from_millis(200);
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(600);
@@ -161,11 +165,13 @@ impl Terms {
         self.timers.progress_at = Some(now);
     }
 
-    /// Records how late a periodic timer fired. A node that is short of processor time cannot
-    /// tell a slow proposer from its own delay, and a term change would only add work.
-    pub fn note_timer_lateness(&mut self, lateness: Duration) {
+    /// Records how late a periodic timer fired, and how much is uncertified. A loaded node cannot
+    /// tell a slow proposer from queueing, and a term change would only add work.
+    pub fn note_load(&mut self, lateness: Duration, uncertified_bytes: usize) {
+        let excess_bytes = uncertified_bytes.saturating_sub(NORMAL_UNCERTIFIED_BYTES);
         self.lag = lateness
             .saturating_sub(TOLERATED_LAG)
+            .max(DELAY_PER_UNCERTIFIED_BYTE.mul_f64(excess_bytes as f64) / LAG_FACTOR)
             .min(MAX_LAG)
             .max(self.lag * 31 / 32);
     }

@@ -196,8 +196,10 @@ impl Replica {
         self.handle_aggregation_outputs();
         self.advance_stream();
         if is_poll_due {
-            self.terms
-                .note_timer_lateness(now.saturating_sub(self.next_poll_at));
+            self.terms.note_load(
+                now.saturating_sub(self.next_poll_at),
+                self.stream.get_byte_count(),
+            );
             self.next_poll_at = now + POLL_INTERVAL;
             self.poll_certificates();
 

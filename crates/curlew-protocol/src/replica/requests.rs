@@ -133,6 +133,7 @@ impl Replica {
                 self.terms.get_lag_allowance(),
                 self.terms.get_distance_allowance(),
                 now,
+                &mut self.rng,
             );
             if !requests.is_empty() {
                 self.counters.escalated_request_count += requests.len() as u64;

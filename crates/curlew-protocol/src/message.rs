@@ -195,9 +195,17 @@ pub fn is_direct_height(height: Height) -> bool {
 
 /// Takes requests from `requests` until they total [`REQUEST_BUNDLE_BYTES`].
 pub(crate) fn take_bundle(requests: &mut impl Iterator<Item = WireRequest>) -> Vec<WireRequest> {
+    take_requests(requests, REQUEST_BUNDLE_BYTES)
+}
+
+/// Takes requests from `requests` until they total `limit_bytes`.
+pub(crate) fn take_requests(
+    requests: &mut impl Iterator<Item = WireRequest>,
+    limit_bytes: usize,
+) -> Vec<WireRequest> {
     let mut bundle = Vec::new();
     let mut byte_count = 0;
-    while byte_count < REQUEST_BUNDLE_BYTES
+    while byte_count < limit_bytes
         && let Some(request) = requests.next()
     {
         byte_count += request.get_bytes().len();

@@ -16,8 +16,8 @@ use crate::token_bucket::TokenBucket;
 const TOTAL_BYTES_PER_SECOND: usize = 4 << 20;
 /// The burst allowance of all peers together, and its minimum per peer. Around a term change, an
 /// honest peer sends the new proposer many requests that it already has.
-const TOTAL_BURST_BYTES: usize = 256 << 20;
-const MIN_BURST_BYTES: usize = 3 << 20;
+const TOTAL_BURST_BYTES: usize = 512 << 20;
+const MIN_BURST_BYTES: usize = 6 << 20;
 /// What a node may send to one peer for one proposal: partial certificates, a copy, a vote, a certificate.
 const MESSAGES_PER_PROPOSAL: usize = MAX_PUBLICATION_COUNT + 3;
 /// The charge for a message above the free rate.

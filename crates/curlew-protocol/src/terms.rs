@@ -30,7 +30,7 @@ const LAG_FACTOR: u32 = 12;
 const TOLERATED_LAG: Duration = Duration::from_millis(10);
 const MAX_LAG: Duration = Duration::from_millis(150);
 /// Uncertified requests up to this size are normal at the peak load.
-pub(crate) const NORMAL_UNCERTIFIED_BYTES: usize = 384 << 10;
+const NORMAL_UNCERTIFIED_BYTES: usize = 384 << 10;
 /// Each further byte extends the timeouts by this much: it is sent dozens of times, again in a new term.
 const DELAY_PER_UNCERTIFIED_BYTE: Duration = Duration::from_nanos(750);
 /// The timeouts are sized for round trips of 180 ms, which measure up to this much.

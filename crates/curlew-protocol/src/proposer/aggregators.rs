@@ -17,6 +17,8 @@ use crate::message::is_direct_height;
 
 /// A region has this many aggregators while none is proven, and never more.
 pub(crate) const MAX_REGION_AGGREGATOR_COUNT: usize = 3;
+/// From this lag allowance on it has one, since more copies of each batch would add to the delay.
+const LOADED_ALLOWANCE: Duration = Duration::from_millis(300);
 /// A vote is on time if it arrives within the region's round trip plus this allowance.
 pub const VOTE_ALLOWANCE: Duration = Duration::from_millis(80);
 /// A proven aggregator's score is the mean number of on-time votes over this interval.
@@ -176,6 +178,11 @@ impl Aggregators {
         rng: &mut impl Rng,
     ) -> Assignment {
         let mut assignment = Assignment::default();
+        let initial_count = if lag_allowance < LOADED_ALLOWANCE {
+            MAX_REGION_AGGREGATOR_COUNT
+        } else {
+            1
+        };
         for index in 0..self.regions.len() {
             let members = self.cluster.get_region_nodes(index);
             let direct = members & links.get_peers();
@@ -192,8 +199,7 @@ impl Aggregators {
                 .take_if(|(node, _)| !candidates.contains(*node));
             let is_trial_due = self.evaluate_region(&mut region, members, now);
             if region.aggregators.is_empty() {
-                region.aggregators =
-                    self.choose_nodes(MAX_REGION_AGGREGATOR_COUNT, candidates, links, now, rng);
+                region.aggregators = self.choose_nodes(initial_count, candidates, links, now, rng);
                 assignment.replacements |= region.aggregators - previous;
             } else if is_trial_due {
                 region.aggregators |= self.choose_nodes(1, candidates - previous, links, now, rng);

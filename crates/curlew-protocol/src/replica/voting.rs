@@ -6,13 +6,14 @@ use curlew_types::{
     Author, Evidence, Height, NodeIndex, NodeSet, Request, SignedProposal, WireRequest,
     compute_batch_hash,
 };
+use rand::seq::SliceRandom;
 
 use super::Replica;
 use super::misbehavior::{Misbehavior, check_author};
 use super::peers::Source;
 use crate::acceptor::Rejection;
 use crate::interface::{MAX_MESSAGE_BYTES, Role};
-use crate::message::{Message, Proposal, count_request_bytes, is_direct_height};
+use crate::message::{Message, Proposal, count_request_bytes, is_direct_height, take_requests};
 use crate::proposal_store::MAX_PROPOSAL_COUNT;
 use crate::proposer::aggregators::MAX_REGION_AGGREGATOR_COUNT;
 use crate::proposer::pacing::get_max_proposal_rate;
@@ -24,6 +25,9 @@ const MAX_CLOCK_LEAD_US: u64 = 500_000;
 const MAX_BATCH_BYTES: usize = MAX_MESSAGE_BYTES - (64 << 10);
 /// Interval between nacks, in which the proposer can receive one and answer it.
 const NACK_INTERVAL: Duration = Duration::from_millis(200);
+/// A term's first nack is a random sample of this size, and each further one four times as large.
+/// Most nodes hold the same requests, which the proposer is often about to propose.
+const FIRST_NACK_BYTES: usize = 64 << 10;
 /// Beyond this many uncertified bytes, a node accepts more only at `UNCERTIFIED_BYTES_PER_SECOND`.
 /// The total has no limit, since a quorum may need the union of all honest pending sets.
 const UNMETERED_UNCERTIFIED_BYTES: usize = 16 << 20;
@@ -43,6 +47,7 @@ pub(super) struct Voting {
     uncertified_rate: TokenBucket,
     /// The term and the time of the last nack.
     last_nack: (u64, Duration),
+    last_nack_limit_bytes: usize,
 }
 
 impl Voting {
@@ -57,6 +62,7 @@ impl Voting {
                 UNCERTIFIED_BYTES_PER_SECOND,
             ),
             last_nack: (0, Duration::ZERO),
+            last_nack_limit_bytes: 0,
         }
     }
 }
@@ -101,7 +107,7 @@ impl Replica {
         let is_aggregator = (signed.aggregators & self.get_region_peers()).contains(sender);
         match self.proposals.note_copy(signed, sender) {
             Some(is_first) => is_first && (was_asked || is_aggregator || sender == signed.proposer),
-            None => was_asked || is_aggregator,
+            None => was_asked || is_aggregator || Some(sender) == self.terms.get_proposer(),
         }
     }
 
@@ -307,7 +313,7 @@ impl Replica {
                 }
                 vote.send_after_sync(recipients, is_awaited, &mut self.outbox);
             }
-            Err(Rejection::NotSuperset(requests))
+            Err(Rejection::NotSuperset(mut requests))
                 if (term, now)
                     >= (
                         self.voting.last_nack.0,
@@ -315,7 +321,15 @@ impl Replica {
                     ) =>
             {
                 self.counters.nack_count += 1;
-                self.voting.last_nack = (term, now);
+                let limit_bytes = if self.voting.last_nack.0 == term {
+                    self.voting.last_nack_limit_bytes.saturating_mul(4)
+                } else {
+                    FIRST_NACK_BYTES
+                };
+                (self.voting.last_nack, self.voting.last_nack_limit_bytes) =
+                    ((term, now), limit_bytes);
+                requests.shuffle(&mut self.rng);
+                let requests = take_requests(&mut requests.into_iter(), limit_bytes);
                 let certificate = self.acceptor.get_decided().get_wire_certificate();
                 self.outbox.send(
                     signed.proposer,

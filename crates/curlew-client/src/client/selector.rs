@@ -30,6 +30,10 @@ const REMOTE_PROBE_LATENCY: Duration = Duration::from_millis(450);
 /// It is half of what a node always admits.
 const CLUSTER_IN_FLIGHT_UPDATE_COUNT: usize = 120_000;
 
+/// This many alternatives stay the same, so that connections to them can be kept open. The others
+/// are random, since each node can escalate only a small part of a busy client's requests.
+pub const STANDBY_NODE_COUNT: usize = 4;
+
 /// Counts updates as in flight at an ingress until it is dropped.
 pub struct IngressLoad(Arc<AtomicUsize>, usize);
 
@@ -178,12 +182,13 @@ impl NodeSelector {
         Selection { primary, probe }
     }
 
-    /// Returns the next `count` nodes outside `excluded`, failing ones last. If `count` is above
+    /// Returns up to `count` nodes outside `excluded`, failing ones last. If `count` is above
     /// 1, one of them is from the client's region, which is all that an isolated client can reach.
     pub fn select_alternatives(&self, count: usize, excluded: NodeSet) -> Vec<NodeIndex> {
         let mut nodes = self.ingress_order.clone();
         nodes.retain(|&node| !excluded.contains(node));
-        nodes.sort_by_key(|&node| self.health[usize::from(node)].is_failing);
+        let is_failing = |node: &NodeIndex| self.health[usize::from(*node)].is_failing;
+        nodes.sort_by_key(is_failing);
         if count > 1
             && let Some(index) = nodes
                 .iter()
@@ -191,6 +196,11 @@ impl NodeSelector {
         {
             nodes[..=index].rotate_right(1);
         }
+        let standby_count = STANDBY_NODE_COUNT
+            .min(count.saturating_sub(1))
+            .min(nodes.len());
+        nodes[standby_count..].shuffle(&mut rand::rng());
+        nodes[standby_count..].sort_by_key(is_failing);
         nodes.truncate(count);
         nodes
     }

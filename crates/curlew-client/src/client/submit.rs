@@ -22,7 +22,7 @@ use super::Client;
 use super::attempts::Attempts;
 use super::failure::{FailureKind, FailureTally, NodeFailure};
 use super::floor::Durability;
-use super::selector::{NodeSelector, Selection};
+use super::selector::{NodeSelector, STANDBY_NODE_COUNT, Selection};
 use crate::proto::updates_client::UpdatesClient;
 use crate::proto::{MAX_RESPONSE_BYTES, SubmitRequest};
 use crate::{Error, Result};
@@ -170,7 +170,8 @@ impl Client {
     /// Spares a failover the handshakes, which take longer than a commit.
     fn connect_alternatives(&self, primary: NodeIndex) {
         let selector = self.0.submits.selector.lock();
-        for node in selector.select_alternatives(FAILOVER_NODE_COUNT, NodeSet::from_node(primary)) {
+        let nodes = selector.select_alternatives(FAILOVER_NODE_COUNT, NodeSet::from_node(primary));
+        for node in nodes.into_iter().take(STANDBY_NODE_COUNT) {
             self.0.pool.open_connection(node);
         }
     }

@@ -96,7 +96,9 @@ impl Pacing {
             return Duration::ZERO;
         };
         let interval = match self.request_deadline {
-            _ if !has_requests => IDLE_INTERVAL,
+            _ if !has_requests && self.uncertified_cost == 0 => IDLE_INTERVAL,
+            // Only a further proposal bypasses or replaces a failed aggregator.
+            _ if !has_requests => MAX_TICK,
             Some(deadline) if self.tick == self.min_tick => {
                 self.clamp_interval((deadline + self.batching_delay).saturating_sub(proposed_at))
             }

@@ -67,6 +67,8 @@ pub struct Proposal {
     pub certificate: Option<WireCertificate>,
     /// `None` where the batch travels through the region's aggregator.
     pub batch: Option<Vec<WireRequest>>,
+    /// The proposer asks the receiver to pass it on, in place of the failed aggregators that it names.
+    pub is_for_region: bool,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -54,6 +54,7 @@ fn build_proposal(
     };
     let batch_hash = compute_batch_hash([request.get_id()]);
     Message::Proposal(Box::new(Proposal {
+        is_for_region: false,
         signed: SignedProposal::sign(
             header,
             base.get_height(),

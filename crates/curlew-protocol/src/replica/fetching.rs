@@ -9,8 +9,10 @@ use rand::seq::IteratorRandom;
 use super::Replica;
 use super::misbehavior::Misbehavior;
 use super::peers::Source;
-use crate::message::Message;
+use crate::message::{Message, REQUEST_BUNDLE_BYTES, count_request_bytes};
+use crate::peer_quotas::{MESSAGE_COST_BYTES, get_peer_bytes_per_second};
 use crate::proposal_store::MAX_PROPOSAL_COUNT;
+use crate::token_bucket::TokenBucket;
 
 /// A stored proposal that cannot be built after this long is fetched from a region peer.
 const REGION_FETCH_TIMEOUT: Duration = Duration::from_millis(50);
@@ -25,6 +27,8 @@ pub(super) struct Fetching {
     answer_deadlines: Vec<Duration>,
     next_region_fetch_at: Duration,
     next_proposer_fetch_at: Duration,
+    /// A quarter of this node's quota at its region peers, for proposals that they may already have.
+    repeat_quota: TokenBucket,
 }
 
 impl Fetching {
@@ -33,6 +37,10 @@ impl Fetching {
             answer_deadlines: vec![Duration::ZERO; node_count],
             next_region_fetch_at: Duration::ZERO,
             next_proposer_fetch_at: Duration::ZERO,
+            repeat_quota: TokenBucket::new(
+                get_peer_bytes_per_second(node_count) / 4,
+                REQUEST_BUNDLE_BYTES,
+            ),
         }
     }
 
@@ -143,7 +151,10 @@ impl Replica {
             ));
         }
         self.charge_redundant_bytes(source, FETCH_COST_BYTES);
-        if self.send_stored_proposals(source.origin, after, until, held)
+        let served = self
+            .proposals
+            .serve_fetch(source.origin, after, until, held);
+        if !served.is_empty()
             && source.origin == source.peer
             && let Some(proposer) = &mut self.proposer
         {
@@ -152,22 +163,33 @@ impl Replica {
                 .direct_nodes
                 .note_fetch(source.origin, !self.terms.is_progressing(now), now);
         }
+        for (signed, batch) in served {
+            self.send_proposal(NodeSet::from_node(source.origin), &signed, Some(batch));
+        }
         Ok(())
     }
 
-    /// Sends the proposals in `(after, until]`, except those in `held`. Returns whether there were any.
-    pub(super) fn send_stored_proposals(
-        &mut self,
-        peer: NodeIndex,
-        after: Height,
-        until: Height,
-        held: &[Height],
-    ) -> bool {
-        let served = self.proposals.serve_fetch(peer, after, until, held);
-        let has_proposals = !served.is_empty();
-        for (signed, batch) in served {
-            self.send_proposal(NodeSet::from_node(peer), &signed, Some(batch));
+    /// Sends the uncertified proposals up to `until` through `aggregator`, which replaces failed ones.
+    pub(super) fn resend_to_region(&mut self, aggregator: NodeIndex, until: Height) {
+        let after = self.acceptor.get_decided().get_height();
+        for (signed, batch) in self.proposals.serve_fetch(aggregator, after, until, &[]) {
+            if let Some(mut proposal) = self.build_proposal_message(&signed, Some(batch)) {
+                proposal.is_for_region = true;
+                self.outbox.send(aggregator, Message::Proposal(proposal));
+            }
         }
-        has_proposals
+    }
+
+    pub(super) fn repeat_in_region(&mut self, height: Height) {
+        if let Some(stored) = self.proposals.get(height)
+            && let Some(batch) = &stored.batch
+            && (self.fetching.repeat_quota).try_take(
+                MESSAGE_COST_BYTES + count_request_bytes(batch),
+                self.now.monotonic,
+            )
+        {
+            let peers = self.get_region_peers() - NodeSet::from_node(stored.signed.proposer);
+            self.send_proposal(peers, &stored.signed.clone(), Some(batch.clone()));
+        }
     }
 }

@@ -182,7 +182,7 @@ impl Replica {
             &mut self.rng,
         );
         for node in (replacements & self.get_other_nodes()).iter() {
-            self.send_stored_proposals(node, self.acceptor.get_decided().get_height(), parent, &[]);
+            self.resend_to_region(node, parent);
         }
         let batch_hash = compute_batch_hash(batch.iter().map(WireRequest::get_id));
         let signed = SignedProposal::sign(

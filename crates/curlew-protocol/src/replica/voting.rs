@@ -78,6 +78,7 @@ impl Replica {
             term_certificate,
             certificate,
             batch,
+            is_for_region,
         } = proposal;
         self.handle_term_certificate(term_certificate)?;
         if let Some(certificate) = certificate {
@@ -96,6 +97,9 @@ impl Replica {
             && !self.is_expected_copy(&signed, source.origin)
         {
             self.charge_redundant_bytes(source, count_request_bytes(&batch));
+        }
+        if is_for_region && self.terms.get_proposer() == Some(source.origin) {
+            self.repeat_in_region(signed.header.height);
         }
         Ok(())
     }
@@ -216,22 +220,23 @@ impl Replica {
         signed: &SignedProposal,
         batch: Option<Vec<WireRequest>>,
     ) {
-        let Some(term_certificate) = self
-            .terms
-            .get_certificate()
-            .map(|certificate| certificate.to_wire())
-        else {
-            return;
-        };
-        let certificate = self.acceptor.get_decided().get_wire_certificate();
-        let proposal = Proposal {
+        if let Some(proposal) = self.build_proposal_message(signed, batch) {
+            self.outbox.multicast(to, Message::Proposal(proposal));
+        }
+    }
+
+    pub(super) fn build_proposal_message(
+        &self,
+        signed: &SignedProposal,
+        batch: Option<Vec<WireRequest>>,
+    ) -> Option<Box<Proposal>> {
+        Some(Box::new(Proposal {
             signed: signed.clone(),
-            term_certificate,
-            certificate,
+            term_certificate: self.terms.get_certificate()?.to_wire(),
+            certificate: self.acceptor.get_decided().get_wire_certificate(),
             batch,
-        };
-        self.outbox
-            .multicast(to, Message::Proposal(Box::new(proposal)));
+            is_for_region: false,
+        }))
     }
 
     pub(super) fn is_disk_behind(&self) -> bool {

@@ -17,8 +17,8 @@ Uncompressed snapshots were only reasoned about: they would write five times the
 The other factor is frequency, which restart time limits. Recovery now sorts 500,000 records at once, where it had joined 65,536, and releases old nodes as it goes. It costs 0.5 to 0.6 µs per update.
 So the log limit went from 24 to 36 bytes per entry and the lowest threshold from 50 to 60%, which makes snapshots 1.6 times rarer. Together: 2.3 times less CPU.
 
-The worst restart is then, **by arithmetic** from loaded-machine figures, 0.8 s for the snapshot and 1.7 s for 2.9 million updates, plus reading the files. `storage_benchmark` was not run again.
-A limit of 48 would miss 3 s, and recovery holds a whole segment in memory.
+In `storage_benchmark` (release build, wall time, load average 10 to 14, two runs), recovery took 0.55 and 0.64 s from the snapshot alone, and 2.48 and 2.51 s with a full log of 72 MB.
+Connecting and passing the fence come on top, so the worst case has little slack under 3 s, and the limit cannot rise further.
 
 ## The log
 

@@ -9,7 +9,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{FutureExt, TryStreamExt};
+use futures::channel::mpsc;
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use http_body_util::{BodyStream, StreamBody};
 use hyper::body::{Frame, Incoming};
 use hyper::server::conn::http2;
@@ -28,6 +30,7 @@ use tonic::service::Routes;
 use tower::ServiceExt;
 
 use super::Runtimes;
+use super::batched_stream::BatchedStream;
 use super::handshake::Handshaker;
 use super::metrics::{GaugePermit, ServerMetrics};
 
@@ -139,7 +142,17 @@ impl Acceptor {
     }
 
     fn spawn_connection(self: Arc<Self>, stream: TlsStream<TcpStream>, permit: GaugePermit) {
+        // One task runs all reads of a connection, so their responses leave together.
+        let (reader_calls, calls) = mpsc::unbounded::<BoxFuture<'static, ()>>();
+        self.reader_runtime
+            .spawn(calls.for_each_concurrent(None, |call| async {
+                // Yields to other connections after a batch of calls.
+                tokio::task::coop::consume_budget().await;
+                call.await;
+            }));
+        let stream = BatchedStream::new(stream);
         let executor = Executor {
+            reader_calls,
             acceptor: Arc::clone(&self),
             is_writer: CancellationToken::new(),
         };
@@ -158,11 +171,11 @@ impl Acceptor {
             .initial_stream_window_size(RECEIVE_WINDOW_BYTES)
             .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
             .max_send_buf_size(MAX_UNSENT_BYTES as usize)
-            .serve_connection(TokioIo::new(stream), service);
+            .serve_connection(TokioIo::new(stream.clone()), service);
         let mut connection = Box::pin(
             self.shutdown
                 .clone()
-                .run_until_cancelled_owned(Box::pin(connection)),
+                .run_until_cancelled_owned(stream.drive_connection(Box::pin(connection))),
         );
         self.reader_runtime.spawn(async move {
             if executor
@@ -252,6 +265,8 @@ struct Executor {
     acceptor: Arc<Acceptor>,
     /// Cancelled at the first call outside the `Views` service.
     is_writer: CancellationToken,
+    /// Takes the calls that start before that. HTTP/2 admits [`MAX_STREAM_COUNT`] at a time.
+    reader_calls: mpsc::UnboundedSender<BoxFuture<'static, ()>>,
 }
 
 impl Executor {
@@ -287,7 +302,8 @@ impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Executo
         if self.is_writer.is_cancelled() {
             self.acceptor.spawn_writer_task(call);
         } else {
-            self.acceptor.reader_runtime.spawn(call);
+            // The receiver is gone only if the server has stopped.
+            self.reader_calls.unbounded_send(call.boxed()).ok();
         }
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! All work for readers runs on a few low-priority threads that the server owns.
 
+mod batched_stream;
 mod connection;
 mod delta_cache;
 mod feed;

@@ -1,0 +1,81 @@
+//! Sends all that HTTP/2 writes in one poll with one system call.
+//!
+//! The `h2` crate flushes after every data frame above 256 bytes, and so after every proof
+//! (journal/143-read-path.md).
+
+use std::io::{self, IoSlice, Write};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio_rustls::server::TlsStream;
+
+/// Writes stay in the TLS session's buffer of 64 KiB until it is full or [`Self::drive_connection`]
+/// flushes it. All clones belong to one task.
+#[derive(Clone)]
+pub(super) struct BatchedStream(Arc<Mutex<TlsStream<TcpStream>>>);
+
+impl BatchedStream {
+    pub fn new(stream: TlsStream<TcpStream>) -> Self {
+        Self(Arc::new(Mutex::new(stream)))
+    }
+
+    /// Runs `connection`, which writes to a clone of this stream, until it ends or a flush fails.
+    pub async fn drive_connection(self, mut connection: impl Future + Unpin) {
+        std::future::poll_fn(|context| {
+            let state = Pin::new(&mut connection).poll(context);
+            match Pin::new(&mut *self.0.lock()).poll_flush(context) {
+                Poll::Ready(Err(_)) => Poll::Ready(()),
+                _ => state.map(drop),
+            }
+        })
+        .await
+    }
+}
+
+impl AsyncRead for BatchedStream {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.0.lock()).poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for BatchedStream {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let mut stream = self.0.lock();
+        match stream.get_mut().1.writer().write_vectored(slices)? {
+            0 => Pin::new(&mut *stream).poll_write_vectored(context, slices),
+            byte_count => Poll::Ready(Ok(byte_count)),
+        }
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.0.lock()).poll_shutdown(context)
+    }
+}

@@ -13,9 +13,11 @@ storing before signing, keeping stored tables, naming new members, fetching, and
 | --- | --- | --- |
 | 1, 0 | 86,496 | 0.4 s |
 | 2, 0 | 1,354,998 | 4.7 s |
-| 1, 1 | 2,367,579 | 9.7 s |
+| 1, 1 | 2,971,581 | 7.9 s |
 
 I expected that keeping a collected table would bring a route back. It cannot, because every adoption checks a root: the node just never catches up.
+Voting without the starting table also gave no counterexample at first, since every quorum holds an honest member that stored it. The rule matters once a stored table
+can be damaged, so the model got that fault.
 
 ## The simulator
 

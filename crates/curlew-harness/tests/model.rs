@@ -76,11 +76,12 @@ fn get_bounds(rule: Rule) -> Config {
         | Rule::KeepStoredTables
         | Rule::NameNewMembers
         | Rule::OneFile
-        | Rule::VoteNeedsStartingTable
         | Rule::FetchStartingTable
         | Rule::ExpireRequests
         | Rule::DiscardOldTable => build_epoch_config(1, 0),
-        Rule::NamedProcess | Rule::NamedDisk => build_epoch_config(1, 1),
+        Rule::VoteNeedsStartingTable | Rule::NamedProcess | Rule::NamedDisk => {
+            build_epoch_config(1, 1)
+        }
     }
 }
 

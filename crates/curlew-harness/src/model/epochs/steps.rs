@@ -13,6 +13,8 @@ const MAX_OLD_HEIGHT: u8 = 1;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DiskFault {
     Kept,
+    /// The stored starting tables fail their checksums, and the rest of the disk is intact.
+    DamagedStart,
     Empty,
     /// A copy from just before the node entered the new epoch.
     Old,
@@ -77,6 +79,9 @@ pub fn list_steps(config: &Config, state: &State, index: usize) -> Vec<Step> {
     }
     if state.remaining_restart_count > 0 && NEW_MEMBERS.contains(&index) {
         steps.extend([DiskFault::Kept, DiskFault::Empty].map(Step::Restart));
+        steps.extend(
+            (node.disk.stored.entries != 0).then_some(Step::Restart(DiskFault::DamagedStart)),
+        );
         steps.extend(node.disk.file.map(|_| Step::Restart(DiskFault::Old)));
     }
     steps
@@ -222,6 +227,13 @@ fn apply_restart(state: &mut State, index: usize, fault: DiskFault) {
     (node.boot_nonce, node.is_voting) = (node.boot_nonce + 1, false);
     node.disk = match fault {
         DiskFault::Kept => return,
+        DiskFault::DamagedStart => Disk {
+            stored: StoredStarts {
+                entries: 0,
+                ..node.disk.stored
+            },
+            ..node.disk
+        },
         DiskFault::Empty => Disk {
             decided_entry: Entry::Absent,
             is_lost: true,
@@ -236,7 +248,10 @@ fn apply_restart(state: &mut State, index: usize, fault: DiskFault) {
             ..Disk::default()
         },
     };
-    (node.was_damaged, node.has_old_disk) = (true, fault == DiskFault::Old);
+    (node.was_damaged, node.has_old_disk) = (
+        true,
+        fault == DiskFault::Old || (node.has_old_disk && fault != DiskFault::Empty),
+    );
 }
 
 fn store_start(config: &Config, state: &mut State, index: usize, entry_bit: u8) {

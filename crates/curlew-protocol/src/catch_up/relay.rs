@@ -24,12 +24,19 @@ const MAX_CACHE_ENTRY_COUNT: usize = 1024;
 /// A slower answer demotes its source.
 const SLOW_ANSWER_LATENCY: Duration = Duration::from_secs(1);
 
+/// Sources charge this node's allowance for every download. For this long after it has run out, each
+/// other member may start only one at a time, so faulty ones cannot starve this node's own reader.
+const THROTTLE_DURATION: Duration = Duration::from_secs(30);
+
 struct Download {
     calls: Calls,
     query: Query,
     attempt_count: usize,
     /// The nodes not to ask: the first requester, and the whole region after one attempt.
     excluded: NodeSet,
+    /// The number of `Refusal::Unavailable` replies.
+    unavailable_count: usize,
+    /// The first one started the download.
     requesters: Vec<Requester>,
 }
 
@@ -69,12 +76,13 @@ pub(super) struct Relay {
     /// Oldest first.
     cache: IndexMap<Hash, Cached>,
     cache_bytes: usize,
+    throttled_until: Duration,
     /// Replies for the server to send.
     pub replies: Vec<(Requester, Reply)>,
 }
 
 impl Relay {
-    pub fn handle_request(&mut self, requester: Requester, request: Request) {
+    pub fn handle_request(&mut self, requester: Requester, request: Request, step: &Step) {
         let key = request.query.compute_hash();
         let waiting = self
             .downloads
@@ -90,16 +98,29 @@ impl Relay {
                 .push((requester, Reply::Refused(Refusal::Unavailable)));
         } else if let Some(download) = self.downloads.get_mut(&key) {
             download.requesters.push(requester);
+        } else if self.is_throttled(step, requester.peer) {
+            self.replies
+                .push((requester, Reply::Refused(Refusal::Unavailable)));
         } else {
             let download = Download {
                 calls: Calls::default(),
                 query: request.query,
                 attempt_count: 0,
                 excluded: NodeSet::from_node(requester.peer),
+                unavailable_count: 0,
                 requesters: vec![requester],
             };
             self.downloads.insert(key, download);
         }
+    }
+
+    fn is_throttled(&self, step: &Step, member: NodeIndex) -> bool {
+        step.context.now < self.throttled_until
+            && member != step.sources.node
+            && self
+                .downloads
+                .values()
+                .any(|download| download.requesters[0].peer == member)
     }
 
     pub fn handle_reply(&mut self, step: &mut Step, from: NodeIndex, id: u64, reply: &Reply) {
@@ -137,6 +158,8 @@ impl Relay {
                 self.finish_download(key, &Reply::Answer(answer));
             }
             _ => {
+                download.unavailable_count +=
+                    usize::from(matches!(reply, Reply::Refused(Refusal::Unavailable)));
                 step.sources.demote_peer(from, &download.query);
                 // Another source can answer if this one is at its limit, or is a member that has
                 // just caught up and has no deltas.
@@ -168,6 +191,9 @@ impl Relay {
             .filter_map(|(&key, download)| (!download.poll(step)).then_some(key))
             .collect();
         for key in failed {
+            if self.downloads[&key].unavailable_count > MAX_CALL_COUNT / 2 {
+                self.throttled_until = step.context.now + THROTTLE_DURATION;
+            }
             self.finish_download(key, &Reply::Refused(Refusal::Unavailable));
         }
     }

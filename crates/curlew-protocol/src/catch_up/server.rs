@@ -259,7 +259,7 @@ impl Server {
 
     fn start_request(&mut self, step: &mut Step, requester: Requester, request: Request) {
         if requester.class == Class::Relayed {
-            self.relay.handle_request(requester, request);
+            self.relay.handle_request(requester, request, step);
             return self.send_relayed_replies(step);
         }
         match self.prepare_reply(step.context, request.query) {

@@ -282,3 +282,50 @@ fn serve_honest_reader_while_flooders_get_only_long_run_budget() {
         get_height(&network.newest)
     );
 }
+
+#[test]
+fn catch_up_while_faulty_members_spend_allowance_through_relay() {
+    let mut network = Network::new(16, 4, 100_000, 1);
+    network.stop_stream(network.cluster.get_region_nodes(0));
+    network.commit_expired_updates(1);
+    let flooders = [4, 8, 12];
+    for peer in flooders {
+        network.nodes[usize::from(peer)].fault = Some(|_| None);
+    }
+    // Each query is charged as a chunk, and its range is small to keep the test fast.
+    let table = network.newest.as_ref().unwrap().get_table();
+    let (range, mut salts) = (table.split_key_space(2_000)[0], 0..);
+    let mut flood_for = |network: &mut Network, second_count: u32| {
+        for _ in 0..second_count * 5 {
+            for (peer, salt) in flooders.repeat(40).into_iter().zip(&mut salts) {
+                let request = Message::Request(Request {
+                    id: salt,
+                    query: Query::Chunk {
+                        min_height: get_height(&network.newest),
+                        query: Table::default().build_chunk_query(range, salt),
+                    },
+                    may_relay: true,
+                });
+                // The copy drains the spare budget of a source.
+                let source = (1 + salt % 3 + salt / 3 % 4 * 4) as u16;
+                network.send_message(peer, source, request.clone(), false);
+                network.send_message(peer, 0, request, false);
+            }
+            network.advance_time(SECOND / 5);
+        }
+    };
+    // Node 0 relays the queries whenever it lags.
+    for _ in 0..15 {
+        network.commit_updates([], SECOND);
+        flood_for(&mut network, 1);
+    }
+    network.commit_expired_updates(1);
+    let second_count = (1..=120).find(|_| {
+        flood_for(&mut network, 1);
+        get_height(&network.nodes[0].view) == get_height(&network.newest)
+    });
+    assert!(
+        second_count.is_some_and(|count| count <= 12),
+        "second_count is {second_count:?}"
+    );
+}

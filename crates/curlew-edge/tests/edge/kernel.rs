@@ -265,3 +265,57 @@ async fn fail_over_and_back_with_many_lists() {
     run_ip("address add 10.0.1.100/24 dev v0");
     wait_until(async || run_ip("nexthop show groups").len() == routes.len()).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn skip_nexthop_ids_of_other_protocol() {
+    if !enter_namespace() {
+        return;
+    }
+    set_up_link();
+    let first_id: u32 = 1 << 31 | (KernelConfig::DEFAULT_PRIORITY * 257 + 254) << 16;
+    for id in first_id + 0xfff0..=first_id + 0xffff {
+        run_ip(&format!(
+            "nexthop add id {id} via 10.0.0.9 dev v0 proto static"
+        ));
+    }
+    let foreign_objects = run_ip("nexthop show protocol 4");
+    assert_eq!(foreign_objects.len(), 16);
+    let (mut fixture, server) = start_cluster();
+    let (config, _directory) = build_kernel_config(&fixture);
+    let _relay = Relay::start(config).await.unwrap();
+    let routes = parse_routes(1, &["192.0.2.0/24 10.0.0.1 10.0.0.2"]);
+    fixture.publish_view(&[&server], routes);
+    wait_for_routes(&["192.0.2.0/24 10.0.0.1"]).await;
+    assert!(run_ip("route show 192.0.2.0/24")[0]["nhid"].is_u64());
+
+    fixture.publish_view(&[&server], parse_routes(2, &["192.0.2.0/24"]));
+    wait_for_routes(&[]).await;
+    run_ip("address add 10.0.1.100/24 dev v0");
+    wait_until(async || run_ip("nexthop show") == foreign_objects).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_second_relay_with_same_nexthop_ids() {
+    if !enter_namespace() {
+        return;
+    }
+    set_up_link();
+    let (fixture, _server) = start_cluster();
+    let (config, _directory) = build_kernel_config(&fixture);
+    let relay = Relay::start(config).await.unwrap();
+    let (mut config, _directory) = build_kernel_config(&fixture);
+    config.kernel = Some(KernelConfig::new(100));
+    Relay::start(config.clone()).await.unwrap().stop().await;
+
+    config.kernel = Some(KernelConfig {
+        priority: KernelConfig::DEFAULT_PRIORITY - 1,
+        ..KernelConfig::new(254 + 257)
+    });
+    let error = Relay::start(config.clone()).await.err().unwrap();
+    assert!(
+        error.to_string().contains("kernel protocol is 203"),
+        "{error}"
+    );
+    relay.stop().await;
+    Relay::start(config).await.unwrap();
+}

@@ -7,6 +7,8 @@ mod nexthops;
 use std::collections::BTreeSet;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -78,6 +80,21 @@ impl KernelConfig {
     }
 }
 
+/// Two relays with one protocol and one block of ids would delete each other's objects, and with
+/// them the routes. The lock is an abstract socket name, whose scope is the network namespace.
+fn lock_nexthop_ids(netlink: &Netlink) -> Result<UnixDatagram> {
+    let (protocol, ids) = (netlink.config.protocol, netlink.get_nexthop_id_range());
+    let name = format!("curlew-nexthops-{protocol}-{}", ids.start());
+    match UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(name)?) {
+        Err(error) if error.kind() == io::ErrorKind::AddrInUse => Err(Error::from_invalid_value(
+            "kernel protocol",
+            protocol,
+            format!("another value: a running relay uses it with the nexthop ids {ids:?}"),
+        )),
+        result => Ok(result?),
+    }
+}
+
 /// Checks the permission to change routes, and returns the completion of the synchronizing thread.
 pub(super) async fn start_synchronizer(
     config: KernelConfig,
@@ -86,12 +103,15 @@ pub(super) async fn start_synchronizer(
 ) -> Result<impl Future<Output = io::Result<()>>> {
     config.check_values()?;
     let unroutable_prefix = Prefix::from(IpAddr::V4(Ipv4Addr::UNSPECIFIED));
-    let permission = Netlink::open(config)?.delete_route(unroutable_prefix).await;
+    let netlink = Netlink::open(config)?;
+    let permission = netlink.delete_route(unroutable_prefix).await;
     permission.map_err(|cause| Error::Kernel {
         table_id: config.table_id,
         cause,
     })?;
+    let id_lock = lock_nexthop_ids(&netlink)?;
     let thread = spawn_thread("kernel", async move || {
+        let _id_lock = id_lock;
         let synchronizer = Synchronizer::new(config, state)?;
         shutdown
             .run_until_cancelled(synchronizer.synchronize_routes())

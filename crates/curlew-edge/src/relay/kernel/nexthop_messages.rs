@@ -36,6 +36,8 @@ pub(super) enum Nexthop {
     Gateway(IpAddr, u32),
     /// The ids of its members, in order of preference.
     Group(Vec<u32>),
+    /// Another program's object.
+    Foreign,
 }
 
 fn encode_attributes(attributes: &[DefaultNla]) -> io::Result<Vec<u8>> {
@@ -46,13 +48,15 @@ fn encode_attributes(attributes: &[DefaultNla]) -> io::Result<Vec<u8>> {
     Ok(bytes)
 }
 
-fn parse_nexthop(attributes: &[u8]) -> Option<(u32, Nexthop)> {
-    let find_value = |kind| {
-        let attribute = NlasIterator::new(attributes)
-            .ok()?
-            .find(|attribute| attribute.kind() == kind)?;
-        Some(attribute.value().to_vec())
-    };
+fn find_attribute(attributes: &[u8], kind: u16) -> Option<Vec<u8>> {
+    let attribute = NlasIterator::new(attributes)
+        .ok()?
+        .find(|attribute| attribute.kind() == kind)?;
+    Some(attribute.value().to_vec())
+}
+
+fn parse_nexthop(attributes: &[u8]) -> Option<Nexthop> {
+    let find_value = |kind| find_attribute(attributes, kind);
     let object = match find_value(NHA_GROUP) {
         Some(members) => {
             let ids = members
@@ -65,7 +69,7 @@ fn parse_nexthop(attributes: &[u8]) -> Option<(u32, Nexthop)> {
             parse_u32(&find_value(NHA_OIF)?).ok()?,
         ),
     };
-    Some((parse_u32(&find_value(NHA_ID)?).ok()?, object))
+    Some(object)
 }
 
 impl Netlink {
@@ -154,7 +158,7 @@ impl Netlink {
         first_id..=first_id | 0xffff
     }
 
-    /// Lists the objects that have the relay's protocol and an id in its range.
+    /// Lists the objects that have an id in the relay's range.
     pub async fn list_nexthops(&self) -> io::Result<BTreeMap<u32, Nexthop>> {
         let messages = self
             .send_nexthop_request(RTM_GETNEXTHOP, NLM_F_DUMP, [0; 8], &[])
@@ -162,8 +166,12 @@ impl Netlink {
         let objects = messages
             .iter()
             .filter_map(|message| message.payload().split_first_chunk::<8>())
-            .filter(|(header, _)| header[2] == self.config.protocol)
-            .filter_map(|(_, attributes)| parse_nexthop(attributes))
+            .filter_map(|(header, attributes)| {
+                let id = parse_u32(&find_attribute(attributes, NHA_ID)?).ok()?;
+                let object =
+                    parse_nexthop(attributes).filter(|_| header[2] == self.config.protocol);
+                Some((id, object.unwrap_or(Nexthop::Foreign)))
+            })
             .filter(|(id, _)| self.get_nexthop_id_range().contains(id));
         Ok(objects.collect())
     }

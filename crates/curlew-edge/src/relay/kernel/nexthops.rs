@@ -340,7 +340,9 @@ impl NexthopObjects {
             .extend(addresses.filter_map(|address| Some(self.gateways.get(address)?.permanent_id)));
         let objects = netlink.list_nexthops().await?;
         for (id, object) in &objects {
-            if let Nexthop::Group(member_ids) = object
+            if *object == Nexthop::Foreign {
+                used_ids.insert(*id);
+            } else if let Nexthop::Group(member_ids) = object
                 && used_ids.contains(id)
             {
                 used_ids.extend(member_ids.iter().copied().map(get_permanent_id));

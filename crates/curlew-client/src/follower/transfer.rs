@@ -231,7 +231,8 @@ impl ChunkFetcher<'_> {
             transfer_id: self.transfer_id,
             query: curlew_types::encode_borsh(&query).into(),
         };
-        let response = finish_call(self.client.clone().get_chunk(request)).await?;
+        // Only the progress timeout applies: the chunks of all ranges share a link of unknown speed.
+        let response = self.client.clone().get_chunk(request).await?.into_inner();
         self.context
             .status
             .send_modify(|status| status.chunk_bytes += response.chunk.len() as u64);

@@ -27,8 +27,8 @@ pub enum Fault {
     DominatedRecord,
     /// Answers only this many chunk requests.
     InterruptedTransfer(usize),
-    /// Answers each chunk request correctly, just inside its timeout.
-    SlowTransfer,
+    /// Answers each chunk request correctly, after this many seconds.
+    SlowTransfer(u64),
     Silence,
 }
 
@@ -111,7 +111,7 @@ impl Views for FaultyServer {
             Fault::DominatedRecord => {
                 update.delta_part = parse_routes(0, &["10.0.0.0/32 192.0.2.66"]).encode().into()
             }
-            Fault::SlowTransfer
+            Fault::SlowTransfer(_)
             | Fault::ForgedChunk
             | Fault::IncompleteRanges
             | Fault::InterruptedTransfer(_) => update.transfer_id = 1,
@@ -141,8 +141,8 @@ impl Views for FaultyServer {
             .try_acquire()
             .map_err(|_| Status::unavailable("interrupted"))?
             .forget();
-        if self.fault == Fault::SlowTransfer {
-            tokio::time::sleep(std::time::Duration::from_secs(8)).await;
+        if let Fault::SlowTransfer(delay_s) = self.fault {
+            tokio::time::sleep(std::time::Duration::from_secs(delay_s)).await;
         }
         let query: ChunkQuery = borsh::from_slice(&request.get_ref().query).unwrap();
         let table = if self.fault == Fault::ForgedChunk {

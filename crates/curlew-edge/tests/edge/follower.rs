@@ -202,7 +202,7 @@ async fn load_many_followers_through_one_transfer_slot() {
 async fn leave_source_that_sends_chunks_slowly() {
     let mut fixture = Fixture::new();
     let adoption = fixture.certify_view(generate_routes(1, 0..20_000));
-    let _faulty_server = start_faulty_server(&fixture, &adoption.view, Fault::SlowTransfer);
+    let _faulty_server = start_faulty_server(&fixture, &adoption.view, Fault::SlowTransfer(8));
     let mut follower = fixture.start_follower(None);
     wait_until(async || get_status(&follower).transfer_count == 1).await;
     let server = fixture.start_server(1, build_options());
@@ -255,4 +255,12 @@ async fn skip_sources_that_fell_silent_slightly_later() {
     }
     follow_to_view(&mut follower, &expected).await;
     assert_eq!(get_status(&follower).subscription_count, 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn finish_transfer_whose_chunks_exceed_call_timeout() {
+    let mut fixture = Fixture::new();
+    let view = fixture.publish_view(&[], generate_routes(1, 0..10));
+    let _server = start_faulty_server(&fixture, &view, Fault::SlowTransfer(11));
+    follow_to_view(&mut fixture.start_follower(None), &view).await;
 }

@@ -23,6 +23,9 @@ pub(super) const CONGESTED_BACKLOG_BYTES: usize = 32 << 10;
 /// A class whose oldest message has been unacknowledged for this long is discarded.
 const SEND_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// The oldest bulk message alone is kept this long, so that a chunk crosses a slow link.
+const BULK_SEND_TIMEOUT: Duration = Duration::from_secs(120);
+
 /// A class is written to QUIC only while the connection has fewer unacknowledged bytes than this,
 /// which reserves flow-control and congestion window for the classes above it.
 const SEND_WINDOW_BYTES: [u64; CLASS_COUNT] = [9 << 18, 2 << 20, 1 << 20];
@@ -82,6 +85,18 @@ impl ClassQueue {
             reset_stream(connection, id);
         }
         (discarded.opened.len() + discarded.unopened.len()) as u64
+    }
+
+    /// Discards all messages except that of the oldest stream.
+    fn discard_later_messages(&mut self, connection: &mut Connection) -> u64 {
+        let Some((id, oldest)) = self.opened.pop_first() else {
+            return self.discard_messages(connection);
+        };
+        let unwritten = self.unwritten.take_if(|(other_id, _)| *other_id == id);
+        let discarded_count = self.discard_messages(connection);
+        (self.unwritten, self.backlog_bytes) = (unwritten, oldest.charged_bytes);
+        self.opened.insert(id, oldest);
+        discarded_count
     }
 
     fn open_stream(
@@ -175,9 +190,14 @@ impl Outbox {
     /// Discards each class that has exceeded `SEND_TIMEOUT`. Returns the number of messages.
     pub fn expire_messages(&mut self, connection: &mut Connection, now: Instant) -> u64 {
         let mut expired_count = 0;
-        for queue in &mut self.queues {
+        for (queue, class) in self.queues.iter_mut().zip(Class::ALL) {
             if queue.is_older_than(SEND_TIMEOUT, now) {
-                expired_count += queue.discard_messages(connection);
+                let is_bulk = matches!(class, Class::Bulk);
+                expired_count += if is_bulk && !queue.is_older_than(BULK_SEND_TIMEOUT, now) {
+                    queue.discard_later_messages(connection)
+                } else {
+                    queue.discard_messages(connection)
+                };
                 queue.has_timed_out = true;
             }
         }

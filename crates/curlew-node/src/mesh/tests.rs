@@ -45,6 +45,8 @@ struct Forwarder {
     sockets: [UdpSocket; 4],
     /// By destination.
     loss_percent: [AtomicU32; 2],
+    /// By destination. Limits the rate.
+    datagram_interval_ms: [AtomicU32; 2],
     is_stopped: AtomicBool,
 }
 
@@ -60,6 +62,7 @@ impl Network {
         let forwarder = Arc::new(Forwarder {
             sockets: std::array::from_fn(|_| bind_socket()),
             loss_percent: Default::default(),
+            datagram_interval_ms: Default::default(),
             is_stopped: AtomicBool::new(false),
         });
         let peer_addresses = forwarder
@@ -94,6 +97,8 @@ impl Network {
                         forwarder.sockets[1 - index]
                             .send_to(&buffer[..length], destination)
                             .unwrap();
+                        let interval_ms = forwarder.datagram_interval_ms[index].load(Relaxed);
+                        thread::sleep(Duration::from_millis(interval_ms.into()));
                     }
                 }
             });
@@ -197,6 +202,21 @@ fn deliver_messages_of_all_sizes_despite_loss() {
         sender.send_message(Priority::Bulk, message.clone());
         wait_until(|| receiver.find_message(&message));
     }
+}
+
+#[test]
+fn deliver_bulk_message_that_takes_longer_than_send_timeout() {
+    let network = Network::new();
+    let [mut sender, receiver] = network.connect_nodes();
+    network.forwarder.datagram_interval_ms[1].store(20, Relaxed);
+    socket2::SockRef::from(&network.forwarder.sockets[1])
+        .set_recv_buffer_size(16 << 10)
+        .unwrap();
+    let message = Bytes::from(vec![7; 600_000]);
+    wait_until(|| {
+        sender.send_message(Priority::Bulk, message.clone());
+        receiver.find_message(&message)
+    });
 }
 
 #[test]

@@ -205,6 +205,13 @@ pub fn build_chunk_seeds() -> Result<Vec<Vec<u8>>> {
         .collect())
 }
 
+/// The leading fields of a chunk are `end` and `match_bitmap`.
+fn decode_match_bitmap(chunk: &Chunk) -> Vec<u8> {
+    let bytes = encode_borsh(chunk);
+    let mut fields = &bytes[encode_borsh(&KeyRange::FULL).len() / 2..];
+    borsh::BorshDeserialize::deserialize(&mut fields).unwrap()
+}
+
 /// The first byte of `input` selects the reader.
 pub fn check_chunk(input: &[u8]) -> Result<()> {
     let (reader_index, chunk): (u8, Chunk) = decode_canonical(input)?;
@@ -215,6 +222,18 @@ pub fn check_chunk(input: &[u8]) -> Result<()> {
         let expected = table
             .verify_chunk(query, &TABLE.build_chunk(query), &TABLE.get_root())
             .unwrap();
+        // The reader's own table matches every bit that the query defines.
+        let defined_bits = decode_match_bitmap(&table.build_chunk(query));
+        let bits = decode_match_bitmap(&chunk);
+        assert_eq!(bits.len(), defined_bits.len());
+        assert!(std::iter::zip(bits, defined_bits).all(|(bits, defined)| bits & !defined == 0));
+        // A match bit must not hide a record that the root does not cover.
+        for record in actual.delta.iter() {
+            assert!(
+                TABLE.iter().any(|other| other == record),
+                "{record:?} is forged"
+            );
+        }
         assert_eq!(actual.remainder, expected.remainder);
         assert_eq!(
             table.join_delta(&actual.delta).get_root(),

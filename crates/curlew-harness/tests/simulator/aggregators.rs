@@ -35,6 +35,10 @@ fn keep_term_when_all_aggregators_fail() -> Result<()> {
                 .filter_map(|region| (added & cluster.get_region_nodes(region)).iter().next())
                 .take(cluster.get_max_faulty_count() - failed.len())
                 .collect();
+            assert!(
+                !failed.is_empty() || failing == added,
+                "an initial aggregator works"
+            );
             *failed |= failing;
         }
         let is_dropped = failed.contains(from) && !matches!(message, Message::Heartbeat(_));

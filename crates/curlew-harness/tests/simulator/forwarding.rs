@@ -116,20 +116,34 @@ fn accept_late_requests_for_missed_term_as_proposer() -> Result<()> {
 
 #[test]
 fn keep_term_when_each_node_alone_gets_an_escalation() -> Result<()> {
-    let (mut simulator, proposer) = start_cluster(Config {
+    escalate_to_each_node_alone(Config::new(120, 4), Duration::ZERO, 1)
+}
+
+/// The proposer meets a deadline that starts at the offer, and no earlier one. The first request
+/// exhausts the quota of immediate offers.
+#[test]
+fn keep_term_of_busy_proposer_when_each_node_alone_gets_an_escalation() -> Result<()> {
+    let config = Config {
         round_trips_ms: Some(180..=180),
         ..Config::new(120, 4)
-    })?;
+    };
+    escalate_to_each_node_alone(config, SECOND / 4, 150)
+}
+
+fn escalate_to_each_node_alone(
+    config: Config,
+    forward_delay: Duration,
+    first_update_count: u32,
+) -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(config)?;
     let faulty: [_; 39] = select_others(&simulator, proposer);
     let honest = simulator.get_honest_nodes() - NodeSet::from_iter(faulty);
     let term = get_term(&simulator);
-    // The proposer is busy: it meets a deadline that starts at the offer, and no earlier one.
-    simulator.set_message_filter(|_, _, message| {
-        Some(SECOND / 4 * u32::from(matches!(message, Message::Forward { .. })))
+    simulator.set_message_filter(move |_, _, message| {
+        Some(forward_delay * u32::from(matches!(message, Message::Forward { .. })))
     });
     for version in 1..=10 {
-        // The first request exhausts the quota of immediate offers.
-        let update_count = if version == 1 { 150 } else { 1 };
+        let update_count = if version == 1 { first_update_count } else { 1 };
         for (target, &sender) in honest.iter().zip(faulty.iter().cycle()) {
             let request = simulator.sign_updates(&build_large_updates(
                 target.into(),

@@ -1,8 +1,8 @@
 //! Simulates the return of 15 of 120 nodes over 100 Mbit/s links with a 180 ms round trip. Jobs take
 //! their measured time, on one thread per node.
 //!
-//! Usage: `rejoin [PREFIX_COUNT [STRIDE [FAULT]]]`. Every `STRIDE`th prefix has changed, and 1% of
-//! that number is updated each second. 39 nodes have `FAULT`.
+//! Usage: `rejoin [PREFIX_COUNT [STRIDE [FAULT [SEED]]]]`. Every `STRIDE`th prefix has changed, and
+//! 1% of that number is updated each second. 39 nodes have `FAULT`.
 
 #[path = "../tests/catch_up/faults.rs"]
 mod faults;
@@ -27,7 +27,10 @@ fn main() {
             .expect("FAULT is in faults.rs")
             .1
     });
-    let mut network = network::Network::new(120, 8, prefix_count, 1);
+    let seed = arguments
+        .next()
+        .map_or(1, |text| text.parse().expect("SEED is an integer"));
+    let mut network = network::Network::new(120, 8, prefix_count, seed);
     network.make_region_stale(stride as usize);
     network
         .nodes

@@ -34,6 +34,8 @@ const MIN_IDLE_BYTES: usize = 8 << 20;
 const REFILL_BLOCK_COUNT: usize = 64;
 /// A block is prefetched this many allocations of its class before its use.
 const PREFETCH_DISTANCE: usize = 3;
+/// Fills freed blocks in debug builds. It forms no valid record or address, so a later read fails.
+const POISON_BYTE: u8 = 0xdd;
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Address(pub NonNull<u8>);
@@ -282,6 +284,10 @@ impl LocalPool {
     ///
     /// `address` must come from [`Self::allocate`] with `size`, and must not be used afterwards.
     pub unsafe fn free(&mut self, address: Address, size: usize) {
+        if cfg!(debug_assertions) {
+            // SAFETY: the block has `size` bytes and no other user.
+            unsafe { address.0.write_bytes(POISON_BYTE, size) };
+        }
         self.free_lists[get_class(size)].push(address);
     }
 }

@@ -5,3 +5,4 @@ mod encodings;
 mod lattice;
 mod model;
 mod proofs;
+mod threads;

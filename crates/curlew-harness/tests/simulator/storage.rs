@@ -20,6 +20,7 @@ const FILE_NAMES: [&str; 3] = [LOG_FILE_NAMES[0], LOG_FILE_NAMES[1], SNAPSHOT_FI
 /// A node's history: round `i` votes for and adopts the view with sequence `i + 1`.
 struct Workload {
     keys: Keys,
+    options: StorageOptions,
     rounds: Vec<([LogRecord; 2], View)>,
 }
 
@@ -74,7 +75,11 @@ impl Workload {
                 view,
             ));
         }
-        Ok(Self { keys, rounds })
+        Ok(Self {
+            keys,
+            options: build_options(0),
+            rounds,
+        })
     }
 
     fn build_checkpoint(&self, view: &View) -> LogRecord {
@@ -103,7 +108,7 @@ impl Workload {
         disk: Arc<dyn Disk>,
         confirmed_count: &mut usize,
     ) -> storage::Result<Storage> {
-        let (mut storage, state) = Storage::open(disk, &self.keys.cluster, build_options(0))?;
+        let (mut storage, state) = Storage::open(disk, &self.keys.cluster, self.options)?;
         assert!(!state.is_lost);
         assert!((*confirmed_count..=*confirmed_count + 1).contains(&get_round_count(&state)));
         assert_eq!(
@@ -261,6 +266,30 @@ fn lock_real_directory_and_keep_one_set_of_damaged_files() -> Result<()> {
         );
         assert_eq!(fs::read_dir(directory.path())?.count(), 6);
     }
+    Ok(())
+}
+
+/// Frames with the default alignment take the `O_DIRECT` path, which smaller blocks do not.
+#[test]
+fn keep_confirmed_records_in_reused_real_files_with_default_alignment() -> Result<()> {
+    let (mut workload, directory) = (Workload::new(40)?, tempfile::tempdir()?);
+    workload.options = StorageOptions {
+        min_log_limit_bytes: 30_001,
+        growth_bytes: 8192,
+        ..StorageOptions::new(0)
+    };
+    let disk = Arc::new(FileDisk::open(directory.path())?);
+    Storage::create_genesis(disk.clone(), &workload.keys.cluster, workload.options)?;
+    let mut snapshot_count = 0;
+    for round in std::mem::take(&mut workload.rounds) {
+        let mut confirmed_count = workload.rounds.len();
+        workload.rounds.push(round);
+        let storage = workload.run_rounds(disk.clone(), &mut confirmed_count)?;
+        snapshot_count += storage.get_statistics().snapshot_count;
+        let state = workload.recover_state(disk.clone())?;
+        assert_eq!(get_round_count(&state), workload.rounds.len());
+    }
+    assert!(snapshot_count >= 3);
     Ok(())
 }
 

@@ -215,10 +215,25 @@ mod tests {
 
     #[test]
     fn read_back_overlapping_aligned_and_unaligned_writes() {
+        check_overlapping_writes(|disk| disk.open_file("log").unwrap());
+    }
+
+    #[test]
+    fn write_through_page_cache_if_direct_open_was_refused() {
+        check_overlapping_writes(|disk| {
+            Box::new(DirectFile {
+                buffered: disk.open_for_writing("log", false).unwrap(),
+                direct: None,
+                buffer: Vec::new(),
+            })
+        });
+    }
+
+    fn check_overlapping_writes(open_file: fn(&FileDisk) -> Box<dyn DiskFile>) {
         let directory = tempfile::tempdir().unwrap();
         let disk = FileDisk::open(directory.path()).unwrap();
         disk.create_file("log").unwrap();
-        let (mut file, mut expected) = (disk.open_file("log").unwrap(), Vec::new());
+        let (mut file, mut expected) = (open_file(&disk), Vec::new());
         for (offset, size) in [
             (0, 4096),
             (4000, 5000),

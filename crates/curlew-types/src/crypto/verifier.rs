@@ -142,3 +142,67 @@ impl Verifier for ClusterVerifier {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::genesis::{Spec, generate_cluster};
+
+    /// The eight points of small order, up to the sign bit, then non-canonical encodings of some.
+    const SMALL_ORDER_POINTS: [&str; 7] = [
+        "0000000000000000000000000000000000000000000000000000000000000000",
+        "0100000000000000000000000000000000000000000000000000000000000000",
+        "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+        "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
+        "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
+        "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+        "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+    ];
+    /// A non-canonical encoding of the scalar 0.
+    const GROUP_ORDER: &str = "edd3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010";
+
+    fn iter_small_order_encodings() -> impl Iterator<Item = [u8; 32]> {
+        SMALL_ORDER_POINTS.into_iter().flat_map(|text| {
+            [0, 0x80].map(|sign_bit| {
+                let mut point: [u8; 32] = hex::FromHex::from_hex(text).unwrap();
+                point[31] |= sign_bit;
+                point
+            })
+        })
+    }
+
+    /// Nodes verify one request in different batches, so the result must not depend on the batch.
+    #[test]
+    fn follow_zip_215_in_single_and_batch_verification() {
+        let generated = generate_cluster(&Spec::new(4), &mut rand::rng()).unwrap();
+        let mut verifier = ClusterVerifier::new(generated.cluster.get_file()).unwrap();
+        let (secret_key, message) = (ed25519_zebra::SigningKey::from([1; 32]), [2; 64]);
+        (verifier.operator_keys).insert(0, ed25519::get_public_key(&secret_key));
+        let valid = ed25519::sign_message(&secret_key, Domain::OperatorRequest, &message);
+        let scalars = [
+            (vec![0; 32], true),
+            (vec![1; 32], false),
+            (hex::decode(GROUP_ORDER).unwrap(), false),
+        ];
+        for key in iter_small_order_encodings().map(PublicKey) {
+            assert!(!ed25519::is_valid_key(key));
+            verifier.operator_keys.insert(1, key);
+            for point in iter_small_order_encodings() {
+                for (scalar, is_valid) in &scalars {
+                    let crafted = Signature([&point[..], scalar].concat().try_into().unwrap());
+                    let batch = [(0, valid), (1, crafted)].map(|(operator_id, signature)| {
+                        OperatorSignature {
+                            operator_id,
+                            message,
+                            signature,
+                        }
+                    });
+                    for signatures in [&batch[1..], &batch] {
+                        let result = verifier.verify_operator_signatures(signatures);
+                        assert_eq!(result, *is_valid, "key {key}, signature {crafted}");
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,5 +1,7 @@
 # 111: BLAKE3 for trie nodes, and leaves of 16
 
+Entry [170](170-memory-hash-and-log-review.md) replaced BLAKE3 with SHA-256 again. The leaf size stands.
+
 **Problem.** After entry 110, about 23 SHA-256 blocks at 32 ns were the largest fixed cost of an update. The method and its noise are described there.
 
 | Option | Assessment |

@@ -11,7 +11,7 @@ from audit.history import Fault, History, SessionRead, TableRead, Write
 from curlew import Entry, Route
 from curlew.certificate import HEADER, VOTE_TAG
 from curlew.cluster import Cluster, Node
-from curlew.encoding import compute_node_hash, encode_bytes, encode_integer
+from curlew.encoding import compute_hash, encode_bytes, encode_integer
 from curlew.table import encode_key
 
 # Every node's secret key is 1.
@@ -30,9 +30,7 @@ def build_interval(time_s):
 def build_answer(time_s, sequence, table, timestamp_s=None):
     leaf = b"".join(bytes([1 + len(key + value)]) + key + value for key, value in table.items())
     timestamp_us = (timestamp_s or sequence) * 10**6
-    header = HEADER.pack(
-        CLUSTER.cluster_hash, 1, 1, sequence, timestamp_us, compute_node_hash(leaf)
-    )
+    header = HEADER.pack(CLUSTER.cluster_hash, 1, 1, sequence, timestamp_us, compute_hash(leaf))
     vote = G1Point.hash_to_curve(header, VOTE_TAG)
     return build_interval(time_s) | {
         "status": "OK",

@@ -8,8 +8,7 @@ use sha2::{Digest, Sha256};
 
 use crate::{Error, Result};
 
-/// A digest: BLAKE3 for a trie node, and SHA-256 otherwise.
-/// Its text form is 64 hexadecimal digits.
+/// A SHA-256 digest. Its text form is 64 hexadecimal digits.
 #[derive(
     Clone,
     Copy,

@@ -16,7 +16,6 @@ mod join;
 mod key;
 mod lookup;
 mod node;
-mod node_hash;
 mod pool;
 mod prefetch;
 mod prefix;

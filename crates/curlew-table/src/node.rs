@@ -11,14 +11,13 @@ use crate::encoding::{EncodedRecord, EncodedRecords};
 use crate::key::{
     BOOT_KIND, DIGIT_BITS, FAN_OUT, Key, KeyRange, MAX_KEY_BYTES, count_common_digits, get_digit,
 };
-use crate::node_hash::hash_message;
 
 pub(crate) const MAX_LEAF_RECORD_COUNT: usize = 16;
 /// The first hashed byte of a branch. That of a leaf is a record's size, which is never 0.
 pub(crate) const BRANCH_TAG: u8 = 0;
 
 /// The size of a branch's hashed bytes with the longest path and all children.
-const MAX_BRANCH_MESSAGE_BYTES: usize = 3 + MAX_KEY_BYTES + FAN_OUT * size_of::<Hash>();
+pub(crate) const MAX_BRANCH_MESSAGE_BYTES: usize = 3 + MAX_KEY_BYTES + FAN_OUT * size_of::<Hash>();
 
 /// The numbers of records and of live routes in a subtree, or a wrapping difference of those.
 #[derive(Clone, Copy, Default)]
@@ -209,7 +208,7 @@ impl Node {
 
     pub fn get_hash(&self) -> Hash {
         if self.is_empty() {
-            hash_message(&[])
+            Hash::compute(&[])
         } else {
             self.hash
         }

@@ -8,8 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::{EncodedRecord, MAX_RECORD_BYTES, Reader, check_encoding, write_integer};
 use crate::key::{DIGIT_BITS, FAN_OUT, Key, MAX_KEY_BYTES};
-use crate::node::{BRANCH_TAG, MAX_LEAF_RECORD_COUNT, Node, Path};
-use crate::node_hash::MessageTree;
+use crate::node::{BRANCH_TAG, MAX_BRANCH_MESSAGE_BYTES, MAX_LEAF_RECORD_COUNT, Node, Path};
 use crate::prefetch::{MAX_PREFETCH_KEY_COUNT, prefetch_paths};
 use crate::prefix::iter_covering_prefixes;
 use crate::{Entry, Error, Hash, Prefix, Record, Result, Table};
@@ -101,15 +100,8 @@ impl Proof {
             record_offsets: Vec::new(),
             pruned_subtrees: Vec::new(),
         };
-        let mut tree = MessageTree::with_capacity(self.0.len() * 3 / 2);
-        proof.read_node(
-            &mut reader,
-            Path::ROOT,
-            &mut tree,
-            MessageTree::ROOT_GAP_OFFSET,
-        )?;
+        let actual_root = proof.read_node(&mut reader, Path::ROOT)?;
         reader.check_end()?;
-        let actual_root = tree.compute_root();
         if actual_root != *root {
             return Err(Error::RootMismatch {
                 actual_root,
@@ -131,17 +123,11 @@ pub struct VerifiedProof {
 }
 
 impl VerifiedProof {
-    /// Reads the subtree at `position` into `tree`, where its hash belongs at `gap_offset`. Every
-    /// level extends `position`, so the key size bounds the recursion.
-    fn read_node(
-        &mut self,
-        reader: &mut Reader,
-        position: Path,
-        tree: &mut MessageTree,
-        gap_offset: usize,
-    ) -> Result<()> {
+    /// Reads the subtree at `position` and returns its hash. Every level extends `position`, so
+    /// the key size bounds the recursion.
+    fn read_node(&mut self, reader: &mut Reader, position: Path) -> Result<Hash> {
         match reader.read_limited_integer("proof node tag", PRUNED_TAG.into())? as u8 {
-            BRANCH_TAG => self.read_branch(reader, position, tree, gap_offset),
+            BRANCH_TAG => self.read_branch(reader, position),
             LEAF_TAG => {
                 let size = reader
                     .read_limited_integer("leaf size", MAX_LEAF_RECORD_COUNT * MAX_RECORD_BYTES)?;
@@ -154,25 +140,17 @@ impl VerifiedProof {
                     remainder.skip_record()?;
                 }
                 self.records.extend_from_slice(records);
-                _ = tree.add_message(records, 0, 0, gap_offset);
-                Ok(())
+                Ok(Hash::compute(records))
             }
             _ => {
                 let hash = Hash(reader.read_array()?);
                 self.pruned_subtrees.push((position, hash));
-                tree.fill_gap(gap_offset, hash);
-                Ok(())
+                Ok(hash)
             }
         }
     }
 
-    fn read_branch(
-        &mut self,
-        reader: &mut Reader,
-        position: Path,
-        tree: &mut MessageTree,
-        gap_offset: usize,
-    ) -> Result<()> {
+    fn read_branch(&mut self, reader: &mut Reader, position: Path) -> Result<Hash> {
         let digit_count = reader.read_limited_integer("branch digit_count", MAX_DIGIT_COUNT - 1)?;
         let child_bitmap =
             reader.read_limited_integer("branch child_bitmap", (1 << FAN_OUT) - 1)?;
@@ -187,20 +165,13 @@ impl VerifiedProof {
             "a path that extends its parent's path",
         )?;
 
-        let mut header = [BRANCH_TAG; 3 + MAX_KEY_BYTES];
-        header[1..3].copy_from_slice(&[digit_count as u8, child_bitmap as u8]);
-        header[3..][..digits.len()].copy_from_slice(digits);
-        let child_gap_offsets = tree.add_message(
-            &header[..3 + digits.len()],
-            child_bitmap.count_ones() as usize,
-            MAX_DIGIT_COUNT - digit_count,
-            gap_offset,
-        );
-        let child_digits = (0..FAN_OUT).filter(|digit| child_bitmap >> digit & 1 == 1);
-        for (digit, gap_offset) in child_digits.zip(child_gap_offsets) {
-            self.read_node(reader, path.append_digit(digit), tree, gap_offset)?;
+        let mut message = Vec::with_capacity(MAX_BRANCH_MESSAGE_BYTES);
+        message.extend([BRANCH_TAG, digit_count as u8, child_bitmap as u8]);
+        message.extend_from_slice(digits);
+        for digit in (0..FAN_OUT).filter(|digit| child_bitmap >> digit & 1 == 1) {
+            message.extend(self.read_node(reader, path.append_digit(digit))?.0);
         }
-        Ok(())
+        Ok(Hash::compute(&message))
     }
 
     /// Returns `None` if `prefix` is proven absent, and an error if the proof does not cover it.

@@ -4,13 +4,11 @@ import hashlib
 import struct
 from collections.abc import Sequence
 
-from blake3 import blake3
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 FORMAT_VERSION = 1
 MAX_ONE_BYTE_INTEGER = 247
-HASH_BLOCK_SIZE = 64
 
 
 class VerificationError(Exception):
@@ -19,11 +17,6 @@ class VerificationError(Exception):
 
 def compute_hash(data: bytes) -> bytes:
     return hashlib.sha256(data).digest()
-
-
-def compute_node_hash(data: bytes) -> bytes:
-    """Hashes a trie node: BLAKE3 of `data`, padded with zeros to whole blocks."""
-    return blake3(data + bytes(-len(data) % HASH_BLOCK_SIZE)).digest()
 
 
 def check_format_version(name: str, version: int) -> None:

@@ -8,7 +8,7 @@ from curlew.encoding import (
     Reader,
     VerificationError,
     check_format_version,
-    compute_node_hash,
+    compute_hash,
     encode_integer,
 )
 
@@ -139,7 +139,7 @@ class Proof:
         for digit in range(4):
             if child_bitmap >> digit & 1:
                 hashed_bytes += self._read_node(reader, f"{path}{digit:02b}")
-        return compute_node_hash(hashed_bytes)
+        return compute_hash(hashed_bytes)
 
     def _read_leaf(self, leaf: bytes) -> bytes:
         offset = 0
@@ -151,4 +151,4 @@ class Proof:
                 raise VerificationError(f"leaf has no whole record at offset {offset}")
             self.records[record[:key_size]] = record[key_size:]
             offset = end
-        return compute_node_hash(leaf)
+        return compute_hash(leaf)

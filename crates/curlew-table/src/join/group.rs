@@ -1,15 +1,15 @@
 //! The join of sorted records into a group of subtrees, on one thread.
 //!
 //! The join descends breadth-first and rewrites the leaves, then rebuilds the branches level by
-//! level. The nodes of a level are independent, so their cache misses and their hashes overlap.
+//! level. The nodes of a level are independent, so their cache misses overlap.
 
 use std::ops::Range;
 
+use crate::Hash;
 use crate::block::Block;
 use crate::encoding::{EncodedRecord, merge_records};
 use crate::key::{count_common_digits, get_digit};
 use crate::node::{Branch, Counts, MAX_LEAF_RECORD_COUNT, Node, Path};
-use crate::node_hash::BatchHasher;
 use crate::prefetch::prefetch_value;
 use crate::version::Edit;
 
@@ -21,7 +21,7 @@ pub(super) struct Task<'a> {
     old: &'a Node,
     /// A copy of `old.block`, which is read when `old` may have left the cache.
     old_block: Block,
-    /// `None` if the subtree is unchanged. The hash is set when the hasher completes it.
+    /// `None` if the subtree is unchanged.
     pub new: Option<Node>,
     /// Indexes into [`GroupJoin::records`].
     records: Range<u32>,
@@ -43,7 +43,6 @@ impl Task<'_> {
 
 pub(super) struct GroupJoin<'a, 'edit, 'parent> {
     pub edit: &'edit mut Edit<'parent>,
-    pub hasher: &'edit mut BatchHasher,
     /// The input, then all records of each leaf that has become too large.
     pub records: Vec<EncodedRecord<'a>>,
     /// In breadth-first order.
@@ -56,10 +55,9 @@ fn widen_range(range: &Range<u32>) -> Range<usize> {
 }
 
 impl<'a, 'edit, 'parent> GroupJoin<'a, 'edit, 'parent> {
-    pub fn new(edit: &'edit mut Edit<'parent>, hasher: &'edit mut BatchHasher) -> Self {
+    pub fn new(edit: &'edit mut Edit<'parent>) -> Self {
         Self {
             edit,
-            hasher,
             records: Vec::new(),
             tasks: Vec::new(),
             buffer: Vec::new(),
@@ -116,7 +114,6 @@ impl<'a, 'edit, 'parent> GroupJoin<'a, 'edit, 'parent> {
                 }
                 self.build_branch(index);
             }
-            self.hasher.flush_messages(set_hash(&mut self.tasks));
         }
     }
 
@@ -219,10 +216,8 @@ impl<'a, 'edit, 'parent> GroupJoin<'a, 'edit, 'parent> {
             task.count_change = count_change;
             task.new = Some(Node {
                 block: self.edit.allocator.allocate_leaf(&self.buffer),
-                ..Node::EMPTY
+                hash: Hash::compute(&self.buffer),
             });
-            self.hasher
-                .queue_message(&self.buffer, index, set_hash(&mut self.tasks));
         }
         true
     }
@@ -247,7 +242,7 @@ impl<'a, 'edit, 'parent> GroupJoin<'a, 'edit, 'parent> {
         self.push_child_tasks(index, digit_count, |_| &Node::EMPTY);
     }
 
-    /// Completes a task that has child tasks, whose results must have their hashes.
+    /// Completes a task that has child tasks, which must be complete.
     #[inline(always)]
     fn build_branch(&mut self, index: usize) {
         let task = &self.tasks[index];
@@ -285,16 +280,7 @@ impl<'a, 'edit, 'parent> GroupJoin<'a, 'edit, 'parent> {
         self.tasks[index].count_change += count_change;
         self.tasks[index].new = Some(Node {
             block: self.edit.allocator.allocate_branch(branch),
-            ..Node::EMPTY
+            hash: Hash::compute(&message[..size]),
         });
-        self.hasher
-            .queue_message(&message[..size], index, set_hash(&mut self.tasks));
-    }
-}
-
-fn set_hash(tasks: &mut [Task]) -> impl FnMut(usize, crate::Hash) {
-    |index, hash| {
-        let node = tasks[index].new.as_mut();
-        node.expect("a hashed task has a result").hash = hash;
     }
 }

@@ -15,7 +15,6 @@ use parking_lot::Mutex;
 use crate::Table;
 use crate::encoding::EncodedRecord;
 use crate::node::Node;
-use crate::node_hash::BatchHasher;
 use crate::pool::LocalPool;
 use crate::version::Edit;
 
@@ -70,16 +69,15 @@ fn join_pass<'a>(
     create_pool: fn() -> LocalPool,
 ) -> Option<Node> {
     let thread_count = (records.len() / MIN_THREAD_RECORD_COUNT).min(*MAX_THREAD_COUNT);
-    let mut hasher = BatchHasher::default();
-    let mut top = GroupJoin::new(edit, &mut hasher);
+    let mut top = GroupJoin::new(edit);
     top.add_subtree(root, &records);
     let levels = top.descend_levels(MAX_GROUP_RECORD_COUNT + 1);
 
     let subtrees = (top.tasks.iter_mut())
         .filter(|task| task.get_record_range().len() <= MAX_GROUP_RECORD_COUNT);
     let subtrees = Mutex::new(subtrees.peekable());
-    let join_groups = |edit: &mut Edit, hasher: &mut BatchHasher| {
-        let mut group = GroupJoin::new(edit, hasher);
+    let join_groups = |edit: &mut Edit| {
+        let mut group = GroupJoin::new(edit);
         loop {
             let mut tasks = take_group(&mut subtrees.lock());
             if tasks.is_empty() {
@@ -92,7 +90,7 @@ fn join_pass<'a>(
         let start_worker = |_| {
             let mut edit = top.edit.split_edit(create_pool());
             let run_worker = move || {
-                join_groups(&mut edit, &mut BatchHasher::default());
+                join_groups(&mut edit);
                 edit
             };
             // If a thread cannot start, the others take its groups.
@@ -100,7 +98,7 @@ fn join_pass<'a>(
             builder.spawn_scoped(scope, run_worker).ok()
         };
         let workers: Vec<_> = (1..thread_count).filter_map(start_worker).collect();
-        join_groups(top.edit, top.hasher);
+        join_groups(top.edit);
         for worker in workers {
             top.edit
                 .merge_edit(worker.join().expect("a join does not panic"));

@@ -3,12 +3,6 @@ use proptest::{collection::vec, prelude::*};
 
 use crate::model::*;
 
-fn hash_node(bytes: &[u8]) -> Hash {
-    let mut padded = bytes.to_vec();
-    padded.resize(bytes.len().next_multiple_of(64), 0);
-    Hash(blake3::hash(&padded).into())
-}
-
 proptest! {
     #[test]
     fn proof_answers_its_prefixes_and_never_contradicts_model(
@@ -92,7 +86,7 @@ fn refuse_a_branch_presented_as_a_leaf() {
     children
         .chunks(33)
         .for_each(|child| hashed_bytes.extend(&child[1..]));
-    assert_eq!(hash_node(&hashed_bytes), table.get_root());
+    assert_eq!(Hash::compute(&hashed_bytes), table.get_root());
     let forged = [&[1, 1, hashed_bytes.len() as u8], hashed_bytes.as_slice()].concat();
     assert!(Proof::from_bytes(forged).verify(&table.get_root()).is_err());
 }
@@ -119,19 +113,19 @@ fn match_documented_vectors() {
         .collect();
     assert_eq!(
         build_table(&records[..1]).get_root().to_string(),
-        "d07eec4abd8ad8eef02a9d10e477040768a64e319866c7fb92ba35c9bebe2a39"
+        "019e58dff14cdb3cffe5787ab6792a4684604c62226a0c4647754461511f0a1c"
     );
     let table = build_table(&records);
     assert_eq!(
         table.get_root().to_string(),
-        "cc35ec583fe23c31d363a49cd0650e4184a366b0a560151df4e616a1b6e38a56"
+        "74df9425a3889460edec18b3acde18b848ff943d5a4f8666d09f2058d00c1fbb"
     );
     assert_eq!(
         hex::encode(table.prove_prefixes([build_prefix(32)]).get_bytes()),
         concat!(
             "01000907000a00",
-            "02d97135219302e2df4315cce295480ea0b0cd63228620f8ec1b0023f073125469",
-            "02d5ddc48354ffa177b0b09b5d66e9f6e70ddebacd00d97885d4f33e0139d110fc",
+            "02ff00e97445ffb05e2b8848eca83f4e8242383d6c7fb136237e1b2eff72e568ec",
+            "02201576539d0ea29c5715563fe9134c55b4076d6eea6e80020e26b8b9e22e1a68",
             "011212000a2000001001f903e80702c00002010a"
         )
     );

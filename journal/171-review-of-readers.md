@@ -13,6 +13,7 @@ Read from the code, for the changes since c0daced. I found no path to a wrong ta
 | A canceled starting table call releases the build lock while its job runs. | Reading; no test | The job holds the lock. |
 | Table 254 with metric 2030 and table 511 with metric 2029 select the same nexthop ids. Each relay's audit would delete the other's groups and routes. | Both relays started. | The second is refused. A *stopped* relay's routes are still unprotected. |
 | Another program's object inside the id block prevents all groups: each audit offers its id again. | The route had no group. | Such ids count as used. |
+| Each forging source doubles a follower's backoff, so seven in a row cost about 9 s. | Relay p99 was 9.0 s with 39 `equivocate` nodes; not rerun. | No backoff after a source's first invalid data. Sources that fail without forging still add to it. |
 
 The three timeout tests exercise each layer alone. No whole cluster ran over a slow link.
 
@@ -45,3 +46,4 @@ The difference of 0.21 has a standard error of 0.17, so the earlier 1.44 was a l
 | The kernel tests' `get_gateway` | Yes. Both versions return a group's first member. |
 | Block accounting in the table's tests | Yes, and now across threads. |
 | The simulator's round trips; replay's dispatch interval | Yes. The default draws are equal, and the wait counts as latency. |
+| The model's bounds for `VoteNeedsStartingTable`, and `has_old_disk` | Yes. A counterexample is still required, and the earlier disk faults set the flag as before. |

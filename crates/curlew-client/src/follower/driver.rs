@@ -69,15 +69,15 @@ impl<R: Replica> Driver<R> {
                     .find_candidate(sources, minimum_height, Duration::MAX)
                     .await
             };
-            let (error, is_reported) = match search_result {
+            let ((error, needs_backoff), is_reported) = match search_result {
                 Ok(candidate) => (
                     self.follow_until_failure(candidate).await,
                     self.failure_count >= REPORTED_FAILURE_COUNT,
                 ),
-                Err(error) => (error, true),
+                Err(error) => ((error, true), true),
             };
             self.record_error(error.to_string());
-            if self.context.config.connector.is_outdated() {
+            if self.context.config.connector.is_outdated() || !needs_backoff {
                 continue;
             }
             if is_reported {
@@ -88,19 +88,21 @@ impl<R: Replica> Driver<R> {
         }
     }
 
-    /// Follows `candidate` and then its replacements.
-    async fn follow_until_failure(&mut self, mut candidate: Candidate) -> Error {
+    /// Follows `candidate` and then its replacements. Also returns whether to back off: the first
+    /// invalid data of a source says nothing about the others, and its penalty bounds the retries.
+    async fn follow_until_failure(&mut self, mut candidate: Candidate) -> (Error, bool) {
         loop {
             let source = candidate.source.clone();
             let replacement = match self.follow_source(candidate).await {
                 Ok(replacement) => replacement,
                 Err(failure) => {
+                    let was_penalized = self.sources.get_penalty_end(&source).is_some();
                     self.sources.record_failure(&source, failure.kind);
                     let is_invalid = failure.kind == FailureKind::InvalidResponse;
                     self.context
                         .status
                         .send_modify(|status| status.invalid_source_count += u64::from(is_invalid));
-                    return build_error(&source, &failure);
+                    return (build_error(&source, &failure), was_penalized || !is_invalid);
                 }
             };
             candidate = replacement.candidate;

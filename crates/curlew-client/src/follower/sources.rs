@@ -86,7 +86,7 @@ impl Sources {
         self.get_tier(other) < self.get_tier(current) && self.get_penalty_end(other).is_none()
     }
 
-    fn get_penalty_end(&self, source: &Source) -> Option<Instant> {
+    pub fn get_penalty_end(&self, source: &Source) -> Option<Instant> {
         self.penalties
             .lock()
             .get(source)

@@ -42,6 +42,15 @@ struct FaultyServer {
 /// Serves `view` as node 0.
 pub fn start_faulty_server(fixture: &Fixture, view: &View, fault: Fault) -> AbortOnDropHandle<()> {
     let (listener, tls_config) = fixture.listen_as_node(0);
+    serve_faulty_view(listener, tls_config, view, fault)
+}
+
+pub fn serve_faulty_view(
+    listener: std::net::TcpListener,
+    tls_config: rustls::ServerConfig,
+    view: &View,
+    fault: Fault,
+) -> AbortOnDropHandle<()> {
     listener.set_nonblocking(true).unwrap();
     let state = (
         tokio::net::TcpListener::from_std(listener).unwrap(),

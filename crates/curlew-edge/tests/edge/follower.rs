@@ -6,7 +6,7 @@ use curlew_edge::ServerOptions;
 use curlew_table::Delta;
 use futures::FutureExt;
 
-use crate::faulty_server::{Fault, start_faulty_server};
+use crate::faulty_server::{Fault, serve_faulty_view, start_faulty_server};
 use crate::fixture::Fixture;
 use crate::support::*;
 
@@ -263,4 +263,25 @@ async fn finish_transfer_whose_chunks_exceed_call_timeout() {
     let view = fixture.publish_view(&[], generate_routes(1, 0..10));
     let _server = start_faulty_server(&fixture, &view, Fault::SlowTransfer(11));
     follow_to_view(&mut fixture.start_follower(None), &view).await;
+}
+
+/// With a backoff after each source, this would take about three minutes.
+#[tokio::test(flavor = "multi_thread")]
+async fn pass_over_many_forging_sources_without_backoff() {
+    let mut fixture = Fixture::new();
+    let view = fixture.publish_view(&[], generate_routes(1, 0..10));
+    let (listener, connector) = (fixture.listen_as_node(0).0, &fixture.connector);
+    let port = listener.local_addr().unwrap().port();
+    let tls_config = curlew_client::tls::build_server_config(
+        connector.get_cluster(),
+        connector.get_credential(),
+    )
+    .unwrap();
+    let _faulty_relay = serve_faulty_view(listener, tls_config, &view, Fault::ForgedCertificate);
+    let mut config = FollowerConfig::new(fixture.connector.clone());
+    // Leading zeros make one server count as 60 sources.
+    config.upstream_relays =
+        Vec::from_iter((5..65).map(|width| format!("127.0.0.1:{port:0width$}")));
+    let follower = Follower::start(config, None);
+    wait_until(async || get_status(&follower).invalid_source_count >= 60).await;
 }

@@ -191,7 +191,7 @@ impl Proposer {
 
     /// Returns the height for a proposal of `batch`: a direct one once per `KEEP_ALIVE_INTERVAL`.
     pub fn allocate_height(&mut self, batch: &[WireRequest], now: Duration) -> Height {
-        let is_direct = now + self.pacing.get_tick() * 2 >= self.next_direct_at;
+        let is_direct = now + self.pacing.get_tick() * 3 / 2 >= self.next_direct_at;
         self.height.sequence += 1;
         if is_direct_height(self.height) != is_direct {
             self.height.sequence += 1;

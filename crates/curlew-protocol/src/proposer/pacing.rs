@@ -37,7 +37,7 @@ const BATCHING_GAIN_DIVISOR: u32 = 16;
 
 /// Returns the shortest mean interval between proposals. Each one costs every node a signature and an fsync.
 pub fn get_min_tick(node_count: usize) -> Duration {
-    Duration::from_micros(280 * node_count as u64).max(Duration::from_millis(10))
+    Duration::from_micros(375 * node_count as u64).max(Duration::from_millis(10))
 }
 
 /// Returns how many proposals per second a node accepts: twice what an honest proposer sends.

@@ -16,6 +16,7 @@ use super::readers::{RelayLog, run_pinned_reader, run_regional_reader, watch_rel
 use super::report::{Measurements, RelayInstalls};
 use super::subscribers::{SubscriberOptions, Subscribers};
 use super::{Run, SETUP_TIMEOUT, sampler, unauthorized, writers};
+use crate::workload::{TraceRequest, read_trace};
 
 /// How long relays get after the trace to install its last view.
 const RELAY_DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
@@ -34,6 +35,9 @@ pub struct PlaybackOptions {
     /// Count an `overloaded` answer as final, instead of retrying.
     #[arg(long)]
     pub drop_overloaded: bool,
+    /// Parse this many requests before the trace starts. The parser reads about 1.2 million rows per second.
+    #[arg(long, default_value_t = 0)]
+    read_ahead_requests: usize,
     #[command(flatten)]
     subscribers: SubscriberOptions,
 }
@@ -44,6 +48,7 @@ pub struct Playback<'a> {
     readers: JoinSet<Result<()>>,
     relays: Vec<(Relay, Arc<RelayLog>)>,
     subscribers: Subscribers,
+    trace: Box<dyn Iterator<Item = Result<TraceRequest>>>,
     measurements: Measurements,
 }
 
@@ -54,6 +59,8 @@ impl<'a> Playback<'a> {
         options: &'a PlaybackOptions,
         loaded_height: Height,
     ) -> Result<Self> {
+        let mut trace = read_trace(&options.workload_directory)?;
+        let parsed: Vec<_> = trace.by_ref().take(options.read_ahead_requests).collect();
         let (mut readers, mut relays, relay_start) = (JoinSet::new(), Vec::new(), Instant::now());
         for (index, &region) in (0..options.edge_relays).zip(run.regions.iter().cycle()) {
             let log = Arc::new(RelayLog {
@@ -94,6 +101,7 @@ impl<'a> Playback<'a> {
             readers,
             relays,
             subscribers,
+            trace: Box::new(parsed.into_iter().chain(trace)),
             measurements,
         })
     }
@@ -117,7 +125,7 @@ impl<'a> Playback<'a> {
         let faults = tokio::spawn(play_faults(run.clone(), actions, start));
         let runtime = tokio::runtime::Handle::current();
         self.measurements.outcomes = tokio::task::block_in_place(|| {
-            writers::play_trace(run, &self.options.workload_directory, start, &runtime)
+            writers::play_trace(run, &mut self.trace, start, &runtime)
         })?;
         let applied = faults.await??;
         stop_sampler.cancel();

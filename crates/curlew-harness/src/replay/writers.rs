@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 use super::Run;
 use super::outcomes::{Outcome, RETRY_TIMEOUT, Reply, Status};
 use super::recorder::HistoryEvent;
-use crate::workload::{OPERATOR_COUNT, RouteChange, TraceRequest, read_table, read_trace};
+use crate::workload::{OPERATOR_COUNT, RouteChange, TraceRequest, read_table};
 
 /// Where faults are applied from outside, a region without a receipt for this long stops retrying.
 const QUORUM_LOSS_TIMEOUT: Duration = Duration::from_secs(4);
@@ -123,13 +123,13 @@ pub async fn load_table(run: &Arc<Run>, directory: &Path) -> Result<(Height, f64
 /// all have ended.
 pub fn play_trace(
     run: &Arc<Run>,
-    directory: &Path,
+    trace: impl Iterator<Item = Result<TraceRequest>>,
     start: Instant,
     runtime: &Handle,
 ) -> Result<Vec<Outcome>> {
     let (mut tasks, mut outcomes) = (JoinSet::new(), Vec::new());
     let mut next_dispatch_at = start;
-    for request in read_trace(directory)? {
+    for request in trace {
         let mut request = request?;
         // A cluster of fewer than 8 nodes has fewer regions than the trace.
         request.region %= run.writers.len();

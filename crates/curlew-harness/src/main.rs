@@ -15,6 +15,8 @@ enum Command {
     Replay(replay::ReplayOptions),
     /// Run seeds of the deterministic simulator.
     Simulate(simulator::SimulateArguments),
+    /// Measure commit latency in the simulator.
+    SimulateLatency(simulator::LatencyOptions),
     /// Check the safety rules exhaustively on a small cluster.
     ModelCheck(model::ModelCheckOptions),
     /// Run some of the lightweight subscribers of `replay`.
@@ -25,6 +27,8 @@ enum Command {
     FaultyNode {
         #[arg(long)]
         config: PathBuf,
+        #[arg(long, default_value_t = 0)]
+        max_clock_offset_ms: u16,
     },
 }
 
@@ -33,8 +37,19 @@ fn main() -> anyhow::Result<()> {
         Command::Generate(options) => workload::generate_workload(&options),
         Command::Replay(options) => replay::run_replay(&options),
         Command::Simulate(arguments) => simulator::run_simulate(arguments),
+        Command::SimulateLatency(options) => {
+            tracing_subscriber::fmt()
+                .without_time()
+                .with_writer(std::io::stderr)
+                .with_ansi(false)
+                .init();
+            simulator::measure_latency(options).map(|report| println!("{report:?}"))
+        }
         Command::ModelCheck(options) => model::run_model_check(&options),
         Command::Subscribers(options) => replay::run_subscribers(&options),
-        Command::FaultyNode { config } => byzantine::process::run_faulty_node(config),
+        Command::FaultyNode {
+            config,
+            max_clock_offset_ms,
+        } => byzantine::process::run_faulty_node(config, max_clock_offset_ms),
     }
 }

@@ -30,6 +30,9 @@ pub struct NodeConfig {
     /// TCP address for the status page, metrics and readiness checks.
     #[serde(default = "get_default_http_listen")]
     pub http_listen: SocketAddr,
+    /// See [`curlew_protocol::ReplicaConfig::has_fast_path`].
+    #[serde(default)]
+    pub fast_path: bool,
 }
 
 fn get_default_http_listen() -> SocketAddr {

@@ -215,6 +215,7 @@ impl Host {
             node,
             signer: Arc::new(keys.clone()),
             seed: rand::random(),
+            has_fast_path: self.config.fast_path,
         };
         let starting_table = state.decided.get_table().clone();
         let skips_fence =

@@ -30,6 +30,10 @@ pub struct ReplicaConfig {
     pub signer: Arc<dyn Signer>,
     /// Must be unpredictable and differ at every start: the fence's nonces come from it.
     pub seed: [u8; 32],
+    /// Enables the leaderless fast path; must be equal on all nodes. It saves one wide-area delay per
+    /// commit. It is off by default because one slow or faulty broadcaster then delays every region.
+    /// Turn it on only for lossless links and unloaded nodes (`journal/150-leaderless-fast-path.md`).
+    pub has_fast_path: bool,
 }
 
 /// A node's protocol logic, as its driver sees it.

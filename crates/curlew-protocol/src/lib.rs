@@ -12,6 +12,7 @@ pub mod catch_up;
 mod certificates;
 mod durable;
 mod escalation;
+pub mod fast_path;
 mod fence;
 mod ingress;
 mod interface;

@@ -308,6 +308,18 @@ impl Links {
             / 1000
     }
 
+    /// Returns this node's wall clock minus the median of its own and its peers' clocks.
+    pub fn get_median_clock_offset_us(&self) -> i64 {
+        let offsets = self
+            .peers
+            .iter()
+            .map(|peer| self.get_link(peer).clock_offset_us);
+        // With fewer than a quorum of clocks, the median may be a faulty node's.
+        compute_median(offsets.chain([0]).collect())
+            .filter(|_| self.peers.len() + 1 >= self.cluster.get_quorum())
+            .unwrap_or(0)
+    }
+
     pub fn list_peer_statuses(&self) -> Vec<PeerStatus> {
         self.peers
             .iter()

@@ -7,8 +7,8 @@ use curlew_types::{
     SignedProposal, Signer, TermVote, Vote, WireCertificate, WireRequest, WireTermCertificate,
 };
 
-use crate::catch_up;
 use crate::interface::Priority;
+use crate::{catch_up, fast_path};
 
 /// A sender stops adding requests to a message once they total this many bytes.
 pub const REQUEST_BUNDLE_BYTES: usize = 1 << 20;
@@ -57,6 +57,7 @@ pub enum Message {
     Evidence(Box<Evidence>),
     CatchUp(Box<catch_up::Message>),
     Relay(Envelope),
+    FastPath(Box<fast_path::Message>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -167,6 +168,14 @@ impl Message {
             | Self::Nack { .. }
             | Self::CatchUp(_)
             | Self::Relay(_) => Priority::Stream,
+            Self::FastPath(message)
+                if matches!(
+                    **message,
+                    fast_path::Message::Forward(_) | fast_path::Message::Batch(_)
+                ) =>
+            {
+                Priority::Stream
+            }
             _ => Priority::Control,
         }
     }

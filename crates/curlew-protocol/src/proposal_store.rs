@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use curlew_types::{Height, NodeIndex, NodeSet, SignedProposal, WireRequest};
 
+use crate::fast_path::is_tick_height;
 use crate::message::{REQUEST_BUNDLE_BYTES, count_request_bytes};
 use crate::stream::Stream;
 
@@ -24,6 +25,24 @@ pub(crate) struct StoredProposal {
     received_at: Duration,
     fetched_by: Vec<NodeIndex>,
     copied_by: NodeSet,
+}
+
+impl StoredProposal {
+    /// Returns whether `signed` is this proposal, or another node's proposal of the same tick.
+    pub fn is_copy(&self, signed: &SignedProposal) -> bool {
+        let get_content = |signed: &SignedProposal| {
+            (
+                signed.header,
+                signed.parent,
+                signed.batch_hash,
+                signed.aggregators,
+            )
+        };
+        self.signed == *signed
+            || (is_tick_height(signed.header.height)
+                && self.signed.proposer != signed.proposer
+                && get_content(&self.signed) == get_content(signed))
+    }
 }
 
 #[derive(Default)]
@@ -76,7 +95,7 @@ impl ProposalStore {
         let stored = self
             .proposals
             .get_mut(&signed.header.height)
-            .filter(|stored| stored.signed == *signed)?;
+            .filter(|stored| stored.is_copy(signed))?;
         Some(stored.copied_by.insert(sender))
     }
 
@@ -100,6 +119,17 @@ impl ProposalStore {
 
     pub fn remove(&mut self, height: Height) {
         if let Some(stored) = self.proposals.remove(&height) {
+            self.byte_count -= stored.batch.as_deref().map_or(0, count_request_bytes);
+        }
+    }
+
+    /// Removes the proposals of `signer` above the height `after`.
+    pub fn remove_signed_by(&mut self, signer: NodeIndex, after: Height) {
+        let range = (Excluded(after), Unbounded);
+        for (_, stored) in self
+            .proposals
+            .extract_if(range, |_, stored| stored.signed.proposer == signer)
+        {
             self.byte_count -= stored.batch.as_deref().map_or(0, count_request_bytes);
         }
     }

@@ -42,6 +42,9 @@ pub struct TestnetSpec {
     /// The rate limit of each operator.
     pub max_updates_per_second: u32,
     pub max_entry_count: Option<u64>,
+    /// Sets `fast_path` in every node's configuration.
+    #[serde(default)]
+    pub fast_path: bool,
 }
 
 impl TestnetSpec {
@@ -54,6 +57,7 @@ impl TestnetSpec {
             operator_scopes: None,
             max_updates_per_second: 1_000_000,
             max_entry_count: None,
+            fast_path: false,
         }
     }
 }
@@ -282,6 +286,7 @@ impl Testnet {
             peer_listen: self.addresses.get_node_address(node),
             api_listen: self.addresses.get_node_address(node),
             http_listen: self.addresses.get_http_address(node),
+            fast_path: self.spec.fast_path,
         };
         let node_directory = self.get_node_directory(node);
         files::create_directory(&node_directory)?;

@@ -52,6 +52,8 @@ pub struct FaultyNode {
     context: Context,
     attack: Option<Box<dyn Attack>>,
     next_attack_at: Duration,
+    /// Added to the wall clock, also while the node is honest.
+    pub clock_offset_us: i64,
 }
 
 impl FaultyNode {
@@ -61,12 +63,14 @@ impl FaultyNode {
             context: Context::new(config, control),
             attack: None,
             next_attack_at: Duration::MAX,
+            clock_offset_us: 0,
         }
     }
 }
 
 impl StateMachine for FaultyNode {
-    fn handle_event(&mut self, now: Now, event: Event) -> Vec<Action> {
+    fn handle_event(&mut self, mut now: Now, event: Event) -> Vec<Action> {
+        now.unix_us = now.unix_us.saturating_add_signed(self.clock_offset_us);
         let context = &mut self.context;
         let Some(&attack_config) = context.control.attack_config.get() else {
             return self.replica.handle_event(now, event);

@@ -4,6 +4,7 @@
 //! [`Attack`] that drops, delays, rewrites and adds to everything that the replica receives and sends.
 
 mod bad_signature;
+mod broadcaster;
 mod context;
 mod equivocate;
 mod flood;
@@ -33,6 +34,9 @@ pub enum Behavior {
     BadSignature,
     StaleRead,
     Slow,
+    EquivocateBatches,
+    WithholdBatches,
+    DelayBatches,
 }
 
 impl Behavior {
@@ -46,6 +50,13 @@ impl Behavior {
         Self::Slow,
     ];
 
+    /// The attacks on the fast path, which `ALL` omits.
+    pub const BROADCASTER: [Self; 3] = [
+        Self::EquivocateBatches,
+        Self::WithholdBatches,
+        Self::DelayBatches,
+    ];
+
     fn build_attack(self) -> Box<dyn Attack> {
         match self {
             Self::Silent => Box::new(silent::Silent),
@@ -55,6 +66,9 @@ impl Behavior {
             Self::BadSignature => Box::new(bad_signature::BadSignature),
             Self::StaleRead => Box::<stale_read::StaleRead>::default(),
             Self::Slow => Box::<slow::Slow>::default(),
+            Self::EquivocateBatches => Box::new(broadcaster::EquivocateBatches),
+            Self::WithholdBatches => Box::new(broadcaster::WithholdBatches),
+            Self::DelayBatches => Box::new(broadcaster::DelayBatches),
         }
     }
 }

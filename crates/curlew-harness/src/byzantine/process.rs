@@ -8,6 +8,7 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result};
 use curlew_node::{Hooks, NodeConfig, run_node_with};
+use curlew_types::NodeIndex;
 use serde::Serialize;
 
 use super::{AttackConfig, Control, FaultyNode};
@@ -17,8 +18,13 @@ const COUNTS_EXTENSION: &str = "attack-counts.json";
 const ATTACK_CONFIG_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const COUNTS_INTERVAL: Duration = Duration::from_millis(500);
 
+/// Returns one of 16 evenly spaced offsets in `-max_offset_ms..=max_offset_ms`, unrelated to the region.
+pub fn compute_clock_offset_us(node: NodeIndex, max_offset_ms: u16) -> i64 {
+    (i64::from(node) * 7 % 16 * 2 - 15) * i64::from(max_offset_ms) * 1000 / 15
+}
+
 /// Runs a node that is honest until `write_attack_config` is called with the same `config_path`.
-pub fn run_faulty_node(config_path: PathBuf) -> Result<()> {
+pub fn run_faulty_node(config_path: PathBuf, max_clock_offset_ms: u16) -> Result<()> {
     tracing_subscriber::fmt()
         .with_writer(std::io::stderr)
         .with_ansi(false)
@@ -33,7 +39,10 @@ pub fn run_faulty_node(config_path: PathBuf) -> Result<()> {
     Ok(run_node_with(
         config,
         Hooks::new(move |replica, config| {
-            Box::new(FaultyNode::new(replica, config, control.clone()))
+            let clock_offset_us = compute_clock_offset_us(config.node, max_clock_offset_ms);
+            let mut node = FaultyNode::new(replica, config, control.clone());
+            node.clock_offset_us = clock_offset_us;
+            Box::new(node)
         }),
     )?)
 }

@@ -217,6 +217,7 @@ pub fn check_node_files(input: &[u8]) -> Result<()> {
         node: 0,
         signer: KEYS.get_signer(0),
         seed: [0; 32],
+        has_fast_path: false,
     };
     let get_time = |seconds| Now {
         monotonic: Duration::from_secs(seconds),

@@ -81,6 +81,12 @@ pub struct ReplayOptions {
     /// Reserve this many cores for the faulty nodes, which then share none with honest nodes.
     #[arg(long, default_value_t = 0)]
     faulty_cores: usize,
+    /// Enable the leaderless fast path on all nodes.
+    #[arg(long)]
+    fast_path: bool,
+    /// Spread the wall clocks of the nodes' protocol evenly from minus to plus this offset.
+    #[arg(long, default_value_t = 0)]
+    max_clock_offset_ms: u16,
     #[command(flatten)]
     subscribers: SubscriberOptions,
 }
@@ -135,6 +141,7 @@ pub fn run_replay(options: &ReplayOptions) -> Result<()> {
         .expect("one of the two is set");
     let mut spec = TestnetSpec::new(options.nodes, base_port);
     spec.max_updates_per_second = options.operator_rate.unwrap_or(spec.max_updates_per_second);
+    spec.fast_path = options.fast_path;
     let testnet = Testnet::create(
         &options
             .testnet_directory
@@ -146,10 +153,15 @@ pub fn run_replay(options: &ReplayOptions) -> Result<()> {
 
     let harness_program = std::env::current_exe()?;
     let mut start_options = StartOptions::new(harness_program.with_file_name("curlew"));
-    if actions.iter().any(ScheduledAction::is_byzantine) {
+    if actions.iter().any(ScheduledAction::is_byzantine) || options.max_clock_offset_ms > 0 {
         // A selector can pick any node, and a restart into another program would end a proposer's term.
-        (start_options.launch.program, start_options.launch.arguments) =
-            (harness_program, vec!["faulty-node".to_owned()]);
+        (start_options.launch.program, start_options.launch.arguments) = (
+            harness_program,
+            vec![
+                "faulty-node".to_owned(),
+                format!("--max-clock-offset-ms={}", options.max_clock_offset_ms),
+            ],
+        );
     }
     let (honest_cpus, faulty_cpus) = affinity::split_cpus(options.faulty_cores)?;
     start_options.launch.cpus = Some(honest_cpus);

@@ -20,7 +20,18 @@ use super::{Keys, MachineFactory, build_update};
 use crate::byzantine::{AttackConfig, Behavior, Control, FaultyNode};
 
 /// Draws the behavior of one of `faulty_nodes` in a random schedule.
-pub(super) fn choose_behavior(faulty_nodes: NodeSet, rng: &mut ChaCha8Rng) -> MachineFactory {
+pub(super) fn choose_behavior(
+    faulty_nodes: NodeSet,
+    has_fast_path: bool,
+    rng: &mut ChaCha8Rng,
+) -> MachineFactory {
+    if has_fast_path && rng.random_ratio(1, 3) {
+        let behavior = Behavior::BROADCASTER[rng.random_range(0..Behavior::BROADCASTER.len())];
+        return build_attack_factory(AttackConfig {
+            behavior,
+            faulty_nodes,
+        });
+    }
     match rng.random_range(0..4) {
         0 => Arc::new(build_unconditional_voter),
         1 => Arc::new(build_forger),
@@ -42,6 +53,11 @@ pub(super) fn choose_behavior(faulty_nodes: NodeSet, rng: &mut ChaCha8Rng) -> Ma
 pub fn build_attack_factory(attack_config: AttackConfig) -> MachineFactory {
     let control = Arc::new(Control::default());
     control.start_attack(attack_config);
+    build_controlled_factory(control)
+}
+
+/// Runs a node that is honest until `control` starts an attack.
+pub(super) fn build_controlled_factory(control: Arc<Control>) -> MachineFactory {
     Arc::new(move |_, config, state, now| {
         Box::new(FaultyNode::new(
             Replica::new(config.clone(), state, now),

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use curlew_node::storage::SnapshotProgress;
+use curlew_protocol::fast_path::is_tick_height;
 use curlew_protocol::message::Message;
 use curlew_protocol::{Action, Event, LogRecord, LoggedChange, Role};
 
@@ -150,6 +151,9 @@ impl Simulator {
                 Action::Persist(record) => running.unsynced_records.push(record),
                 Action::Publish(adoption) => running.published = Some(adoption.view),
                 Action::Reply { request_id, result } => {
+                    if result.is_ok() {
+                        self.receipt_times.entry(request_id).or_insert(self.now);
+                    }
                     if (is_honest || self.awaited_reply == Some((index, request_id)))
                         && !matches!(self.replies.get(&request_id), Some(Ok(_)))
                     {
@@ -290,6 +294,9 @@ fn get_count_name(action: &Action) -> Option<&'static str> {
             change: LoggedChange::Delta(_),
             ..
         }) => "catch_up_adoptions",
+        Action::Publish(adoption) if is_tick_height(adoption.view.get_height()) => {
+            "fast_path_views"
+        }
         Action::Reply { result: Ok(_), .. } => "receipts",
         Action::Reply { result: Err(_), .. } => "refusals",
         Action::Disconnect { .. } => "bans",

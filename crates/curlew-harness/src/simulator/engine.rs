@@ -34,6 +34,11 @@ pub struct Config {
     pub twins: NodeSet,
     /// Faulty nodes that run another state machine.
     pub behaviors: BTreeMap<NodeIndex, MachineFactory>,
+    /// Nodes that run another state machine, but are honest until `mark_faulty`.
+    pub dormant_behaviors: BTreeMap<NodeIndex, MachineFactory>,
+    pub has_fast_path: bool,
+    /// Uses the testnet's default round trips instead of random ones.
+    pub has_testnet_topology: bool,
     /// Prints every fault, event and action to stderr.
     pub is_traced: bool,
 }
@@ -77,6 +82,8 @@ pub struct Simulator {
     pub(super) oracle: Oracle,
     /// A receipt from any honest node, or else the latest refusal.
     pub(super) replies: HashMap<RequestId, Result<View, Refusal>>,
+    /// The time of each request's first receipt, from any node.
+    pub(super) receipt_times: HashMap<RequestId, Duration>,
     /// The reply that `commit_request` waits for. It is recorded even if its node has since become
     /// faulty, by a cold start from an old disk.
     pub(super) awaited_reply: Option<(ProcessIndex, RequestId)>,
@@ -118,7 +125,7 @@ impl Simulator {
             .map(|process| keys.cluster.get_region(process.node))
             .collect();
         let mut simulator = Self {
-            network: Network::new(&regions, &mut rng),
+            network: Network::new(&regions, config.has_testnet_topology, &mut rng),
             config,
             keys,
             rng,
@@ -126,6 +133,7 @@ impl Simulator {
             processes,
             oracle,
             replies: HashMap::new(),
+            receipt_times: HashMap::new(),
             awaited_reply: None,
             seal_replies: BTreeMap::new(),
             event_hasher: DefaultHasher::new(),

@@ -11,6 +11,7 @@ mod driver;
 mod engine;
 mod faults;
 mod keys;
+mod latency;
 mod network;
 mod oracle;
 mod process;
@@ -23,6 +24,7 @@ pub use disk::SimulatedDisk;
 pub use engine::{Config, MachineFactory, Simulator, Statistics};
 pub use faults::{DiskFault, Fault};
 pub use keys::Keys;
+pub use latency::{LatencyOptions, LatencyReport, Scenario, measure_latency};
 pub use network::LinkQuality;
 pub use schedule::{SeedOptions, run_seed};
 

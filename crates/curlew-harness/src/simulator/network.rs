@@ -53,18 +53,23 @@ pub(super) struct Network {
     links: Vec<Vec<Link>>,
     pub quality: LinkQuality,
     pub filter: Option<MessageFilter>,
+    pub wide_area_bytes: u64,
+    pub wide_area_message_count: u64,
 }
 
 impl Network {
     /// Draws round trips of 60 to 180 ms between regions. `regions` is indexed by process.
-    pub fn new(regions: &[RegionIndex], rng: &mut impl Rng) -> Self {
+    pub fn new(regions: &[RegionIndex], has_testnet_topology: bool, rng: &mut impl Rng) -> Self {
         let region_count = regions.iter().max().map_or(0, |region| region + 1);
         let delays_ms: Vec<u64> = (0..region_count * region_count)
             .map(|_| rng.random_range(30..=90))
             .collect();
+        let topology = curlew_testnet::Topology::default();
         let build_link = |from: RegionIndex, to: RegionIndex| Link {
             delay: Duration::from_millis(if from == to {
                 1
+            } else if has_testnet_topology {
+                (topology.round_trip_ms[from][to] / 2.0) as u64
             } else {
                 delays_ms[from.min(to) * region_count + from.max(to)]
             }),
@@ -78,6 +83,8 @@ impl Network {
             links,
             quality: LinkQuality::default(),
             filter: None,
+            wide_area_bytes: 0,
+            wide_area_message_count: 0,
         }
     }
 
@@ -145,6 +152,15 @@ impl Simulator {
     }
 
     fn transmit_bytes(&mut self, from: ProcessIndex, to: ProcessIndex, bytes: &Bytes) {
+        let get_region = |index: ProcessIndex| {
+            self.keys
+                .cluster
+                .get_region(self.processes[usize::from(index)].node)
+        };
+        if get_region(from) != get_region(to) {
+            self.network.wide_area_bytes += bytes.len() as u64;
+            self.network.wide_area_message_count += 1;
+        }
         let mut base_delay = self.network.get_link(from, to).delay;
         if let Some(filter) = &mut self.network.filter
             && let Ok(message) = Message::decode(bytes)

@@ -106,8 +106,14 @@ impl Simulator {
             node,
             signer: self.keys.get_signer(node),
             seed: self.rng.random(),
+            has_fast_path: self.config.has_fast_path,
         };
-        let machine = match self.config.behaviors.get(&node) {
+        let machine = match self
+            .config
+            .behaviors
+            .get(&node)
+            .or(self.config.dormant_behaviors.get(&node))
+        {
             Some(build_machine) => build_machine(&self.keys, config, state, now),
             None => Box::new(Replica::new(config, state, now)),
         };

@@ -32,6 +32,9 @@ pub struct SeedOptions {
     /// Simulated seconds that each step after the heal may take. Lower it to find slow recoveries [default: 30]
     #[arg(long, value_name = "SECONDS")]
     pub progress_timeout_s: Option<u16>,
+    /// Enable the leaderless fast path, and add the attacks on it
+    #[arg(long = "fast-path")]
+    pub has_fast_path: bool,
     /// Print every fault, event and action to stderr
     #[arg(long = "trace")]
     pub is_traced: bool,
@@ -112,6 +115,7 @@ impl Schedule {
         let mut config = Config::new(node_count.into(), seed);
         config.has_real_signatures =
             (rng.random_ratio(1, 500) && node_count <= 7) || options.has_real_signatures;
+        config.has_fast_path = options.has_fast_path;
         config.is_traced = options.is_traced;
         let (max_faulty_count, _) = derive_thresholds(config.node_count);
         let faulty_count = if rng.random() {
@@ -128,9 +132,10 @@ impl Schedule {
                 config.twins.insert(node);
             }
             if !config.twins.contains(node) || rng.random_ratio(1, 4) {
-                config
-                    .behaviors
-                    .insert(node, choose_behavior(faulty_nodes, &mut rng));
+                config.behaviors.insert(
+                    node,
+                    choose_behavior(faulty_nodes, options.has_fast_path, &mut rng),
+                );
             }
         }
         let mut simulator = Simulator::new(config)?;

@@ -123,7 +123,7 @@ impl Aggregators {
         aggregators
     }
 
-    fn is_voter(&self, node: NodeIndex, now: Duration) -> bool {
+    pub fn is_voter(&self, node: NodeIndex, now: Duration) -> bool {
         self.nodes[usize::from(node)]
             .voted_at
             .is_some_and(|time| now < time + VOTER_TIMEOUT)

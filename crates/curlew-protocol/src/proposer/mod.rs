@@ -2,7 +2,7 @@
 
 pub(crate) mod aggregators;
 pub(crate) mod pacing;
-mod queue;
+pub(crate) mod queue;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -35,6 +35,8 @@ pub(crate) struct Proposer {
     node: NodeIndex,
     /// Height of the last proposal; sequence 0 before the first.
     height: Height,
+    /// The height of the next proposal, if the fast path prescribes it.
+    next_height: Option<Height>,
     /// This node's own undecided requests, from before the stream started or restarted.
     carried_over: VecDeque<WireRequest>,
     urgent: FairQueue,
@@ -58,6 +60,7 @@ impl Proposer {
                 term,
                 sequence: 0,
             },
+            next_height: None,
             carried_over: VecDeque::new(),
             urgent: FairQueue::default(),
             forwarded: FairQueue::default(),
@@ -72,6 +75,24 @@ impl Proposer {
 
     pub fn get_height(&self) -> Height {
         self.height
+    }
+
+    /// Makes the direct `height` that of the next proposal, which continues the stream.
+    pub fn skip_to_height(&mut self, height: Height) {
+        self.next_height = Some(height);
+    }
+
+    /// Makes the next proposal restart the stream above `height`.
+    pub fn restart_above(&mut self, height: Height) {
+        (self.height, self.next_height) = (height, None);
+    }
+
+    /// Records that this node has proposed the fast path's tick at `height`.
+    pub fn note_tick(&mut self, height: Height, now: Duration) {
+        self.height = height;
+        if is_direct_height(height) {
+            self.keep_alive_at = now + KEEP_ALIVE_INTERVAL;
+        }
     }
 
     /// Queues an operator's request. Its signature is verified with the batch.
@@ -177,8 +198,10 @@ impl Proposer {
 
     /// Returns the height for a proposal of `batch`: a direct one once per `KEEP_ALIVE_INTERVAL`.
     pub fn allocate_height(&mut self, batch: &[WireRequest], now: Duration) -> Height {
-        let is_direct = now + self.pacing.get_tick() * 2 >= self.next_direct_at;
+        let is_direct =
+            self.next_height.is_some() || now + self.pacing.get_tick() * 2 >= self.next_direct_at;
         self.height.sequence += 1;
+        self.height = self.next_height.take().unwrap_or(self.height);
         if is_direct_height(self.height) != is_direct {
             self.height.sequence += 1;
         }

@@ -178,7 +178,9 @@ impl Replica {
             if stored.signed.header != *certificate.get_header() {
                 // The signers hold the other half of the evidence against the proposer.
                 let signed = stored.signed.clone();
-                if !self.evidence.contains_key(&signed.proposer) {
+                if self.fast_path.get_regional_proposer(height) == Some(signed.proposer) {
+                    self.drop_regional_proposer(height);
+                } else if !self.evidence.contains_key(&signed.proposer) {
                     self.send_proposal(
                         certificate.get_signers() & self.get_other_nodes(),
                         &signed,

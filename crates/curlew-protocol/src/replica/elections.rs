@@ -123,6 +123,7 @@ impl Replica {
             self.proposer_until = Some(now);
         }
         self.terms.enter_term(certificate, now);
+        self.fast_path.enter_term();
 
         self.proposer =
             (proposer == self.config.node).then(|| Proposer::new(&self.config, term, now));

@@ -83,7 +83,9 @@ impl Replica {
         evidence: Evidence,
         is_found_here: bool,
     ) -> Result<(), Misbehavior> {
-        if self.evidence.contains_key(&evidence.get_node()) {
+        if self.evidence.contains_key(&evidence.get_node())
+            || self.is_broadcaster_evidence(&evidence)
+        {
             return Ok(());
         }
         let node = evidence.verify(&self.cluster)?;

@@ -2,6 +2,7 @@
 
 mod deciding;
 mod elections;
+mod fast_path;
 mod misbehavior;
 mod peers;
 mod proposing;
@@ -18,6 +19,7 @@ use curlew_types::{Cluster, Evidence, NodeIndex, NodeSet};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
+use self::fast_path::FastPath;
 use self::peers::Source;
 use self::startup::Startup;
 use self::voting::Voting;
@@ -74,6 +76,7 @@ pub struct Replica {
     proposer_until: Option<Duration>,
     terms: Terms,
     placement: Placement,
+    fast_path: FastPath,
 
     links: Links,
     peer_quotas: PeerQuotas,
@@ -120,6 +123,7 @@ impl Replica {
             terms: Terms::new(config.clone(), state.term_certificate, now.monotonic),
             placement: Placement::new(cluster.clone(), node),
             links: Links::new(cluster.clone(), node, now.monotonic, &mut rng),
+            fast_path: FastPath::new(node_count),
             peer_quotas: PeerQuotas::new(node_count),
             evidence: state
                 .evidence
@@ -179,6 +183,7 @@ impl Replica {
         self.aggregation.publish_due_partials(now);
         self.handle_aggregation_outputs();
         self.advance_stream();
+        self.advance_fast_path();
         if now >= self.next_poll_at {
             self.terms.note_timer_lateness(now - self.next_poll_at);
             self.next_poll_at = now + POLL_INTERVAL;
@@ -188,6 +193,7 @@ impl Replica {
             self.poll_requests();
             self.poll_links();
             self.poll_complaint();
+            self.poll_fast_path();
         }
         self.forward_unsent_requests();
         self.poll_proposer();
@@ -242,9 +248,10 @@ impl StateMachine for Replica {
             self.voting.has_backlog.then_some(Duration::ZERO),
             self.aggregation.get_deadline(),
             self.ingress.get_forward_deadline(),
+            self.get_fast_path_deadline(),
             self.proposer
                 .as_ref()
-                .filter(|_| self.may_propose())
+                .filter(|_| self.may_propose() && !self.fast_path.has_delegated())
                 .map(Proposer::get_deadline),
         ];
         deadlines

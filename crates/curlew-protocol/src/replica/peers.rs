@@ -105,6 +105,7 @@ impl Replica {
                 catch_up.handle_message(context, sender, *message)
             }),
             Message::Relay(envelope) => self.handle_envelope(sender, envelope)?,
+            Message::FastPath(message) => self.handle_fast_path_message(source, *message)?,
         }
         Ok(())
     }

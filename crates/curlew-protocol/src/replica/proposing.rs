@@ -108,7 +108,7 @@ impl Replica {
             return;
         };
         self.terms.note_proposer_message(now);
-        if now >= proposer.get_proposal_deadline() {
+        if now >= proposer.get_proposal_deadline() && !self.fast_path.has_delegated() {
             let is_ready = self.can_reach_quorum()
                 && !self.is_disk_behind()
                 && !self.voting.has_backlog
@@ -130,7 +130,7 @@ impl Replica {
         self.proposer = Some(proposer);
     }
 
-    fn propose_batch(&mut self, proposer: &mut Proposer) {
+    pub(super) fn propose_batch(&mut self, proposer: &mut Proposer) {
         let now = self.now.monotonic;
         // The stream restarts from the decided view at the start of a term, and after the adoption
         // of a view that the proposed table does not dominate.
@@ -176,29 +176,46 @@ impl Replica {
             &*self.config.signer,
         );
 
-        let others = self.get_other_nodes();
-        let is_direct = is_direct_height(height);
-        let is_inline = is_direct && count_request_bytes(&batch) <= INLINE_BATCH_BYTES;
-        let batch_recipients = if is_inline {
-            others
-        } else {
-            others & (aggregators | proposer.aggregators.get_direct_nodes(now))
-        };
-        self.send_proposal(batch_recipients, &signed, Some(batch.clone()));
-        if is_direct {
-            self.send_proposal(others - batch_recipients, &signed, None);
-        }
-        self.counters.proposal_count += 1;
-        self.peer_quotas.credit_copies(count_request_bytes(&batch));
-
+        let recipients = aggregators | proposer.aggregators.get_direct_nodes(now);
+        self.distribute_proposal(&signed, &batch, recipients);
         self.store_proposal(&signed, Some(batch));
         self.finish_link(&signed, &requests);
     }
 
-    /// Dequeues a batch and verifies it. After a failure, drops and bans the senders of invalid requests.
+    /// Sends `batch` to `recipients`, and a direct proposal's header to all other nodes.
+    pub(super) fn distribute_proposal(
+        &mut self,
+        signed: &SignedProposal,
+        batch: &[WireRequest],
+        recipients: NodeSet,
+    ) {
+        let others = self.get_other_nodes();
+        let is_direct = is_direct_height(signed.header.height);
+        let is_inline = is_direct && count_request_bytes(batch) <= INLINE_BATCH_BYTES;
+        let batch_recipients = if is_inline {
+            others
+        } else {
+            others & recipients
+        };
+        self.send_proposal(batch_recipients, signed, Some(batch.to_vec()));
+        if is_direct {
+            self.send_proposal(others - batch_recipients, signed, None);
+        }
+        self.counters.proposal_count += 1;
+        self.peer_quotas.credit_copies(count_request_bytes(batch));
+    }
+
     fn take_verified_batch(&mut self, proposer: &mut Proposer) -> Vec<Request> {
-        let mut batch: Vec<(NodeIndex, WireRequest)> =
-            proposer.take_batch(self.stream.get_tip_table(), self.now.monotonic);
+        let batch = proposer.take_batch(self.stream.get_tip_table(), self.now.monotonic);
+        self.verify_queued_requests(batch, |peer| proposer.remove_peer(peer))
+    }
+
+    /// Verifies a dequeued batch. After a failure, drops and bans the senders of invalid requests.
+    pub(super) fn verify_queued_requests(
+        &mut self,
+        mut batch: Vec<(NodeIndex, WireRequest)>,
+        mut remove_peer: impl FnMut(NodeIndex),
+    ) -> Vec<Request> {
         let list_requests = |entries: &[(NodeIndex, WireRequest)]| {
             entries.iter().map(|(_, request)| request.clone()).collect()
         };
@@ -211,7 +228,7 @@ impl Replica {
             match self.verify_new_requests(list_requests(entries)) {
                 Ok(verified) => requests.extend(verified),
                 Err(error) => {
-                    proposer.remove_peer(entries[0].0);
+                    remove_peer(entries[0].0);
                     self.ban_peer(entries[0].0, error.into());
                 }
             }

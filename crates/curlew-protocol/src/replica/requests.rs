@@ -78,6 +78,7 @@ impl Replica {
 
     pub(super) fn forward_unsent_requests(&mut self) {
         let requests = self.ingress.take_unsent(self.now.monotonic);
+        let requests = self.forward_to_broadcaster(requests);
         self.forward_requests(requests, false);
     }
 
@@ -132,6 +133,7 @@ impl Replica {
                 self.ingress
                     .take_escalations(&self.escalated, self.terms.get_lag_allowance(), now);
             if !requests.is_empty() {
+                self.fast_path.note_escalation(now);
                 self.counters.escalated_request_count += requests.len() as u64;
                 self.outbox
                     .multicast(self.cluster.get_all_nodes(), Message::Escalation(requests));

@@ -21,12 +21,12 @@ use crate::token_bucket::TokenBucket;
 /// A node does not vote for a timestamp further than this ahead of its own clock.
 const MAX_CLOCK_LEAD_US: u64 = 500_000;
 /// Leaves room for the proposal's other fields and an envelope.
-const MAX_BATCH_BYTES: usize = MAX_MESSAGE_BYTES - (64 << 10);
+pub(super) const MAX_BATCH_BYTES: usize = MAX_MESSAGE_BYTES - (64 << 10);
 /// Interval between nacks, in which the proposer can receive one and answer it.
 const NACK_INTERVAL: Duration = Duration::from_millis(200);
 /// Beyond this many uncertified bytes, a node accepts more only at `UNCERTIFIED_BYTES_PER_SECOND`.
 /// The total has no limit, since a quorum may need the union of all honest pending sets.
-const UNMETERED_UNCERTIFIED_BYTES: usize = 16 << 20;
+pub(super) const UNMETERED_UNCERTIFIED_BYTES: usize = 16 << 20;
 const UNCERTIFIED_BYTES_PER_SECOND: usize = 4 << 20;
 /// A boot request counts as this fraction of a proposal towards the rate limit of proposals.
 const BOOT_REQUESTS_PER_PROPOSAL: usize = 16;
@@ -93,6 +93,13 @@ impl Replica {
             batch,
         } = proposal;
         self.handle_term_certificate(term_certificate)?;
+        // The proposer's copy of a tick is usually redundant, but it replaces a keep-alive.
+        if self.config.has_fast_path
+            && Some(source.origin) == self.terms.get_proposer()
+            && signed.header.height.term == self.terms.get_term()
+        {
+            self.terms.note_proposer_message(self.now.monotonic);
+        }
         if let Some(certificate) = certificate {
             if !self.stream.can_build_on(signed.parent)
                 && certificate.header.height >= signed.parent
@@ -101,7 +108,14 @@ impl Replica {
             }
             self.handle_held_certificate(source.origin, certificate);
         }
-        if self.check_proposal(&signed, batch.as_deref())? {
+        if !self.is_unusable_tick_proposal(&signed)
+            && self.check_proposal(&signed, batch.as_deref())?
+        {
+            // Of two nodes' proposals of one tick, only the stored one has a verified signature.
+            let signed = self
+                .proposals
+                .get(signed.header.height)
+                .map_or(signed, |stored| stored.signed.clone());
             self.store_proposal(&signed, batch);
             // Building waits for the next event, so that an aggregator's copies leave first.
             self.voting.has_backlog = true;
@@ -124,6 +138,14 @@ impl Replica {
         }
     }
 
+    /// Returns whether `aggregators` holds an unknown node, or two nodes of one region.
+    pub(super) fn has_extra_aggregator(&self, aggregators: NodeSet) -> bool {
+        !(aggregators - self.cluster.get_all_nodes()).is_empty()
+            || aggregators
+                .iter()
+                .any(|node| (aggregators & self.get_region_members(node)).len() > 1)
+    }
+
     /// Verifies a proposal. Returns whether it, or its batch, is new and belongs in the store.
     fn check_proposal(
         &mut self,
@@ -134,7 +156,7 @@ impl Replica {
         let reject = |cause| Err(Misbehavior::InvalidProposal { height, cause });
         let mut rate_cost = 0;
         match self.proposals.get(height) {
-            Some(stored) if stored.signed != *signed => {
+            Some(stored) if !stored.is_copy(signed) => {
                 let evidence = Evidence::Proposals(stored.signed.clone(), signed.clone());
                 check_author(signed.proposer, stored.signed.proposer)?;
                 if !self.evidence.contains_key(&signed.proposer) {
@@ -159,13 +181,10 @@ impl Replica {
                 else {
                     return Ok(false);
                 };
-                check_author(signed.proposer, proposer)?;
-                let has_extra_aggregator =
-                    !(signed.aggregators - self.cluster.get_all_nodes()).is_empty()
-                        || signed.aggregators.iter().any(|node| {
-                            (signed.aggregators & self.get_region_members(node)).len() > 1
-                        });
-                if has_extra_aggregator
+                if self.fast_path.get_regional_proposer(height) != Some(signed.proposer) {
+                    check_author(signed.proposer, proposer)?;
+                }
+                if self.has_extra_aggregator(signed.aggregators)
                     || signed.parent >= height
                     || signed.header.cluster_hash != self.cluster.get_hash()
                 {
@@ -173,7 +192,9 @@ impl Replica {
                 }
                 self.counters.ed25519_verification_count += 1;
                 signed.verify(&self.cluster)?;
-                self.terms.note_proposer_message(now);
+                if signed.proposer == proposer {
+                    self.terms.note_proposer_message(now);
+                }
                 rate_cost += 1;
             }
         }
@@ -314,7 +335,7 @@ impl Replica {
     }
 
     fn vote_for_tip(&mut self, signed: &SignedProposal, is_awaited: bool) {
-        let Some(tip) = self.stream.get_tip() else {
+        let Some((tip, proposer)) = self.stream.get_tip().zip(self.terms.get_proposer()) else {
             return;
         };
         let (term, now) = (signed.header.height.term, self.now.monotonic);
@@ -323,7 +344,7 @@ impl Replica {
                 self.counters.vote_count += 1;
                 let mut recipients = signed.aggregators & self.get_region_members(self.config.node);
                 if is_direct_height(signed.header.height) || recipients.is_empty() {
-                    recipients.insert(signed.proposer);
+                    recipients.insert(proposer);
                 }
                 vote.send_after_sync(recipients, is_awaited, &mut self.outbox);
             }
@@ -338,7 +359,7 @@ impl Replica {
                 self.voting.last_nack = (term, now);
                 let certificate = self.acceptor.get_decided().get_wire_certificate();
                 self.outbox.send(
-                    signed.proposer,
+                    proposer,
                     Message::Nack {
                         certificate,
                         requests,

@@ -68,6 +68,7 @@ impl UpArguments {
                 .max_updates_per_second
                 .unwrap_or(spec.max_updates_per_second),
             max_entry_count: self.max_entry_count.or(spec.max_entry_count),
+            fast_path: spec.fast_path,
         })
     }
 }

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use curlew_protocol::fast_path;
 use curlew_protocol::message::Message;
 use curlew_protocol::{Action, DurableState, LogRecord, MAX_MESSAGE_BYTES, Now};
 use curlew_table::{BootRecord, NodeKey};
@@ -334,6 +335,10 @@ impl Oracle {
                 ..
             } => (certificate, requests),
             Message::Forward { requests, .. } | Message::Escalation(requests) => (None, requests),
+            Message::FastPath(message) => match *message {
+                fast_path::Message::Batch(batch) => (None, batch.requests),
+                _ => return Ok(()),
+            },
             Message::Relay(envelope) if envelope.origin == node => {
                 return self.check_message(node, &envelope.payload);
             }

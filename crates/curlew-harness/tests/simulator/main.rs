@@ -2,6 +2,7 @@
 
 mod attacks;
 mod failures;
+mod fast_path;
 mod forwarding;
 mod fuzz;
 mod sealing;

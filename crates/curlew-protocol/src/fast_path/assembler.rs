@@ -14,6 +14,9 @@ const MAX_BUFFERED_BYTES: usize = 4 << 20;
 /// A broadcaster's batches may all be late for this long.
 const LATE_BURST_US: usize = 500_000;
 
+/// A link counts as lossy, in both directions, for this long after a gap in its ticks.
+const LOSS_LIFETIME: Duration = Duration::from_secs(30);
+
 struct BufferedBatch {
     empty_since: Tick,
     requests: Vec<Request>,
@@ -23,6 +26,9 @@ struct BufferedBatch {
 struct Sender {
     batches: BTreeMap<Tick, BufferedBatch>,
     byte_count: usize,
+    /// One above the highest tick received.
+    expected_tick: Tick,
+    lossy_until: Duration,
     /// A hash chain over the released batches that were not empty.
     digest: Hash,
     /// In microseconds of ticks with a late batch.
@@ -47,6 +53,8 @@ impl Assembler {
         let build_sender = || Sender {
             batches: BTreeMap::new(),
             byte_count: 0,
+            expected_tick: 0,
+            lossy_until: Duration::ZERO,
             digest: Hash([0; 32]),
             lateness_quota: TokenBucket::new(MAX_LATE_PERCENT * 10_000, LATE_BURST_US),
         };
@@ -78,8 +86,13 @@ impl Assembler {
         empty_since: Tick,
         tick: Tick,
         requests: Vec<Request>,
+        now: Duration,
     ) {
         if let Some(sender) = self.senders.get_mut(&node) {
+            if tick > sender.expected_tick {
+                sender.lossy_until = now + LOSS_LIFETIME;
+            }
+            sender.expected_tick = sender.expected_tick.max(tick + 1);
             sender.byte_count += count_bytes(&requests);
             sender.batches.insert(
                 tick,
@@ -89,6 +102,14 @@ impl Assembler {
                 },
             );
         }
+    }
+
+    pub fn get_lossy_senders(&self, now: Duration) -> NodeSet {
+        self.senders
+            .iter()
+            .filter(|(_, sender)| now < sender.lossy_until)
+            .map(|(node, _)| *node)
+            .collect()
     }
 
     pub fn note_late_batch(&mut self, node: NodeIndex, tick_interval: Duration, now: Duration) {

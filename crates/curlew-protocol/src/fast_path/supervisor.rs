@@ -30,6 +30,8 @@ pub(crate) struct Supervisor {
     nodes: BTreeMap<NodeIndex, NodeRecord>,
     /// The nodes that have been blamed for the latest schedule.
     blamed: NodeSet,
+    /// The last report of missing batches: accuser, accused and time. It counts if certificates stop.
+    pub suspicion: Option<(NodeIndex, NodeSet, Duration)>,
     retry_exponent: u32,
     started_at: Duration,
     pub retry_at: Duration,

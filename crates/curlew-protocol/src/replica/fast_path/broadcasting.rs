@@ -21,6 +21,9 @@ use crate::replica::voting::{MAX_BATCH_BYTES, UNMETERED_UNCERTIFIED_BYTES};
 /// A broadcaster stops adding requests to a batch once they total this many bytes.
 const REGIONAL_BATCH_BYTES: usize = 64 << 10;
 
+/// A batch that is missing for this many repairs in a row makes its sender late.
+const MAX_REPAIR_COUNT: u32 = 4;
+
 pub(super) struct Broadcaster {
     queue: FairQueue,
     /// The tick of this node's next batch.
@@ -139,22 +142,22 @@ impl Replica {
             tick,
             requests: requests.iter().map(Request::to_wire).collect(),
         };
-        let copy = (!requests.is_empty() && std::env::var_os("LL_REPEAT").is_some())
-            .then(|| batch.clone());
-        for batch in std::mem::replace(&mut broadcaster.unrepeated, copy)
-            .into_iter()
-            .chain([batch])
-        {
+        if let Some(previous) = broadcaster.unrepeated.take() {
+            // The transport's repair takes a round trip, and would block every later tick.
+            let peers = broadcaster.assembler.get_lossy_senders(now);
             self.outbox
-                .multicast(schedule.broadcasters & others, Message::Batch(batch).into());
+                .multicast(peers & others, Message::Batch(previous).into());
         }
+        broadcaster.unrepeated = (!requests.is_empty()).then(|| batch.clone());
+        self.outbox
+            .multicast(schedule.broadcasters & others, Message::Batch(batch).into());
         broadcaster.next_tick += 1;
         if !requests.is_empty() {
             broadcaster.empty_since = broadcaster.next_tick;
         }
         broadcaster
             .assembler
-            .insert_batch(self.config.node, empty_since, tick, requests);
+            .insert_batch(self.config.node, empty_since, tick, requests, now);
         self.fast_path.broadcaster = Some(broadcaster);
     }
 
@@ -180,7 +183,7 @@ impl Replica {
         // Keeps the order, on which the tick's `batch_hash` depends.
         let requests = verify_requests(batch.requests, &self.cluster)?;
         if let Some(Broadcaster { assembler, .. }) = &mut self.fast_path.broadcaster {
-            assembler.insert_batch(sender, batch.empty_since, batch.tick, requests);
+            assembler.insert_batch(sender, batch.empty_since, batch.tick, requests, now);
             if is_late {
                 assembler.note_late_batch(sender, self.fast_path.clock.interval, now);
             }
@@ -288,28 +291,26 @@ impl Replica {
         else {
             return;
         };
-        let Broadcaster {
-            assembler,
-            sent_accusation,
-            ..
-        } = broadcaster;
-        let is_missing = |sender: &NodeIndex| {
-            let timeout = self.links.estimate_round_trip(*sender) + MISSING_BATCH_MARGIN;
-            *sender != self.config.node
-                && self.now.monotonic
-                    >= self.estimate_arrival(&schedule, *sender, assembler.get_next_tick())
-                        + timeout
+        let assembler = &broadcaster.assembler;
+        let find_overdue = |timeout_count: u32| -> NodeSet {
+            let is_overdue = |sender: &NodeIndex| {
+                let timeout = self.links.estimate_round_trip(*sender) + MISSING_BATCH_MARGIN;
+                let arrival = self.estimate_arrival(&schedule, *sender, assembler.get_next_tick());
+                *sender != self.config.node
+                    && self.now.monotonic >= arrival + timeout * timeout_count
+            };
+            assembler
+                .iter_awaited_senders()
+                .filter(is_overdue)
+                .collect()
         };
         let accusation = Accusation {
-            late: assembler.get_late_senders(),
-            missing: sent_accusation.missing
-                | assembler
-                    .iter_awaited_senders()
-                    .filter(is_missing)
-                    .collect(),
+            late: assembler.get_late_senders() | find_overdue(MAX_REPAIR_COUNT),
+            missing: find_overdue(1),
         };
         if let Some(broadcaster) = &mut self.fast_path.broadcaster
             && std::mem::replace(&mut broadcaster.sent_accusation, accusation) != accusation
+            && accusation != Accusation::default()
         {
             let message = Message::Accusation {
                 first_height: schedule.first_height,

@@ -200,11 +200,7 @@ impl Replica {
         if !self.config.has_fast_path {
             return;
         }
-        let offset_us = if std::env::var_os("LL_RAW_CLOCK").is_some() {
-            0
-        } else {
-            self.links.get_median_clock_offset_us()
-        };
+        let offset_us = self.links.get_median_clock_offset_us();
         let median_us = self.now.unix_us.saturating_sub_signed(offset_us);
         self.fast_path.clock.origin_us =
             median_us.saturating_sub(self.now.monotonic.as_micros() as u64);

@@ -40,6 +40,11 @@ impl Replica {
         if wait >= CERTIFICATE_TIMEOUT + self.terms.get_lag_allowance()
             || self.terms.is_stalled(now)
         {
+            if let Some((accuser, accused, time)) = self.fast_path.supervisor.suspicion
+                && now < time + CERTIFICATE_TIMEOUT
+            {
+                self.blame_broadcasters(&schedule, accuser, accused);
+            }
             self.abort_schedule("no certificate has formed");
         } else if now >= self.fast_path.supervisor.announce_at {
             self.announce_schedule(schedule);
@@ -200,15 +205,23 @@ impl Replica {
         let Some(schedule) = self.find_reported_schedule(sender, first_height) else {
             return;
         };
-        self.blame_broadcasters(
-            &schedule,
-            sender,
-            (accusation.late | accusation.missing) & schedule.broadcasters,
+        let (late, missing) = (
+            accusation.late & schedule.broadcasters,
+            accusation.missing & schedule.broadcasters,
         );
-        if accusation.missing.is_empty() {
+        if !late.is_empty() {
+            self.blame_broadcasters(&schedule, sender, late);
             self.shorten_schedule("batches are late");
-        } else {
+        }
+        if missing.is_empty() {
+            return;
+        }
+        if sender == self.config.node || self.get_supervised_schedule().is_none() {
+            self.blame_broadcasters(&schedule, sender, missing);
             self.abort_schedule("a batch is missing");
+        } else {
+            // A quorum may not need the accuser's region.
+            self.fast_path.supervisor.suspicion = Some((sender, missing, self.now.monotonic));
         }
     }
 

@@ -27,7 +27,7 @@ the quorum fell from 300 to 50 ms, now that they can fetch the table (journal 13
 | Nodes refused requests until their links were up, so clients tried nearly all nodes: 1,231 connections against 388 in a healthy run. | For 2 s after its entry, a node holds requests. |
 | A dialer kept probing every 125 ms during its handshake (from reading the code). | It pauses. |
 
-With these three, 16 nodes of a dev build on 8 shared cores (5,000 prefixes, 4,000 updates/s) had gaps of 1,729 ms, and 1,362 ms with 5 silent nodes. Their gain at 120 nodes is not measured.
+With these three, 16 nodes of a dev build on 8 shared cores (5,000 prefixes, 4,000 updates/s) had gaps of 1,729 ms, and 1,362 ms with 5 silent nodes. At 120 nodes and full load, later builds had gaps of 2,491 and 2,263 ms, and 2,593 ms with 39 liars of all behaviors. Those builds also had a cheaper trie.
 
 The logs also had a false error: a member without the starting table reported its own boot record as forged, because it knew no height yet.
 

@@ -90,6 +90,7 @@ impl Ingress {
 
     /// Refuses a request past the limits. An operator with at most half of the mean share of the requests
     /// here has twice the limits, so operators that fill the queue do not lock out the others.
+    /// Towards the update limit, no other operator counts with more requests than `author` would have.
     pub fn check_capacity(&self, author: Author) -> Result<(), Refusal> {
         let own_count = self.request_counts.get(&author).copied().unwrap_or(0);
         let factor = if 2 * own_count * self.request_counts.len() > self.entries.len() {
@@ -100,7 +101,13 @@ impl Ingress {
         let committed_count: usize = self.commits.iter().map(|(_, count)| count).sum();
         let update_limit = committed_count.max(self.min_update_limit) * factor;
         let byte_limit = MAX_FORWARDED_BYTES / 2 * factor;
-        if self.update_count < update_limit && self.byte_count < byte_limit {
+        let fair_count: usize = self
+            .request_counts
+            .values()
+            .map(|&count| count.min(own_count + 1))
+            .sum();
+        let fair_update_count = self.update_count * fair_count / self.entries.len().max(1);
+        if fair_update_count < update_limit && self.byte_count < byte_limit {
             return Ok(());
         }
         Err(Refusal::Overloaded(format!(

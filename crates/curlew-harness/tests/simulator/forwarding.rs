@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use curlew_harness::simulator::{Config, Fault, Simulator, build_update};
+use curlew_protocol::Refusal;
 use curlew_protocol::message::Message;
 use curlew_table::{BootRecord, Route, Update};
 use curlew_types::{Height, NodeIndex, NodeSet, TermVote, sign_boot_request};
@@ -248,5 +249,40 @@ fn keep_honest_forwarder_of_large_escalations_connected() -> Result<()> {
     }
     simulator.run_for(SECOND)?;
     assert_eq!(get_counters(&simulator, proposer).disconnect_count, 0);
+    Ok(())
+}
+
+#[test]
+fn admit_quiet_operator_while_another_holds_twice_the_limit() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(16, 5))?;
+    let [ingress] = select_others(&simulator, proposer);
+    let mut version = 0;
+    let mut submit_updates = |simulator: &mut Simulator, operator_id, update_count| {
+        version += 1;
+        let updates: Vec<_> = (0..update_count)
+            .map(|index| build_update(index, version, Some(1)))
+            .collect();
+        let request = simulator.sign_updates_as(operator_id, &updates)?;
+        simulator.submit_request(ingress, &request, false);
+        simulator.run_for(SECOND / 100).map(|()| request)
+    };
+    // The limit grows with the throughput, and falls below what is queued once commits stop.
+    for index in 0..400 {
+        if index == 300 {
+            simulator.set_message_filter(move |from, _, message| {
+                let has_requests =
+                    matches!(message, Message::Forward { .. } | Message::Escalation(_));
+                (from != ingress || !has_requests).then_some(Duration::ZERO)
+            });
+        }
+        submit_updates(&mut simulator, 0, 1000)?;
+    }
+    let busy = submit_updates(&mut simulator, 0, 1000)?;
+    let quiet = submit_updates(&mut simulator, 1, 1)?;
+    assert!(matches!(
+        simulator.get_reply(&busy),
+        Some(Err(Refusal::Overloaded(_)))
+    ));
+    assert!(simulator.get_reply(&quiet).is_none());
     Ok(())
 }

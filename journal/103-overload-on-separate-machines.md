@@ -29,3 +29,10 @@ three times to each node, and drew a 1 MiB nack from every node. We did not meas
 
 Together they took a burst of 250,000 updates on one machine from 8.0 to 5.2 s, and its run from 865 to 508 MB, with no ban. **They have not been run on separate machines.**
 The healthy p99 misses its target of 300 ms, and the CPU its 0.5 core. Requests of 100 have not been run there either.
+
+## Ten times the load
+
+The first run at 3 million updates/s reported 1.8 million failures. They were the harness's: its parser offered 1.26 million rows per second, and fell 11 s behind. So the earlier figure of
+2 million was probably never offered either. With the trace parsed in advance, nothing failed, but 9 of a quiet operator's 28 requests were refused.
+The admission limit follows the throughput, and can fall below half of what is queued; a simulator test showed that this locks a quiet operator out. Other operators now count only up to its own share.
+**That was not the cause here:** the next run refused 9 of 28 again.

@@ -36,3 +36,4 @@ The first run at 3 million updates/s reported 1.8 million failures. They were th
 2 million was probably never offered either. With the trace parsed in advance, nothing failed, but 9 of a quiet operator's 28 requests were refused.
 The admission limit follows the throughput, and can fall below half of what is queued; a simulator test showed that this locks a quiet operator out. Other operators now count only up to its own share.
 **That was not the cause here:** the next run refused 9 of 28 again.
+A third run logged each refusal, 5 of 28. In every case the operator already had a request at that node, whose 16 to 25 requests were shared by 11 operators. So it was getting its share.

@@ -1,8 +1,8 @@
 //! The safety rules of `docs/protocol.md` section 4: vote, nack, adopt and reset.
 
-use curlew_types::{Adoption, Change, Height, NodeSet, Request, RequestId, Vote, WireRequest};
-use indexmap::IndexMap;
+use curlew_types::{Adoption, Change, Height, NodeSet, Request, Vote, WireRequest};
 
+use crate::RequestMap;
 use crate::durable::{Decided, LogRecord, LoggedChange};
 use crate::interface::ReplicaConfig;
 use crate::message::{Message, take_bundle};
@@ -12,7 +12,7 @@ use crate::stream::BuiltProposal;
 /// `accepted` is `decided` joined with `pending`.
 pub(crate) struct Acceptor {
     decided: Decided,
-    pending: IndexMap<RequestId, Request>,
+    pending: RequestMap<Request>,
     signed_height: Height,
 }
 
@@ -60,7 +60,7 @@ impl Acceptor {
         &self.decided
     }
 
-    pub fn get_pending(&self) -> &IndexMap<RequestId, Request> {
+    pub fn get_pending(&self) -> &RequestMap<Request> {
         &self.pending
     }
 
@@ -119,11 +119,7 @@ impl Acceptor {
     /// Rules 3 and 4. Returns the record to persist. The adoption must be above the decided height.
     ///
     /// Requests in `proposed` are not looked up in the table, since a later adoption removes them by id.
-    pub fn adopt_view(
-        &mut self,
-        adoption: &Adoption,
-        proposed: &IndexMap<RequestId, Request>,
-    ) -> LogRecord {
+    pub fn adopt_view(&mut self, adoption: &Adoption, proposed: &RequestMap<Request>) -> LogRecord {
         let view = &adoption.view;
         assert!(
             view.get_height() > self.decided.get_height(),

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use curlew_table::Table;
 use curlew_types::{Author, Height, Request, RequestId, WireRequest};
-use indexmap::IndexMap;
 use rand::Rng;
 
+use crate::RequestMap;
 use crate::escalation::{EscalatedRequests, EscalationQuota, is_sampled};
 use crate::interface::Refusal;
 use crate::stream::Stream;
@@ -45,7 +45,7 @@ struct Entry {
 }
 
 pub(crate) struct Ingress {
-    entries: IndexMap<RequestId, Entry>,
+    entries: RequestMap<Entry>,
     unsent: Vec<RequestId>,
     next_forward_at: Duration,
     /// The lowest `proposed_height`.
@@ -62,7 +62,7 @@ pub(crate) struct Ingress {
 impl Ingress {
     pub fn new(node_count: usize) -> Self {
         Self {
-            entries: IndexMap::new(),
+            entries: RequestMap::default(),
             unsent: Vec::new(),
             next_forward_at: Duration::ZERO,
             awaited_height: None,
@@ -101,13 +101,16 @@ impl Ingress {
         let committed_count: usize = self.commits.iter().map(|(_, count)| count).sum();
         let update_limit = committed_count.max(self.min_update_limit) * factor;
         let byte_limit = MAX_FORWARDED_BYTES / 2 * factor;
-        let fair_count: usize = self
-            .request_counts
-            .values()
-            .map(|&count| count.min(own_count + 1))
-            .sum();
-        let fair_update_count = self.update_count * fair_count / self.entries.len().max(1);
-        if fair_update_count < update_limit && self.byte_count < byte_limit {
+        // At most `update_count`, so the scan of all operators is needed only under overload.
+        let count_fair_updates = || {
+            let fair_count: usize = (self.request_counts.values())
+                .map(|&count| count.min(own_count + 1))
+                .sum();
+            self.update_count * fair_count / self.entries.len().max(1)
+        };
+        if self.byte_count < byte_limit
+            && (self.update_count < update_limit || count_fair_updates() < update_limit)
+        {
             return Ok(());
         }
         Err(Refusal::Overloaded(format!(

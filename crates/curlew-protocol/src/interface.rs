@@ -189,6 +189,4 @@ pub struct Counters {
     pub disconnect_count: u64,
     /// Verifications of certificates and partial certificates.
     pub bls_verification_count: u64,
-    /// Verifications of requests, proposals and relayed messages from other nodes.
-    pub ed25519_verification_count: u64,
 }

@@ -37,6 +37,9 @@ pub use interface::{
 };
 pub use replica::Replica;
 
+/// Keeps insertion order. Ids are SHA-256 hashes, so a fast hasher with a random seed is enough.
+type RequestMap<V> = indexmap::IndexMap<curlew_types::RequestId, V, foldhash::fast::RandomState>;
+
 /// The deadlines that nodes hold each other to.
 pub mod timeouts {
     pub use crate::escalation::OVERDUE_TIMEOUT;

@@ -3,13 +3,15 @@
 //! A node never builds on the proposer's base. Its own decided table is at least that base, so the
 //! roots are equal exactly if the proposed table dominates the decided one.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::VecDeque;
 
 use curlew_table::Table;
 use curlew_types::{
     Adoption, Certificate, Change, Hash, Header, Height, Request, RequestId, View, WireRequest,
 };
-use indexmap::IndexMap;
+use foldhash::HashSet;
+
+use crate::RequestMap;
 
 /// Upper bound on retained uncertified tables. A certificate for an older one needs a catch-up.
 const MAX_LINK_COUNT: usize = 256;
@@ -22,7 +24,7 @@ pub(crate) struct BuiltProposal<'a> {
     pub header: Header,
     pub base_root: Hash,
     pub table: &'a Table,
-    pub requests: &'a IndexMap<RequestId, Request>,
+    pub requests: &'a RequestMap<Request>,
 }
 
 struct Link {
@@ -37,7 +39,7 @@ pub(crate) struct Stream {
     base_table: Table,
     links: VecDeque<Link>,
     /// The requests of all links, in link order.
-    requests: IndexMap<RequestId, Request>,
+    requests: RequestMap<Request>,
     byte_count: usize,
     /// The previous and the current generation of requests that the base is known to dominate.
     decided_ids: [HashSet<RequestId>; 2],
@@ -49,7 +51,7 @@ impl Stream {
             base_height,
             base_table,
             links: VecDeque::new(),
-            requests: IndexMap::new(),
+            requests: RequestMap::default(),
             byte_count: 0,
             decided_ids: Default::default(),
         }
@@ -76,7 +78,7 @@ impl Stream {
         })
     }
 
-    pub fn get_requests(&self) -> &IndexMap<RequestId, Request> {
+    pub fn get_requests(&self) -> &RequestMap<Request> {
         &self.requests
     }
 

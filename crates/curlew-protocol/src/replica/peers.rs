@@ -139,7 +139,6 @@ impl Replica {
             return Ok(());
         }
         // A carrier does not verify envelopes, so a wrong signature proves nothing about it or the origin.
-        self.counters.ed25519_verification_count += 1;
         if envelope.is_authentic(&self.cluster) {
             self.links.monitor_peer(origin, self.now.monotonic);
             self.decode_message(Source { origin, peer }, &envelope.payload);

@@ -198,7 +198,6 @@ impl Replica {
                 None => unverified.push(request),
             }
         }
-        self.counters.ed25519_verification_count += unverified.len() as u64;
         verified.extend(verify_requests(unverified, &self.cluster)?);
         Ok(verified)
     }

@@ -163,7 +163,6 @@ impl Replica {
                 {
                     return reject("wrong aggregators, parent or cluster_hash");
                 }
-                self.counters.ed25519_verification_count += 1;
                 signed.verify(&self.cluster)?;
                 self.terms.note_proposer_message(now);
                 rate_cost += 1;

@@ -1,8 +1,17 @@
 //! Ed25519 under the ZIP-215 rules, by which single and batch verification agree.
 
+use std::sync::LazyLock;
+use std::thread;
+
 use ed25519_zebra::{SigningKey, VerificationKey, batch};
 
 use super::{Domain, PublicKey, Signature};
+
+/// A batch uses at most one thread per this many signatures. Smaller parts cost more per signature.
+const MIN_THREAD_ITEM_COUNT: usize = 160;
+
+static MAX_THREAD_COUNT: LazyLock<usize> =
+    LazyLock::new(|| thread::available_parallelism().map_or(1, |count| count.get().min(4)));
 
 fn prefix_tag(domain: Domain, message: &[u8]) -> Vec<u8> {
     [domain.get_tag(), message].concat()
@@ -35,6 +44,44 @@ pub(crate) fn verify_message(
     build_item(key, domain, message, signature)
         .verify_single()
         .is_ok()
+}
+
+/// Returns whether all `items` are valid. A large batch is split over threads, since both the
+/// proposer and the voters verify it on the path of a commit.
+pub(crate) fn verify_items(items: &[batch::Item]) -> bool {
+    let thread_count = MAX_THREAD_COUNT.min(items.len() / MIN_THREAD_ITEM_COUNT);
+    if thread_count < 2 {
+        return verify_batch(items);
+    }
+    let (own_part, other_parts) = items.split_at(items.len().div_ceil(thread_count));
+    thread::scope(|scope| {
+        let start_worker = |part| {
+            let builder = thread::Builder::new().name("verify".into());
+            (
+                part,
+                builder.spawn_scoped(scope, move || verify_batch(part)),
+            )
+        };
+        let workers: Vec<_> = other_parts
+            .chunks(own_part.len())
+            .map(start_worker)
+            .collect();
+        verify_batch(own_part)
+            && workers.into_iter().all(|(part, worker)| match worker {
+                Ok(worker) => worker.join().expect("a verification does not panic"),
+                // The thread could not start.
+                Err(_) => verify_batch(part),
+            })
+    })
+}
+
+fn verify_batch(items: &[batch::Item]) -> bool {
+    if let [item] = items {
+        return item.clone().verify_single().is_ok();
+    }
+    let mut verifier = batch::Verifier::new();
+    items.iter().cloned().for_each(|item| verifier.queue(item));
+    verifier.verify(rand::rng()).is_ok()
 }
 
 /// Whether `key` is a curve point of large order. ZIP-215 accepts the all-zero signature on every

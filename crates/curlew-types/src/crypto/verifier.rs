@@ -91,23 +91,16 @@ impl Verifier for ClusterVerifier {
 
     fn verify_operator_signatures(&self, signatures: &[OperatorSignature]) -> bool {
         count_ed25519_verifications(signatures.len());
-        let mut batch = ed25519_zebra::batch::Verifier::new();
-        for signed in signatures {
-            let Some(&key) = self.operator_keys.get(&signed.operator_id) else {
-                return false;
-            };
-            let item = ed25519::build_item(
-                key,
+        let build_item = |signed: &OperatorSignature| {
+            Some(ed25519::build_item(
+                *self.operator_keys.get(&signed.operator_id)?,
                 Domain::OperatorRequest,
                 &signed.message,
                 &signed.signature,
-            );
-            if signatures.len() == 1 {
-                return item.verify_single().is_ok();
-            }
-            batch.queue(item);
-        }
-        signatures.is_empty() || batch.verify(rand::rng()).is_ok()
+            ))
+        };
+        let items: Option<Vec<_>> = signatures.iter().map(build_item).collect();
+        items.is_some_and(|items| ed25519::verify_items(&items))
     }
 
     fn aggregate_votes(&self, signatures: &[BlsSignature]) -> Option<BlsSignature> {
@@ -169,6 +162,23 @@ mod tests {
                 point
             })
         })
+    }
+
+    #[test]
+    fn reject_invalid_signature_in_any_part_of_parallel_batch() {
+        let secret_key = ed25519_zebra::SigningKey::from([1; 32]);
+        let (key, domain) = (
+            ed25519::get_public_key(&secret_key),
+            Domain::OperatorRequest,
+        );
+        let signature = ed25519::sign_message(&secret_key, domain, b"signed");
+        let valid_items = vec![ed25519::build_item(key, domain, b"signed", &signature); 1001];
+        assert!(ed25519::verify_items(&valid_items));
+        for index in (0..valid_items.len()).step_by(100) {
+            let mut items = valid_items.clone();
+            items[index] = ed25519::build_item(key, domain, b"forged", &signature);
+            assert!(!ed25519::verify_items(&items), "index {index}");
+        }
     }
 
     /// Nodes verify one request in different batches, so the result must not depend on the batch.

@@ -4,6 +4,7 @@ mod epochs;
 mod monitor;
 mod pending_replies;
 mod rate_limits;
+mod request_verifier;
 mod updates;
 
 use std::net::TcpListener;
@@ -49,6 +50,8 @@ impl ApiServer {
         let tls_config = build_node_server_config(&epochs.cluster, keys)?;
         let mut routes = (epochs.clone().into_routes(keys.get_identity_key()))
             .add_service(ClusterFilesServer::new(chain.clone()));
+        let runtime = build_runtime("api", MAX_API_THREAD_COUNT, 0)?;
+        let _context = runtime.enter();
         let mut publisher = ViewPublisher::new();
         if let Participant::Member(shared) = epochs.participant {
             let updates = UpdatesServer::new(UpdatesService::new(shared.clone()));
@@ -58,8 +61,6 @@ impl ApiServer {
                 .add_service(MonitorServer::new(MonitorService(shared.clone())));
             publisher = shared.publisher.clone();
         }
-        let runtime = build_runtime("api", MAX_API_THREAD_COUNT, 0)?;
-        let _context = runtime.enter();
         let server = GrpcServer::start(
             listener,
             tls_config,

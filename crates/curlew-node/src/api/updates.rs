@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use curlew_client::proto::updates_server::Updates;
 use curlew_client::proto::{SubmitRequest, SubmitResponse};
 use curlew_protocol::{Event, Refusal};
@@ -11,6 +12,7 @@ use tokio::sync::Semaphore;
 use tonic::{Code, Response, Status};
 
 use super::rate_limits::RateLimits;
+use super::request_verifier::RequestVerifier;
 use crate::shared::Shared;
 
 /// Bound on verified requests that wait for their receipt at this node.
@@ -22,12 +24,16 @@ const REQUEST_OVERHEAD_BYTES: usize = 4 << 10;
 /// Work on a larger request leaves the runtime's workers, so that it delays no small request.
 const MAX_INLINE_REQUEST_BYTES: usize = 8 << 10;
 
+/// Up to this size, the signature is most of a request's cost, and is worth waiting for a batch.
+const MAX_BATCHED_REQUEST_BYTES: usize = 512;
+
 /// The protocol replies within about 3 s. This timeout covers a protocol thread that is stalled.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub(super) struct UpdatesService {
     shared: Arc<Shared>,
+    verifier: RequestVerifier,
     rate_limits: Arc<RateLimits>,
     in_flight_bytes: Arc<Semaphore>,
 }
@@ -81,8 +87,10 @@ async fn run_work<T: Send + 'static>(
 }
 
 impl UpdatesService {
+    /// Must be called within the runtime that serves the calls.
     pub fn new(shared: Arc<Shared>) -> Self {
         Self {
+            verifier: RequestVerifier::start(shared.cluster.clone()),
             shared,
             rate_limits: Arc::default(),
             in_flight_bytes: Arc::new(Semaphore::new(MAX_IN_FLIGHT_BYTES)),
@@ -92,11 +100,7 @@ impl UpdatesService {
     async fn commit_request(self, submission: SubmitRequest) -> Result<SubmitResponse, Status> {
         let started_at = Instant::now();
         let request_bytes = submission.request.len();
-        let cluster = self.shared.cluster.clone();
-        let verify = move || verify_request(WireRequest::decode(&submission.request)?, &cluster);
-        let request = run_work(request_bytes, verify)
-            .await?
-            .map_err(convert_request_error)?;
+        let request = self.verify_bytes(submission.request).await?;
         let _permit = self
             .in_flight_bytes
             .try_acquire_many((request_bytes + REQUEST_OVERHEAD_BYTES) as u32)
@@ -137,6 +141,19 @@ impl UpdatesService {
             .commit_latency
             .observe(started_at.elapsed());
         Ok(response)
+    }
+
+    async fn verify_bytes(&self, bytes: Bytes) -> Result<Request, Status> {
+        let request_bytes = bytes.len();
+        let decode = move || WireRequest::decode(&bytes);
+        let result = if request_bytes <= MAX_BATCHED_REQUEST_BYTES {
+            let request = decode().map_err(convert_request_error)?;
+            self.verifier.verify_request(request).await
+        } else {
+            let cluster = self.shared.cluster.clone();
+            run_work(request_bytes, move || verify_request(decode()?, &cluster)).await?
+        };
+        result.map_err(convert_request_error)
     }
 
     fn admit_request(&self, request: &Request) -> Result<(), Status> {

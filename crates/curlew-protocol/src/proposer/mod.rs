@@ -14,9 +14,9 @@ use indexmap::IndexMap;
 
 use self::aggregators::Aggregators;
 use self::direct_nodes::DirectNodes;
-use self::pacing::Pacing;
+use self::pacing::{Pacing, get_window_cost};
+use self::queue::FairQueue;
 pub(crate) use self::queue::QueuedRequest;
-use self::queue::{FairQueue, get_request_cost};
 use crate::interface::ReplicaConfig;
 use crate::message::{REQUEST_BUNDLE_BYTES, is_direct_height};
 
@@ -165,7 +165,7 @@ impl Proposer {
             if let Some(first) = batch.get_mut(&request.get_id()) {
                 first.copy_senders |= queued.copy_senders | NodeSet::from_node(queued.sender);
             } else if !request.is_dominated_by(tip_table) {
-                cost += get_request_cost(request);
+                cost += get_window_cost(request);
                 byte_count += request.get_bytes().len();
                 batch.insert(request.get_id(), queued);
             }
@@ -203,8 +203,9 @@ impl Proposer {
                 self.next_direct_at = self.keep_alive_at;
             }
         }
+        self.pacing.note_signatures(batch.len(), now);
         self.pacing
-            .note_proposal(self.height, batch.iter().map(get_request_cost).sum(), now);
+            .note_proposal(self.height, batch.iter().map(get_window_cost).sum(), now);
         if !self.forwarded.is_empty() {
             self.pacing.note_request(now);
         }

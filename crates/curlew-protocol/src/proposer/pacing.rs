@@ -6,15 +6,23 @@
 //!
 //! The tick is a mean. Each request has a deadline that is later by as much as its region's path is
 //! shorter than the longest one, so the requests that set the tail latency wait least.
+//!
+//! A high rate of operator signatures also lengthens the tick. Each node verifies all of them, and
+//! gets the processor time for that from fewer pairings and fsyncs (`journal/180-signature-load.md`).
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use curlew_types::Height;
+use curlew_types::{Height, WireRequest};
 
 /// Interval between proposals when there are no requests. They keep the certified age fresh.
 pub const IDLE_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_TICK: Duration = Duration::from_millis(100);
+/// The tick is at least this long for each proposed signature per second, up to `MAX_SIGNATURE_TICK`.
+const TICK_PER_SIGNATURE_RATE: Duration = Duration::from_nanos(1500);
+const MAX_SIGNATURE_TICK: Duration = Duration::from_millis(30);
+/// The signature rate is measured over at least this long.
+const SIGNATURE_RATE_INTERVAL: Duration = Duration::from_millis(100);
 /// Queueing delay that does not stretch the tick.
 const TOLERATED_DELAY: Duration = Duration::from_millis(30);
 /// Queueing delay above which the window shrinks.
@@ -23,11 +31,14 @@ const CONGESTION_DELAY: Duration = Duration::from_millis(150);
 const BASE_LATENCY_INTERVAL: Duration = Duration::from_secs(5);
 /// Upper bound on the base latency, so that lasting overload cannot raise it into the timeouts.
 const MAX_BASE_LATENCY: Duration = Duration::from_millis(300);
-/// Bounds of the window, in the unit of `get_request_cost`. The minimum still carries the peak
+/// Bounds of the window, in the unit of `get_window_cost`. The minimum still carries the peak
 /// load at twice the normal latency, so a transient delay does not cause a lasting queue.
 const MIN_WINDOW: usize = 12_000;
 const INITIAL_WINDOW: usize = 32_000;
 const MAX_WINDOW: usize = 400_000;
+/// A signature takes this much of the window. That is less than its processor time, so that the
+/// bounds above carry the peak load with one update per request too.
+const SIGNATURE_WINDOW_COST: usize = 1;
 /// The window also closes while the uncertified proposals span this long, which acts before it can shrink.
 const MAX_UNCERTIFIED_SPAN: Duration = Duration::from_millis(600);
 /// One batch takes at most this fraction of the window.
@@ -45,13 +56,26 @@ pub fn get_max_proposal_rate(node_count: usize) -> usize {
     Duration::from_secs(2).div_duration_f32(get_min_tick(node_count)) as usize
 }
 
+/// Returns how much of the window `request` takes, in updates.
+pub(super) fn get_window_cost(request: &WireRequest) -> usize {
+    request.get_update_count() + SIGNATURE_WINDOW_COST
+}
+
 struct Uncertified {
     height: Height,
     sent_at: Duration,
     cost: usize,
+    /// The batch took its whole share of the window. With a long tick, such batches are too few
+    /// to fill half of the window.
+    is_full: bool,
 }
 
 pub(crate) struct Pacing {
+    cluster_tick: Duration,
+    /// Signatures proposed since `counted_since`.
+    signature_count: u32,
+    counted_since: Duration,
+    /// The tick without queueing delay: `cluster_tick`, or longer at a high signature rate.
     min_tick: Duration,
     tick: Duration,
     proposed_at: Option<Duration>,
@@ -72,6 +96,9 @@ impl Pacing {
     pub fn new(node_count: usize) -> Self {
         let min_tick = get_min_tick(node_count);
         Self {
+            cluster_tick: min_tick,
+            signature_count: 0,
+            counted_since: Duration::ZERO,
             min_tick,
             tick: min_tick,
             proposed_at: None,
@@ -144,6 +171,18 @@ impl Pacing {
         self.proposed_at = Some(now);
     }
 
+    /// Records the number of requests in a proposal. Call before [`Self::note_proposal`].
+    pub fn note_signatures(&mut self, signature_count: usize, now: Duration) {
+        self.signature_count += signature_count as u32;
+        let elapsed = now - self.counted_since;
+        if elapsed >= SIGNATURE_RATE_INTERVAL {
+            let tick =
+                (TICK_PER_SIGNATURE_RATE * self.signature_count).div_f64(elapsed.as_secs_f64());
+            self.min_tick = tick.min(MAX_SIGNATURE_TICK).max(self.cluster_tick);
+            (self.signature_count, self.counted_since) = (0, now);
+        }
+    }
+
     pub fn note_proposal(&mut self, height: Height, cost: usize, now: Duration) {
         let interval = self.clamp_interval(now - self.proposed_at.unwrap_or_default());
         self.proposed_at = Some(now);
@@ -155,6 +194,7 @@ impl Pacing {
             height,
             sent_at: now,
             cost,
+            is_full: cost >= self.window / BATCHES_PER_WINDOW,
         });
         self.uncertified_cost += cost;
         let delay = self.get_queueing_delay(now - self.uncertified[0].sent_at);
@@ -176,7 +216,7 @@ impl Pacing {
             self.min_latencies[1] = self.min_latencies[1].min(latency);
 
             if self.get_queueing_delay(latency) <= CONGESTION_DELAY {
-                if was_limited {
+                if was_limited || proposal.is_full {
                     self.window = MAX_WINDOW.min(self.window + proposal.cost / 4);
                 }
             } else if proposal.sent_at > self.shrunk_at {
@@ -214,6 +254,55 @@ mod tests {
             }
         }
         (proposal_count, max_wait_ms)
+    }
+
+    /// Offers requests of one update for 3 s, with certificates after 150 ms. Returns the final
+    /// tick and the number of requests that the last proposal left in the queue.
+    fn simulate_signature_load(node_count: usize, requests_per_ms: usize) -> (Duration, usize) {
+        const REQUEST_COST: usize = 1 + SIGNATURE_WINDOW_COST;
+        let mut pacing = Pacing::new(node_count);
+        let (mut queued_count, mut remaining_count) = (0, 0);
+        let get_height = |sequence| Height {
+            sequence,
+            ..Height::default()
+        };
+        for time_ms in 1..3_000 {
+            let now = Duration::from_millis(time_ms);
+            pacing.note_certificate(get_height(time_ms.saturating_sub(150)), now);
+            pacing.note_request(now);
+            queued_count += requests_per_ms;
+            if pacing.is_window_open() && now >= pacing.get_deadline(true) {
+                let count = queued_count.min(pacing.get_max_batch_cost().div_ceil(REQUEST_COST));
+                pacing.note_signatures(count, now);
+                pacing.note_proposal(get_height(time_ms), count * REQUEST_COST, now);
+                queued_count -= count;
+                remaining_count = queued_count;
+            }
+        }
+        (pacing.get_tick(), remaining_count)
+    }
+
+    #[test]
+    fn carry_more_than_peak_signature_rate_with_initial_window() {
+        let pacing = Pacing::new(120);
+        let request_count = pacing.get_max_batch_cost() / (1 + SIGNATURE_WINDOW_COST);
+        let requests_per_ms = request_count / pacing.get_tick().as_millis() as usize;
+        assert!(requests_per_ms >= 30, "requests_per_ms {requests_per_ms}");
+    }
+
+    #[test]
+    fn lengthen_tick_with_signature_rate_without_leaving_a_queue() {
+        for (node_count, requests_per_ms, expected_tick) in [
+            (16, 2, get_min_tick(16)),
+            (16, 40, MAX_SIGNATURE_TICK),
+            (120, 60, get_min_tick(120)),
+        ] {
+            assert_eq!(
+                simulate_signature_load(node_count, requests_per_ms),
+                (expected_tick, 0),
+                "node_count {node_count}, requests_per_ms {requests_per_ms}"
+            );
+        }
     }
 
     #[test]

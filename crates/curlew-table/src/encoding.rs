@@ -5,7 +5,7 @@
 use std::cmp::Ordering;
 use std::net::{IpAddr, Ipv4Addr};
 
-use crate::key::{BOOT_KIND, IPV4_KIND, IPV6_KIND, KEY_SIZES, Key, KeyRange, get_digit};
+use crate::key::{BOOT_KIND, IPV4_KIND, IPV6_KIND, KEY_SIZES, Key, KeyRange};
 use crate::{BootRecord, Entry, Error, Height, MAX_NEXT_HOP_COUNT, Prefix, Record, Result, Route};
 
 /// The size of a record with an IPv6 key, the largest integers and 8 IPv6 next hops.
@@ -272,10 +272,6 @@ impl<'a> EncodedRecord<'a> {
 
     pub fn get_key(self) -> &'a [u8] {
         &self.0[1..][..KEY_SIZES[usize::from(self.get_kind())]]
-    }
-
-    pub fn get_key_digit(self, index: usize) -> usize {
-        get_digit(&self.0[1..], index)
     }
 
     /// Returns `None` for a boot record.

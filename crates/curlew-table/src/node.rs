@@ -110,16 +110,6 @@ impl Path {
         count_common_digits(&self.digits.0, key).min(self.get_digit_count())
     }
 
-    /// Equals [`Self::count_matching_digits`] of the key of `record`.
-    #[inline(always)]
-    pub fn count_record_digits(&self, record: EncodedRecord) -> usize {
-        let difference = self.digits.get_head() ^ record.get_key_head();
-        if difference.leading_zeros() as usize / DIGIT_BITS >= self.get_digit_count() {
-            return self.get_digit_count();
-        }
-        self.count_matching_digits(record.get_key())
-    }
-
     pub fn contains_key(&self, key: &[u8]) -> bool {
         self.count_matching_digits(key) == self.get_digit_count()
     }

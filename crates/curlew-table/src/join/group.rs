@@ -8,13 +8,47 @@ use std::ops::Range;
 use crate::Hash;
 use crate::block::Block;
 use crate::encoding::{EncodedRecord, merge_records};
-use crate::key::{count_common_digits, get_digit};
+use crate::key::{DIGIT_BITS, FAN_OUT, count_common_digits, get_digit};
 use crate::node::{Branch, Counts, MAX_LEAF_RECORD_COUNT, Node, Path};
 use crate::prefetch::prefetch_value;
 use crate::version::Edit;
 
 /// A task's node is prefetched this many tasks before its use.
 const PREFETCH_DISTANCE: usize = 8;
+
+/// A record with a copy of its key's head, so that the descent does not read the record's bytes.
+#[derive(Clone, Copy)]
+pub(super) struct KeyedRecord<'a> {
+    key_head: u64,
+    record: EncodedRecord<'a>,
+}
+
+impl<'a> KeyedRecord<'a> {
+    pub fn new(record: EncodedRecord<'a>) -> Self {
+        Self {
+            key_head: record.get_key_head(),
+            record,
+        }
+    }
+
+    #[inline(always)]
+    fn get_key_digit(&self, index: usize) -> usize {
+        match (u64::BITS as usize).checked_sub((index + 1) * DIGIT_BITS) {
+            Some(shift) => (self.key_head >> shift) as usize % FAN_OUT,
+            None => get_digit(self.record.get_key(), index),
+        }
+    }
+
+    /// Equals [`Path::count_matching_digits`] of the record's key.
+    #[inline(always)]
+    fn count_path_digits(&self, path: &Path) -> usize {
+        let difference = path.get_first_key().get_head() ^ self.key_head;
+        if difference.leading_zeros() as usize / DIGIT_BITS >= path.get_digit_count() {
+            return path.get_digit_count();
+        }
+        path.count_matching_digits(self.record.get_key())
+    }
+}
 
 /// The join of some records into one subtree.
 pub(super) struct Task<'a> {
@@ -44,7 +78,7 @@ impl Task<'_> {
 pub(super) struct GroupJoin<'a, 'edit, 'parent> {
     pub edit: &'edit mut Edit<'parent>,
     /// The input, then all records of each leaf that has become too large.
-    pub records: Vec<EncodedRecord<'a>>,
+    pub records: Vec<KeyedRecord<'a>>,
     /// In breadth-first order.
     pub tasks: Vec<Task<'a>>,
     buffer: Vec<u8>,
@@ -64,14 +98,14 @@ impl<'a, 'edit, 'parent> GroupJoin<'a, 'edit, 'parent> {
         }
     }
 
-    pub fn add_subtree(&mut self, root: &'a Node, records: &[EncodedRecord<'a>]) {
+    pub fn add_subtree(&mut self, root: &'a Node, records: &[KeyedRecord<'a>]) {
         let start = self.records.len();
         self.records.extend_from_slice(records);
         self.push_task(root, 0, start..self.records.len());
     }
 
     /// Completes `tasks`, which another group with `records` has skipped.
-    pub fn complete_tasks(&mut self, tasks: &mut [&mut Task<'a>], records: &[EncodedRecord<'a>]) {
+    pub fn complete_tasks(&mut self, tasks: &mut [&mut Task<'a>], records: &[KeyedRecord<'a>]) {
         self.records.clear();
         for task in &*tasks {
             self.add_subtree(task.old, &records[task.get_record_range()]);
@@ -91,6 +125,9 @@ impl<'a, 'edit, 'parent> GroupJoin<'a, 'edit, 'parent> {
         while !level.is_empty() {
             for index in level.clone() {
                 if let Some(task) = self.tasks.get(index + PREFETCH_DISTANCE) {
+                    if !task.old_block.is_branch() {
+                        prefetch_value(&self.records[task.records.start as usize].record.0[0]);
+                    }
                     prefetch_value(&task.old.block);
                     task.old_block.prefetch_contents();
                 }
@@ -146,8 +183,8 @@ impl<'a, 'edit, 'parent> GroupJoin<'a, 'edit, 'parent> {
             return;
         };
         let path = &branch.path;
-        let digit_count = (path.count_record_digits(self.records[range.start]))
-            .min(path.count_record_digits(self.records[range.end - 1]));
+        let digit_count = (self.records[range.start].count_path_digits(path))
+            .min(self.records[range.end - 1].count_path_digits(path));
         if digit_count == path.get_digit_count() {
             self.push_child_tasks(index, digit_count, |digit| &branch.children[digit]);
         } else {
@@ -191,7 +228,7 @@ impl<'a, 'edit, 'parent> GroupJoin<'a, 'edit, 'parent> {
         let mut remainder = task.old.iter_leaf_records();
         let (mut count_change, mut is_changed) = (Counts::default(), false);
         self.buffer.clear();
-        for &record in &self.records[widen_range(&task.records)] {
+        for &KeyedRecord { record, .. } in &self.records[widen_range(&task.records)] {
             self.buffer.extend_from_slice(remainder.skip_below(record));
             if let Some(old) = remainder.clone().next()
                 && old.compare_keys(record).is_eq()
@@ -228,16 +265,15 @@ impl<'a, 'edit, 'parent> GroupJoin<'a, 'edit, 'parent> {
         if !task.old.is_empty() {
             let added = self.records[widen_range(&task.records)].to_vec();
             task.records.start = self.records.len() as u32;
-            (self.records).extend(merge_records(
-                task.old.iter_leaf_records(),
-                added.into_iter(),
-            ));
+            let added = added.iter().map(|keyed| keyed.record);
+            let merged = merge_records(task.old.iter_leaf_records(), added);
+            self.records.extend(merged.map(KeyedRecord::new));
             task.records.end = self.records.len() as u32;
             task.count_change -= task.old.get_counts();
             self.edit.replace_block(&task.old_block);
         }
         let Range { start, end } = widen_range(&task.records);
-        let [first_key, last_key] = [start, end - 1].map(|index| self.records[index].get_key());
+        let [first_key, last_key] = [start, end - 1].map(|index| self.records[index].record.get_key());
         let digit_count = count_common_digits(first_key, last_key);
         self.push_child_tasks(index, digit_count, |_| &Node::EMPTY);
     }
@@ -257,7 +293,7 @@ impl<'a, 'edit, 'parent> GroupJoin<'a, 'edit, 'parent> {
                 unsafe { std::ptr::read(old) }
             }
             old => {
-                let key = self.records[task.records.start as usize].get_key();
+                let key = self.records[task.records.start as usize].record.get_key();
                 let mut branch = Branch::new(Path::new(key, digit_count));
                 if let Some(old) = old {
                     let digit = branch.path.get_next_digit(&old.path.get_first_key().0);

@@ -9,7 +9,7 @@ mod group;
 use std::sync::LazyLock;
 use std::thread;
 
-use group::{GroupJoin, Task};
+use group::{GroupJoin, KeyedRecord, Task};
 use parking_lot::Mutex;
 
 use crate::Table;
@@ -43,7 +43,7 @@ pub(crate) fn join_with_pool<'a>(
     records: impl Iterator<Item = EncodedRecord<'a>>,
     create_pool: fn() -> LocalPool,
 ) -> Table {
-    let mut records = records.peekable();
+    let mut records = records.map(KeyedRecord::new).peekable();
     let mut edit = Edit::new(table.version.as_ref(), create_pool());
     let mut root = None;
     while records.peek().is_some() {
@@ -64,7 +64,7 @@ pub(crate) fn join_with_pool<'a>(
 /// Returns `None` if `root` dominates `records`.
 fn join_pass<'a>(
     root: &'a Node,
-    records: Vec<EncodedRecord<'a>>,
+    records: Vec<KeyedRecord<'a>>,
     edit: &mut Edit,
     create_pool: fn() -> LocalPool,
 ) -> Option<Node> {

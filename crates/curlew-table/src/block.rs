@@ -112,11 +112,16 @@ impl Allocator {
         block
     }
 
+    /// Allocates a copy of `source`, which `update` changes in place.
     #[inline(always)]
-    pub fn allocate_branch(&mut self, branch: Branch) -> Block {
+    pub fn allocate_branch(&mut self, source: &Branch, update: impl FnOnce(&mut Branch)) -> Block {
         let block = self.allocate_block(size_of::<Branch>(), Block::BRANCH);
-        // SAFETY: the block is unshared, and has the size and alignment of a branch.
-        unsafe { block.address.0.cast().write(branch) };
+        let mut branch = block.address.0.cast::<Branch>();
+        // SAFETY: the block is unshared, and has the size and alignment of a branch, which owns nothing.
+        update(unsafe {
+            branch.copy_from_nonoverlapping(source.into(), 1);
+            branch.as_mut()
+        });
         block
     }
 

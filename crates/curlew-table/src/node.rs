@@ -158,10 +158,9 @@ impl Branch {
         3 + (self.path.get_digit_count() * DIGIT_BITS).div_ceil(8)
     }
 
-    /// Returns an array that starts with the hashed bytes, and their number.
+    /// Writes the hashed bytes to the start of `message`, and returns them.
     #[inline(always)]
-    pub fn encode_message(&self) -> ([u8; MAX_BRANCH_MESSAGE_BYTES], usize) {
-        let mut message = [0; MAX_BRANCH_MESSAGE_BYTES];
+    pub fn encode_message<'a>(&self, message: &'a mut [u8; MAX_BRANCH_MESSAGE_BYTES]) -> &'a [u8] {
         message[3..][..MAX_KEY_BYTES].copy_from_slice(&self.path.digits.0);
         let (mut size, mut child_bitmap) = (self.get_header_size(), 0);
         for (digit, child) in self.children.iter().enumerate() {
@@ -170,7 +169,7 @@ impl Branch {
             child_bitmap |= u8::from(!child.is_empty()) << digit;
         }
         message[..3].copy_from_slice(&[BRANCH_TAG, self.path.digit_count, child_bitmap]);
-        (message, size)
+        &message[..size]
     }
 }
 

@@ -33,7 +33,7 @@ const MIN_IDLE_BYTES: usize = 8 << 20;
 /// The number of blocks that a [`LocalPool`] takes from the pool at once.
 const REFILL_BLOCK_COUNT: usize = 64;
 /// A block is prefetched this many allocations of its class before its use.
-const PREFETCH_DISTANCE: usize = 3;
+const PREFETCH_DISTANCE: usize = 16;
 /// Fills freed blocks in debug builds. It forms no valid record or address, so a later read fails.
 const POISON_BYTE: u8 = 0xdd;
 

@@ -60,7 +60,8 @@ fn write_node(output: &mut Vec<u8>, node: &Node, keys: &[Key]) {
         output.extend_from_slice(&node.get_hash().0);
     } else if let Some(branch) = node.block.get_branch() {
         let path = &branch.path;
-        output.extend_from_slice(&branch.encode_message().0[..branch.get_header_size()]);
+        let message = &mut [0; MAX_BRANCH_MESSAGE_BYTES];
+        output.extend_from_slice(&branch.encode_message(message)[..branch.get_header_size()]);
         // The header alone proves the absence of the keys outside `path`.
         let is_inside = |key: &Key| path.contains_key(&key.0);
         let start = keys.iter().position(is_inside).unwrap_or(0);

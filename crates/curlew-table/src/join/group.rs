@@ -1,20 +1,21 @@
 //! The join of sorted records into a group of subtrees, on one thread.
 //!
 //! The join descends breadth-first and rewrites the leaves, then rebuilds the branches level by
-//! level. The nodes of a level are independent, so their cache misses overlap.
+//! level. The nodes of a level are independent, so their cache misses overlap, and their hashes
+//! share SIMD registers.
 
 use std::ops::Range;
 
-use crate::Hash;
 use crate::block::Block;
 use crate::encoding::{EncodedRecord, merge_records};
+use crate::hash::{HASH_BATCH_SIZE, Hash, count_hash_blocks, hash_batch};
 use crate::key::{DIGIT_BITS, FAN_OUT, count_common_digits, get_digit};
-use crate::node::{Branch, Counts, MAX_LEAF_RECORD_COUNT, Node, Path};
+use crate::node::{Branch, Counts, MAX_BRANCH_MESSAGE_BYTES, MAX_LEAF_RECORD_COUNT, Node, Path};
 use crate::prefetch::prefetch_value;
 use crate::version::Edit;
 
 /// A task's node is prefetched this many tasks before its use.
-const PREFETCH_DISTANCE: usize = 8;
+const PREFETCH_DISTANCE: usize = 24;
 
 /// A record with a copy of its key's head, so that the descent does not read the record's bytes.
 #[derive(Clone, Copy)]
@@ -81,7 +82,10 @@ pub(super) struct GroupJoin<'a, 'edit, 'parent> {
     pub records: Vec<KeyedRecord<'a>>,
     /// In breadth-first order.
     pub tasks: Vec<Task<'a>>,
+    /// New blocks with the indexes of their tasks, which their hashes complete.
+    unhashed: Vec<(usize, Block)>,
     buffer: Vec<u8>,
+    branch_messages: [[u8; MAX_BRANCH_MESSAGE_BYTES]; HASH_BATCH_SIZE],
 }
 
 fn widen_range(range: &Range<u32>) -> Range<usize> {
@@ -94,7 +98,9 @@ impl<'a, 'edit, 'parent> GroupJoin<'a, 'edit, 'parent> {
             edit,
             records: Vec::new(),
             tasks: Vec::new(),
+            unhashed: Vec::new(),
             buffer: Vec::new(),
+            branch_messages: [[0; _]; _],
         }
     }
 
@@ -142,6 +148,9 @@ impl<'a, 'edit, 'parent> GroupJoin<'a, 'edit, 'parent> {
     }
 
     pub fn build_levels(&mut self, levels: Vec<Range<usize>>) {
+        self.unhashed
+            .sort_unstable_by_key(|(_, block)| count_hash_blocks(block.get_leaf_bytes()));
+        self.hash_new_nodes();
         for level in levels.into_iter().rev() {
             for index in level.rev() {
                 if let Some(task) = self.tasks.get(index.wrapping_sub(PREFETCH_DISTANCE))
@@ -150,6 +159,34 @@ impl<'a, 'edit, 'parent> GroupJoin<'a, 'edit, 'parent> {
                     task.old_block.prefetch_contents();
                 }
                 self.build_branch(index);
+                if self.unhashed.len() == HASH_BATCH_SIZE {
+                    self.hash_new_nodes();
+                }
+            }
+            self.hash_new_nodes();
+        }
+    }
+
+    /// Completes the tasks of the blocks in `unhashed`.
+    fn hash_new_nodes(&mut self) {
+        while !self.unhashed.is_empty() {
+            let start = self.unhashed.len().saturating_sub(HASH_BATCH_SIZE);
+            let batch = &self.unhashed[start..];
+            let mut messages: [&[u8]; _] = [&[]; HASH_BATCH_SIZE];
+            for (((_, block), buffer), message) in batch
+                .iter()
+                .zip(&mut self.branch_messages)
+                .zip(&mut messages)
+            {
+                *message = match block.get_branch() {
+                    Some(branch) => branch.encode_message(buffer),
+                    None => block.get_leaf_bytes(),
+                };
+            }
+            let digests = hash_batch(&messages[..batch.len()]);
+            for ((index, block), digest) in self.unhashed.drain(start..).zip(&digests) {
+                let hash = Hash(*digest);
+                self.tasks[index].new = Some(Node { block, hash });
             }
         }
     }
@@ -169,7 +206,7 @@ impl<'a, 'edit, 'parent> GroupJoin<'a, 'edit, 'parent> {
         });
     }
 
-    /// Completes a task whose result is a leaf, and adds the child tasks of any other.
+    /// Builds the result of a task if it is a leaf, and adds the child tasks of any other.
     #[inline(always)]
     fn descend_task(&mut self, index: usize) {
         let (old, range) = (
@@ -251,10 +288,8 @@ impl<'a, 'edit, 'parent> GroupJoin<'a, 'edit, 'parent> {
             self.buffer.extend_from_slice(remainder.0);
             self.edit.replace_block(&task.old_block);
             task.count_change = count_change;
-            task.new = Some(Node {
-                block: self.edit.allocator.allocate_leaf(&self.buffer),
-                hash: Hash::compute(&self.buffer),
-            });
+            let block = self.edit.allocator.allocate_leaf(&self.buffer);
+            self.unhashed.push((index, block));
         }
         true
     }
@@ -273,50 +308,51 @@ impl<'a, 'edit, 'parent> GroupJoin<'a, 'edit, 'parent> {
             self.edit.replace_block(&task.old_block);
         }
         let Range { start, end } = widen_range(&task.records);
-        let [first_key, last_key] = [start, end - 1].map(|index| self.records[index].record.get_key());
+        let [first_key, last_key] =
+            [start, end - 1].map(|index| self.records[index].record.get_key());
         let digit_count = count_common_digits(first_key, last_key);
         self.push_child_tasks(index, digit_count, |_| &Node::EMPTY);
     }
 
-    /// Completes a task that has child tasks, which must be complete.
+    /// Builds the branch of a task that has child tasks, which must be complete.
     #[inline(always)]
     fn build_branch(&mut self, index: usize) {
-        let task = &self.tasks[index];
-        let (child_range, digit_count) = (widen_range(&task.children), task.digit_count.into());
+        let child_range = widen_range(&self.tasks[index].children);
         if (self.tasks[child_range.clone()].iter()).all(|child| child.new.is_none()) {
             return;
         }
-        let mut branch = match task.old_block.get_branch() {
+        let (earlier, children) = self.tasks[..child_range.end].split_at_mut(child_range.start);
+        let task = &mut earlier[index];
+        let digit_count = task.digit_count.into();
+        let mut new_parent;
+        let source = match task.old_block.get_branch() {
             Some(old) if old.path.get_digit_count() == digit_count => {
                 self.edit.replace_block(&task.old_block);
-                // SAFETY: a branch owns nothing. The children that remain are not replaced.
-                unsafe { std::ptr::read(old) }
+                old
             }
             old => {
                 let key = self.records[task.records.start as usize].record.get_key();
-                let mut branch = Branch::new(Path::new(key, digit_count));
+                new_parent = Branch::new(Path::new(key, digit_count));
                 if let Some(old) = old {
-                    let digit = branch.path.get_next_digit(&old.path.get_first_key().0);
+                    let digit = new_parent.path.get_next_digit(&old.path.get_first_key().0);
                     // SAFETY: if a child task has replaced the node, its result overwrites this.
-                    branch.children[digit] = unsafe { task.old.copy_pointer() };
-                    branch.counts = old.counts;
+                    new_parent.children[digit] = unsafe { task.old.copy_pointer() };
+                    new_parent.counts = old.counts;
                 }
-                branch
+                &new_parent
             }
         };
         let mut count_change = Counts::default();
-        for child in &mut self.tasks[child_range] {
-            if let Some(node) = child.new.take() {
-                branch.children[usize::from(child.digit)] = node;
-                count_change += child.count_change;
+        let block = self.edit.allocator.allocate_branch(source, |branch| {
+            for child in children {
+                if let Some(node) = child.new.take() {
+                    branch.children[usize::from(child.digit)] = node;
+                    count_change += child.count_change;
+                }
             }
-        }
-        branch.counts += count_change;
-        let (message, size) = branch.encode_message();
-        self.tasks[index].count_change += count_change;
-        self.tasks[index].new = Some(Node {
-            block: self.edit.allocator.allocate_branch(branch),
-            hash: Hash::compute(&message[..size]),
+            branch.counts += count_change;
         });
+        task.count_change += count_change;
+        self.unhashed.push((index, block));
     }
 }

@@ -17,6 +17,7 @@ pub struct Prefix {
 
 impl Prefix {
     /// Fails if `length` exceeds the width of `address`, or `address` has bits set after `length`.
+    #[inline]
     pub fn new(address: IpAddr, length: u8) -> Result<Self> {
         let network = Self::new_truncated(address, length)?;
         if network.address != address {
@@ -30,6 +31,7 @@ impl Prefix {
     }
 
     /// Like [`Prefix::new`], but clears the host bits of `address`.
+    #[inline]
     pub fn new_truncated(address: IpAddr, length: u8) -> Result<Self> {
         let max_length = Self::from(address).length;
         if length > max_length {

@@ -1,6 +1,6 @@
 //! The compact encoding of a list of updates (`docs/formats.md`). Each list has one encoding.
 
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use curlew_table::{MAX_NEXT_HOP_COUNT, Prefix, Route, Update};
 
@@ -54,14 +54,20 @@ fn get_address_size(is_ipv6: bool) -> usize {
     if is_ipv6 { 16 } else { 4 }
 }
 
-/// Pads `bytes`, which is at most one address long, with zeros.
-fn decode_address(bytes: &[u8], is_ipv6: bool) -> IpAddr {
-    let mut octets = [0; 16];
-    octets[..bytes.len()].copy_from_slice(bytes);
+/// Pads the first `size` of `bytes`, at most one address, with zeros.
+#[inline(always)]
+fn decode_address(bytes: &[u8], size: usize, is_ipv6: bool) -> IpAddr {
+    // A copy of variable size would delay the load of its result.
+    let octets = bytes.first_chunk().copied().unwrap_or_else(|| {
+        let mut octets = [0; 16];
+        octets[..bytes.len()].copy_from_slice(bytes);
+        octets
+    });
+    let bits = u128::from_be_bytes(octets) & !u128::MAX.unbounded_shr(8 * size as u32);
     if is_ipv6 {
-        octets.into()
+        Ipv6Addr::from_bits(bits).into()
     } else {
-        [octets[0], octets[1], octets[2], octets[3]].into()
+        Ipv4Addr::from_bits((bits >> 96) as u32).into()
     }
 }
 
@@ -73,6 +79,7 @@ pub(super) struct EncodedUpdate<'a> {
     next_hop_count: usize,
     /// Bit `i` is set if next hop `i` is IPv6.
     families: u8,
+    /// The next hops, followed by the later updates.
     addresses: &'a [u8],
 }
 
@@ -84,9 +91,8 @@ impl EncodedUpdate<'_> {
             let mut remaining = self.addresses;
             for (index, next_hop) in next_hops.iter_mut().enumerate() {
                 let is_ipv6 = self.families >> index & 1 == 1;
-                let bytes;
-                (bytes, remaining) = remaining.split_at(get_address_size(is_ipv6));
-                *next_hop = decode_address(bytes, is_ipv6);
+                *next_hop = decode_address(remaining, get_address_size(is_ipv6), is_ipv6);
+                remaining = &remaining[get_address_size(is_ipv6)..];
             }
             Route::new(next_hops, self.metric).expect("next_hop_count is 1 to 8")
         });
@@ -117,12 +123,14 @@ impl<'a> UpdateReader<'a> {
         }
     }
 
+    #[inline(always)]
     fn read_bytes(&mut self, count: usize) -> Result<&'a [u8], Box<Error>> {
         self.remaining
             .split_off(..count)
             .ok_or_else(|| build_error(format_args!("the last update is truncated")))
     }
 
+    #[inline(always)]
     fn read_array<const N: usize>(&mut self) -> Result<[u8; N], Box<Error>> {
         Ok(self
             .read_bytes(N)?
@@ -130,6 +138,7 @@ impl<'a> UpdateReader<'a> {
             .expect("read_bytes returns N bytes"))
     }
 
+    #[inline(always)]
     fn read_update(&mut self) -> Result<EncodedUpdate<'a>, Box<Error>> {
         let [flags, length] = self.read_array()?;
         let next_hop_count = usize::from(flags & NEXT_HOP_COUNT_MASK);
@@ -147,7 +156,8 @@ impl<'a> UpdateReader<'a> {
                 "prefix length {length} exceeds the address"
             )));
         }
-        let address = decode_address(self.read_bytes(address_size)?, is_ipv6);
+        let address = decode_address(self.remaining, address_size, is_ipv6);
+        self.read_bytes(address_size)?;
         let prefix =
             Prefix::new(address, length).map_err(|error| build_error(format_args!("{error}")))?;
         if flags & VERSION_FLAG != 0 {
@@ -175,8 +185,8 @@ impl<'a> UpdateReader<'a> {
                 )));
             }
             update.families = families;
-            update.addresses =
-                self.read_bytes(4 * next_hop_count + 12 * families.count_ones() as usize)?;
+            update.addresses = self.remaining;
+            self.read_bytes(4 * next_hop_count + 12 * families.count_ones() as usize)?;
         }
         Ok(update)
     }
@@ -185,7 +195,11 @@ impl<'a> UpdateReader<'a> {
 impl<'a> Iterator for UpdateReader<'a> {
     type Item = Result<EncodedUpdate<'a>, Box<Error>>;
 
+    #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
-        (!self.remaining.is_empty()).then(|| self.read_update())
+        if self.remaining.is_empty() {
+            return None;
+        }
+        Some(self.read_update())
     }
 }

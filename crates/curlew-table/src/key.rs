@@ -2,7 +2,7 @@
 //!
 //! A key's first byte determines its size, so no key is a prefix of another key.
 
-use std::{fmt, io, net::IpAddr};
+use std::{cmp::Ordering, fmt, io, net::IpAddr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -18,7 +18,7 @@ pub(crate) const DIGIT_BITS: usize = 2;
 pub(crate) const FAN_OUT: usize = 1 << DIGIT_BITS;
 
 /// A position in the key space: a key or its leading digits, padded with zeros.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Key(pub [u8; MAX_KEY_BYTES]);
 
 impl Key {
@@ -80,6 +80,21 @@ impl Key {
     pub fn with_digit(mut self, index: usize, digit: usize) -> Self {
         self.0[index * DIGIT_BITS / 8] |= (digit as u8) << get_digit_shift(index);
         self
+    }
+}
+
+impl Ord for Key {
+    /// Equals the order of the bytes, usually without a call to `memcmp`.
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        (self.get_head(), &self.0).cmp(&(other.get_head(), &other.0))
+    }
+}
+
+impl PartialOrd for Key {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
     }
 }
 

@@ -16,6 +16,8 @@ use crate::{Entry, Error, Hash, Prefix, Record, Result, Table};
 const FORMAT_VERSION: u8 = 1;
 const LEAF_TAG: u8 = 1;
 const PRUNED_TAG: u8 = 2;
+/// A little more than what a key adds to a large proof in a table of 2 million entries.
+const PROOF_BYTES_PER_KEY: usize = 1024;
 const MAX_DIGIT_COUNT: usize = MAX_KEY_BYTES * 8 / DIGIT_BITS;
 
 /// An unverified proof. Verification takes time and memory proportional to its size.
@@ -47,7 +49,7 @@ impl Table {
         for keys in sorted_keys.chunks(MAX_PREFETCH_KEY_COUNT) {
             prefetch_paths(self.get_root_node(), keys);
         }
-        let mut output = Vec::with_capacity(4096);
+        let mut output = Vec::with_capacity(4096 + PROOF_BYTES_PER_KEY * sorted_keys.len());
         output.push(FORMAT_VERSION);
         write_node(&mut output, self.get_root_node(), sorted_keys);
         Proof(output)
@@ -166,13 +168,16 @@ impl VerifiedProof {
             "a path that extends its parent's path",
         )?;
 
-        let mut message = Vec::with_capacity(MAX_BRANCH_MESSAGE_BYTES);
-        message.extend([BRANCH_TAG, digit_count as u8, child_bitmap as u8]);
-        message.extend_from_slice(digits);
+        let mut message = [0; MAX_BRANCH_MESSAGE_BYTES];
+        let mut size = 3 + digits.len();
+        message[..3].copy_from_slice(&[BRANCH_TAG, digit_count as u8, child_bitmap as u8]);
+        message[3..size].copy_from_slice(digits);
         for digit in (0..FAN_OUT).filter(|digit| child_bitmap >> digit & 1 == 1) {
-            message.extend(self.read_node(reader, path.append_digit(digit))?.0);
+            let hash = self.read_node(reader, path.append_digit(digit))?;
+            message[size..][..hash.0.len()].copy_from_slice(&hash.0);
+            size += hash.0.len();
         }
-        Ok(Hash::compute(&message))
+        Ok(Hash::compute(&message[..size]))
     }
 
     /// Returns `None` if `prefix` is proven absent, and an error if the proof does not cover it.
@@ -190,9 +195,13 @@ impl VerifiedProof {
             });
         }
         let get_record = |offset: usize| EncodedRecord::from_start(&self.records[offset..]);
-        let index = self
-            .record_offsets
-            .binary_search_by_key(&key.get_bytes(), |&offset| get_record(offset).get_key());
+        let index = self.record_offsets.binary_search_by_key(
+            &(key.get_head(), key.get_bytes()),
+            |&offset| {
+                let record = get_record(offset);
+                (record.get_key_head(), record.get_key())
+            },
+        );
         let Ok(index) = index else {
             return Ok(None);
         };

@@ -203,7 +203,8 @@ impl Proposer {
                 self.next_direct_at = self.keep_alive_at;
             }
         }
-        self.pacing.note_signatures(batch.len(), now);
+        let update_count = batch.iter().map(WireRequest::get_update_count).sum();
+        self.pacing.note_load(batch.len(), update_count, now);
         self.pacing
             .note_proposal(self.height, batch.iter().map(get_window_cost).sum(), now);
         if !self.forwarded.is_empty() {

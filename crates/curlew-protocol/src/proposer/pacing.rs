@@ -7,8 +7,8 @@
 //! The tick is a mean. Each request has a deadline that is later by as much as its region's path is
 //! shorter than the longest one, so the requests that set the tail latency wait least.
 //!
-//! A high rate of operator signatures also lengthens the tick. Each node verifies all of them, and
-//! gets the processor time for that from fewer pairings and fsyncs (`journal/180-signature-load.md`).
+//! A high rate of signatures or updates also lengthens the tick. Each node gets the processor time for
+//! them from fewer pairings and fsyncs (`journal/180-signature-load.md`, `journal/190-highest-rate.md`).
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,11 +18,12 @@ use curlew_types::{Height, WireRequest};
 /// Interval between proposals when there are no requests. They keep the certified age fresh.
 pub const IDLE_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_TICK: Duration = Duration::from_millis(100);
-/// The tick is at least this long for each proposed signature per second, up to `MAX_SIGNATURE_TICK`.
+/// The tick is at least this long for each proposed signature and update per second, up to `MAX_LOAD_TICK`.
 const TICK_PER_SIGNATURE_RATE: Duration = Duration::from_nanos(1500);
-const MAX_SIGNATURE_TICK: Duration = Duration::from_millis(30);
-/// The signature rate is measured over at least this long.
-const SIGNATURE_RATE_INTERVAL: Duration = Duration::from_millis(100);
+const TICK_PER_UPDATE_RATE: Duration = Duration::from_nanos(100);
+const MAX_LOAD_TICK: Duration = Duration::from_millis(30);
+/// Those rates are measured over at least this long.
+const LOAD_INTERVAL: Duration = Duration::from_millis(100);
 /// Queueing delay that does not stretch the tick.
 const TOLERATED_DELAY: Duration = Duration::from_millis(30);
 /// Queueing delay above which the window shrinks.
@@ -72,10 +73,10 @@ struct Uncertified {
 
 pub(crate) struct Pacing {
     cluster_tick: Duration,
-    /// Signatures proposed since `counted_since`.
-    signature_count: u32,
+    /// The tick that the requests since `counted_since` would need if they had taken one second.
+    load: Duration,
     counted_since: Duration,
-    /// The tick without queueing delay: `cluster_tick`, or longer at a high signature rate.
+    /// The tick without queueing delay: `cluster_tick`, or longer under high load.
     min_tick: Duration,
     tick: Duration,
     proposed_at: Option<Duration>,
@@ -97,7 +98,7 @@ impl Pacing {
         let min_tick = get_min_tick(node_count);
         Self {
             cluster_tick: min_tick,
-            signature_count: 0,
+            load: Duration::ZERO,
             counted_since: Duration::ZERO,
             min_tick,
             tick: min_tick,
@@ -171,15 +172,15 @@ impl Pacing {
         self.proposed_at = Some(now);
     }
 
-    /// Records the number of requests in a proposal. Call before [`Self::note_proposal`].
-    pub fn note_signatures(&mut self, signature_count: usize, now: Duration) {
-        self.signature_count += signature_count as u32;
+    /// Records the numbers of requests and updates in a proposal. Call before [`Self::note_proposal`].
+    pub fn note_load(&mut self, signature_count: usize, update_count: usize, now: Duration) {
+        self.load += TICK_PER_SIGNATURE_RATE * signature_count as u32
+            + TICK_PER_UPDATE_RATE * update_count as u32;
         let elapsed = now - self.counted_since;
-        if elapsed >= SIGNATURE_RATE_INTERVAL {
-            let tick =
-                (TICK_PER_SIGNATURE_RATE * self.signature_count).div_f64(elapsed.as_secs_f64());
-            self.min_tick = tick.min(MAX_SIGNATURE_TICK).max(self.cluster_tick);
-            (self.signature_count, self.counted_since) = (0, now);
+        if elapsed >= LOAD_INTERVAL {
+            let tick = self.load.div_f64(elapsed.as_secs_f64());
+            self.min_tick = tick.min(MAX_LOAD_TICK).max(self.cluster_tick);
+            (self.load, self.counted_since) = (Duration::ZERO, now);
         }
     }
 
@@ -256,10 +257,14 @@ mod tests {
         (proposal_count, max_wait_ms)
     }
 
-    /// Offers requests of one update for 3 s, with certificates after 150 ms. Returns the final
+    /// Offers requests of `update_count` updates for 3 s, with certificates after 150 ms. Returns the final
     /// tick and the number of requests that the last proposal left in the queue.
-    fn simulate_signature_load(node_count: usize, requests_per_ms: usize) -> (Duration, usize) {
-        const REQUEST_COST: usize = 1 + SIGNATURE_WINDOW_COST;
+    fn simulate_load(
+        node_count: usize,
+        requests_per_ms: usize,
+        update_count: usize,
+    ) -> (Duration, usize) {
+        let request_cost = update_count + SIGNATURE_WINDOW_COST;
         let mut pacing = Pacing::new(node_count);
         let (mut queued_count, mut remaining_count) = (0, 0);
         let get_height = |sequence| Height {
@@ -272,9 +277,9 @@ mod tests {
             pacing.note_request(now);
             queued_count += requests_per_ms;
             if pacing.is_window_open() && now >= pacing.get_deadline(true) {
-                let count = queued_count.min(pacing.get_max_batch_cost().div_ceil(REQUEST_COST));
-                pacing.note_signatures(count, now);
-                pacing.note_proposal(get_height(time_ms), count * REQUEST_COST, now);
+                let count = queued_count.min(pacing.get_max_batch_cost().div_ceil(request_cost));
+                pacing.note_load(count, count * update_count, now);
+                pacing.note_proposal(get_height(time_ms), count * request_cost, now);
                 queued_count -= count;
                 remaining_count = queued_count;
             }
@@ -291,16 +296,18 @@ mod tests {
     }
 
     #[test]
-    fn lengthen_tick_with_signature_rate_without_leaving_a_queue() {
-        for (node_count, requests_per_ms, expected_tick) in [
-            (16, 2, get_min_tick(16)),
-            (16, 40, MAX_SIGNATURE_TICK),
-            (120, 60, get_min_tick(120)),
+    fn lengthen_tick_with_load_without_leaving_a_queue() {
+        for (node_count, requests_per_ms, update_count, expected_tick) in [
+            (16, 2, 1, get_min_tick(16)),
+            (16, 1, 50, get_min_tick(16)),
+            (16, 1, 400, MAX_LOAD_TICK),
+            (16, 40, 1, MAX_LOAD_TICK),
+            (120, 60, 1, get_min_tick(120)),
         ] {
             assert_eq!(
-                simulate_signature_load(node_count, requests_per_ms),
+                simulate_load(node_count, requests_per_ms, update_count),
                 (expected_tick, 0),
-                "node_count {node_count}, requests_per_ms {requests_per_ms}"
+                "node_count {node_count}, requests_per_ms {requests_per_ms}, update_count {update_count}"
             );
         }
     }

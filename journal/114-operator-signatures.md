@@ -24,3 +24,4 @@ points and 0.09 searched tables and maps for pending requests, and 0.23 in the A
 The request is the compiler flag `--cfg curve25519_dalek_backend="avx512"`, on x86-64 only. A build without it gets AVX2.
 
 Verification alone still takes 0.25 core, so 0.5 core needs the node's fixed costs to fall too.
+The flag is now set in `.cargo/config.toml`; entry 180 continues.

@@ -88,6 +88,7 @@ pub(crate) fn iter_covering_prefixes(address: IpAddr) -> impl Iterator<Item = Pr
 }
 
 /// Returns the bits of `address`, left-aligned.
+#[inline]
 pub(crate) fn get_address_bits(address: IpAddr) -> u128 {
     match address {
         IpAddr::V4(address) => u128::from(address.to_bits()) << 96,
@@ -96,6 +97,7 @@ pub(crate) fn get_address_bits(address: IpAddr) -> u128 {
 }
 
 /// Returns a value whose first `length` bits are set.
+#[inline]
 pub(crate) fn build_mask(length: u8) -> u128 {
     !u128::MAX.unbounded_shr(length.into())
 }

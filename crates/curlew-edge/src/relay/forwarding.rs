@@ -46,7 +46,8 @@ impl ForwardingTable {
     }
 
     /// Finds the longest prefix that contains `address` and has a route.
-    #[inline]
+    // A call would pass the address and the match through memory (journal/186-ipv6-lookups.md).
+    #[inline(always)]
     pub fn lookup_address(&self, address: IpAddr) -> Option<RouteMatch<'_>> {
         let (prefix, entry) = self.index.find_longest_match(address)?;
         RouteMatch::from_entry(prefix, entry, &self.down_next_hops)
@@ -75,19 +76,19 @@ pub struct RouteMatch<'a> {
 }
 
 impl<'a> RouteMatch<'a> {
-    #[inline]
+    #[inline(always)]
     pub(super) fn from_entry(
         prefix: Prefix,
         entry: &'a Entry,
         down_next_hops: &DownNextHops,
     ) -> Option<Self> {
         let route = entry.route.as_ref()?;
-        let next_hop = down_next_hops.order_next_hops(route).next()?;
+        let healthy_next_hop = down_next_hops.find_healthy_next_hop(route);
         Some(Self {
             prefix,
             route,
-            next_hop,
-            is_healthy: !down_next_hops.contains(&next_hop),
+            next_hop: *healthy_next_hop.or(route.get_next_hops().first())?,
+            is_healthy: healthy_next_hop.is_some(),
         })
     }
 }

@@ -35,6 +35,15 @@ pub(super) enum Checker {
 pub(super) struct DownNextHops(Arc<BTreeSet<IpAddr>>);
 
 impl DownNextHops {
+    #[inline(always)]
+    pub fn find_healthy_next_hop<'a>(&self, route: &'a Route) -> Option<&'a IpAddr> {
+        let mut next_hops = route.get_next_hops().iter();
+        if self.is_empty() {
+            return next_hops.next();
+        }
+        next_hops.find(|next_hop| !self.contains(next_hop))
+    }
+
     /// Lists the healthy next hops of `route` in their order, then the others.
     pub fn order_next_hops(&self, route: &Route) -> impl Iterator<Item = IpAddr> {
         let select = move |is_down| {

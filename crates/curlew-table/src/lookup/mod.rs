@@ -1,14 +1,14 @@
 //! An index for longest matches. The Merkle trie takes more than ten dependent reads per lookup.
 
 mod direct;
-mod tree;
+mod hashed;
 
 use std::net::IpAddr;
 use std::sync::Arc;
 
 use direct::{DirectIndex, MAX_DIRECT_LENGTH};
 use foldhash::HashSet;
-use tree::IndexNode;
+use hashed::HashedIndex;
 
 use crate::diff::iter_undominated;
 use crate::encoding::EncodedRecord;
@@ -29,7 +29,7 @@ pub struct LookupIndex {
     /// One bit per IPv4 /20, set if it contains a prefix that is too long for `direct`.
     long_prefix_bitmap: Vec<u64>,
     /// The IPv4 prefixes that are too long for `direct`, then the IPv6 prefixes.
-    roots: [IndexNode; 2],
+    hashed: [HashedIndex; 2],
     /// At most twice the number of lists that were in use at the last sweep.
     next_hop_lists: HashSet<Arc<[IpAddr]>>,
     sweep_list_count: usize,
@@ -48,7 +48,7 @@ impl Default for LookupIndex {
             table: Table::default(),
             direct: DirectIndex::new(0),
             long_prefix_bitmap: vec![0; get_bitmap_position(u32::MAX).0 + 1],
-            roots: [IndexNode::new(0, 0), IndexNode::new(0, 0)],
+            hashed: [HashedIndex::new(), HashedIndex::new()],
             next_hop_lists: HashSet::default(),
             sweep_list_count: MIN_SWEEP_LIST_COUNT,
             expected_entry_count: 0,
@@ -94,7 +94,7 @@ impl LookupIndex {
                 let (index, mask) = get_bitmap_position(address.to_bits());
                 self.long_prefix_bitmap[index] |= mask;
             }
-            self.roots[usize::from(address.is_ipv6())].insert_entry(
+            self.hashed[usize::from(address.is_ipv6())].insert_entry(
                 get_address_bits(address),
                 prefix.get_length(),
                 entry,
@@ -116,25 +116,25 @@ impl LookupIndex {
     }
 
     /// Returns the most specific prefix that contains `address` and has a route.
-    #[inline]
+    #[inline(always)]
     pub fn find_longest_match(&self, address: IpAddr) -> Option<(Prefix, &Entry)> {
-        let bits = get_address_bits(address);
-        let tree_match = (self.find_tree(address)).and_then(|root| root.find_longest_match(bits));
-        let (length, entry) = match (tree_match, address) {
-            (None, IpAddr::V4(address)) => self.direct.find_longest_match(address.to_bits())?,
-            _ => tree_match?,
-        };
-        Some((Prefix::from_bits(address.is_ipv6(), bits, length), entry))
+        Some(build_match(address, self.find_entry(address)?))
     }
 
-    /// Returns the tree of the family of `address`, unless it is known to have no match.
-    #[inline]
-    fn find_tree(&self, address: IpAddr) -> Option<&IndexNode> {
+    /// Returns the length and the entry of the longest match, without reading the entry.
+    #[inline(always)]
+    fn find_entry(&self, address: IpAddr) -> Option<(u8, &Entry)> {
+        let bits = get_address_bits(address);
         let IpAddr::V4(address) = address else {
-            return Some(&self.roots[1]);
+            return self.hashed[1].find_longest_match(bits);
         };
         let (index, mask) = get_bitmap_position(address.to_bits());
-        (self.long_prefix_bitmap[index] & mask != 0).then_some(&self.roots[0])
+        if self.long_prefix_bitmap[index] & mask != 0
+            && let Some(found) = self.hashed[0].find_longest_match(bits)
+        {
+            return Some(found);
+        }
+        self.direct.find_longest_match(address.to_bits())
     }
 
     /// Looks up each of `addresses`. Faster than separate lookups unless their entries are cached.
@@ -143,35 +143,27 @@ impl LookupIndex {
         addresses: &[IpAddr],
     ) -> impl Iterator<Item = Option<(Prefix, &Entry)>> {
         addresses.chunks(GROUP_ADDRESS_COUNT).flat_map(|group| {
-            self.prefetch_matches(group);
-            group
-                .iter()
-                .map(|&address| self.find_longest_match(address))
+            (group.iter().zip(self.prefetch_entries(group)))
+                .map(|(&address, found)| Some(build_match(address, found?)))
         })
     }
 
-    fn prefetch_matches(&self, addresses: &[IpAddr]) {
-        let ipv4_addresses = addresses.iter().filter_map(|address| match address {
-            IpAddr::V4(address) => Some(address.to_bits()),
-            IpAddr::V6(_) => None,
-        });
-        for address in ipv4_addresses.clone() {
-            self.direct.prefetch_slot(address);
-        }
-        let mut cursors: Vec<_> = (addresses.iter())
-            .filter_map(|&address| Some((self.find_tree(address)?, get_address_bits(address))))
-            .collect();
-        while !cursors.is_empty() {
-            cursors.retain_mut(|(node, bits)| {
-                node.prefetch_next(*bits)
-                    .inspect(|child| *node = child)
-                    .is_some()
-            });
-        }
-        for address in ipv4_addresses {
-            if let Some((_, entry)) = self.direct.find_longest_match(address) {
-                prefetch_value(entry);
+    /// Returns [`Self::find_entry`] of each address of `group`.
+    fn prefetch_entries(&self, group: &[IpAddr]) -> [Option<(u8, &Entry)>; GROUP_ADDRESS_COUNT] {
+        for address in group {
+            if let IpAddr::V4(address) = address {
+                self.direct.prefetch_slot(address.to_bits());
             }
         }
+        std::array::from_fn(|index| {
+            let found = self.find_entry(*group.get(index)?);
+            found.inspect(|(_, entry)| prefetch_value(*entry))
+        })
     }
+}
+
+#[inline(always)]
+fn build_match(address: IpAddr, (length, entry): (u8, &Entry)) -> (Prefix, &Entry) {
+    let prefix = Prefix::from_bits(address.is_ipv6(), get_address_bits(address), length);
+    (prefix, entry)
 }

@@ -24,6 +24,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     )?;
     tonic_prost_build::configure()
         .bytes(".")
+        .codec_path("crate::transport::SmallBufferCodec")
         .compile_fds(descriptors)?;
     Ok(())
 }

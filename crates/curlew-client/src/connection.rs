@@ -22,6 +22,7 @@ use tower::util::BoxService;
 use crate::chain::ClusterChain;
 use crate::client::certificates::CertificateCache;
 use crate::tls::{self, Credential, ServerIdentity};
+use crate::transport::{Repoll, TaskGroup};
 use crate::{ClientConfig, Error, Result};
 
 /// Limit on the TCP and TLS handshakes together.
@@ -290,9 +291,12 @@ fn build_endpoint(is_low_priority: bool) -> Endpoint {
     } else {
         1
     };
+    let (tasks, driver) = TaskGroup::new();
+    tokio::spawn(Repoll::new(driver));
     // The dialer does TLS. An `https` URI here would make tonic add a second layer.
     Endpoint::from_static("http://curlew")
         .origin(Uri::from_static("https://curlew"))
+        .executor(tasks)
         .http2_keep_alive_interval(KEEPALIVE_INTERVAL * factor)
         .keep_alive_timeout(KEEPALIVE_TIMEOUT * factor)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)

@@ -11,6 +11,7 @@ pub mod follower;
 pub mod height_file;
 pub mod proto;
 pub mod tls;
+pub mod transport;
 
 pub use client::{Client, Commit, Read, RouteChange, SUBMIT_TIMEOUT, ViewWatch, get_unix_time_us};
 pub use config::ClientConfig;

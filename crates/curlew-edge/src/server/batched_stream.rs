@@ -11,6 +11,7 @@ use std::task::{Context, Poll};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 use tokio_rustls::server::TlsStream;
 
 /// Writes stay in the TLS session's buffer of 64 KiB until it is full or [`Self::drive_connection`]
@@ -21,6 +22,18 @@ pub(super) struct BatchedStream(Arc<Mutex<TlsStream<TcpStream>>>);
 impl BatchedStream {
     pub fn new(stream: TlsStream<TcpStream>) -> Self {
         Self(Arc::new(Mutex::new(stream)))
+    }
+
+    /// Makes the threads of `runtime` wait for the socket's events, so that no other thread has to wake
+    /// them. The stream must be polled afterward. Without a spare descriptor it keeps its runtime.
+    pub fn register_socket(&self, runtime: &Handle) {
+        let (_context, mut stream) = (runtime.enter(), self.0.lock());
+        let socket = stream.get_mut().0;
+        let duplicate = socket2::SockRef::from(&*socket).try_clone();
+        match duplicate.and_then(|duplicate| TcpStream::from_std(duplicate.into())) {
+            Ok(duplicate) => *socket = duplicate,
+            Err(error) => tracing::debug!(%error, "cannot move a socket to another runtime"),
+        }
     }
 
     /// Runs `connection`, which writes to a clone of this stream, until it ends or a flush fails.

@@ -5,13 +5,15 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::channel::mpsc;
-use futures::future::BoxFuture;
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use curlew_client::proto::views_server::ViewsServer;
+use curlew_client::transport::{Repoll, TaskGroup};
+use futures::{FutureExt, TryStreamExt};
 use http_body_util::{BodyStream, StreamBody};
 use hyper::body::{Frame, Incoming};
 use hyper::server::conn::http2;
@@ -27,12 +29,13 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 use tonic::body::Body;
 use tonic::service::Routes;
-use tower::ServiceExt;
+use tower::{Service, ServiceExt};
 
 use super::Runtimes;
 use super::batched_stream::BatchedStream;
 use super::handshake::Handshaker;
 use super::metrics::{GaugePermit, ServerMetrics};
+use super::service::ViewService;
 
 const VIEWS_PATH_PREFIX: &str = "/curlew.v1.Views/";
 const SUBSCRIBE_PATH: &str = "/curlew.v1.Views/Subscribe";
@@ -62,6 +65,7 @@ const LARGE_RESPONSE_BYTES: usize = 16 << 10;
 pub(super) struct Acceptor {
     handshaker: Arc<Handshaker>,
     routes: Routes,
+    views: ViewsServer<ViewService>,
     writer_runtime: Handle,
     reader_runtime: Handle,
     runtimes: Weak<Runtimes>,
@@ -76,6 +80,7 @@ impl Acceptor {
     pub fn new(
         tls_config: rustls::ServerConfig,
         routes: Routes,
+        views: ViewsServer<ViewService>,
         reader_runtime: Handle,
         runtimes: Weak<Runtimes>,
         metrics: ServerMetrics,
@@ -84,6 +89,7 @@ impl Acceptor {
         Self {
             handshaker: Handshaker::new(tls_config, reader_runtime.clone()),
             routes,
+            views,
             writer_runtime: Handle::current(),
             reader_runtime,
             runtimes,
@@ -142,20 +148,15 @@ impl Acceptor {
     }
 
     fn spawn_connection(self: Arc<Self>, stream: TlsStream<TcpStream>, permit: GaugePermit) {
-        // One task runs all reads of a connection, so their responses leave together.
-        let (reader_calls, calls) = mpsc::unbounded::<BoxFuture<'static, ()>>();
-        self.reader_runtime
-            .spawn(calls.for_each_concurrent(None, |call| async {
-                // Yields to other connections after a batch of calls.
-                tokio::task::coop::consume_budget().await;
-                call.await;
-            }));
+        // The connection's task runs its reads, so they wake no thread and their responses leave together.
+        let (reader_calls, mut call_driver) = TaskGroup::new();
         let stream = BatchedStream::new(stream);
-        let executor = Executor {
+        stream.register_socket(&self.reader_runtime);
+        let executor = Executor(Arc::new(ConnectionState {
             reader_calls,
             acceptor: Arc::clone(&self),
-            is_writer: CancellationToken::new(),
-        };
+            is_writer: AtomicBool::new(false),
+        }));
         let service = hyper::service::service_fn({
             let executor = executor.clone();
             move |request| executor.dispatch_call(request)
@@ -175,20 +176,29 @@ impl Acceptor {
         let mut connection = Box::pin(
             self.shutdown
                 .clone()
-                .run_until_cancelled_owned(stream.drive_connection(Box::pin(connection))),
+                .run_until_cancelled_owned(stream.clone().drive_connection(Box::pin(connection))),
         );
         self.reader_runtime.spawn(async move {
-            if executor
-                .is_writer
-                .run_until_cancelled(&mut connection)
-                .await
-                .is_none()
-            {
-                executor.acceptor.spawn_writer_task(async move {
+            let is_open = Repoll::new(std::future::poll_fn(|context| {
+                if connection.poll_unpin(context).is_ready() {
+                    Poll::Ready(false)
+                } else if executor.is_writer() {
+                    Poll::Ready(true)
+                } else {
+                    // Pending for as long as `executor` exists.
+                    call_driver.poll_unpin(context).map(|()| false)
+                }
+            }));
+            if is_open.await {
+                let acceptor = &executor.0.acceptor;
+                stream.register_socket(&acceptor.writer_runtime);
+                acceptor.spawn_writer_task(async move {
                     let _permit = permit;
                     connection.await
                 });
             }
+            // Open reads and subscriptions stay on the reader threads.
+            tokio::spawn(call_driver);
         });
     }
 
@@ -208,11 +218,11 @@ impl Acceptor {
             .try_acquire()
             .map_err(|_| self.metrics.refuse_call("max_read_count", MAX_READ_COUNT))?;
         let is_subscription = request.uri().path() == SUBSCRIBE_PATH;
-        let Ok(response) = timeout(READ_TIMEOUT, self.routes.clone().oneshot(request))
-            .await
-            .map_err(|_| {
-                Status::deadline_exceeded(format!("the read took more than {READ_TIMEOUT:?}"))
-            })?;
+        // A generated server is always ready.
+        let read = self.views.clone().call(request);
+        let Ok(response) = timeout(READ_TIMEOUT, read).await.map_err(|_| {
+            Status::deadline_exceeded(format!("the read took more than {READ_TIMEOUT:?}"))
+        })?;
         if is_subscription {
             return Ok(response);
         }
@@ -261,25 +271,31 @@ impl AsRef<[u8]> for ChargedBytes {
 
 /// Runs the calls of one connection.
 #[derive(Clone)]
-struct Executor {
+struct Executor(Arc<ConnectionState>);
+
+struct ConnectionState {
     acceptor: Arc<Acceptor>,
-    /// Cancelled at the first call outside the `Views` service.
-    is_writer: CancellationToken,
+    /// Set at the first call outside the `Views` service.
+    is_writer: AtomicBool,
     /// Takes the calls that start before that. HTTP/2 admits [`MAX_STREAM_COUNT`] at a time.
-    reader_calls: mpsc::UnboundedSender<BoxFuture<'static, ()>>,
+    reader_calls: TaskGroup,
 }
 
 impl Executor {
+    fn is_writer(&self) -> bool {
+        self.0.is_writer.load(Ordering::Relaxed)
+    }
+
     fn dispatch_call(
         &self,
         request: Request<Incoming>,
     ) -> impl Future<Output = Result<Response<Body>, Infallible>> + use<> {
         let is_read = request.uri().path().starts_with(VIEWS_PATH_PREFIX);
         if !is_read {
-            self.is_writer.cancel();
+            self.0.is_writer.store(true, Ordering::Relaxed);
         }
-        let is_writer = self.is_writer.is_cancelled();
-        let acceptor = Arc::clone(&self.acceptor);
+        let is_writer = self.is_writer();
+        let acceptor = Arc::clone(&self.0.acceptor);
         async move {
             if !is_read {
                 return acceptor.routes.clone().oneshot(request).await;
@@ -299,11 +315,10 @@ impl Executor {
 
 impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Executor {
     fn execute(&self, call: F) {
-        if self.is_writer.is_cancelled() {
-            self.acceptor.spawn_writer_task(call);
+        if self.is_writer() {
+            self.0.acceptor.spawn_writer_task(call);
         } else {
-            // The receiver is gone only if the server has stopped.
-            self.reader_calls.unbounded_send(call.boxed()).ok();
+            self.0.reader_calls.add_future(call.boxed());
         }
     }
 }

@@ -115,9 +115,8 @@ impl GrpcServer {
         let runtimes = Arc::new(Runtimes(vec![reader_runtime, handshake_runtime]));
         let acceptor = Acceptor::new(
             tls_config,
-            routes
-                .add_service(ViewService::build_server(feed))
-                .prepare(),
+            routes.prepare(),
+            ViewService::build_server(feed),
             reader_handle,
             Arc::downgrade(&runtimes),
             publisher.get_metrics().clone(),
@@ -184,6 +183,6 @@ fn build_reader_runtime(thread_count: usize) -> io::Result<Runtime> {
                 tracing::warn!(%error, "cannot lower the priority of a reader thread");
             }
         })
-        .enable_time()
+        .enable_all()
         .build()
 }

@@ -154,6 +154,12 @@ async fn serve_reads_and_other_services_on_one_connection() {
     fixture.publish_view(&[&server], parse_routes(1, &["192.0.2.0/24 10.0.0.1"]));
     drop(connect_client(&fixture).await);
     let channel = fixture.connector.connect_node(0).unwrap();
+    let mut subscription = Subscription::open(channel.clone(), None, true)
+        .await
+        .unwrap();
+    run_with_timeout(subscription.receive_update())
+        .await
+        .unwrap();
     for _ in 0..2 {
         let request = LookupAddressRequest {
             address: "192.0.2.1".into(),
@@ -171,9 +177,15 @@ async fn serve_reads_and_other_services_on_one_connection() {
             .unwrap();
         assert_eq!(response.get_ref().status(), ServingStatus::Serving);
     }
+    // The subscription outlives the connection's move to the writers' runtime.
+    let view = fixture.publish_view(&[&server], generate_routes(2, 0..100));
+    let update = run_with_timeout(subscription.receive_update())
+        .await
+        .unwrap();
+    assert_eq!(update.certificate.header.height, view.get_height());
     let connections = &server.publisher.get_metrics().connections;
     wait_until(async || connections.get() == 1).await;
-    drop(channel);
+    drop((channel, subscription));
     wait_until(async || connections.get() == 0).await;
 }
 

@@ -13,7 +13,10 @@ pub mod proto;
 pub mod tls;
 pub mod transport;
 
-pub use client::{Client, Commit, Read, RouteChange, SUBMIT_TIMEOUT, ViewWatch, get_unix_time_us};
+pub use client::{
+    Client, Commit, MAX_SUBMISSION_COUNT, Read, RouteChange, SUBMIT_TIMEOUT, ViewWatch,
+    get_unix_time_us,
+};
 pub use config::ClientConfig;
 pub use connection::Connector;
 pub use error::{Error, Result};

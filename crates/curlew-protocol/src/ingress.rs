@@ -10,6 +10,7 @@ use rand::Rng;
 use crate::RequestMap;
 use crate::escalation::{EscalatedRequests, EscalationQuota, is_sampled};
 use crate::interface::Refusal;
+use crate::proposer::get_request_cost;
 use crate::stream::Stream;
 
 /// A client's request that is undecided after this long is refused as `unavailable`.
@@ -23,10 +24,10 @@ const PROPOSED_ESCALATION_DELAY: Duration = Duration::from_millis(200);
 const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(700);
 /// Requests that arrive within this interval share one message to the proposer.
 const FORWARD_INTERVAL: Duration = Duration::from_millis(2);
-/// A node admits as many updates as it committed in this interval, which bounds queueing delay.
+/// A node admits as much cost as it committed in this interval, which bounds queueing delay.
 const THROUGHPUT_WINDOW: Duration = Duration::from_millis(700);
-/// Updates that all nodes together admit regardless of their recent throughput.
-const MIN_CLUSTER_UPDATE_LIMIT: usize = 240_000;
+/// The cost, in the unit of `get_request_cost`, that all nodes together admit regardless of their recent throughput.
+const MIN_CLUSTER_COST_LIMIT: usize = 240_000;
 /// Upper bound on the bytes of undecided requests.
 const MAX_FORWARDED_BYTES: usize = 8 << 20;
 
@@ -51,10 +52,10 @@ pub(crate) struct Ingress {
     /// The lowest `proposed_height`.
     awaited_height: Option<Height>,
     byte_count: usize,
-    update_count: usize,
+    cost: usize,
     request_counts: BTreeMap<Author, usize>,
-    min_update_limit: usize,
-    /// Time and update count of the commits within `THROUGHPUT_WINDOW`.
+    min_cost_limit: usize,
+    /// Time and cost of the commits within `THROUGHPUT_WINDOW`.
     commits: VecDeque<(Duration, usize)>,
     escalation_quota: EscalationQuota,
 }
@@ -67,9 +68,9 @@ impl Ingress {
             next_forward_at: Duration::ZERO,
             awaited_height: None,
             byte_count: 0,
-            update_count: 0,
+            cost: 0,
             request_counts: BTreeMap::new(),
-            min_update_limit: MIN_CLUSTER_UPDATE_LIMIT / node_count,
+            min_cost_limit: MIN_CLUSTER_COST_LIMIT / node_count,
             commits: VecDeque::new(),
             escalation_quota: EscalationQuota::new_for_sender(node_count),
         }
@@ -90,7 +91,7 @@ impl Ingress {
 
     /// Refuses a request past the limits. An operator with at most half of the mean share of the requests
     /// here has twice the limits, so operators that fill the queue do not lock out the others.
-    /// Towards the update limit, no other operator counts with more requests than `author` would have.
+    /// Towards the cost limit, no other operator counts with more requests than `author` would have.
     pub fn check_capacity(&self, author: Author) -> Result<(), Refusal> {
         let own_count = self.request_counts.get(&author).copied().unwrap_or(0);
         let factor = if 2 * own_count * self.request_counts.len() > self.entries.len() {
@@ -98,24 +99,24 @@ impl Ingress {
         } else {
             2
         };
-        let committed_count: usize = self.commits.iter().map(|(_, count)| count).sum();
-        let update_limit = committed_count.max(self.min_update_limit) * factor;
+        let committed_cost: usize = self.commits.iter().map(|(_, count)| count).sum();
+        let cost_limit = committed_cost.max(self.min_cost_limit) * factor;
         let byte_limit = MAX_FORWARDED_BYTES / 2 * factor;
-        // At most `update_count`, so the scan of all operators is needed only under overload.
-        let count_fair_updates = || {
+        // At most `cost`, so the scan of all operators is needed only under overload.
+        let compute_fair_cost = || {
             let fair_count: usize = (self.request_counts.values())
                 .map(|&count| count.min(own_count + 1))
                 .sum();
-            self.update_count * fair_count / self.entries.len().max(1)
+            self.cost * fair_count / self.entries.len().max(1)
         };
         if self.byte_count < byte_limit
-            && (self.update_count < update_limit || count_fair_updates() < update_limit)
+            && (self.cost < cost_limit || compute_fair_cost() < cost_limit)
         {
             return Ok(());
         }
         Err(Refusal::Overloaded(format!(
-            "this node has {} undecided updates in {} bytes; its current limits are {update_limit} updates and {byte_limit} bytes",
-            self.update_count, self.byte_count
+            "this node's undecided requests cost as much as {} updates and have {} bytes; its current limits are {cost_limit} updates and {byte_limit} bytes",
+            self.cost, self.byte_count
         )))
     }
 
@@ -125,7 +126,7 @@ impl Ingress {
             return;
         }
         self.byte_count += request.get_bytes().len();
-        self.update_count += request.get_update_count();
+        self.cost += get_request_cost(&request);
         *self.request_counts.entry(request.get_author()).or_default() += 1;
         self.unsent.push(id);
         self.entries.insert(
@@ -264,7 +265,7 @@ impl Ingress {
         height: Option<Height>,
         now: Duration,
     ) -> Vec<RequestId> {
-        let previous_count = self.update_count;
+        let previous_cost = self.cost;
         let ids = self.remove_entries(|entry| {
             height.is_none_or(|height| {
                 entry
@@ -273,8 +274,7 @@ impl Ingress {
             }) && stream.is_decided(&entry.request)
         });
         if !ids.is_empty() {
-            self.commits
-                .push_back((now, previous_count - self.update_count));
+            self.commits.push_back((now, previous_cost - self.cost));
         }
         ids
     }
@@ -290,7 +290,7 @@ impl Ingress {
         let mut client_request_ids = Vec::new();
         for (id, entry) in self.entries.extract_if(.., |_, entry| is_finished(entry)) {
             self.byte_count -= entry.request.get_bytes().len();
-            self.update_count -= entry.request.get_update_count();
+            self.cost -= get_request_cost(&entry.request);
             self.request_counts
                 .entry(entry.request.get_author())
                 .and_modify(|count| *count -= 1);

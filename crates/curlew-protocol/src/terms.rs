@@ -33,6 +33,10 @@ const MAX_LAG: Duration = Duration::from_millis(150);
 const NORMAL_UNCERTIFIED_BYTES: usize = 384 << 10;
 /// Each further byte extends the timeouts by this much: it is sent dozens of times, again in a new term.
 const DELAY_PER_UNCERTIFIED_BYTE: Duration = Duration::from_nanos(750);
+/// With more uncertified requests, a node's lag is at least `MANY_REQUESTS_LAG`, so it escalates only
+/// a sample. Every node may forward an escalated request, and no proposer can receive so many copies.
+const NORMAL_UNCERTIFIED_REQUEST_COUNT: usize = 1024;
+const MANY_REQUESTS_LAG: Duration = Duration::from_millis(8);
 /// The timeouts are sized for round trips of 180 ms, which measure up to this much.
 const BASE_ROUND_TRIP: Duration = Duration::from_millis(200);
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(600);
@@ -167,7 +171,15 @@ impl Terms {
 
     /// Records how late a periodic timer fired, and how much is uncertified. A loaded node cannot
     /// tell a slow proposer from queueing, and a term change would only add work.
-    pub fn note_load(&mut self, lateness: Duration, uncertified_bytes: usize) {
+    pub fn note_load(
+        &mut self,
+        lateness: Duration,
+        uncertified_bytes: usize,
+        uncertified_request_count: usize,
+    ) {
+        if uncertified_request_count > NORMAL_UNCERTIFIED_REQUEST_COUNT {
+            self.lag = self.lag.max(MANY_REQUESTS_LAG);
+        }
         let excess_bytes = uncertified_bytes.saturating_sub(NORMAL_UNCERTIFIED_BYTES);
         self.lag = lateness
             .saturating_sub(TOLERATED_LAG)

@@ -32,7 +32,7 @@ pub use read::Read;
 use read::ReadState;
 use selector::NodeSelector;
 use submit::SubmitState;
-pub use submit::{Commit, SUBMIT_TIMEOUT};
+pub use submit::{Commit, MAX_SUBMISSION_COUNT, SUBMIT_TIMEOUT};
 use tokio::time::Instant;
 use versions::VersionTracker;
 pub use watch::ViewWatch;

@@ -48,6 +48,12 @@ const MAX_ESCALATED_UPDATE_COUNT: usize = 4096;
 const MIN_REQUEST_WEIGHT: usize = 32;
 /// Most retries per second, and their burst size, that one client makes after `overloaded`.
 const OVERLOAD_RETRY_RATE: NonZeroU32 = NonZeroU32::new(20).unwrap();
+/// Most other failover calls per second from one client. Without a limit, an outage multiplies the
+/// calls until the client has no processor time left to recover.
+const FAILOVER_CALL_RATE: NonZeroU32 = NonZeroU32::new(1000).unwrap();
+/// Most submissions that one client runs at once, and the burst size of its failover calls. More
+/// would wait for the processor until their timeouts expire.
+pub const MAX_SUBMISSION_COUNT: NonZeroU32 = NonZeroU32::new(8192).unwrap();
 /// An honest node under overload still accepts some request within this time.
 const OVERLOAD_ANSWER_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -62,17 +68,21 @@ pub struct Commit {
     pub node: NodeIndex,
 }
 
+/// The library's default clock would calibrate itself at every process start.
+type Limiter = RateLimiter<
+    NotKeyed,
+    InMemoryState,
+    MonotonicClock,
+    governor::middleware::NoOpMiddleware<std::time::Instant>,
+>;
+
 /// What all submissions of one client share.
 pub struct SubmitState {
     selector: Mutex<NodeSelector>,
     escalation_permits: Arc<Semaphore>,
-    /// The library's default clock would calibrate itself at every process start.
-    overload_retries: RateLimiter<
-        NotKeyed,
-        InMemoryState,
-        MonotonicClock,
-        governor::middleware::NoOpMiddleware<std::time::Instant>,
-    >,
+    submission_permits: Semaphore,
+    overload_retries: Limiter,
+    failover_calls: Limiter,
     /// The latest start of a submission that has a receipt.
     newest_committed_start: Mutex<Option<Instant>>,
 }
@@ -84,6 +94,11 @@ impl SubmitState {
             escalation_permits: Arc::new(Semaphore::new(MAX_ESCALATED_UPDATE_COUNT)),
             overload_retries: RateLimiter::direct_with_clock(
                 Quota::per_second(OVERLOAD_RETRY_RATE),
+                MonotonicClock,
+            ),
+            submission_permits: Semaphore::new(MAX_SUBMISSION_COUNT.get() as usize),
+            failover_calls: RateLimiter::direct_with_clock(
+                Quota::per_second(FAILOVER_CALL_RATE).allow_burst(MAX_SUBMISSION_COUNT),
                 MonotonicClock,
             ),
             newest_committed_start: Mutex::default(),
@@ -108,6 +123,11 @@ impl Client {
         deadline: Instant,
     ) -> Result<Commit> {
         let client = self.get_newest();
+        let _permit = (client.0.submits.submission_permits.try_acquire()).map_err(|_| {
+            Error::Overloaded(format!(
+                "this client already runs its maximum of {MAX_SUBMISSION_COUNT} submissions"
+            ))
+        })?;
         let mut result = client.submit_in_epoch(request.clone(), deadline).await;
         // An epoch change closes all connections, and its nodes refuse until they reach a quorum.
         while matches!(result, Err(Error::Unavailable(_) | Error::Refused(_)))
@@ -320,7 +340,9 @@ impl Submission<'_> {
         if failure.kind == FailureKind::Overloaded {
             self.is_primary_overloaded |= node == self.primary;
         } else {
-            if node == self.primary || failure.kind == FailureKind::Unauthorized {
+            if failure.kind == FailureKind::Unauthorized
+                || (node == self.primary && failure.kind == FailureKind::Refused)
+            {
                 // Validity depends on the bytes and the cluster file alone, so the client can judge it.
                 verify_request(self.request.clone(), self.client.get_cluster())
                     .map_err(Error::from_invalid_request)?;
@@ -387,10 +409,12 @@ impl Submission<'_> {
                 .try_acquire_many_owned(weight as u32)
                 .ok();
         }
-        if self.escalation_permit.is_some() {
-            FAILOVER_NODE_COUNT
-        } else {
-            1
-        }
+        let node_count = match self.escalation_permit {
+            Some(_) => FAILOVER_NODE_COUNT,
+            None => 1,
+        };
+        (0..node_count)
+            .take_while(|_| self.state.failover_calls.check().is_ok())
+            .count()
     }
 }

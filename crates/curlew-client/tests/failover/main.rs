@@ -6,7 +6,7 @@ use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use curlew_client::tls::ClientAuthority;
-use curlew_client::{Client, Commit, Error, Result};
+use curlew_client::{Client, Commit, Error, MAX_SUBMISSION_COUNT, Result};
 use curlew_table::{Prefix, Route};
 use curlew_types::{NodeSet, OperatorKey, Outcome};
 use futures::future::join_all;
@@ -188,6 +188,47 @@ async fn limit_retries_under_overload() {
     assert!(
         retry_count <= max_retry_count,
         "retry_count is {retry_count}, expected at most {max_retry_count}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_submissions_past_the_limit() {
+    let mock = MockCluster::start().await;
+    mock.set_behavior(0..16, Behavior::Silent);
+    let (client, key) = (mock.open_client(), &mock.generated.operator_keys[0]);
+    let request = client.sign_changes(key, &[(get_prefix(), None)]).unwrap();
+    let deadline = (Instant::now() + TIMEOUT).into();
+    let mut running = Vec::new();
+    for _ in 0..MAX_SUBMISSION_COUNT.get() {
+        let mut submission = Box::pin(client.submit_request_until(request.clone(), deadline));
+        assert!(futures::poll!(&mut submission).is_pending());
+        running.push(submission);
+    }
+    let error = client.submit_request(request.clone()).await.unwrap_err();
+    assert!(
+        matches!(&error, Error::Overloaded(message) if message.contains("8192 submissions")),
+        "{error}"
+    );
+    running.pop();
+    assert!(futures::poll!(Box::pin(client.submit_request_until(request, deadline))).is_pending());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn limit_failover_calls_during_outage() {
+    let mock = MockCluster::start().await;
+    mock.set_behavior(0..16, Behavior::Refuse(Code::Unavailable));
+    let (client, key) = (mock.open_client(), &mock.generated.operator_keys[0]);
+    let (started_at, request_count) = (Instant::now(), 1500);
+    for _ in 0..request_count / 100 {
+        let results = join_all((0..100).map(|metric| submit_route(&client, key, metric))).await;
+        assert!((results.iter()).all(|result| matches!(result, Err(Error::Unavailable(_)))));
+    }
+    // Without a limit, each request would go to all 16 nodes.
+    let failover_call_count = mock.submissions.lock().len().saturating_sub(request_count);
+    let limit = MAX_SUBMISSION_COUNT.get() as usize + started_at.elapsed().as_millis() as usize + 1;
+    assert!(
+        failover_call_count <= limit,
+        "{failover_call_count} > {limit}"
     );
 }
 

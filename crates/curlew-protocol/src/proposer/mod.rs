@@ -16,7 +16,7 @@ use self::aggregators::Aggregators;
 use self::direct_nodes::DirectNodes;
 use self::pacing::{Pacing, get_window_cost};
 use self::queue::FairQueue;
-pub(crate) use self::queue::QueuedRequest;
+pub(crate) use self::queue::{QueuedRequest, get_request_cost};
 use crate::interface::ReplicaConfig;
 use crate::message::{REQUEST_BUNDLE_BYTES, is_direct_height};
 

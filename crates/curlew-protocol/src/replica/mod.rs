@@ -199,6 +199,7 @@ impl Replica {
             self.terms.note_load(
                 now.saturating_sub(self.next_poll_at),
                 self.stream.get_byte_count(),
+                self.stream.get_requests().len(),
             );
             self.next_poll_at = now + POLL_INTERVAL;
             self.poll_certificates();

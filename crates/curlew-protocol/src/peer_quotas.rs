@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use curlew_types::{NodeIndex, NodeSet};
+use curlew_types::{Cluster, NodeIndex, NodeSet};
 
 use crate::aggregation::MAX_PUBLICATION_COUNT;
 use crate::proposal_store::MAX_PROPOSAL_COUNT;
@@ -40,8 +40,8 @@ pub fn get_peer_bytes_per_second(node_count: usize) -> usize {
 
 /// Returns the free message rate of one peer. It cannot depend on the proposals that this node
 /// holds, since the proposer may show them to the peer alone.
-pub fn get_peer_messages_per_second(node_count: usize) -> usize {
-    get_max_proposal_rate(node_count) * MESSAGES_PER_PROPOSAL
+pub fn get_peer_messages_per_second(cluster: &Cluster) -> usize {
+    get_max_proposal_rate(cluster) * MESSAGES_PER_PROPOSAL
 }
 
 #[derive(Clone)]
@@ -64,10 +64,11 @@ pub(crate) struct PeerQuotas {
 }
 
 impl PeerQuotas {
-    pub fn new(node_count: usize) -> Self {
+    pub fn new(cluster: &Cluster) -> Self {
+        let node_count = cluster.get_node_count();
         let quota = PeerQuota {
             message_bucket: TokenBucket::new(
-                get_peer_messages_per_second(node_count),
+                get_peer_messages_per_second(cluster),
                 MAX_PROPOSAL_COUNT,
             ),
             bucket: TokenBucket::new(

@@ -99,7 +99,8 @@ impl NodeSelector {
         self.add_probe(primary, healthy, now)
     }
 
-    /// Selects the first healthy node that has room for `update_count` more updates, or else the least loaded.
+    /// Selects the first healthy node that has room for `update_count` more updates, or else the least
+    /// loaded one. That may be a slow local node: one early receipt, as for a retry, makes all others seem slow.
     pub fn select_ingress(
         &mut self,
         update_count: usize,
@@ -110,9 +111,16 @@ impl NodeSelector {
         let candidates = self.find_candidates(healthy);
         let limit = CLUSTER_IN_FLIGHT_UPDATE_COUNT / self.nodes.len();
         let get_counter = |node: NodeIndex| &self.health[usize::from(node)].in_flight_count;
-        let primary = (self.ingress_order.iter().copied())
-            .filter(|&node| candidates.contains(node))
-            .min_by_key(|&node| limit.max(get_counter(node).load(Ordering::Relaxed) + update_count))
+        let get_load = |node| get_counter(node).load(Ordering::Relaxed) + update_count;
+        let usable = candidates | self.filter_nodes(self.local_nodes, |health| !health.is_failing);
+        let order = self.ingress_order.iter().copied();
+        let primary = (order.clone())
+            .find(|&node| candidates.contains(node) && get_load(node) <= limit.max(update_count))
+            .or_else(|| {
+                order
+                    .filter(|&node| usable.contains(node))
+                    .min_by_key(|&node| get_load(node))
+            })
             .expect("nodes is not empty");
         get_counter(primary).fetch_add(update_count, Ordering::Relaxed);
         let load = IngressLoad(get_counter(primary).clone(), update_count);
@@ -311,6 +319,25 @@ mod tests {
         selector.demote_nodes(NodeSet::from_node(first));
         selector.record_success(first, Some(Duration::from_millis(200)), now);
         assert_eq!(selector.select_ingress(100, now).0.primary, second);
+    }
+
+    #[test]
+    fn use_slow_nodes_once_fast_one_is_full() {
+        let now = Instant::now();
+        let mut selector = build_selector(now);
+        for (node, latency_ms) in [(0, 2), (1, 300)] {
+            selector.record_success(node, Some(Duration::from_millis(latency_ms)), now);
+        }
+        selector.record_failure(2, now);
+        let held: Vec<_> = (0..200)
+            .map(|_| selector.select_ingress(100, now))
+            .collect();
+        let nodes: Vec<_> = held
+            .iter()
+            .map(|(selection, _)| selection.primary)
+            .collect();
+        assert_eq!(nodes[..150], [[0; 75], [1; 75]].concat());
+        assert!(!nodes.contains(&2));
     }
 
     #[test]

@@ -44,7 +44,9 @@ const MAX_FAILOVER_COUNT: usize = 4;
 const OVERTAKE_MARGIN: Duration = Duration::from_millis(200);
 /// Most updates that one client has in escalation.
 const MAX_ESCALATED_UPDATE_COUNT: usize = 4096;
-/// A request counts as at least this many updates, for its signature and its call.
+/// A node's admission counts a signature as this many updates.
+const SIGNATURE_WEIGHT: usize = 10;
+/// An escalation counts as at least this many updates, for its signature and its call.
 const MIN_REQUEST_WEIGHT: usize = 32;
 /// Most retries per second, and their burst size, that one client makes after `overloaded`.
 const OVERLOAD_RETRY_RATE: NonZeroU32 = NonZeroU32::new(20).unwrap();
@@ -123,8 +125,9 @@ impl Client {
         deadline: Instant,
     ) -> Result<Commit> {
         let client = self.get_newest();
+        // Not `Overloaded`: submissions also accumulate while no quorum is reachable.
         let _permit = (client.0.submits.submission_permits.try_acquire()).map_err(|_| {
-            Error::Overloaded(format!(
+            Error::Unavailable(format!(
                 "this client already runs its maximum of {MAX_SUBMISSION_COUNT} submissions"
             ))
         })?;
@@ -148,10 +151,7 @@ impl Client {
         let ((Selection { primary, probe }, _load), latency_limit) = {
             let mut selector = self.0.submits.selector.lock();
             (
-                selector.select_ingress(
-                    request.get_update_count().max(MIN_REQUEST_WEIGHT),
-                    started_at,
-                ),
+                selector.select_ingress(request.get_update_count() + SIGNATURE_WEIGHT, started_at),
                 selector.find_latency_limit(started_at),
             )
         };
@@ -309,7 +309,12 @@ impl Submission<'_> {
             let result = client.fetch_receipt(node, request, escalate).await;
             let (mut selector, now) = (client.0.submits.selector.lock(), Instant::now());
             match &result {
-                Ok(_) => selector.record_success(node, sample_start.map(|start| now - start), now),
+                Ok(commit) => {
+                    // A superseded request has its receipt at once, which would make other nodes seem slow.
+                    let start =
+                        sample_start.filter(|_| commit.outcomes.contains(&Outcome::Applied));
+                    selector.record_success(node, start.map(|start| now - start), now)
+                }
                 Err(failure) if failure.kind <= FailureKind::InvalidResponse => {
                     selector.record_failure(node, now)
                 }

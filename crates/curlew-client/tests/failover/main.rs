@@ -206,7 +206,7 @@ async fn refuse_submissions_past_the_limit() {
     }
     let error = client.submit_request(request.clone()).await.unwrap_err();
     assert!(
-        matches!(&error, Error::Overloaded(message) if message.contains("8192 submissions")),
+        matches!(&error, Error::Unavailable(message) if message.contains("8192 submissions")),
         "{error}"
     );
     running.pop();

@@ -53,7 +53,7 @@ impl Attack for SustainedFlood {
             });
         }
         messages.resize(
-            get_allowance(get_peer_messages_per_second(node_count)) as usize,
+            get_allowance(get_peer_messages_per_second(&context.config.cluster)) as usize,
             vote,
         );
         let proposer = targets & self.flood.get_proposer().into_iter().collect();

@@ -69,7 +69,7 @@ impl Proposer {
             next_boot_records_at: now,
             keep_alive_at: now,
             next_direct_at: now,
-            pacing: Pacing::new(config.cluster.get_node_count()),
+            pacing: Pacing::new(pacing::get_min_tick(&config.cluster)),
             aggregators: Aggregators::new(config.cluster.clone(), config.node),
             direct_nodes: DirectNodes::new(config.cluster.get_node_count()),
         }

@@ -13,10 +13,15 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use curlew_types::{Height, WireRequest};
+use curlew_types::{Cluster, Height, WireRequest};
 
 /// Interval between proposals when there are no requests. They keep the certified age fresh.
 pub const IDLE_INTERVAL: Duration = Duration::from_millis(250);
+const MIN_TICK: Duration = Duration::from_millis(10);
+/// Bounds the cluster's rate of votes.
+const TICK_PER_NODE: Duration = Duration::from_micros(125);
+/// Each proposal costs a node a signature and an fsync, and the nodes of one host share its cores and disk.
+const TICK_PER_HOST_NODE: Duration = Duration::from_micros(375);
 const MAX_TICK: Duration = Duration::from_millis(100);
 /// The tick is at least this long for each proposed signature and update per second, up to `MAX_LOAD_TICK`.
 const TICK_PER_SIGNATURE_RATE: Duration = Duration::from_nanos(1500);
@@ -47,14 +52,22 @@ const BATCHES_PER_WINDOW: usize = 8;
 /// Each proposal corrects the batching delay by this fraction of its interval's difference from the tick.
 const BATCHING_GAIN_DIVISOR: u32 = 16;
 
-/// Returns the shortest mean interval between proposals. Each one costs every node a signature and an fsync.
-pub fn get_min_tick(node_count: usize) -> Duration {
-    Duration::from_micros(375 * node_count as u64).max(Duration::from_millis(10))
+/// Returns the shortest mean interval between proposals (`journal/104-tick-per-host.md`).
+pub fn get_min_tick(cluster: &Cluster) -> Duration {
+    let nodes = &cluster.get_file().nodes;
+    let mut hosts: Vec<_> = nodes.iter().map(|node| node.peer_address.ip()).collect();
+    hosts.sort_unstable();
+    (hosts.chunk_by(PartialEq::eq))
+        .map(|host_nodes| TICK_PER_HOST_NODE * host_nodes.len() as u32)
+        .fold(
+            MIN_TICK.max(TICK_PER_NODE * nodes.len() as u32),
+            Duration::max,
+        )
 }
 
 /// Returns how many proposals per second a node accepts: twice what an honest proposer sends.
-pub fn get_max_proposal_rate(node_count: usize) -> usize {
-    Duration::from_secs(2).div_duration_f32(get_min_tick(node_count)) as usize
+pub fn get_max_proposal_rate(cluster: &Cluster) -> usize {
+    Duration::from_secs(2).div_duration_f32(get_min_tick(cluster)) as usize
 }
 
 /// Returns how much of the window `request` takes, in updates.
@@ -94,8 +107,7 @@ pub(crate) struct Pacing {
 }
 
 impl Pacing {
-    pub fn new(node_count: usize) -> Self {
-        let min_tick = get_min_tick(node_count);
+    pub fn new(min_tick: Duration) -> Self {
         Self {
             cluster_tick: min_tick,
             load: Duration::ZERO,
@@ -230,12 +242,37 @@ impl Pacing {
 
 #[cfg(test)]
 mod tests {
+    use curlew_types::genesis::{Spec, generate_cluster};
+    use rand::SeedableRng;
+
     use super::*;
+
+    const LONG_TICK: Duration = Duration::from_millis(45);
+
+    #[test]
+    fn lengthen_tick_for_nodes_that_share_a_host() {
+        for (node_count, host_count, expected_tick_ms) in [
+            (16, 16, 10),
+            (16, 1, 10),
+            (120, 120, 15),
+            (120, 24, 15),
+            (120, 1, 45),
+        ] {
+            let get_address = |node: u8| ([192, 0, 2, node % host_count], u16::from(node)).into();
+            let spec = Spec {
+                peer_addresses: (0..node_count).map(get_address).collect(),
+                ..Spec::new(node_count.into())
+            };
+            let mut rng = rand_chacha::ChaCha12Rng::seed_from_u64(0);
+            let cluster = generate_cluster(&spec, &mut rng).unwrap().cluster;
+            assert_eq!(get_min_tick(&cluster).as_millis(), expected_tick_ms);
+        }
+    }
 
     /// Returns the proposal count and the longest wait of the distant region's requests, in the last
     /// 10 s of 20. A nearby region sends every millisecond.
     fn simulate_arrivals(distant_period_ms: u64) -> (u64, u64) {
-        let mut pacing = Pacing::new(120);
+        let mut pacing = Pacing::new(LONG_TICK);
         let (mut proposal_count, mut max_wait_ms, mut queued_at_ms) = (0, 0, None);
         for time_ms in 0..20_000 {
             let now = Duration::from_millis(time_ms);
@@ -260,12 +297,12 @@ mod tests {
     /// Offers requests of `update_count` updates for 3 s, with certificates after 150 ms. Returns the final
     /// tick and the number of requests that the last proposal left in the queue.
     fn simulate_load(
-        node_count: usize,
+        min_tick: Duration,
         requests_per_ms: usize,
         update_count: usize,
     ) -> (Duration, usize) {
         let request_cost = update_count + SIGNATURE_WINDOW_COST;
-        let mut pacing = Pacing::new(node_count);
+        let mut pacing = Pacing::new(min_tick);
         let (mut queued_count, mut remaining_count) = (0, 0);
         let get_height = |sequence| Height {
             sequence,
@@ -289,7 +326,7 @@ mod tests {
 
     #[test]
     fn carry_more_than_peak_signature_rate_with_initial_window() {
-        let pacing = Pacing::new(120);
+        let pacing = Pacing::new(LONG_TICK);
         let request_count = pacing.get_max_batch_cost() / (1 + SIGNATURE_WINDOW_COST);
         let requests_per_ms = request_count / pacing.get_tick().as_millis() as usize;
         assert!(requests_per_ms >= 30, "requests_per_ms {requests_per_ms}");
@@ -297,24 +334,24 @@ mod tests {
 
     #[test]
     fn lengthen_tick_with_load_without_leaving_a_queue() {
-        for (node_count, requests_per_ms, update_count, expected_tick) in [
-            (16, 2, 1, get_min_tick(16)),
-            (16, 1, 50, get_min_tick(16)),
-            (16, 1, 400, MAX_LOAD_TICK),
-            (16, 40, 1, MAX_LOAD_TICK),
-            (120, 60, 1, get_min_tick(120)),
+        for (min_tick, requests_per_ms, update_count, expected_tick) in [
+            (MIN_TICK, 2, 1, MIN_TICK),
+            (MIN_TICK, 1, 50, MIN_TICK),
+            (MIN_TICK, 1, 400, MAX_LOAD_TICK),
+            (MIN_TICK, 40, 1, MAX_LOAD_TICK),
+            (LONG_TICK, 60, 1, LONG_TICK),
         ] {
             assert_eq!(
-                simulate_load(node_count, requests_per_ms, update_count),
+                simulate_load(min_tick, requests_per_ms, update_count),
                 (expected_tick, 0),
-                "node_count {node_count}, requests_per_ms {requests_per_ms}, update_count {update_count}"
+                "min_tick {min_tick:?}, requests_per_ms {requests_per_ms}, update_count {update_count}"
             );
         }
     }
 
     #[test]
     fn propose_distant_requests_early_without_exceeding_tick_rate() {
-        let tick_ms = get_min_tick(120).as_millis() as u64;
+        let tick_ms = LONG_TICK.as_millis() as u64;
         for (period_ms, expected_max_wait_ms) in [(1, tick_ms + 2), (71, tick_ms / 4 + 1)] {
             let (proposal_count, max_wait_ms) = simulate_arrivals(period_ms);
             assert!(

@@ -109,7 +109,7 @@ impl Replica {
             startup: Startup::new(now.monotonic),
             stream: Stream::new(decided_height, state.decided.get_table().clone()),
             proposals: ProposalStore::default(),
-            voting: Voting::new(node_count),
+            voting: Voting::new(&cluster),
             fetching: Fetching::new(node_count),
             aggregation: Aggregation::new(cluster.clone(), node),
             certificates: Certificates::new(
@@ -129,7 +129,7 @@ impl Replica {
             terms: Terms::new(config.clone(), state.term_certificate, now.monotonic),
             placement: Placement::new(cluster.clone(), node),
             links: Links::new(cluster.clone(), node, now.monotonic, &mut rng),
-            peer_quotas: PeerQuotas::new(node_count),
+            peer_quotas: PeerQuotas::new(&cluster),
             evidence: state
                 .evidence
                 .into_iter()

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use curlew_types::{
-    Author, Evidence, Height, NodeIndex, NodeSet, Request, SignedProposal, WireRequest,
+    Author, Cluster, Evidence, Height, NodeIndex, NodeSet, Request, SignedProposal, WireRequest,
     compute_batch_hash,
 };
 use rand::seq::SliceRandom;
@@ -51,12 +51,12 @@ pub(super) struct Voting {
 }
 
 impl Voting {
-    pub fn new(node_count: usize) -> Self {
+    pub fn new(cluster: &Cluster) -> Self {
         Self {
             has_backlog: false,
             aggregated_height: Height::default(),
             built_at: Duration::ZERO,
-            proposal_rate: TokenBucket::new(get_max_proposal_rate(node_count), MAX_PROPOSAL_COUNT),
+            proposal_rate: TokenBucket::new(get_max_proposal_rate(cluster), MAX_PROPOSAL_COUNT),
             uncertified_rate: TokenBucket::new(
                 UNCERTIFIED_BYTES_PER_SECOND,
                 UNCERTIFIED_BYTES_PER_SECOND,

@@ -190,8 +190,10 @@ impl Proposer {
     }
 
     /// Returns the height for a proposal of `batch`: a direct one once per `KEEP_ALIVE_INTERVAL`.
+    /// An empty batch is always direct, since a region would notice its loss only after `IDLE_INTERVAL`.
     pub fn allocate_height(&mut self, batch: &[WireRequest], now: Duration) -> Height {
-        let is_direct = now + self.pacing.get_tick() * 3 / 2 >= self.next_direct_at;
+        let is_direct =
+            batch.is_empty() || now + self.pacing.get_tick() * 3 / 2 >= self.next_direct_at;
         self.height.sequence += 1;
         if is_direct_height(self.height) != is_direct {
             self.height.sequence += 1;

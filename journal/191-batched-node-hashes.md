@@ -27,6 +27,16 @@ One message is a chain of dependent instructions, so the SHA unit is mostly idle
 - All lanes run for as long as the longest message, so a group's leaves are sorted by block count. Fewer than 12 messages go to `sha2`; that threshold is computed, not tuned.
 - Batching gives some of its gain back: hashing one node used to hide the prefetch of the next, and the descent and the build took a third more samples. The longer distances are within the noise.
 
+| Third run, load average 18 | Ticks of 680, cold caches | 100 skewed | 10,000 uniform | 10,000 skewed |
+| --- | --- | --- | --- | --- |
+| Before | 2.48 | 2.52 | 1.50 | 1.30 |
+| **Kept** | 2.16 | 1.78 | 1.19 | 0.82 |
+| With groups of 1,024 records, for fuller batches (no gain) | 2.16 | 1.82 | 1.26 | 0.80 |
+| With non-temporal stores of new branches (slower) | 2.21 | 2.00 | 1.47 | 0.87 |
+
+**Without AVX-512 there is no measurable gain.** On Zen 3 the library interleaves four messages with SHA instructions. In the cluster of entry 190, hashing fell from 3.8 cores to 3.4, building
+branches rose from 0.7 to 1.2, and the total stayed the same, with a tenth more certificates.
+
 ## The library
 
 `tape-sha256` is young (0.2.2). We call a documented function that returns standard digests, it has no dependencies, and it selects AVX-512, SHA instructions, AVX2 or NEON itself. No format changed.

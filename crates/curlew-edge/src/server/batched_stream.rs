@@ -6,7 +6,7 @@
 use std::io::{self, IoSlice, Write};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -14,21 +14,54 @@ use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio_rustls::server::TlsStream;
 
-/// Writes stay in the TLS session's buffer of 64 KiB until it is full or [`Self::drive_connection`]
-/// flushes it. All clones belong to one task.
+/// The most plaintext in one TLS record.
+const RECORD_BYTES: usize = 16 << 10;
+
+/// Writes are joined into full TLS records. Those stay in the TLS session's buffer of 64 KiB until it
+/// is full or [`Self::drive_connection`] flushes it. All clones belong to one task.
 #[derive(Clone)]
-pub(super) struct BatchedStream(Arc<Mutex<TlsStream<TcpStream>>>);
+pub(super) struct BatchedStream(Arc<Mutex<BufferedSession>>);
+
+struct BufferedSession {
+    stream: TlsStream<TcpStream>,
+    /// At most [`RECORD_BYTES`] of plaintext. An idle connection has no allocation.
+    record: Vec<u8>,
+}
+
+impl BufferedSession {
+    /// Moves `record` to the TLS session. Writes to the socket only if the session's buffer is full.
+    fn poll_encrypt(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        while !self.record.is_empty() {
+            let byte_count = match self.stream.get_mut().1.writer().write(&self.record)? {
+                0 => ready!(Pin::new(&mut self.stream).poll_write(context, &self.record))?,
+                byte_count => byte_count,
+            };
+            if byte_count == 0 {
+                return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
+            }
+            self.record.drain(..byte_count);
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(self.poll_encrypt(context))?;
+        self.record = Vec::new();
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+}
 
 impl BatchedStream {
     pub fn new(stream: TlsStream<TcpStream>) -> Self {
-        Self(Arc::new(Mutex::new(stream)))
+        let record = Vec::new();
+        Self(Arc::new(Mutex::new(BufferedSession { stream, record })))
     }
 
     /// Makes the threads of `runtime` wait for the socket's events, so that no other thread has to wake
     /// them. The stream must be polled afterward. Without a spare descriptor it keeps its runtime.
     pub fn register_socket(&self, runtime: &Handle) {
-        let (_context, mut stream) = (runtime.enter(), self.0.lock());
-        let socket = stream.get_mut().0;
+        let (_context, mut session) = (runtime.enter(), self.0.lock());
+        let socket = session.stream.get_mut().0;
         let duplicate = socket2::SockRef::from(&*socket).try_clone();
         match duplicate.and_then(|duplicate| TcpStream::from_std(duplicate.into())) {
             Ok(duplicate) => *socket = duplicate,
@@ -40,7 +73,7 @@ impl BatchedStream {
     pub async fn drive_connection(self, mut connection: impl Future + Unpin) {
         std::future::poll_fn(|context| {
             let state = Pin::new(&mut connection).poll(context);
-            match Pin::new(&mut *self.0.lock()).poll_flush(context) {
+            match self.0.lock().poll_flush(context) {
                 Poll::Ready(Err(_)) => Poll::Ready(()),
                 _ => state.map(drop),
             }
@@ -55,7 +88,7 @@ impl AsyncRead for BatchedStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.0.lock()).poll_read(context, buffer)
+        Pin::new(&mut self.0.lock().stream).poll_read(context, buffer)
     }
 }
 
@@ -73,11 +106,17 @@ impl AsyncWrite for BatchedStream {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let mut stream = self.0.lock();
-        match stream.get_mut().1.writer().write_vectored(slices)? {
-            0 => Pin::new(&mut *stream).poll_write_vectored(context, slices),
-            byte_count => Poll::Ready(Ok(byte_count)),
+        let mut session = self.0.lock();
+        if session.record.len() == RECORD_BYTES {
+            ready!(session.poll_encrypt(context))?;
         }
+        let record = &mut session.record;
+        let initial_length = record.len();
+        record.reserve_exact(RECORD_BYTES - initial_length);
+        for slice in slices {
+            record.extend_from_slice(&slice[..slice.len().min(RECORD_BYTES - record.len())]);
+        }
+        Poll::Ready(Ok(record.len() - initial_length))
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -89,6 +128,8 @@ impl AsyncWrite for BatchedStream {
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.0.lock()).poll_shutdown(context)
+        let mut session = self.0.lock();
+        ready!(session.poll_encrypt(context))?;
+        Pin::new(&mut session.stream).poll_shutdown(context)
     }
 }

@@ -13,7 +13,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use curlew_client::proto::views_server::ViewsServer;
 use curlew_client::transport::{Repoll, TaskGroup};
-use futures::{FutureExt, TryStreamExt};
+use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt, TryStreamExt};
 use http_body_util::{BodyStream, StreamBody};
 use hyper::body::{Frame, Incoming};
 use hyper::server::conn::http2;
@@ -211,15 +212,13 @@ impl Acceptor {
 
     async fn serve_read(
         self: Arc<Self>,
-        request: Request<Incoming>,
+        read: BoxFuture<'static, Result<Response<Body>, Infallible>>,
+        is_subscription: bool,
     ) -> Result<Response<Body>, Status> {
         let _permit = self
             .reads
             .try_acquire()
             .map_err(|_| self.metrics.refuse_call("max_read_count", MAX_READ_COUNT))?;
-        let is_subscription = request.uri().path() == SUBSCRIBE_PATH;
-        // A generated server is always ready.
-        let read = self.views.clone().call(request);
         let Ok(response) = timeout(READ_TIMEOUT, read).await.map_err(|_| {
             Status::deadline_exceeded(format!("the read took more than {READ_TIMEOUT:?}"))
         })?;
@@ -290,26 +289,22 @@ impl Executor {
         &self,
         request: Request<Incoming>,
     ) -> impl Future<Output = Result<Response<Body>, Infallible>> + use<> {
-        let is_read = request.uri().path().starts_with(VIEWS_PATH_PREFIX);
-        if !is_read {
+        let (acceptor, path) = (&self.0.acceptor, request.uri().path());
+        if !path.starts_with(VIEWS_PATH_PREFIX) {
             self.0.is_writer.store(true, Ordering::Relaxed);
+            return acceptor.routes.clone().oneshot(request).boxed();
         }
-        let is_writer = self.is_writer();
-        let acceptor = Arc::clone(&self.0.acceptor);
-        async move {
-            if !is_read {
-                return acceptor.routes.clone().oneshot(request).await;
-            }
-            let read = Arc::clone(&acceptor).serve_read(request);
-            let result = if is_writer {
-                let task = AbortOnDropHandle::new(acceptor.reader_runtime.spawn(read));
-                task.await
-                    .unwrap_or_else(|error| Err(Status::internal(error.to_string())))
-            } else {
-                read.await
-            };
-            Ok(result.unwrap_or_else(Status::into_http))
+        let is_subscription = path == SUBSCRIBE_PATH;
+        // A generated server is always ready. It boxes `request`, which keeps the outer futures small.
+        let read = acceptor.views.clone().call(request);
+        let read = (Arc::clone(acceptor).serve_read(read, is_subscription))
+            .map(|result| Ok(result.unwrap_or_else(Status::into_http)));
+        if !self.is_writer() {
+            return read.boxed();
         }
+        AbortOnDropHandle::new(acceptor.reader_runtime.spawn(read))
+            .unwrap_or_else(|error| Ok(Status::internal(error.to_string()).into_http()))
+            .boxed()
     }
 }
 

@@ -5,13 +5,14 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Instant;
 
+use bytes::Bytes;
 use curlew_client::proto::views_server::{Views, ViewsServer};
 use curlew_client::proto::{
     EndTransferRequest, EndTransferResponse, GetCertificateRequest, GetCertificateResponse,
     GetChunkRequest, GetChunkResponse, GetEntriesRequest, LookupAddressRequest, ProofResponse,
     SplitKeySpaceRequest, SplitKeySpaceResponse, SubscribeRequest, UnverifiedRoute, ViewUpdate,
 };
-use curlew_table::{ChunkQuery, Entry, Prefix};
+use curlew_table::{ChunkQuery, Entry, Prefix, Proof};
 use curlew_types::{MAX_REQUEST_UPDATE_COUNT, encode_borsh};
 use futures::stream::{self, BoxStream};
 use tonic::{Request, Response, Status};
@@ -76,7 +77,7 @@ impl Views for ViewService {
                 routes: listed_prefixes
                     .filter_map(|prefix| describe_route((*prefix, table.get_entry(prefix)?)))
                     .collect(),
-                proof: encode_borsh(&table.prove_prefixes(prefixes)).into(),
+                proof: encode_proof(&table.prove_prefixes(prefixes)),
             })
         };
         self.feed.metrics.reads.inc();
@@ -99,7 +100,7 @@ impl Views for ViewService {
         self.feed.metrics.reads.inc();
         Ok(Response::new(ProofResponse {
             certificate,
-            proof: encode_borsh(&table.prove_longest_match(address)).into(),
+            proof: encode_proof(&table.prove_longest_match(address)),
             routes: route.flatten().into_iter().collect(),
         }))
     }
@@ -164,6 +165,13 @@ impl Views for ViewService {
             .end_transfer(request.into_inner().transfer_id);
         Ok(Response::new(EndTransferResponse {}))
     }
+}
+
+/// Equals [`encode_borsh`], without a reallocation.
+fn encode_proof(proof: &Proof) -> Bytes {
+    let mut bytes = Vec::with_capacity(size_of::<u32>() + proof.get_bytes().len());
+    borsh::to_writer(&mut bytes, proof).expect("writing to a Vec cannot fail");
+    bytes.into()
 }
 
 fn parse_field<T: FromStr<Err: ToString>>(name: &str, text: &str) -> Result<T, Status> {

@@ -28,3 +28,28 @@ client sends a call's body only after its headers have left. The client's flush 
 
 **Cost.** One connection now uses one reader thread, where it could use two. Calls of 100 prefixes on one connection fell from 316,000 to 341,000 prefixes/s to 262,000 to 277,000,
 at the same cost per prefix.
+
+## Allocations
+
+A second series on such a machine, with one binary per variant. The machine's speed drifted by a quarter, so only the first two rows, which ran in consecutive pairs, can be compared.
+No change has a gain of its own that exceeds this noise. Together they gained 5 to 15% in each pair for one prefix, and nothing for longest matches.
+
+| Variant | One prefix | One longest match |
+| --- | --- | --- |
+| The kept changes above | 46.4, 46.1, 40.6 | 41.5, 43.1, 36.7 |
+| **With all three below** | **49.2, 52.9, 42.6** | 39.9, 46.3, 34.9 |
+| Smaller futures per call | 45.9, 42.9, 39.8 | 36.8, 35.8, 34.4 |
+| A proof is encoded without a reallocation | 58.2, 44.0, 41.3 | 52.2, 36.6, 37.7 |
+| Responses share TLS records | 52.6, 42.4, 42.7 | 50.3, 38.7, 39.1 |
+
+## Result and roofline
+
+The rate has doubled, and its median of 49,200/s is just below the target. The client's one connection offers only 19,000 to 24,000 calls/s, so the node is half idle.
+A profile of the node before the second series, on the loaded 8-core machine:
+
+| `h2` | Allocator | tonic, hyper, `http` | Kernel | Trie | Copies | tokio, futures | TLS | Consensus signatures | Other |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 26% | 13% | 12% | 12% | 11% | 7% | 6% | 4% | 2% | 7% |
+
+A proof of 1,359 bytes takes 1.4 µs in a tight loop, which is 700,000/s. With encryption, copies and the kernel, a prefix costs 3.4 to 4.2 µs in calls of 100. So about 250,000/s is the limit for
+a call that costs nothing, and a gRPC call costs the other 16 µs: six HTTP/2 frames, three header maps, and the state of a stream. Not tried: another allocator, which entry 009 rejected for its memory, and a streaming read call.

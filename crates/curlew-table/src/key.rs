@@ -157,10 +157,6 @@ impl KeyRange {
         })
     }
 
-    pub fn contains_range(&self, other: &KeyRange) -> bool {
-        self.start <= other.start && other.end <= self.end
-    }
-
     /// Returns whether `parts`, in the given order, cover this range with no gap or overlap.
     pub fn is_partitioned_by(&self, parts: &[KeyRange]) -> bool {
         let end = parts.iter().try_fold(self.start, |start, part| {

@@ -1,14 +1,13 @@
 //! The join of sorted records into a group of subtrees, on one thread.
 //!
 //! The join descends breadth-first and rewrites the leaves, then rebuilds the branches level by
-//! level. The nodes of a level are independent, so their cache misses overlap, and their hashes
-//! share SIMD registers.
+//! level. The nodes of a level are independent, so their cache misses overlap.
 
 use std::ops::Range;
 
 use crate::block::Block;
 use crate::encoding::{EncodedRecord, merge_records};
-use crate::hash::{HASH_BATCH_SIZE, Hash, count_hash_blocks, hash_batch};
+use crate::hash::Hash;
 use crate::key::{DIGIT_BITS, FAN_OUT, count_common_digits, get_digit};
 use crate::node::{Branch, Counts, MAX_BRANCH_MESSAGE_BYTES, MAX_LEAF_RECORD_COUNT, Node, Path};
 use crate::prefetch::prefetch_value;
@@ -16,6 +15,8 @@ use crate::version::Edit;
 
 /// A task's node is prefetched this many tasks before its use.
 const PREFETCH_DISTANCE: usize = 24;
+/// New branches are hashed once there are this many, while they are still in the level 1 cache.
+const HASH_BATCH_SIZE: usize = 32;
 
 /// A record with a copy of its key's head, so that the descent does not read the record's bytes.
 #[derive(Clone, Copy)]
@@ -85,7 +86,6 @@ pub(super) struct GroupJoin<'a, 'edit, 'parent> {
     /// New blocks with the indexes of their tasks, which their hashes complete.
     unhashed: Vec<(usize, Block)>,
     buffer: Vec<u8>,
-    branch_messages: [[u8; MAX_BRANCH_MESSAGE_BYTES]; HASH_BATCH_SIZE],
 }
 
 fn widen_range(range: &Range<u32>) -> Range<usize> {
@@ -100,7 +100,6 @@ impl<'a, 'edit, 'parent> GroupJoin<'a, 'edit, 'parent> {
             tasks: Vec::new(),
             unhashed: Vec::new(),
             buffer: Vec::new(),
-            branch_messages: [[0; _]; _],
         }
     }
 
@@ -148,8 +147,6 @@ impl<'a, 'edit, 'parent> GroupJoin<'a, 'edit, 'parent> {
     }
 
     pub fn build_levels(&mut self, levels: Vec<Range<usize>>) {
-        self.unhashed
-            .sort_unstable_by_key(|(_, block)| count_hash_blocks(block.get_leaf_bytes()));
         self.hash_new_nodes();
         for level in levels.into_iter().rev() {
             for index in level.rev() {
@@ -169,25 +166,13 @@ impl<'a, 'edit, 'parent> GroupJoin<'a, 'edit, 'parent> {
 
     /// Completes the tasks of the blocks in `unhashed`.
     fn hash_new_nodes(&mut self) {
-        while !self.unhashed.is_empty() {
-            let start = self.unhashed.len().saturating_sub(HASH_BATCH_SIZE);
-            let batch = &self.unhashed[start..];
-            let mut messages: [&[u8]; _] = [&[]; HASH_BATCH_SIZE];
-            for (((_, block), buffer), message) in batch
-                .iter()
-                .zip(&mut self.branch_messages)
-                .zip(&mut messages)
-            {
-                *message = match block.get_branch() {
-                    Some(branch) => branch.encode_message(buffer),
-                    None => block.get_leaf_bytes(),
-                };
-            }
-            let digests = hash_batch(&messages[..batch.len()]);
-            for ((index, block), digest) in self.unhashed.drain(start..).zip(&digests) {
-                let hash = Hash(*digest);
-                self.tasks[index].new = Some(Node { block, hash });
-            }
+        let mut message = [0; MAX_BRANCH_MESSAGE_BYTES];
+        for (index, block) in self.unhashed.drain(..) {
+            let hash = Hash::compute(match block.get_branch() {
+                Some(branch) => branch.encode_message(&mut message),
+                None => block.get_leaf_bytes(),
+            });
+            self.tasks[index].new = Some(Node { block, hash });
         }
     }
 

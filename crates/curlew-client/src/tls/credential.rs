@@ -7,7 +7,7 @@ use std::sync::Arc;
 use curlew_types::{DerCertificate, Hash, NodeKeys};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, date_time_ymd,
 };
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -33,8 +33,7 @@ impl Credential {
     pub fn from_pem(pem: &str) -> Result<Self, Error> {
         let certificate = CertificateDer::from_pem_slice(pem.as_bytes())
             .map_err(|_| Error::MissingSection("CERTIFICATE"))?;
-        let key = PrivateKeyDer::from_pem_slice(pem.as_bytes())
-            .map_err(|_| Error::MissingSection("PRIVATE KEY"))?;
+        let key = parse_private_key(pem)?;
         let fingerprint = compute_fingerprint(&certificate)?;
         let certified_key = CertifiedKey::from_der(vec![certificate], key, &get_crypto_provider())?;
         Ok(Self {
@@ -101,7 +100,19 @@ impl ClientAuthority {
     }
 
     pub fn from_pem(pem: &str) -> Result<Self, Error> {
-        Credential::from_pem(pem).map(Self)
+        let authority = Self(Credential::from_pem(pem)?);
+        authority.build_issuer()?;
+        Ok(authority)
+    }
+
+    fn build_issuer(&self) -> Result<Issuer<'static, KeyPair>, Error> {
+        let key = KeyPair::try_from(&parse_private_key(&self.0.pem)?)?;
+        let issuer = Issuer::from_ca_cert_der(self.0.get_certificate(), key)?;
+        // rcgen signs with any certificate, also with a client's.
+        if !issuer.key_usages().contains(&KeyUsagePurpose::KeyCertSign) {
+            return Err(Error::NotAuthority);
+        }
+        Ok(issuer)
     }
 
     /// The result holds the private key: store it with [`files::write_secret`].
@@ -117,19 +128,21 @@ impl ClientAuthority {
     /// Issues a credential with common name `name`. It does not expire, so that a wrong clock or a
     /// long partition never locks a relay out. The cluster file revokes it.
     pub fn issue_credential(&self, name: &str) -> Result<Credential, Error> {
-        let issuer_key = KeyPair::try_from(
-            &PrivateKeyDer::from_pem_slice(self.0.pem.as_bytes())
-                .map_err(|_| Error::MissingSection("PRIVATE KEY"))?,
-        )?;
-        let issuer = Issuer::from_ca_cert_der(self.0.get_certificate(), issuer_key)?;
-        let key = KeyPair::generate()?;
+        let (issuer, key) = (self.build_issuer()?, KeyPair::generate()?);
         Credential::from_parts(&build_parameters(name)?.signed_by(&key, &issuer)?, &key)
     }
+}
+
+/// Drops the parser's error, which can quote a line of `pem`.
+fn parse_private_key(pem: &str) -> Result<PrivateKeyDer<'static>, Error> {
+    PrivateKeyDer::from_pem_slice(pem.as_bytes()).map_err(|_| Error::MissingSection("PRIVATE KEY"))
 }
 
 fn build_parameters(name: &str) -> Result<CertificateParams, Error> {
     let mut parameters = CertificateParams::new([SERVER_NAME.to_owned()])?;
     parameters.distinguished_name.push(DnType::CommonName, name);
+    // The default validity is from 1975 to 4096, but an unset clock starts in 1970.
+    parameters.not_before = date_time_ymd(1970, 1, 1);
     parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     parameters.extended_key_usages = vec![
         ExtendedKeyUsagePurpose::ClientAuth,

@@ -27,6 +27,8 @@ pub const LOW_PRIORITY_PROTOCOL: &[u8] = b"curlew-low-priority";
 pub enum Error {
     #[error("PEM text has no valid {0} section")]
     MissingSection(&'static str),
+    #[error("the certificate lacks key usage keyCertSign, expected an authority's certificate")]
+    NotAuthority,
     #[error("cluster file field client_ca_certificates is invalid: {0}")]
     InvalidAuthorities(#[from] VerifierBuilderError),
     #[error(transparent)]

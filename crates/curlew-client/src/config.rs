@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use curlew_types::{Cluster, OperatorKey, RegionIndex};
+use curlew_types::{Cluster, OperatorKey, RegionIndex, parse_toml};
 use serde::{Deserialize, Serialize};
 
 use crate::chain::ClusterChain;
@@ -28,7 +28,7 @@ pub struct ClientConfig {
 
 impl ClientConfig {
     pub fn load(path: &Path) -> Result<Self> {
-        let mut config: Self = files::parse_file("config", path, |text| toml::from_str(text))?;
+        let mut config: Self = files::parse_file("config", path, |text| parse_toml("TOML", text))?;
         let paths = [
             &mut config.cluster_file,
             &mut config.credential_file,

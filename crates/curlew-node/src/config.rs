@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use curlew_client::chain::ClusterChain;
 use curlew_client::files::parse_file;
-use curlew_types::Cluster;
+use curlew_types::{Cluster, parse_toml};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -40,7 +40,7 @@ impl NodeConfig {
     /// Reads the TOML file at `path`. Relative paths in it are resolved against its directory.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, Error> {
         let path = path.as_ref();
-        let mut config: Self = parse_file("config", path, |text| toml::from_str(text))?;
+        let mut config: Self = parse_file("config", path, |text| parse_toml("TOML", text))?;
         let base_directory = path.parent().unwrap_or(Path::new(""));
         for field in [
             &mut config.cluster_file,

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use curlew_table::Table;
 
-use crate::crypto::ed25519;
 use crate::{
     AdministratorKey, AdministratorSignature, Cluster, ClusterFile, Domain, Error, Hash, Height,
     NodeIndex, NodeKey, Result, View, WireRequest,
@@ -117,13 +116,9 @@ impl CoordinatorToken {
     }
 
     pub fn verify(&self, cluster: &Cluster, node: &NodeKey) -> Result<()> {
-        let AdministratorSignature {
-            public_key,
-            signature,
-        } = &self.0;
-        let message = Self::build_message(cluster, node);
-        if !cluster.get_file().administrator_keys.contains(public_key)
-            || !ed25519::verify_message(*public_key, Domain::Coordinator, &message, signature)
+        let (Self(signed), message) = (self, Self::build_message(cluster, node));
+        if !(cluster.get_file().administrator_keys).contains(&signed.public_key)
+            || !signed.verify_message(Domain::Coordinator, &message)
         {
             return Err(Error::InvalidSignature("coordinator token"));
         }

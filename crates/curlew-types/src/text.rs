@@ -20,17 +20,26 @@ pub(crate) fn check_version(format: &'static str, version: u32) -> Result<()> {
     Ok(())
 }
 
-/// Checks `format_version` before any other field. Errors give a line number and never quote the
-/// line, which may hold a secret key.
+/// Returns the number of the line at `offset`, and its field's name if it starts with one.
+fn format_location(text: &str, offset: usize) -> String {
+    let preceding = text.bytes().take(offset);
+    let line_index = preceding.filter(|&byte| byte == b'\n').count();
+    let field = (text.lines().nth(line_index))
+        .and_then(|line| Some(line.split_once('=')?.0.trim()))
+        .filter(|field| field.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'_')));
+    match field {
+        Some(field) => format!("{field} in line {}: ", line_index + 1),
+        None => format!("line {}: ", line_index + 1),
+    }
+}
+
+/// Checks `format_version` before any other field. Errors give the line's number and field, and never
+/// quote it: a secret key file can be passed by mistake wherever a file is expected.
 pub fn parse_toml<T: DeserializeOwned>(format: &'static str, text: &str) -> Result<T> {
     let convert_error = |error: toml::de::Error| {
-        let offset = error.span().map_or(0, |span| span.start);
-        let line = 1 + text
-            .bytes()
-            .take(offset)
-            .filter(|&byte| byte == b'\n')
-            .count();
-        Error::new_malformed(format, format!("line {line}: {}", error.message()))
+        let location = (error.span().filter(|span| span.end > 0))
+            .map_or_else(String::new, |span| format_location(text, span.start));
+        Error::new_malformed(format, location + error.message())
     };
     let document = toml::de::DeTable::parse(text).map_err(convert_error)?;
     if let Some(value) = document.get_ref().get("format_version") {

@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use curlew_table::Prefix;
 use serde::{Deserialize, Serialize};
 
+use crate::crypto::ed25519;
 use crate::text::{format_toml, parse_toml};
 use crate::{
     AdministratorKey, BlsPublicKey, BlsSignature, Domain, Hash, NodeKey, OperatorId, PublicKey,
@@ -102,6 +103,13 @@ pub struct DerCertificate(#[serde(with = "hex::serde")] pub Vec<u8>);
 pub struct AdministratorSignature {
     pub public_key: PublicKey,
     pub signature: Signature,
+}
+
+impl AdministratorSignature {
+    /// The caller checks that `public_key` is an administrator's.
+    pub(crate) fn verify_message(&self, domain: Domain, message: &[u8]) -> bool {
+        ed25519::verify_message(self.public_key, domain, message, &self.signature)
+    }
 }
 
 impl ClusterFile {

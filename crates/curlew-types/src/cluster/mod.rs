@@ -14,7 +14,7 @@ pub use file::{
 use validation::check_range;
 pub(crate) use validation::{build_field_error, check_node_count};
 
-use crate::crypto::{ClusterVerifier, ed25519};
+use crate::crypto::ClusterVerifier;
 use crate::{
     BeaconShare, Domain, Error, Hash, Height, NodeIndex, NodeKey, NodeKeys, NodeSet, OperatorId,
     PublicKey, RegionIndex, Result, Verifier,
@@ -76,10 +76,11 @@ impl Cluster {
         self.file.to_toml()
     }
 
-    /// Checks each vote key's subgroup and proof of possession, and each Ed25519 key's order.
+    /// Checks each vote key's subgroup and proof of possession, each Ed25519 key's order, and that the
+    /// beacon's share keys are shares of its key.
     ///
-    /// The administrator calls this before releasing a file, and each node at start. Clients rely on
-    /// the administrator's signature, as they do for the choice of keys.
+    /// Each administrator runs these checks before signing a file, and each node on its
+    /// `cluster_file`. Clients rely on the signatures, as they do for the choice of keys.
     pub fn verify_keys(&self) -> Result<()> {
         validation::verify_keys(&self.file)
     }
@@ -113,9 +114,7 @@ impl Cluster {
     ) -> Result<()> {
         let valid_count = (self.file.administrator_keys.iter())
             .filter_map(|key| signatures.iter().find(|signed| signed.public_key == *key))
-            .filter(|signed| {
-                ed25519::verify_message(signed.public_key, domain, message, &signed.signature)
-            })
+            .filter(|signed| signed.verify_message(domain, message))
             .count();
         let threshold = self.file.administrator_threshold;
         if valid_count < threshold as usize {

@@ -2,8 +2,9 @@
 
 use std::collections::HashMap;
 use std::fmt::Display;
+use std::net::SocketAddr;
 
-use crate::crypto::{bls, ed25519};
+use crate::crypto::{ClusterVerifier, bls, ed25519};
 use crate::text::check_version;
 use crate::{ClusterFile, Error, MAX_NODE_COUNT, PublicKey, Result};
 
@@ -140,6 +141,17 @@ fn check_nodes(file: &ClusterFile) -> Result<()> {
         ".vote_key",
         nodes.iter().map(|node| &node.vote_key),
     )?;
+    for (index, node) in nodes.iter().enumerate() {
+        check_address(
+            format_args!("nodes[{index}].peer_address"),
+            node.peer_address,
+        )?;
+        check_address(format_args!("nodes[{index}].api_address"), node.api_address)?;
+    }
+    if let share_count @ 1.. = file.encrypted_beacon_shares.len() {
+        let field = "encrypted_beacon_shares.length";
+        check_range(field, share_count, nodes.len(), nodes.len())?;
+    }
     check_unique("beacon.share_keys", "", file.beacon.share_keys.iter())?;
     check_range(
         "beacon.share_keys.length",
@@ -147,6 +159,14 @@ fn check_nodes(file: &ClusterFile) -> Result<()> {
         nodes.len(),
         nodes.len(),
     )
+}
+
+/// Borsh omits an IPv6 zone index, so the signatures would not cover one.
+fn check_address(field: impl Display, address: SocketAddr) -> Result<()> {
+    if address != SocketAddr::new(address.ip(), address.port()) {
+        return Err(build_field_error(field, address, "no zone index"));
+    }
+    Ok(())
 }
 
 fn check_regions(file: &ClusterFile) -> Result<()> {
@@ -259,5 +279,5 @@ pub(super) fn verify_keys(file: &ClusterFile) -> Result<()> {
             format!("a proof for nodes[{index}].vote_key"),
         ));
     }
-    Ok(())
+    ClusterVerifier::new(file)?.check_beacon()
 }

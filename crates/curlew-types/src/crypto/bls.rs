@@ -1,9 +1,7 @@
 //! BLS signatures with signatures in G1 and keys in G2 (`min_sig`).
 
 use blst::min_sig::{AggregateSignature, PublicKey, SecretKey, Signature};
-use blst::{BLST_ERROR, MultiPoint, blst_fp12, blst_scalar};
-use blstrs::{G1Affine, G1Projective, G2Affine};
-use group::CurveAffine;
+use blst::{BLST_ERROR, MultiPoint, blst_scalar};
 use rand::{CryptoRng, RngExt};
 
 use super::{BlsPublicKey, BlsSignature, Domain};
@@ -48,24 +46,23 @@ pub(crate) fn encode_aggregate(aggregate: AggregateSignature) -> BlsSignature {
     BlsSignature(aggregate.to_signature().serialize())
 }
 
-/// Checks `e(signature, -generator) * e(hash(message), key) = 1`.
-///
-/// `Signature::verify` runs two separate Miller loops; one loop over both pairs shares the squarings.
+pub(crate) fn is_identity(signature: &BlsSignature) -> bool {
+    matches!(&signature.0, [0x40, rest @ ..] if *rest == [0; _])
+}
+
+/// Checks the encoding and subgroup of `signature`, and refuses the identity as `key`. The subgroup
+/// of `key` is checked once, by `Cluster::verify_keys`.
 pub(crate) fn verify_signature(
     key: &PublicKey,
     domain: Domain,
     message: &[u8],
-    signature: &Signature,
+    signature: &BlsSignature,
 ) -> bool {
-    if *key == PublicKey::default() || signature.validate(true).is_err() {
-        return false;
-    }
-    super::counts::count_bls_verification();
-    let hash = G1Affine::from(G1Projective::hash_to_curve(message, domain.get_tag(), &[]));
-    let keys = [*(-G2Affine::generator()).as_ref(), (*key).into()];
-    let points = [(*signature).into(), *hash.as_ref()];
-    // The default of `blst_fp12` is one.
-    blst_fp12::miller_loop_n(&keys, &points).final_exp() == blst_fp12::default()
+    Signature::sig_validate(&signature.0, true).is_ok_and(|signature| {
+        super::counts::count_bls_verification();
+        signature.verify(false, message, domain.get_tag(), &[], key, false)
+            == BLST_ERROR::BLST_SUCCESS
+    })
 }
 
 pub(crate) fn prove_possession(key: &SecretKey) -> BlsSignature {

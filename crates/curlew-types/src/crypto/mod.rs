@@ -120,7 +120,8 @@ pub trait Verifier: Send + Sync {
     fn verify_operator_signatures(&self, signatures: &[OperatorSignature]) -> bool;
     /// Adds votes or aggregates without verifying them. `None` if one cannot be decoded.
     fn aggregate_votes(&self, signatures: &[BlsSignature]) -> Option<BlsSignature>;
-    /// Checks the aggregate of one [`Signer::sign_vote`] result from each of `signers`.
+    /// Checks the aggregate of one [`Signer::sign_vote`] result from each of `signers`. The sum of
+    /// valid aggregates with disjoint signers is valid.
     fn verify_votes(&self, signers: NodeSet, message: &[u8], signature: &BlsSignature) -> bool;
     /// Checks a result of [`Signer::sign_term`].
     fn verify_term_share(&self, node: NodeIndex, message: &[u8], share: &BlsSignature) -> bool;

@@ -1,7 +1,7 @@
 //! Threshold BLS: Shamir shares of one key. Node `i` holds the polynomial's value at `i + 1`.
 
 use blst::MultiPoint;
-use blst::min_sig::SecretKey;
+use blst::min_sig::{AggregatePublicKey, PublicKey, SecretKey};
 use blstrs::Scalar;
 use group::ff::{Field, PrimeField};
 use rand::CryptoRng;
@@ -22,6 +22,29 @@ pub(crate) fn deal_shares(
         vsss_rs::shamir::split_secret(threshold, share_count, &secret, rng).ok()?;
     let shares = shares.iter().map(|share| convert_scalar(share.value.0));
     convert_scalar(secret.0).zip(shares.collect())
+}
+
+/// Whether all keys are in the subgroup, and are the values at 0, 1, 2 and so on of a polynomial of
+/// degree `threshold - 1`. Exactly then are the finite differences of that order a non-zero constant.
+pub(crate) fn is_valid_sharing(
+    key: &PublicKey,
+    share_keys: &[PublicKey],
+    threshold: usize,
+) -> bool {
+    let keys = || std::iter::once(key).chain(share_keys);
+    let mut differences: Vec<_> = keys().map(AggregatePublicKey::from_public_key).collect();
+    for _ in 1..threshold {
+        for index in 1..differences.len() {
+            let next = differences[index];
+            differences[index - 1].sub_aggregate(&next);
+        }
+        differences.pop();
+    }
+    let mut differences = differences.iter().map(AggregatePublicKey::to_public_key);
+    let first = differences.next().unwrap_or_default();
+    first != PublicKey::default()
+        && differences.all(|difference| difference == first)
+        && keys().all(|key| key.validate().is_ok())
 }
 
 /// The Lagrange basis polynomial of `points[index]` at zero; `None` if that point is repeated.

@@ -9,7 +9,9 @@ use super::{
     ed25519, threshold,
 };
 use crate::cluster::build_field_error;
-use crate::{ClusterFile, NodeIndex, NodeSet, OperatorId, Result};
+use crate::{
+    ClusterFile, NodeIndex, NodeSet, OperatorId, Result, compute_max_faulty_count, compute_quorum,
+};
 
 /// The decoded public keys of a cluster file.
 pub(crate) struct ClusterVerifier {
@@ -55,6 +57,22 @@ impl ClusterVerifier {
             share_keys,
             beacon_key: decode_key(&file.beacon.public_key, format_args!("beacon.public_key"))?,
         })
+    }
+
+    /// Checks that every quorum of term votes, and no smaller set, combines into a term certificate.
+    /// An epoch with any other beacon could never elect a proposer.
+    pub(crate) fn check_beacon(&self) -> Result<()> {
+        let quorum = compute_quorum(self.share_keys.len());
+        if !threshold::is_valid_sharing(&self.beacon_key, &self.share_keys, quorum) {
+            return Err(build_field_error(
+                "beacon.share_keys",
+                "inconsistent with beacon.public_key",
+                format_args!(
+                    "shares with threshold {quorum}, in the order in which they were dealt"
+                ),
+            ));
+        }
+        Ok(())
     }
 
     /// Sums the keys of a non-empty subset of the nodes. For a majority, subtracting the absent
@@ -111,18 +129,19 @@ impl Verifier for ClusterVerifier {
         if signers.is_empty() || !(signers - self.all_nodes).is_empty() {
             return false;
         }
-        bls::decode_signature(signature).is_some_and(|signature| {
-            let key = self.sum_vote_keys(signers).to_public_key();
-            bls::verify_signature(&key, Domain::Vote, message, &signature)
-        })
+        let key = self.sum_vote_keys(signers).to_public_key();
+        if key == min_sig::PublicKey::default() {
+            // Only colluding nodes can prove possession of keys that cancel. Refusing the sum of
+            // their valid votes would start a search for an invalid vote that finds none.
+            return signers.len() <= compute_max_faulty_count(self.all_nodes.len())
+                && bls::is_identity(signature);
+        }
+        bls::verify_signature(&key, Domain::Vote, message, signature)
     }
 
     fn verify_term_share(&self, node: NodeIndex, message: &[u8], share: &BlsSignature) -> bool {
-        (self.share_keys.get(usize::from(node)))
-            .zip(bls::decode_signature(share))
-            .is_some_and(|(key, share)| {
-                bls::verify_signature(key, Domain::TermVote, message, &share)
-            })
+        let key = self.share_keys.get(usize::from(node));
+        key.is_some_and(|key| bls::verify_signature(key, Domain::TermVote, message, share))
     }
 
     fn combine_term_shares(&self, shares: &[(NodeIndex, BlsSignature)]) -> Option<BlsSignature> {
@@ -130,9 +149,7 @@ impl Verifier for ClusterVerifier {
     }
 
     fn verify_term_signature(&self, message: &[u8], signature: &BlsSignature) -> bool {
-        bls::decode_signature(signature).is_some_and(|signature| {
-            bls::verify_signature(&self.beacon_key, Domain::TermVote, message, &signature)
-        })
+        bls::verify_signature(&self.beacon_key, Domain::TermVote, message, signature)
     }
 }
 

@@ -77,6 +77,44 @@ fn refuse_modified_certificate() {
     );
 }
 
+/// Gives the first nodes the vote keys of `secrets`, with valid proofs of possession.
+fn replace_vote_keys(generated: &mut Generated, secrets: &[blstrs::Scalar]) {
+    for (index, secret) in secrets.iter().enumerate() {
+        let keys = NodeKeys::from_toml(&format!(
+            "format_version = 1\nidentity_secret = '{}'\nvote_secret = '{}'",
+            hex::encode(generated.node_keys[index].get_identity_secret()),
+            hex::encode(secret.to_bytes_be())
+        ));
+        generated.node_keys[index] = keys.unwrap();
+        let public = generated.node_keys[index].to_public_keys();
+        let replace_key = |file: &mut ClusterFile| {
+            file.nodes[index].vote_key = public.vote_key;
+            file.nodes[index].proof_of_possession = public.proof_of_possession;
+        };
+        generated.edit_cluster(replace_key).unwrap();
+    }
+    generated.cluster.verify_keys().unwrap();
+}
+
+#[test]
+fn accept_sum_of_votes_whose_keys_cancel_from_at_most_f_nodes() {
+    let [one, two, three] = [1, 2, 3].map(blstrs::Scalar::from);
+    for (secrets, is_valid) in [(&[one, -one][..], true), (&[one, two, -three], false)] {
+        let mut generated = create_cluster(7);
+        replace_vote_keys(&mut generated, secrets);
+        let cluster = &generated.cluster;
+        let header = create_header(cluster, 1, Hash([1; 32]));
+        let mut partial = aggregate_votes(&generated, header, 0..secrets.len() as NodeIndex);
+        assert_eq!(partial.signature, encode_identity());
+        assert_eq!(partial.verify(cluster).is_ok(), is_valid);
+
+        let certificate = aggregate_votes(&generated, header, 0..5);
+        partial.signature = certificate.signature;
+        assert_error(partial.verify(cluster), "invalid");
+        verify_certificate(certificate, cluster).unwrap();
+    }
+}
+
 #[test]
 fn refuse_invalid_aggregation() {
     let generated = create_cluster(4);

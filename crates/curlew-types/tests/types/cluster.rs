@@ -58,7 +58,7 @@ fn round_trip_cluster_file() {
 #[test]
 fn name_each_invalid_field() {
     type Edit = fn(&mut ClusterFile);
-    let cases: [(Edit, &str); 18] = [
+    let cases: [(Edit, &str); 23] = [
         (|file| file.nodes.truncate(3), "nodes.length is 3"),
         (
             |file| file.nodes[5].region = 0,
@@ -95,6 +95,29 @@ fn name_each_invalid_field() {
             |file| file.beacon.share_keys.truncate(5),
             "beacon.share_keys.length is 5, expected 6",
         ),
+        (
+            |file| file.beacon.share_keys.swap(4, 5),
+            "beacon.share_keys is inconsistent",
+        ),
+        (
+            |file| file.beacon.share_keys[5] = file.nodes[0].vote_key,
+            "beacon.share_keys is inconsistent",
+        ),
+        (
+            |file| file.beacon.public_key = file.nodes[0].vote_key,
+            "beacon.share_keys is inconsistent",
+        ),
+        (
+            |file| {
+                file.encrypted_beacon_shares
+                    .push(EncryptedShare(vec![0; 80]))
+            },
+            "encrypted_beacon_shares.length is 1, expected 6",
+        ),
+        (
+            |file| file.nodes[1].api_address = "[fe80::1%3]:443".parse().unwrap(),
+            "nodes[1].api_address is [fe80::1%3]:443",
+        ),
         (|file| file.operators[1].id = 0, "operators[1].id is 0"),
         (
             |file| file.operators[1].public_key = file.operators[0].public_key,
@@ -130,6 +153,27 @@ fn name_each_invalid_field() {
             expected,
         );
     }
+}
+
+#[test]
+fn require_beacon_threshold_equal_to_quorum() {
+    let mut file = create_cluster(7).cluster.get_file().clone();
+    for threshold in 2..=7 {
+        let mut keys = (1..=8_u64).map(|x| {
+            let secret = blstrs::Scalar::from(x.pow(threshold - 1)).to_bytes_be();
+            BeaconShare::from_bytes(&secret).unwrap().get_public_key()
+        });
+        file.beacon = Beacon {
+            public_key: keys.next().unwrap(),
+            share_keys: keys.collect(),
+        };
+        let is_valid = file.check_contents().is_ok();
+        assert_eq!(is_valid, threshold == 5, "threshold {threshold}");
+    }
+    create_cluster(MAX_NODE_COUNT)
+        .cluster
+        .verify_keys()
+        .unwrap();
 }
 
 #[test]
@@ -225,4 +269,17 @@ fn omit_secrets_from_debug_and_errors() {
     let secret = hex::encode(keys.get_identity_secret());
     let error = NodeKeys::from_toml(&keys.to_toml().replace(&secret, &secret[..62])).unwrap_err();
     assert!(!format!("{keys:?} {error} {error:?}").contains(&secret[..8]));
+}
+
+#[test]
+fn name_line_and_field_of_toml_errors() {
+    let text = create_cluster(4).cluster.to_toml();
+    assert_error(
+        ClusterFile::from_toml(&text.replacen("epoch = 1", "epoch = -1", 1)),
+        "epoch in line 3: invalid value",
+    );
+    assert_error(
+        ClusterFile::from_toml(&text.replacen("epoch = 1", "", 1)),
+        "malformed: missing field `epoch`",
+    );
 }

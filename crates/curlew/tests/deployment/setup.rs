@@ -1,6 +1,7 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
+use curlew_types::ClusterFile;
 use serde_json::json;
 
 use crate::fixture::Deployment;
@@ -134,4 +135,66 @@ fn name_field_and_value_of_each_error() {
     );
     deployment.edit_file("noc.toml", "region-0", "mars");
     deployment.expect_error(2, "admin check noc.toml", "region: \"mars\"");
+}
+
+#[test]
+fn refuse_to_sign_unreviewed_input_and_unsafe_keys() {
+    let deployment = Deployment::assemble();
+    deployment.expect_error(2, "admin sign - --key alice.key", "--plan");
+    let valid = ClusterFile::from_toml(&deployment.read_file("cluster.toml")).unwrap();
+    let assert_refused = |edit: fn(&mut ClusterFile), expected| {
+        let mut file = valid.clone();
+        edit(&mut file);
+        deployment.write_file("edited.toml", &file.to_toml());
+        deployment.expect_error(2, "admin sign edited.toml --key alice.key", expected);
+        deployment.expect_error(
+            2,
+            "admin change-epoch edited.toml --key alice.key",
+            expected,
+        );
+    };
+    assert_refused(|file| file.administrator_keys[1].0 = [0; 32], "large order");
+    assert_refused(
+        |file| file.nodes[1].vote_key = file.beacon.public_key,
+        "proof_of_possession",
+    );
+    assert_refused(
+        |file| file.beacon.share_keys.swap(0, 1),
+        "beacon.share_keys",
+    );
+}
+
+#[test]
+fn print_no_secret_of_key_file_in_wrong_argument() {
+    let deployment = Deployment::assemble();
+    deployment.run_json("admin sign cluster.toml --key alice.key");
+    deployment.run_json("admin sign cluster.toml --key bob.key");
+    for file in [
+        "alice.key",
+        "node-0.key",
+        "noc.key",
+        "authority.key",
+        "noc.pem",
+    ] {
+        let text = deployment.read_file(file);
+        let secrets: Vec<_> = (text.split(['"', '\n']).filter(|part| part.len() == 64)).collect();
+        assert!(!secrets.is_empty(), "{file}");
+        for command in [
+            "node --config FILE",
+            "status --config FILE",
+            "admin assemble FILE --output unused.toml",
+            "admin check FILE",
+            "admin sign FILE --key alice.key",
+            "admin restore FILE --config node-0.toml",
+            "verify FILE --cluster-file cluster.toml",
+            "route import FILE --config noc.toml",
+        ] {
+            let output = deployment.run_once(&command.replace("FILE", file));
+            let printed = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+            let is_file_refused = !output.status.success() && !printed.contains("Usage:");
+            assert!(is_file_refused, "{command}: {printed}");
+            let is_printed = |secret: &&str| printed.contains(&secret[..12]);
+            assert!(!secrets.iter().any(is_printed), "{command}: {printed}");
+        }
+    }
 }

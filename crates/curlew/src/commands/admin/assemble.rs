@@ -75,7 +75,7 @@ pub(super) fn assemble_cluster(
 ) -> anyhow::Result<Report> {
     check_absent(&arguments.output)?;
     let path = &arguments.specification;
-    let specification = files::parse_file("specification", path, |text| toml::from_str(text))?;
+    let specification = files::parse_file("specification", path, |text| parse_toml("TOML", text))?;
     let mut file = build_first_epoch(specification, files::get_parent_directory(path))
         .map_err(build_input_error)?;
     if arguments.next_epoch {

@@ -19,8 +19,8 @@ pub struct SignArguments {
     /// The secret file from `generate-key administrator`
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
-    /// Sign only this reviewed plan of an epoch change, or a cluster file derived from it
-    #[arg(long, value_name = "FILE")]
+    /// Sign only this reviewed plan of an epoch change, or a cluster file derived from it; required with `-`
+    #[arg(long, value_name = "FILE", required_if_eq("file", "-"))]
     plan: Option<PathBuf>,
 }
 

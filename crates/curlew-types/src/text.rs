@@ -66,3 +66,24 @@ pub fn format_toml(value: &impl Serialize) -> String {
 pub(crate) fn format_json(value: &impl Serialize) -> String {
     serde_json::to_string_pretty(value).expect("file types are objects with string keys") + "\n"
 }
+
+/// `hex::serde` for an optional nonce.
+pub(crate) mod optional_hex {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    #[derive(Serialize, Deserialize)]
+    struct HexNonce(#[serde(with = "hex::serde")] [u8; 16]);
+
+    pub fn serialize<S: Serializer>(
+        nonce: &Option<[u8; 16]>,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        nonce.map(HexNonce).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Option<[u8; 16]>, D::Error> {
+        Ok(Option::<HexNonce>::deserialize(deserializer)?.map(|nonce| nonce.0))
+    }
+}

@@ -66,6 +66,7 @@ pub struct NodeInfo {
     pub vote_key: BlsPublicKey,
     pub proof_of_possession: BlsSignature,
     /// The boot nonce with which the node skips the fence (`docs/protocol.md` section 10).
+    #[serde(default, with = "crate::text::optional_hex")]
     pub boot_nonce: Option<[u8; 16]>,
 }
 

@@ -28,6 +28,7 @@ fn round_trip_cluster_file() {
         })
         .unwrap();
     let text = generated.cluster.to_toml();
+    assert!(text.contains(&format!("boot_nonce = \"{}\"", "07".repeat(16))));
     for text in [
         format!("\u{feff}{}", text.replace('\n', "\r\n")),
         text.clone(),

@@ -1,11 +1,22 @@
 """Checks a history against the promises, which docs/promises.md lists by these names."""
 
+from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
+from functools import lru_cache
 from itertools import groupby, pairwise
 
-from audit.history import Call, History, Interval, Record, SessionRead, TableRead, Write
+from audit.history import (
+    Call,
+    Command,
+    HealthyPeriod,
+    History,
+    Interval,
+    Record,
+    SessionRead,
+    TableRead,
+    Write,
+)
 from curlew.certificate import Certificate, Height, verify_certificate
-from curlew.cluster import Cluster
 from curlew.encoding import VerificationError
 from curlew.table import Entry, Proof, Route
 
@@ -24,7 +35,24 @@ PROMISES = (
     "node_monotonic",
     "lost_disk",
     "old_disk",
+    "relay_view",
+    "credential",
+    "exit_code",
+    "latency",
 )
+# The results that a valid command may have (docs/command-line.md).
+EXIT_CODES = {
+    "applied": 0,
+    "found": 0,
+    "not_found": 3,
+    "unavailable": 4,
+    "overloaded": 5,
+    "verification_failed": 7,
+    "superseded": 8,
+    "behind": 9,
+}
+WRITE_COMMANDS = ("add", "withdraw", "import")
+MAX_LATENCY_US = 2_000_000
 BOOT_RECORD_PATH = "00000010"
 # How far a certified timestamp may be ahead of the clocks (docs/protocol.md section 4).
 MAX_TIMESTAMP_LEAD_US = 500_000
@@ -34,11 +62,26 @@ CATCH_UP_TIMEOUT_US = 2_000_000
 Answer = Call | SessionRead
 
 
-def describe_answer(answer: Answer) -> str:
-    source = answer.session if isinstance(answer, SessionRead) else f"node {answer.node}"
-    return f"{type(answer).__name__} at {source} from {answer.start_us} to {answer.end_us} us"
+def describe_event(event: Answer | Command | HealthyPeriod) -> str:
+    match event:
+        case SessionRead(session=source) | HealthyPeriod(name=source):
+            pass
+        case _:
+            source = f"node {event.node}"
+    return f"{type(event).__name__} at {source} from {event.start_us} to {event.end_us} us"
 
 
+def list_latencies_us(history: History, period: HealthyPeriod) -> list[int]:
+    """Omits the writes that the next fault could delay past the limit."""
+    return sorted(
+        write.end_us - write.start_us
+        for write in history.timed_writes
+        if write.region in period.regions
+        and period.start_us <= write.start_us <= period.end_us - MAX_LATENCY_US
+    )
+
+
+@lru_cache(maxsize=2**16)
 def decode_route(value: bytes) -> Route | None:
     return Entry.decode(value).route if value else None
 
@@ -46,33 +89,48 @@ def decode_route(value: bytes) -> Route | None:
 class Checker:
     """`violations` and `check_counts` hold the results by promise."""
 
-    def __init__(self, history: History, cluster: Cluster) -> None:
+    def __init__(self, history: History) -> None:
         self.violations: dict[str, list[str]] = defaultdict(list)
         self.check_counts: Counter[str] = Counter()
         self._history = history
-        self._signed_records = {
-            record for write in history.writes if write.is_authorized for record in write.records
-        }
+        self._signed_records = history.signed_records.union(
+            *(write.records for write in history.writes if write.is_authorized)
+        )
+        self._accepted_receipt_ids = set(map(id, history.session_receipts))
+        # In rank order.
+        self._signed_values: dict[bytes, list[bytes]] = defaultdict(list)
+        for key, value in sorted(self._signed_records):
+            self._signed_values[key].append(value)
         # The joins of all receipted updates and of all proven records, up to the current height.
         self._saved_table: dict[bytes, bytes] = {}
         self._observed_table: dict[bytes, bytes] = {}
-        self._answers = self._verify_certificates(cluster)
+        self._answers = self._verify_certificates()
         self._check_views()
         self._check_sessions()
         self._check_later_heights()
         self._check_isolations()
-        for node in range(len(cluster.nodes)):
+        for node in {read.node for read in history.table_reads}:
             self._check_node_order(node)
         self._check_disk_losses()
         self._check_disk_rollbacks()
+        self._check_relay_lookups()
+        self._check_commands()
+        self._check_latencies()
+        for call in history.unauthenticated_calls:
+            self._check("credential", call.status != "OK", call, "served an invalid credential")
 
-    def _check(self, promise: str, is_kept: bool, answer: Answer, failure: str) -> None:
+    def _check(
+        self, promise: str, is_kept: bool, event: Answer | Command | HealthyPeriod, failure: str
+    ) -> None:
         self.check_counts[promise] += 1
         if not is_kept:
-            self.violations[promise].append(f"{describe_answer(answer)}: {failure}")
+            self.violations[promise].append(f"{describe_event(event)}: {failure}")
 
     def _is_honest(self, answer: Answer) -> bool:
-        return isinstance(answer, SessionRead) or not any(
+        """Returns whether `answer` came from an honest server or through a verifying client."""
+        if isinstance(answer, SessionRead) or id(answer) in self._accepted_receipt_ids:
+            return True
+        return not any(
             answer.node in attack.nodes and attack.overlaps(answer)
             for attack in self._history.attacks
         )
@@ -81,13 +139,15 @@ class Checker:
         self.check_counts["rejected_answers"] += 1
         self._check("valid_answer", not self._is_honest(answer), answer, str(error))
 
-    def _verify_certificates(self, cluster: Cluster) -> list[tuple[Certificate, Answer]]:
+    def _verify_certificates(self) -> list[tuple[Certificate, Answer]]:
         """Returns the answers with a valid certificate, in the order in which they ended."""
         history = self._history
-        answers: list[Answer] = [*history.session_reads]
+        answers: list[Answer] = [*history.session_reads, *history.session_receipts]
         answers += [call for call in (*history.writes, *history.table_reads) if call.status == "OK"]
+        clusters = {cluster.cluster_hash: cluster for cluster in history.clusters}
         verified_answers = []
         for answer in sorted(answers, key=lambda answer: answer.end_us):
+            cluster = clusters.get(answer.certificate[:32], history.clusters[0])
             try:
                 verified_answers.append((verify_certificate(answer.certificate, cluster), answer))
             except VerificationError as error:
@@ -108,11 +168,8 @@ class Checker:
 
     def _check_views(self) -> None:
         """Visits the views by height. Each must dominate everything seen at or below its height."""
-        values_by_key = defaultdict(list)
-        for key, value in self._signed_records:
-            values_by_key[key].append(value)
-        # Each session read, with its key's value in earlier views, until the next complete view.
-        unmatched_reads: list[tuple[SessionRead, bytes]] = []
+        # Each session read, with its keys' values in earlier views, until the next complete view.
+        unmatched_reads: list[tuple[SessionRead, dict[bytes, bytes]]] = []
         answers = sorted(self._answers, key=lambda item: item[0].height)
         for height, items in groupby(answers, key=lambda item: item[0].height):
             group = list(items)
@@ -126,17 +183,21 @@ class Checker:
             for call, proof in proofs:
                 self._join_proof(call, proof)
             unmatched_reads += [
-                (answer, self._observed_table.get(answer.key, b""))
+                (answer, self._get_observed_values(answer))
                 for _, answer in group
                 if isinstance(answer, SessionRead)
             ]
             for call, proof in proofs:
                 if isinstance(call, TableRead) and call.is_complete:
-                    self._check_complete_view(call, proof)
-                    for read, minimum_value in unmatched_reads:
-                        bounds = (minimum_value, proof.records.get(read.key, b""))
-                        self._check_route(read, bounds, values_by_key[read.key])
+                    self._check_complete_view(call, proof, height.epoch)
+                    for read, lower_table in unmatched_reads:
+                        self._check_routes(read, lower_table, proof.records)
                     unmatched_reads = []
+
+    def _get_observed_values(self, read: SessionRead) -> dict[bytes, bytes]:
+        if read.is_complete:
+            return dict(self._observed_table)
+        return {key: self._observed_table.get(key, b"") for key in read.routes}
 
     def _join_proof(self, call: Call, proof: Proof) -> None:
         for key, value in proof.records.items() - self._observed_table.items():
@@ -158,7 +219,18 @@ class Checker:
             or (record[0], decode_route(record[1])) in self._history.command_routes
         )
 
-    def _check_complete_view(self, read: TableRead, proof: Proof) -> None:
+    def _may_be_collected(self, key: bytes, value: bytes, epoch: int) -> bool:
+        """Returns whether `epoch` has collected a signed withdrawal at or above `value`."""
+        minimum_epoch = self._history.clusters[epoch - 1].minimum_request_epoch
+        if Entry.decode(value).epoch >= minimum_epoch:
+            return False
+        values = self._signed_values[key]
+        return (key, None) in self._history.command_routes or any(
+            entry.route is None and entry.epoch < minimum_epoch
+            for entry in map(Entry.decode, values[bisect_left(values, value) :])
+        )
+
+    def _check_complete_view(self, read: TableRead, proof: Proof, epoch: int) -> None:
         table = proof.records
         # The read named every submitted prefix, so a pruned subtree holds only other keys.
         paths = [path for path in proof.pruned_paths if not path.startswith(BOOT_RECORD_PATH)]
@@ -170,7 +242,9 @@ class Checker:
             keys = [
                 key.hex()
                 for key, value in minimum_table.items()
-                if table.get(key, b"") < value and not is_boot_key(key)
+                if table.get(key, b"") < value
+                and not is_boot_key(key)
+                and (key in table or not self._may_be_collected(key, value, epoch))
             ]
             self._check(promise, not keys, read, f"{len(keys)} keys lack an update: {keys[:3]}")
         keys = [
@@ -180,13 +254,23 @@ class Checker:
         ]
         self._check("atomic", not keys, read, f"keys {keys[:3]} differ from their paired keys")
 
-    def _check_route(
-        self, read: SessionRead, bounds: tuple[bytes, bytes], signed_values: list[bytes]
+    def _check_routes(
+        self, read: SessionRead, lower_table: dict[bytes, bytes], upper_table: dict[bytes, bytes]
     ) -> None:
-        """`bounds` holds the key's values in the views below and above the view of `read`."""
-        values = [*bounds, *(value for value in signed_values if bounds[0] < value < bounds[1])]
-        is_match = read.route in map(decode_route, values)
-        self._check("certified_route", is_match, read, f"its view does not hold {read.route}")
+        """The view of `read` lies between the two tables."""
+
+        def is_possible(key: bytes) -> bool:
+            route, values = read.routes.get(key), self._signed_values[key]
+            low, high = lower_table.get(key, b""), upper_table.get(key, b"")
+            candidates = (low, high, *values[bisect_right(values, low) : bisect_left(values, high)])
+            return route in map(decode_route, candidates) or (
+                low != high and (key, route) in self._history.command_routes
+            )
+
+        keys = read.routes.keys() | (upper_table.keys() if read.is_complete else set())
+        wrong_keys = [key.hex() for key in keys if not is_boot_key(key) and not is_possible(key)]
+        failure = f"its view has other routes for keys {wrong_keys[:3]}"
+        self._check("certified_route", not wrong_keys, read, failure)
 
     def _check_order(self, promise: str, answers: list[tuple[Height, Answer]]) -> None:
         for (previous_height, _), (height, answer) in pairwise(answers):
@@ -229,7 +313,7 @@ class Checker:
                 for node in loss.nodes
             }
             for call in (*history.writes, *history.table_reads):
-                if not isolation.contains(call):
+                if not isolation.contains(call) or not self._is_honest(call):
                     continue
                 failure = f"status is {call.status} without a quorum"
                 if call.node in lost_nodes:
@@ -283,7 +367,9 @@ class Checker:
             heights_by_peer = {
                 read.node: certificate.height
                 for certificate, read in self._answers
-                if isinstance(read, TableRead) and read.end_us < rollback.start_us
+                if isinstance(read, TableRead)
+                and read.node >= 0
+                and read.end_us < rollback.start_us
             }
             peer_height = min(heights_by_peer.values(), default=Height())
             for node in rollback.nodes:
@@ -291,6 +377,41 @@ class Checker:
                     has_timed_out = read.end_us >= rollback.start_us + CATCH_UP_TIMEOUT_US
                     failure = f"{height} from an old disk, expected at least {peer_height}"
                     self._check("old_disk", height >= peer_height or has_timed_out, read, failure)
+
+    def _check_relay_lookups(self) -> None:
+        """A relay that has served a view serves one whenever it listens."""
+        loaded_relays = set()
+        for call in self._history.relay_lookups:
+            if call.node in loaded_relays and any(
+                call.node in uptime.nodes and uptime.contains(call)
+                for uptime in self._history.relay_uptimes
+            ):
+                self._check("relay_view", call.status == "OK", call, f"status is {call.status}")
+            if call.status == "OK":
+                loaded_relays.add(call.node)
+
+    def _check_commands(self) -> None:
+        history = self._history
+        for command in history.commands:
+            failure = f"{command.name} ended in {command.result} with code {command.exit_code}"
+            is_attacked = any(attack.overlaps(command) for attack in history.attacks)
+            is_expected = EXIT_CODES.get(command.result) == command.exit_code and (
+                is_attacked or command.result != "verification_failed"
+            )
+            self._check("exit_code", is_expected, command, failure)
+            if command.name in WRITE_COMMANDS and any(
+                command.node in isolation.nodes and isolation.contains(command)
+                for isolation in history.isolations
+            ):
+                self._check("unavailable", command.result == "unavailable", command, failure)
+
+    def _check_latencies(self) -> None:
+        """Each period counts by itself, so a long healthy one cannot hide a slow recovery."""
+        for period in self._history.healthy_periods:
+            if latencies_us := list_latencies_us(self._history, period):
+                late_count = sum(latency_us > MAX_LATENCY_US for latency_us in latencies_us)
+                failure = f"{late_count} of {len(latencies_us)} writes took over 2 s"
+                self._check("latency", 100 * late_count <= len(latencies_us), period, failure)
 
 
 def is_boot_key(key: bytes) -> bool:

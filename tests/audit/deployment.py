@@ -1,4 +1,4 @@
-"""The processes under audit: a `curlew testnet` and one edge relay."""
+"""The processes under audit: a `curlew testnet` and two edge relays."""
 
 import asyncio
 import json
@@ -6,22 +6,22 @@ import os
 import random
 import shutil
 import socket
-from collections.abc import Awaitable, Callable
-from contextlib import chdir, suppress
+import tomllib
+from contextlib import chdir
 from pathlib import Path
 from typing import Any
 
-BINARY_DIRECTORY = Path(
-    os.environ.get("CURLEW_BINARY_DIRECTORY", Path(__file__).parents[2] / "target/debug")
-).resolve()
-NODE_COUNT = 8
-# The longest wait for any condition. It detects a hang, and is not a speed target.
-TIMEOUT_S = 120
-POLL_INTERVAL_S = 0.1
+import tomli_w
+
+from audit.history import Fault, History, get_time_us
+from audit.processes import TIMEOUT_S, kill_process, run_curlew, start_curlew, wait_until
+from audit.settings import ALL_NODES, BINARY_DIRECTORY, NODE_COUNT
+from curlew.cluster import Cluster
+
 # Below the ephemeral ports and the testnet's default base port.
 BASE_PORTS = range(10_000, 17_900)
 MAX_START_ATTEMPT_COUNT = 10
-EDGE_PORT_OFFSET = 900
+RELAY_PORT_OFFSET = 900
 
 
 def select_base_port() -> int:
@@ -30,55 +30,63 @@ def select_base_port() -> int:
     return first_port + worker_index * NODE_COUNT
 
 
-async def wait_until(description: str, is_satisfied: Callable[[], bool | Awaitable[bool]]) -> None:
-    try:
-        async with asyncio.timeout(TIMEOUT_S):
-            while True:
-                result = is_satisfied()
-                if result if isinstance(result, bool) else await result:
-                    return
-                await asyncio.sleep(POLL_INTERVAL_S)
-    except TimeoutError:
-        raise AssertionError(f"timeout after {TIMEOUT_S} s, expected {description}") from None
+async def run_successfully(*arguments: object) -> dict[str, Any]:
+    exit_code, output = await run_curlew(*arguments)
+    assert exit_code == 0, f"curlew {arguments} failed: {output}"
+    return output
 
 
-async def start_curlew(*arguments: object, **options: Any) -> asyncio.subprocess.Process:
-    """Starts a process that the kernel kills if the test dies."""
-    command = ("setpriv", "--pdeathsig", "KILL", "--", BINARY_DIRECTORY / "curlew", *arguments)
-    return await asyncio.create_subprocess_exec(
-        *map(str, command), stdout=asyncio.subprocess.PIPE, **options
-    )
+class Relay:
+    """An edge relay that serves HTTP at `http_port` and gRPC at the next port."""
 
+    def __init__(self, index: int, config_path: Path, base_port: int, history: History) -> None:
+        self.name = f"relay-{index}"
+        self.node = -1 - index
+        self.http_port = base_port + RELAY_PORT_OFFSET + 2 * index
+        self.grpc_address = f"127.0.0.1:{self.http_port + 1}"
+        # Whether the process has confirmed that it holds its ports.
+        self.is_listening = False
+        self._config_path = config_path
+        self._history = history
+        self._uptime = Fault(nodes=[])
+        self._process: asyncio.subprocess.Process | None = None
 
-async def kill_process(process: asyncio.subprocess.Process | None) -> None:
-    if process:
-        with suppress(ProcessLookupError):
-            process.kill()
-        await process.wait()
+    async def stop(self) -> None:
+        self.is_listening = False
+        self._uptime.end_us = get_time_us()
+        await kill_process(self._process)
 
-
-async def run_curlew(*arguments: object) -> dict[str, Any]:
-    """Returns the command's JSON output, which has the key `error` after a failure."""
-    process = await start_curlew(*arguments, "--json", stderr=asyncio.subprocess.PIPE)
-    try:
-        output, error_output = await process.communicate()
-        assert output, f"curlew {arguments} printed no JSON: {error_output!r}"
-        return dict(json.loads(output))
-    finally:
-        await kill_process(process)
+    async def restart(self, *options: object) -> None:
+        await self.stop()
+        data_directory = self._config_path.with_name(self.name)
+        with data_directory.with_suffix(".log").open("a") as log:
+            self._process = await start_curlew(
+                *("edge", "--config", self._config_path, "--data-directory", data_directory),
+                *("--listen", f"127.0.0.1:{self.http_port}", "--grpc-listen", self.grpc_address),
+                *options,
+                stderr=log,
+            )
+        assert self._process.stdout
+        line = await self._process.stdout.readline()
+        assert line.startswith(b"listening"), f"{self.name} did not start: see {log.name}"
+        self.is_listening = True
+        self._uptime = Fault(nodes=[self.node])
+        self._history.relay_uptimes.append(self._uptime)
 
 
 class Deployment:
-    """Node i is the only node of region i."""
-
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.config_path = directory / "client.toml"
-        # Set only while the edge relay has confirmed that it holds the port.
-        self.edge_port: int | None = None
+        self.history = History()
+        self.relays: list[Relay] = []
         self._base_port = 0
+        self._cluster_path = directory / "cluster.toml"
         self._supervisor: asyncio.subprocess.Process | None = None
-        self._edge_relay: asyncio.subprocess.Process | None = None
+
+    @property
+    def cluster(self) -> Cluster:
+        return self.history.clusters[-1]
 
     async def start(self) -> None:
         for _ in range(MAX_START_ATTEMPT_COUNT):
@@ -90,7 +98,7 @@ class Deployment:
             assert self._supervisor.stdout
             output = json.loads(await self._supervisor.stdout.readline())
             if "error" not in output:
-                return await self.restart_edge_relay()
+                return self.history.clusters.append(Cluster.load(self._cluster_path))
             await self._supervisor.wait()
             if "in use" not in output["message"]:
                 break
@@ -98,28 +106,77 @@ class Deployment:
         raise AssertionError(f"testnet up failed: {output}")
 
     async def stop(self) -> None:
-        await kill_process(self._edge_relay)
+        for relay in self.relays:
+            await relay.stop()
         await kill_process(self._supervisor)
 
-    async def restart_edge_relay(self, *options: object) -> None:
-        self.edge_port = None
-        await kill_process(self._edge_relay)
-        port = self._base_port + EDGE_PORT_OFFSET
-        with (self.directory / "edge.log").open("a") as log:
-            self._edge_relay = await start_curlew(
-                *("edge", "--config", self.config_path, "--listen", f"127.0.0.1:{port}"),
-                *("--data-directory", self.directory / "edge", *options),
-                stderr=log,
-            )
-        assert self._edge_relay.stdout
-        line = await self._edge_relay.stdout.readline()
-        assert line.startswith(b"listening"), f"the edge relay did not start: see {log.name}"
-        self.edge_port = port
+    async def start_relays(self) -> None:
+        """The second relay follows the first, and the nodes of another region if that one lags."""
+        for index, region in enumerate((0, 4)):
+            options = ["--upstream", self.relays[0].grpc_address] if self.relays else []
+            config_path = self.get_config_path("relay", region)
+            self.relays.append(Relay(index, config_path, self._base_port, self.history))
+            await self.relays[index].restart(*options)
+
+    def get_config_path(self, name: str, region: int) -> Path:
+        """Returns the configuration of a client in `region`, with its own state directory."""
+        path = self.directory / f"client-{name}-{region}.toml"
+        if not path.exists():
+            fields = tomllib.loads(self.config_path.read_text()) | {
+                "state_directory": path.stem,
+                "region": self.cluster.nodes[region].region,
+                "node_addresses": [f"127.0.{region}.1:{self._base_port + i}" for i in ALL_NODES],
+            }
+            path.write_text(tomli_w.dumps(fields))
+        return path
 
     async def run_command(self, *arguments: object) -> dict[str, Any]:
-        output = await run_curlew("testnet", *arguments, "--directory", self.directory)
-        assert "error" not in output, f"testnet {arguments} failed: {output}"
-        return output
+        return await run_successfully("testnet", *arguments, "--directory", self.directory)
+
+    async def issue_credential(self, name: str, *, is_foreign: bool = False) -> tuple[Path, str]:
+        """Returns the credential's path and fingerprint."""
+        path, authority_path = self.directory / f"{name}.pem", self.directory / "keys/authority.pem"
+        if is_foreign:
+            authority_path = path.with_suffix(".authority")
+            await run_successfully("admin", "generate-key", "authority", authority_path)
+        output = await run_successfully(
+            "admin", "issue-credential", path, "--authority", authority_path, "--name", name
+        )
+        return path, output["fingerprint"]
+
+    async def change_epoch(self, revoked_credential: str, *, collects_tombstones: bool) -> None:
+        """Also revokes the testnet's restricted operator."""
+        plan, epoch = tomllib.loads(self._cluster_path.read_text()), self.cluster.epoch + 1
+        plan |= {
+            "epoch": epoch,
+            "previous_hash": self.cluster.cluster_hash.hex(),
+            "starting_root": bytes(32).hex(),
+            "operators": [item for item in plan["operators"] if item["name"] != "restricted"],
+            "revoked_credentials": sorted([*plan["revoked_credentials"], revoked_credential]),
+            "signatures": [],
+        }
+        if collects_tombstones:
+            plan["minimum_request_epoch"] = epoch
+        for node in plan["nodes"]:
+            node.pop("boot_nonce", None)
+        path = self._cluster_path = self.directory / f"epoch-{epoch}.toml"
+        path.write_text(tomli_w.dumps(plan))
+
+        async def run_coordinator() -> bool:
+            exit_code, output = await run_curlew(
+                *("admin", "change-epoch", path, "--config", self.config_path),
+                *("--key", self.directory / "keys/administrator.toml"),
+            )
+            print(get_time_us(), "change-epoch", output)
+            return exit_code == 0
+
+        # After a failure, docs/runbooks.md says to run the command again.
+        await wait_until(f"a change to epoch {epoch}", run_coordinator)
+        self.history.clusters.append(Cluster.load(path))
+
+    def truncate_snapshot(self, node: int) -> None:
+        path = self.directory / f"nodes/{node}/data/snapshot"
+        os.truncate(path, path.stat().st_size // 2)
 
     async def are_all_nodes_running(self) -> bool:
         nodes = (await self.run_command("status"))["nodes"]
@@ -129,7 +186,7 @@ class Deployment:
     async def relaunch_as_faulty_nodes(self) -> None:
         """Restarts every node as `curlew-harness faulty-node`, honest until `start_attack`."""
         launch = {"program": str(BINARY_DIRECTORY / "curlew-harness"), "arguments": ["faulty-node"]}
-        for node in range(NODE_COUNT):
+        for node in ALL_NODES:
             with socket.socket(socket.AF_UNIX) as control:
                 control.settimeout(TIMEOUT_S)
                 # An absolute path may exceed the 107 bytes of a socket address.

@@ -3,9 +3,12 @@
 import time
 from dataclasses import dataclass, field
 
+from curlew.cluster import Cluster
 from curlew.table import Route
 
 Record = tuple[bytes, bytes]
+# By table key. None means that the prefix has no route.
+Routes = dict[bytes, Route | None]
 
 
 def get_time_us() -> int:
@@ -27,8 +30,9 @@ class Interval:
 
 @dataclass(kw_only=True)
 class Call(Interval):
-    """One gRPC call to `node`, without failover and without `minimum_height`."""
+    """One call to `node`, without failover and without `minimum_height`."""
 
+    # Negative for an edge relay.
     node: int
     # The name of a gRPC status or of a transport error.
     status: str = "PENDING"
@@ -53,10 +57,38 @@ class SessionRead(Interval):
     """What a verifying client reported to its user. The reads of one `session` are sequential."""
 
     session: str
-    key: bytes
-    route: Route | None
+    routes: Routes
+    # Whether the client also reported that the view has no other route.
+    is_complete: bool = False
     certificate: bytes
     age_ms: int
+
+
+@dataclass(kw_only=True)
+class Command(Interval):
+    """One `curlew route` process."""
+
+    name: str
+    # A node of the region in which it ran.
+    node: int
+    exit_code: int = 0
+    # Its `error` or `outcome`, or else "found" or "not_found".
+    result: str = ""
+
+
+@dataclass(kw_only=True)
+class TimedWrite(Interval):
+    """From the scheduled submission to a verified receipt, with failover and retries."""
+
+    region: int
+
+
+@dataclass(kw_only=True)
+class HealthyPeriod(Interval):
+    """Healthy links connected a quorum of honest nodes and the clients of `regions`."""
+
+    name: str
+    regions: list[int]
 
 
 @dataclass(kw_only=True)
@@ -66,10 +98,25 @@ class Fault(Interval):
 
 @dataclass
 class History:
+    # The cluster file of each epoch.
+    clusters: list[Cluster] = field(default_factory=list)
     writes: list[Write] = field(default_factory=list)
     table_reads: list[TableRead] = field(default_factory=list)
     session_reads: list[SessionRead] = field(default_factory=list)
-    # Routes given to `curlew route add`, which chooses their versions.
+    # Receipts that a verifying client accepted, after any failover.
+    session_receipts: list[Write] = field(default_factory=list)
+    commands: list[Command] = field(default_factory=list)
+    timed_writes: list[TimedWrite] = field(default_factory=list)
+    # Calls with a revoked credential, or with one from an unknown authority.
+    unauthenticated_calls: list[Call] = field(default_factory=list)
+    # HTTP lookups. Their answers are in `session_reads`.
+    relay_lookups: list[Call] = field(default_factory=list)
+    # These relays were listening.
+    relay_uptimes: list[Fault] = field(default_factory=list)
+    healthy_periods: list[HealthyPeriod] = field(default_factory=list)
+    # The records of the requests that were given to verifying clients.
+    signed_records: set[Record] = field(default_factory=set)
+    # Routes given to `curlew route`, which chooses their versions.
     command_routes: set[tuple[bytes, Route | None]] = field(default_factory=set)
     # Pairs of keys that every request sets together, to one value.
     paired_keys: dict[bytes, bytes] = field(default_factory=dict)
@@ -77,8 +124,7 @@ class History:
     isolations: list[Fault] = field(default_factory=list)
     # These nodes were Byzantine.
     attacks: list[Fault] = field(default_factory=list)
-    # These nodes were down at `start_us`, and then started with an empty disk. At `end_us` they
-    # got another disk.
+    # These nodes were down at `start_us`, and then started with an empty disk.
     disk_losses: list[Fault] = field(default_factory=list)
     # The same, with an old disk.
     disk_rollbacks: list[Fault] = field(default_factory=list)

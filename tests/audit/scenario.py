@@ -1,40 +1,67 @@
 """The fault schedule. Each step waits for progress, so it also checks liveness."""
 
 import asyncio
+import random
 from collections import Counter
 from collections.abc import AsyncIterator, Iterable, Sequence
 from contextlib import asynccontextmanager
+from itertools import takewhile
 from pathlib import Path
 
-from audit.deployment import NODE_COUNT, Deployment, run_curlew, wait_until
-from audit.history import Call, Fault, get_time_us
+from audit.deployment import Deployment
+from audit.history import Call, Fault, HealthyPeriod, get_time_us
+from audit.processes import run_curlew, wait_until
+from audit.sessions import Sessions
+from audit.settings import (
+    ALL_NODES,
+    ALL_REGIONS,
+    CHECKS_LATENCY,
+    NODE_COUNT,
+    RANDOM_FAULT_COUNT,
+    REGION_COUNT,
+    SEED,
+)
 from audit.workload import Workload
+from curlew.certificate import HEADER
 from curlew.connection import CALL_ERRORS
 from curlew.v1.monitor_pb2 import GetStatusRequest, NodeStatus
 
-ALL_NODES = list(range(NODE_COUNT))
 # The calls that each node must complete in each step.
 CALL_COUNT = 3
+# 5 s of timed writes, and 2 s for the last of them.
+MIN_HEALTHY_PERIOD_US = 7_000_000 if CHECKS_LATENCY else 0
+FOLLOWER_SESSIONS = {"relay-0", "relay-1", "watch"}
 
 
-def exclude_nodes(excluded_nodes: list[int]) -> list[int]:
-    return [node for node in ALL_NODES if node not in excluded_nodes]
+def list_region_nodes(regions: list[int]) -> list[int]:
+    return [node for node in ALL_NODES if node % REGION_COUNT in regions]
 
 
 class Scenario:
-    def __init__(self, deployment: Deployment, workload: Workload) -> None:
+    def __init__(self, deployment: Deployment, workload: Workload, sessions: Sessions) -> None:
         self.deployment = deployment
-        self.history = workload.history
-        self.cluster = workload.cluster
-        self._connections = workload.connections
+        self.history = deployment.history
+        self._workload = workload
+        self._sessions = sessions
+        self._max_faulty_count = deployment.cluster.max_faulty_count
+        self._attackers: list[int] = []
+        self._last_event = "start"
+
+    def _log_event(self, *words: object) -> None:
+        self._last_event = " ".join(map(str, words))
+        print(get_time_us(), self._last_event)
 
     async def run_command(self, *arguments: object) -> None:
-        print(get_time_us(), *arguments)
+        self._log_event(*arguments)
         await self.deployment.run_command(*arguments)
+
+    def _list_honest_nodes(self, excluded_nodes: Sequence[int] = ()) -> list[int]:
+        return [node for node in ALL_NODES if node not in (*excluded_nodes, *self._attackers)]
 
     async def wait_for_calls(self, nodes: list[int], *, must_succeed: bool = True) -> None:
         """Waits until each of `nodes` has completed new writes and new table reads."""
-        start_us = get_time_us()
+        start_us, history = get_time_us(), self.history
+        write_index, read_index = len(history.writes), len(history.table_reads)
 
         def has_enough_calls(calls: Iterable[Call]) -> bool:
             counts = Counter(
@@ -48,130 +75,270 @@ class Scenario:
         await wait_until(
             f"{CALL_COUNT} writes and reads at nodes {nodes} with must_succeed={must_succeed}",
             lambda: (
-                has_enough_calls(write for write in self.history.writes if write.is_authorized)
-                and has_enough_calls(self.history.table_reads)
+                has_enough_calls(
+                    call for call in history.writes[write_index:] if call.is_authorized
+                )
+                and has_enough_calls(history.table_reads[read_index:])
+            ),
+        )
+
+    async def wait_for_sessions(self, sessions: set[str], *, must_be_fresh: bool = True) -> None:
+        """Waits until each session reports a view: with `must_be_fresh`, a newly proposed one."""
+        start_us, reads = get_time_us(), self.history.session_reads
+        await wait_until(
+            f"a view in sessions {sessions} with must_be_fresh={must_be_fresh}",
+            lambda: sessions.issubset(
+                read.session
+                for read in takewhile(lambda read: read.end_us > start_us, reversed(reads))
+                if not must_be_fresh or HEADER.unpack_from(read.certificate)[4] > start_us
             ),
         )
 
     async def _fetch_statuses(self) -> Sequence[NodeStatus]:
-        return [await item.get_status(GetStatusRequest()) for item in self._connections]
+        return [
+            await self._workload.connections[node].get_status(GetStatusRequest())
+            for node in self._list_honest_nodes()
+        ]
 
-    async def wait_for_recovery(self) -> None:
+    async def wait_until_voting(self) -> None:
         async def are_all_nodes_voting() -> bool:
             try:
                 return await self.deployment.are_all_nodes_running() and all(
                     status.state == NodeStatus.STATE_VOTING
+                    and status.height[:1] == [self.deployment.cluster.epoch]
                     for status in await self._fetch_statuses()
                 )
             except CALL_ERRORS:
                 return False
 
-        await wait_until("all nodes to vote", are_all_nodes_voting)
-        await self.wait_for_calls(ALL_NODES)
+        await wait_until("all honest nodes to vote", are_all_nodes_voting)
 
-    async def select_nodes(self, node_count: int) -> list[int]:
-        """Returns the proposer and the proposers of the following terms."""
+    @asynccontextmanager
+    async def _record_healthy_period(self, cut_regions: Sequence[int] = ()) -> AsyncIterator[None]:
+        regions = [region for region in ALL_REGIONS if region not in cut_regions]
+        period = HealthyPeriod(name=self._last_event, regions=regions)
+        yield
+        await asyncio.sleep((period.start_us + MIN_HEALTHY_PERIOD_US - get_time_us()) / 1e6)
+        period.end_us = get_time_us()
+        self.history.healthy_periods.append(period)
+
+    async def wait_for_recovery(self) -> None:
+        """Call this as soon as a quorum of honest voting nodes is connected."""
+        async with self._record_healthy_period():
+            await self.wait_until_voting()
+            await self.wait_for_calls(self._list_honest_nodes())
+            await self.wait_for_sessions(FOLLOWER_SESSIONS)
+
+    async def select_nodes(self, node_count: int | None = None) -> list[int]:
+        """Returns the proposer and nodes in the regions of the following terms; by default f."""
         proposer = max(await self._fetch_statuses(), key=lambda status: status.term).proposer
-        return [(proposer + offset) % NODE_COUNT for offset in range(node_count)]
+        offsets = range(node_count or self._max_faulty_count)
+        return [(proposer + offset) % NODE_COUNT for offset in offsets]
+
+    async def _partition_proposer_regions(self, region_count: int, *options: str) -> list[int]:
+        regions = [node % REGION_COUNT for node in await self.select_nodes(region_count)]
+        await self.run_command("partition", ",".join(map(str, regions)), *options)
+        return regions
 
     async def _restart_with_empty_disks(self, killed_nodes: list[int]) -> None:
         self.history.disk_losses.append(Fault(nodes=killed_nodes))
         await self.run_command("restart", *killed_nodes, "--disk", "empty")
+
+    async def _restart_with_old_disks(self, killed_nodes: list[int]) -> None:
+        self.history.disk_rollbacks.append(Fault(nodes=killed_nodes))
+        await self.run_command("restart", *killed_nodes, "--disk", "old")
+
+    async def _restart_relay(self, *options: object, must_be_fresh: bool = False) -> None:
+        relay = self.deployment.relays[0]
+        await relay.restart(*options)
+        await self.wait_for_sessions({relay.name}, must_be_fresh=must_be_fresh)
 
     @asynccontextmanager
     async def _record_isolation(self, nodes: list[int]) -> AsyncIterator[None]:
         isolation = Fault(nodes=nodes)
         self.history.isolations.append(isolation)
         yield
-        await self.wait_for_calls(nodes, must_succeed=False)
+        await asyncio.gather(
+            self._sessions.probe_region(nodes[0] % REGION_COUNT),
+            self.wait_for_calls(nodes, must_succeed=False),
+        )
         isolation.end_us = get_time_us()
 
     async def stop_proposers(self, stop_command: str, start_command: str) -> None:
-        nodes = await self.select_nodes(2)
+        nodes = await self.select_nodes()
         await self.run_command(stop_command, *nodes)
-        await self.wait_for_calls(exclude_nodes(nodes))
+        async with self._record_healthy_period():
+            await self.wait_for_calls(self._list_honest_nodes(nodes))
+            await self.wait_for_sessions(FOLLOWER_SESSIONS)
         await self.run_command(start_command, *nodes)
         await self.wait_for_recovery()
 
     async def isolate_proposers(self) -> None:
-        """Also restarts the edge relay with a stale node as its only source."""
-        nodes = await self.select_nodes(2)
-        await self.run_command("partition", ",".join(map(str, nodes)))
-        async with self._record_isolation(nodes):
-            await self.deployment.restart_edge_relay("--node", exclude_nodes(nodes)[0])
-            await self.wait_for_calls(exclude_nodes(nodes))
-            await self.deployment.restart_edge_relay("--node", nodes[0])
-        await self.deployment.restart_edge_relay()
+        """Also moves a relay and the command line from a current node to a stale one."""
+        regions = await self._partition_proposer_regions(2)
+        stale_nodes = list_region_nodes(regions)
+        current_nodes = self._list_honest_nodes(stale_nodes)
+        async with self._record_healthy_period(regions), self._record_isolation(stale_nodes):
+            await self._restart_relay("--node", current_nodes[0], must_be_fresh=True)
+            await self._restart_relay("--node", stale_nodes[0])
+            await self.wait_for_calls(current_nodes)
+            await self._sessions.read_current_then_stale(current_nodes[0], stale_nodes[0])
+        await self._restart_relay()
         await self.run_command("heal")
         await self.wait_for_recovery()
 
     async def split_without_quorum(self) -> None:
-        """The larger side has 2f + 1 = 5 nodes, one less than the quorum of 8 nodes."""
-        await self.run_command("partition", ",".join(map(str, await self.select_nodes(5))))
-        async with self._record_isolation(ALL_NODES):
-            await self.deployment.restart_edge_relay()
+        """Of 8 nodes, the larger side has 2f + 1 = 5, which is one less than the quorum."""
+        await self._partition_proposer_regions(5)
+        async with self._record_isolation(self._list_honest_nodes()):
+            await self._restart_relay()
         await self.run_command("heal")
         await self.wait_for_recovery()
 
     async def degrade_links(self) -> None:
-        nodes = await self.select_nodes(1)
         await self.run_command("set-link", "all", "--loss-percent", 2)
-        await self.run_command("partition", *nodes, "--one-way")
-        await self.wait_for_calls(exclude_nodes(nodes))
+        regions = await self._partition_proposer_regions(1, "--one-way")
+        await self.wait_for_calls(self._list_honest_nodes(list_region_nodes(regions)))
         await self.run_command("set-link", "all")
         await self.run_command("heal")
         await self.wait_for_recovery()
 
-    async def restart_with_old_disks(self, nodes: list[int]) -> None:
+    async def roll_back_disks(
+        self, nodes: list[int], other_killed_nodes: Sequence[int] = ()
+    ) -> None:
         await self.run_command("save-disk", *nodes)
-        await self.wait_for_recovery()
-        await self.run_command("kill", *nodes)
-        self.history.disk_rollbacks.append(Fault(nodes=nodes))
-        await self.run_command("restart", *nodes, "--disk", "old")
+        await self.wait_for_calls(ALL_NODES)
+        await self.run_command("kill", *nodes, *other_killed_nodes)
+        await self._restart_with_old_disks(nodes)
+
+    async def roll_back_proposer_disks(self) -> None:
+        await self.roll_back_disks(await self.select_nodes())
         await self.wait_for_recovery()
 
     async def erase_proposer_disks(self) -> None:
-        nodes = await self.select_nodes(2)
-        await self.run_command("kill", *nodes)
+        """The last node's disk is corrupt instead of empty."""
+        *nodes, corrupt_node = await self.select_nodes()
+        await self.run_command("kill", *nodes, corrupt_node)
+        self.deployment.truncate_snapshot(corrupt_node)
+        self.history.disk_losses.append(Fault(nodes=[corrupt_node]))
+        await self.run_command("restart", corrupt_node)
         await self._restart_with_empty_disks(nodes)
         await self.wait_for_recovery()
 
     async def erase_disk_without_quorum(self) -> None:
-        """Six nodes run, so a certificate would need the vote of the node with the empty disk."""
-        nodes = await self.select_nodes(3)
+        """Exactly q nodes run, so a certificate needs the vote of the one with an empty disk."""
+        nodes = await self.select_nodes(NODE_COUNT - self.deployment.cluster.quorum + 1)
         await self.run_command("kill", *nodes)
-        async with self._record_isolation(exclude_nodes(nodes)):
+        async with self._record_isolation(self._list_honest_nodes(nodes)):
             await self._restart_with_empty_disks(nodes[:1])
         await self.run_command("restart", *nodes[1:])
+        await self.wait_until_voting()
         await self.wait_for_recovery()
 
     async def kill_all_nodes(self) -> None:
-        """Two nodes also lose their disks, which leaves exactly a quorum of intact ones."""
-        nodes = await self.select_nodes(2)
-        await self.run_command("kill", *ALL_NODES)
-        await self.deployment.restart_edge_relay()
-        await self._restart_with_empty_disks(nodes)
-        await self.run_command("restart", *exclude_nodes(nodes))
+        """f nodes come back with an old or an empty disk."""
+        old_node, *empty_nodes = await self.select_nodes()
+        await self.roll_back_disks([old_node], self._list_honest_nodes([old_node]))
+        await self._restart_relay()
+        await self._restart_with_empty_disks(empty_nodes)
+        await self.run_command("restart", *self._list_honest_nodes([old_node, *empty_nodes]))
+        await self.wait_until_voting()
         await self.wait_for_recovery()
 
-    async def run_attack(self, behavior: str) -> None:
-        attack = Fault(nodes=await self.select_nodes(2))
-        print(attack.start_us, behavior, *attack.nodes)
-        self.history.attacks.append(attack)
-        self.deployment.start_attack(attack.nodes, behavior)
-        await wait_until(
-            f"nodes {attack.nodes} to show behavior {behavior}",
-            lambda: self.deployment.count_attack_actions(attack.nodes) > 0,
-        )
-        for _ in range(2):
-            await self.wait_for_calls(exclude_nodes(attack.nodes))
+    async def inject_random_faults(self) -> None:
+        """Faults overlap, exceed f, and interrupt the recovery from earlier ones."""
+        generator, nodes = random.Random(SEED), self._list_honest_nodes()
+        erasable_nodes = generator.sample(nodes, self._max_faulty_count - len(self._attackers))
+        # The command that ends each stopped node's fault.
+        start_commands: dict[int, str] = {}
+        for _ in range(RANDOM_FAULT_COUNT):
+            node = generator.choice(nodes)
+            if len(start_commands) > generator.randint(0, self._max_faulty_count + 1):
+                node = generator.choice(list(start_commands))
+            action = generator.choice(["kill", "pause", "restart", "partition", "heal", "relay"])
+            if node in start_commands:
+                await self.run_command(start_commands.pop(node), node)
+            elif action in ("kill", "pause"):
+                await self.run_command(action, node)
+                start_commands[node] = "restart" if action == "kill" else "resume"
+            elif action == "restart" and erasable_nodes:
+                node = generator.choice(erasable_nodes)
+                if start_commands.pop(node, None) != "restart":
+                    await self.run_command("kill", node)
+                await self._restart_with_empty_disks([node])
+            elif action == "restart":
+                await self.run_command(action, node)
+            elif action == "partition":
+                regions = generator.sample(ALL_REGIONS, generator.randint(1, 3))
+                options = generator.choice([[], ["--one-way"]])
+                await self.run_command("heal")
+                await self.run_command(action, ",".join(map(str, regions)), *options)
+            elif action == "heal":
+                await self.run_command(action)
+            else:
+                await self._restart_relay()
+            await asyncio.sleep(generator.random())
+        await self.run_command("heal")
+        for node, command in start_commands.items():
+            await self.run_command(command, node)
+        await self.wait_until_voting()
+        await self.wait_for_recovery()
+
+    async def change_epoch(self, *, collects_tombstones: bool) -> None:
+        """Revokes an operator and a credential, while f nodes are Byzantine or down."""
+        deployment, name = self.deployment, f"epoch-{self.deployment.cluster.epoch}"
+        revoked_path, fingerprint = await deployment.issue_credential(name)
+        foreign_path, _ = await deployment.issue_credential(f"foreign-{name}", is_foreign=True)
+        honest_nodes = self._list_honest_nodes()
+
+        async def is_credential_accepted() -> bool:
+            calls = await self._workload.probe_credential(revoked_path, honest_nodes[0])
+            return all(call.status == "OK" for call in calls)
+
+        await wait_until("the credential to work before its revocation", is_credential_accepted)
+        killed_nodes = [] if self._attackers else await self.select_nodes()
+        if killed_nodes:
+            await self.run_command("kill", *killed_nodes)
+        self._log_event("change-epoch", f"{collects_tombstones=}")
+        await deployment.change_epoch(fingerprint, collects_tombstones=collects_tombstones)
+        await self.wait_for_calls(self._list_honest_nodes(killed_nodes))
+        if killed_nodes:
+            await self.run_command("restart", *killed_nodes[1:])
+            await self._restart_with_empty_disks(killed_nodes[:1])
+        await self.wait_for_recovery()
+        probes = [
+            self._workload.probe_credential(path, node)
+            for path in (revoked_path, foreign_path)
+            for node in honest_nodes
+        ]
+        for calls in await asyncio.gather(*probes):
+            self.history.unauthenticated_calls += calls
+
+    async def prepare_attacks(self) -> None:
+        await self.deployment.relaunch_as_faulty_nodes()
+        await self.wait_until_voting()
+        await self.wait_for_calls(ALL_NODES)
+
+    async def start_attack(self, behavior: str) -> None:
+        nodes = self._attackers = await self.select_nodes()
+        self._log_event(behavior, *nodes)
+        self.history.attacks.append(Fault(nodes=nodes))
+        self.deployment.start_attack(nodes, behavior)
+        async with self._record_healthy_period():
+            await wait_until(
+                f"nodes {nodes} to show behavior {behavior}",
+                lambda: self.deployment.count_attack_actions(nodes) > 0,
+            )
+            for _ in range(2):
+                await self.wait_for_calls(self._list_honest_nodes())
+            await self.wait_for_sessions(FOLLOWER_SESSIONS)
 
     async def reinstall_attackers(self) -> None:
-        attack = self.history.attacks[-1]
-        await self.run_command("kill", *attack.nodes)
-        attack.end_us = get_time_us()
-        self.deployment.remove_attack_files(attack.nodes)
-        await self._restart_with_empty_disks(attack.nodes)
+        nodes, self._attackers = self._attackers, []
+        await self.run_command("kill", *nodes)
+        self.history.attacks[-1].end_us = get_time_us()
+        self.deployment.remove_attack_files(nodes)
+        await self._restart_with_empty_disks(nodes)
         await self.wait_for_recovery()
 
 
@@ -181,15 +348,19 @@ async def start_scenario(directory: Path) -> AsyncIterator[Scenario]:
     deployment = Deployment(directory)
     try:
         await deployment.start()
+        await deployment.start_relays()
         workload = Workload(deployment)
+        sessions = Sessions(deployment, workload)
         async with asyncio.TaskGroup() as task_group:
-            tasks = [task_group.create_task(client) for client in workload.build_clients()]
-            scenario = Scenario(deployment, workload)
+            clients = workload.build_clients() + sessions.build_clients()
+            tasks = [task_group.create_task(client) for client in clients]
+            scenario = Scenario(deployment, workload, sessions)
             await scenario.wait_for_recovery()
             yield scenario
             for task in tasks:
                 task.cancel()
-        for connection in workload.connections:
+        await sessions.close()
+        for connection in workload.connections.values():
             connection.close()
     except ExceptionGroup:
         print(await run_curlew("status", "--config", deployment.config_path))

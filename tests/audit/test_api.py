@@ -7,7 +7,8 @@ from ipaddress import IPv6Network, ip_address, ip_network
 import pytest
 from grpclib.exceptions import GRPCError
 
-from audit.deployment import TIMEOUT_S, Deployment
+from audit.deployment import Deployment
+from audit.processes import TIMEOUT_S
 from curlew import Client, ClientConfig, RequestError, Route
 from curlew.certificate import Height
 from curlew.connection import Connection

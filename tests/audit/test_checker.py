@@ -7,7 +7,17 @@ import pytest
 from py_arkworks_bls12381 import G1Point, G2Point
 
 from audit.checker import PROMISES, Checker
-from audit.history import Fault, History, SessionRead, TableRead, Write
+from audit.history import (
+    Call,
+    Command,
+    Fault,
+    HealthyPeriod,
+    History,
+    SessionRead,
+    TableRead,
+    TimedWrite,
+    Write,
+)
 from curlew import Entry, Route
 from curlew.certificate import HEADER, VOTE_TAG
 from curlew.cluster import Cluster, Node
@@ -16,8 +26,11 @@ from curlew.table import encode_key
 
 # Every node's secret key is 1.
 CLUSTER = Cluster(bytes(32), bytes(32), 1, 1, [Node("", "", b"", G2Point())] * 4, {})
+NEXT_CLUSTER = replace(CLUSTER, cluster_hash=b"2" * 32, epoch=2)
+COLLECTING_CLUSTER = replace(NEXT_CLUSTER, minimum_request_epoch=2)
 ROUTE = Route((ip_address("192.0.2.1"),))
 LOW, HIGH = (Entry(1, version, 0, ROUTE).encode() for version in (1, 2))
+TOMBSTONE = Entry(1, 3, 0, None).encode()
 A, B, C, D = (encode_key(ip_network(f"10.{index}.0.0/16")) for index in range(4))
 SAVED_TABLE = {A: HIGH}
 FULL_TABLE = {A: HIGH, B: LOW, C: LOW}
@@ -27,10 +40,11 @@ def build_interval(time_s):
     return {"start_us": time_s * 10**6, "end_us": time_s * 10**6 + 1000}
 
 
-def build_answer(time_s, sequence, table, timestamp_s=None):
+def build_answer(time_s, sequence, table, timestamp_s=None, cluster=CLUSTER):
     leaf = b"".join(bytes([1 + len(key + value)]) + key + value for key, value in table.items())
     timestamp_us = (timestamp_s or sequence) * 10**6
-    header = HEADER.pack(CLUSTER.cluster_hash, 1, 1, sequence, timestamp_us, compute_hash(leaf))
+    height = (cluster.epoch, 1, sequence)
+    header = HEADER.pack(cluster.cluster_hash, *height, timestamp_us, compute_hash(leaf))
     vote = G1Point.hash_to_curve(header, VOTE_TAG)
     return build_interval(time_s) | {
         "status": "OK",
@@ -43,16 +57,15 @@ def add_table_read(history, node, *answer):
     history.table_reads.append(TableRead(node=node, **build_answer(*answer)))
 
 
-def add_session_read(history, time_s, sequence, table, route=ROUTE, age_ms=None):
+def add_session_read(history, time_s, sequence, table, **fields):
     read = SessionRead(
         session="client",
-        key=A,
-        route=route,
+        routes={A: ROUTE},
         certificate=build_answer(time_s, sequence, table)["certificate"],
-        age_ms=age_ms or (time_s - sequence) * 1000,
+        age_ms=(time_s - sequence) * 1000,
         **build_interval(time_s),
     )
-    history.session_reads.append(read)
+    history.session_reads.append(replace(read, **fields))
 
 
 def add_pruned_read(history):
@@ -61,9 +74,45 @@ def add_pruned_read(history):
     read.proof = encode_bytes(b"\1\2" + HEADER.unpack_from(read.certificate)[-1])
 
 
+def add_next_epoch(history, cluster, table, *, withdraws=True):
+    history.clusters.append(cluster)
+    if withdraws:
+        answer = build_answer(26, 26, FULL_TABLE | {A: TOMBSTONE})
+        history.writes.append(Write(node=0, records=[(A, TOMBSTONE)], **answer))
+    add_table_read(history, 0, 30, 1, table, 30, cluster)
+
+
+def add_older_relay_view(history):
+    add_table_read(history, -1, 26, 25, FULL_TABLE)
+    add_table_read(history, -1, 27, 4, SAVED_TABLE)
+
+
+def remove_signer(history):
+    """Leaves a valid aggregate of q - 1 votes."""
+    header = history.writes[0].certificate[: HEADER.size]
+    vote = G1Point.hash_to_curve(header, VOTE_TAG)
+    history.writes[0].certificate = header + b"\3".ljust(32, b"\0") + (vote + vote).to_xy_bytes_be()
+
+
+def add_command(history, time_s, result, exit_code):
+    fields = build_interval(time_s) | {"result": result, "exit_code": exit_code}
+    history.commands.append(Command(name="add", node=1, **fields))
+
+
 def build_history():
     """Returns a correct history, in which the view with sequence N is proposed at N seconds."""
     history = History(
+        clusters=[CLUSTER],
+        unauthenticated_calls=[Call(node=0, status="SSLError")],
+        relay_lookups=[
+            Call(node=-1, status=status, **build_interval(time_s))
+            for time_s, status in enumerate(["503", "OK", "OK"])
+        ],
+        relay_uptimes=[Fault(nodes=[-1], start_us=0)],
+        healthy_periods=[HealthyPeriod(name="heal", regions=[0], start_us=0, end_us=3 * 10**6)],
+        timed_writes=[
+            TimedWrite(region=0, start_us=0, end_us=end_us) for end_us in [2_000_000] * 99 + [2**63]
+        ],
         writes=[
             Write(node=0, records=[(A, LOW), (A, HIGH)], **build_answer(2, 2, SAVED_TABLE)),
             Write(node=1, records=[(B, LOW), (C, LOW)], status="UNAVAILABLE", **build_interval(12)),
@@ -82,13 +131,20 @@ def build_history():
     history.table_reads.append(TableRead(node=2, status="UNAVAILABLE", **build_interval(14)))
     add_session_read(history, 3, 2, SAVED_TABLE)
     add_session_read(history, 5, 4, SAVED_TABLE)
+    add_command(history, 12, "unavailable", 4)
     return history
 
 
 def test_correct_history_passes_every_check():
-    checker = Checker(build_history(), CLUSTER)
+    checker = Checker(build_history())
     assert checker.violations == {}
     assert all(checker.check_counts[promise] for promise in PROMISES)
+
+
+def test_collected_tombstone_is_no_violation():
+    history = build_history()
+    add_next_epoch(history, COLLECTING_CLUSTER, {B: LOW, C: LOW})
+    assert Checker(history).violations == {}
 
 
 VIOLATIONS = [
@@ -107,12 +163,31 @@ VIOLATIONS = [
     ("atomic", lambda history: add_table_read(history, 0, 22, 22, SAVED_TABLE | {B: LOW})),
     ("valid_answer", lambda history: history.attacks.clear()),
     ("valid_answer", lambda history: history.writes[0].records.append((B, LOW))),
-    ("certified_route", lambda history: add_session_read(history, 6, 4, SAVED_TABLE, route=None)),
+    (
+        "certified_route",
+        lambda history: add_session_read(history, 6, 4, SAVED_TABLE, routes={A: None}),
+    ),
     ("later_height", lambda history: add_table_read(history, 3, 30, 24, FULL_TABLE, 30)),
     ("node_monotonic", lambda history: add_table_read(history, 0, 30, 4, SAVED_TABLE)),
     ("lost_disk", lambda history: add_table_read(history, 2, 15, 15, SAVED_TABLE)),
     ("lost_disk", lambda history: add_table_read(history, 2, 30, 4, SAVED_TABLE)),
     ("old_disk", lambda history: add_table_read(history, 0, 8, 2, SAVED_TABLE)),
+    ("saved", lambda history: add_next_epoch(history, NEXT_CLUSTER, {B: LOW, C: LOW})),
+    ("saved", lambda history: add_next_epoch(history, COLLECTING_CLUSTER, FULL_TABLE)),
+    ("saved", lambda history: add_next_epoch(history, COLLECTING_CLUSTER, {}, withdraws=False)),
+    ("unavailable", lambda history: add_command(history, 12, "behind", 9)),
+    ("valid_answer", remove_signer),
+    ("valid_answer", lambda history: history.session_receipts.append(history.writes.pop())),
+    (
+        "certified_route",
+        lambda history: add_session_read(history, 26, 25, FULL_TABLE, is_complete=True),
+    ),
+    ("node_monotonic", add_older_relay_view),
+    ("relay_view", lambda history: setattr(history.relay_lookups[-1], "status", "503")),
+    ("credential", lambda history: setattr(history.unauthenticated_calls[0], "status", "OK")),
+    ("exit_code", lambda history: add_command(history, 30, "unavailable", 0)),
+    ("exit_code", lambda history: add_command(history, 30, "unauthorized", 6)),
+    ("latency", lambda history: setattr(history.timed_writes[0], "end_us", 2_000_001)),
 ]
 
 
@@ -120,7 +195,7 @@ VIOLATIONS = [
 def test_violation_is_detected(promise, modify_history):
     history = build_history()
     modify_history(history)
-    assert promise in Checker(history, CLUSTER).violations
+    assert promise in Checker(history).violations
 
 
 def test_every_promise_has_a_violation_case():

@@ -1,35 +1,74 @@
-"""Records histories on real 8-node testnets, and checks them. `pytest -rP` prints the counts."""
+"""Records histories on real testnets, and checks them. `pytest -rP` prints the counts."""
 
 import asyncio
+import gc
 from collections import Counter
 
 import pytest
 
-from audit.checker import PROMISES, Checker
-from audit.scenario import ALL_NODES, start_scenario
+from audit.checker import PROMISES, Checker, list_latencies_us
+from audit.scenario import FOLLOWER_SESSIONS, start_scenario
+from audit.sessions import TIMED_WRITE_TIMEOUT_S
+from audit.settings import ALL_NODES, CHECKS_LATENCY
+from audit.workload import RESTRICTED_PREFIX
+from curlew.table import encode_key
 
-SESSIONS = {"command line", "edge relay", "Python client"}
+
+def print_summary(history, checker):
+    writes = history.writes
+    update_count = sum(len(write.records) for write in writes if write.is_authorized)
+    duration_s = (writes[-1].start_us - writes[0].start_us) / 1e6
+    print(f"submitted {update_count} updates in {duration_s:.0f} s")
+    print("writes:", Counter(write.status for write in writes if write.is_authorized))
+    print("unauthorized:", Counter(write.status for write in writes if not write.is_authorized))
+    print("invalid credentials:", Counter(call.status for call in history.unauthenticated_calls))
+    print("table reads:", Counter(read.status for read in history.table_reads))
+    print("session reads:", Counter(read.session.split()[0] for read in history.session_reads))
+    print("commands:", Counter(f"{item.name} {item.result}" for item in history.commands))
+    for period in history.healthy_periods:
+        if latencies_us := list_latencies_us(history, period):
+            median_s, maximum_s = (
+                min(latencies_us[index] / 1e6, TIMED_WRITE_TIMEOUT_S)
+                for index in (len(latencies_us) // 2, -1)
+            )
+            print(f"{len(latencies_us):4} writes, {median_s=:.2f}, {maximum_s=:.2f}: {period.name}")
+    print("checks:", checker.check_counts)
+    for promise, violations in checker.violations.items():
+        print(f"{promise}: {len(violations)} violations", *violations[:5], sep="\n  ")
 
 
 def run_audit(directory, inject_faults):
     async def record_history():
         async with start_scenario(directory / "testnet") as scenario:
             await inject_faults(scenario)
-        return scenario
+        return scenario.history
 
-    scenario = asyncio.run(record_history())
-    history = scenario.history
-    checker = Checker(history, scenario.cluster)
-    print("writes:", Counter(write.status for write in history.writes if write.is_authorized))
-    refusals = Counter(write.status for write in history.writes if not write.is_authorized)
-    print("unauthorized writes:", refusals)
-    print("table reads:", Counter(read.status for read in history.table_reads))
-    print("session reads:", Counter(read.session for read in history.session_reads))
-    print("checks:", checker.check_counts)
-    for promise, violations in checker.violations.items():
-        print(f"{promise}: {len(violations)} violations", *violations[:3], sep="\n  ")
-    assert refusals["PERMISSION_DENIED"] > 0
-    assert {read.session for read in history.session_reads} == SESSIONS
+    # A full collection of a large history would pause the timed writes.
+    thresholds = gc.get_threshold()
+    gc.set_threshold(*thresholds[:2], 2**30)
+    try:
+        history = asyncio.run(record_history())
+    finally:
+        gc.set_threshold(*thresholds)
+    checker = Checker(history)
+    print_summary(history, checker)
+    return history, checker
+
+
+def check_promises(directory, inject_faults):
+    async def run_scenario(scenario):
+        await inject_faults(scenario)
+        await scenario.wait_for_sessions({"command-line", "python", *FOLLOWER_SESSIONS})
+
+    history, checker = run_audit(directory, run_scenario)
+    assert checker.violations.keys() - (set() if CHECKS_LATENCY else {"latency"}) == set()
+    revoked_operator_results = {
+        (write.is_authorized, write.status)
+        for write in history.writes
+        if write.records[0][0] == encode_key(RESTRICTED_PREFIX)
+    }
+    if len(history.clusters) > 1:
+        assert {(True, "OK"), (False, "PERMISSION_DENIED")} <= revoked_operator_results
     return checker
 
 
@@ -41,33 +80,52 @@ def test_promises_hold_under_crashes_partitions_and_disk_faults(tmp_path):
         await scenario.isolate_proposers()
         await scenario.split_without_quorum()
         await scenario.degrade_links()
-        await scenario.restart_with_old_disks(await scenario.select_nodes(2))
+        await scenario.roll_back_proposer_disks()
         await scenario.erase_proposer_disks()
         await scenario.erase_disk_without_quorum()
+        await scenario.inject_random_faults()
+        await scenario.change_epoch(collects_tombstones=True)
         await scenario.kill_all_nodes()
 
-    checker = run_audit(tmp_path, inject_faults)
-    assert list(checker.violations) == []
+    checker = check_promises(tmp_path, inject_faults)
     assert [promise for promise in PROMISES if not checker.check_counts[promise]] == []
 
 
 @pytest.mark.xdist_group("second_worker")
 def test_promises_hold_with_byzantine_nodes(tmp_path):
     async def inject_faults(scenario):
-        await scenario.deployment.relaunch_as_faulty_nodes()
-        await scenario.wait_for_recovery()
-        for behavior in ("equivocate", "bad_signature", "stale_read", "withhold", "slow", "silent"):
-            await scenario.run_attack(behavior)
+        await scenario.prepare_attacks()
+        for behavior in ("stale_read", "withhold", "slow", "silent"):
+            await scenario.start_attack(behavior)
             await scenario.reinstall_attackers()
+        await scenario.start_attack("equivocate")
+        await scenario.split_without_quorum()
+        await scenario.inject_random_faults()
+        await scenario.change_epoch(collects_tombstones=False)
+        await scenario.reinstall_attackers()
         # Last, since these nodes sign boot records that no later fence with their keys can outrank.
-        await scenario.run_attack("flood")
+        await scenario.start_attack("flood")
 
-    checker = run_audit(tmp_path, inject_faults)
-    assert list(checker.violations) == []
-    assert checker.check_counts["rejected_answers"] > 0
+    assert check_promises(tmp_path, inject_faults).check_counts["rejected_answers"] > 0
+
+
+@pytest.mark.xdist_group("second_worker")
+def test_promises_hold_with_invalid_signatures(tmp_path):
+    """Has its own testnet, since the bans of these nodes would outlast their reinstallation."""
+
+    async def inject_faults(scenario):
+        await scenario.prepare_attacks()
+        await scenario.start_attack("bad_signature")
+
+    check_promises(tmp_path, inject_faults)
 
 
 @pytest.mark.xdist_group("first_worker")
 def test_checker_detects_real_data_loss_beyond_the_fault_bound(tmp_path):
-    checker = run_audit(tmp_path, lambda scenario: scenario.restart_with_old_disks(ALL_NODES))
+    async def inject_faults(scenario):
+        await scenario.roll_back_disks(ALL_NODES)
+        await scenario.wait_until_voting()
+        await scenario.wait_for_calls(ALL_NODES)
+
+    _, checker = run_audit(tmp_path, inject_faults)
     assert {"saved", "comparable"} <= checker.violations.keys()

@@ -7,6 +7,7 @@ from ipaddress import ip_address, ip_network
 from pathlib import Path
 from typing import Any, Self
 
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from py_arkworks_bls12381 import G2Point
 
 from curlew.encoding import (
@@ -26,7 +27,7 @@ CLUSTER_TAG = b"CURLEW-V1-CLUSTER:"
 class Node:
     region: str
     api_address: str
-    identity_key: bytes
+    identity_key: Ed25519PublicKey
     vote_key: G2Point
 
 
@@ -74,7 +75,7 @@ class Cluster:
                 Node(
                     fields["regions"][node["region"]],
                     node["api_address"],
-                    bytes.fromhex(node["identity_key"]),
+                    Ed25519PublicKey.from_public_bytes(bytes.fromhex(node["identity_key"])),
                     _decode_vote_key(bytes.fromhex(node["vote_key"])),
                 )
                 for node in fields["nodes"]

@@ -1,10 +1,11 @@
-"""A gRPC connection to one node. It authenticates the node, but does not verify its answers."""
+"""A gRPC connection to a node or relay. It authenticates the server, but not its answers."""
 
 import ssl
 from pathlib import Path
 
 from cryptography import x509
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 from google.protobuf.message import DecodeError
 from grpclib.client import Channel, UnaryUnaryMethod
 from grpclib.exceptions import GRPCError, ProtocolError, StreamTerminatedError
@@ -17,15 +18,18 @@ from curlew.v1 import monitor_pb2, updates_pb2, views_pb2
 CALL_ERRORS = (GRPCError, OSError, StreamTerminatedError, ProtocolError, H2Error, DecodeError)
 
 
-def build_tls_context(credential_file: Path, identity_key: bytes) -> ssl.SSLContext:
+def build_tls_context(
+    credential_file: Path, identity_key: CertificatePublicKeyTypes
+) -> ssl.SSLContext:
     """Builds a context that accepts only a server that holds `identity_key` (docs/api.md)."""
 
     class PinnedSslObject(ssl.SSLObject):
         def do_handshake(self) -> None:
             super().do_handshake()
             certificate = x509.load_der_x509_certificate(self.getpeercert(binary_form=True) or b"")
-            if certificate.public_key() != Ed25519PublicKey.from_public_bytes(identity_key):
-                raise ssl.SSLError(f"the server's key is not identity_key {identity_key.hex()}")
+            if certificate.public_key() != identity_key:
+                key = identity_key.public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
+                raise ssl.SSLError(f"the server's key is not identity_key {key.hex()} (DER)")
 
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
@@ -41,7 +45,9 @@ def build_tls_context(credential_file: Path, identity_key: bytes) -> ssl.SSLCont
 class Connection:
     """Connects on the first call and after a failure. Create it inside an event loop."""
 
-    def __init__(self, address: str, identity_key: bytes, credential_file: Path) -> None:
+    def __init__(
+        self, address: str, identity_key: CertificatePublicKeyTypes, credential_file: Path
+    ) -> None:
         context = build_tls_context(credential_file, identity_key)
         self._channel = Channel(*split_address(address), ssl=context)
         self.submit = UnaryUnaryMethod(

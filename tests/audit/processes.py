@@ -1,0 +1,56 @@
+"""Runs `curlew` processes, and waits for conditions."""
+
+import asyncio
+import json
+import time
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import Any
+
+from audit.settings import BINARY_DIRECTORY
+
+# The longest wait for any condition. It detects a hang, and is not a speed target.
+TIMEOUT_S = 120
+POLL_INTERVAL_S = 0.1
+MIN_LOGGED_WAIT_S = 3
+
+
+async def wait_until(description: str, is_satisfied: Callable[[], bool | Awaitable[bool]]) -> None:
+    start_s = time.monotonic()
+    try:
+        async with asyncio.timeout(TIMEOUT_S):
+            while True:
+                result = is_satisfied()
+                if result if isinstance(result, bool) else await result:
+                    break
+                await asyncio.sleep(POLL_INTERVAL_S)
+    except TimeoutError:
+        raise AssertionError(f"timeout after {TIMEOUT_S} s, expected {description}") from None
+    if (duration_s := time.monotonic() - start_s) > MIN_LOGGED_WAIT_S:
+        print(f"  waited {duration_s:.1f} s for {description}")
+
+
+async def start_curlew(*arguments: object, **options: Any) -> asyncio.subprocess.Process:
+    """Starts a process that the kernel kills if the test dies."""
+    command = ("setpriv", "--pdeathsig", "KILL", "--", BINARY_DIRECTORY / "curlew", *arguments)
+    return await asyncio.create_subprocess_exec(
+        *map(str, command), stdout=asyncio.subprocess.PIPE, **options
+    )
+
+
+async def kill_process(process: asyncio.subprocess.Process | None) -> None:
+    if process:
+        with suppress(ProcessLookupError):
+            process.kill()
+        await process.wait()
+
+
+async def run_curlew(*arguments: object) -> tuple[int, dict[str, Any]]:
+    """Returns the exit code and the JSON output, which has the key `error` after a failure."""
+    process = await start_curlew(*arguments, "--json", stderr=asyncio.subprocess.PIPE)
+    try:
+        output, error_output = await process.communicate()
+        assert output, f"curlew {arguments} printed no JSON: {error_output!r}"
+        return await process.wait(), dict(json.loads(output))
+    finally:
+        await kill_process(process)

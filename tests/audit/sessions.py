@@ -1,0 +1,296 @@
+"""Records what verifying clients report: the command line, edge relays and the Python client."""
+
+import asyncio
+import http.client
+import itertools
+import json
+import random
+from collections.abc import Coroutine
+from contextlib import closing, suppress
+from dataclasses import replace
+from functools import cache, partial
+from ipaddress import IPv4Network, ip_address, ip_network
+from pathlib import Path
+from typing import Any
+
+from audit.deployment import Deployment, Relay
+from audit.history import (
+    Call,
+    Command,
+    Interval,
+    Routes,
+    SessionRead,
+    TimedWrite,
+    Write,
+    get_time_us,
+)
+from audit.processes import TIMEOUT_S, kill_process, run_curlew, start_curlew, wait_until
+from audit.settings import ALL_NODES, ALL_REGIONS, CHECKS_LATENCY, SEED
+from audit.workload import (
+    COMMAND_PREFIXES,
+    CONTENDED_PREFIXES,
+    COVERING_PREFIX,
+    RETRY_INTERVAL_S,
+    Workload,
+)
+from curlew import Client, ClientConfig, Receipt, RequestError, Route
+from curlew.certificate import encode_json_certificate
+from curlew.table import Address, Prefix, encode_key
+
+# Writes and reads alternate.
+COMMAND_NAMES = ("add", "get", "import", "export", "withdraw", "lookup")
+WATCHED_SCOPE = IPv4Network("172.16.0.0/20")
+SESSION_INTERVAL_S = 0.4
+TIMED_WRITE_INTERVAL_US = 50_000 if CHECKS_LATENCY else 500_000
+# Bounds the timed writes that are in flight during an outage.
+TIMED_WRITE_TIMEOUT_S = 4
+
+Output = dict[str, Any]
+
+
+@cache
+def parse_key(prefix: str) -> bytes:
+    return encode_key(ip_network(prefix))
+
+
+@cache
+def parse_route(metric: int, *next_hops: str) -> Route | None:
+    return Route(tuple(map(ip_address, next_hops)), metric) if next_hops else None
+
+
+def parse_routes(*rows: Output) -> Routes:
+    return {
+        parse_key(row["prefix"]): parse_route(row["metric"], *row["next_hops"])
+        for row in rows
+        if row.get("prefix")
+    }
+
+
+def expand_longest_match(prefix: Prefix, match: Routes) -> Routes:
+    """A match for an address in `prefix` also claims that no longer prefix has a route."""
+    if encode_key(prefix) in match:
+        return match
+    return {encode_key(prefix): None, encode_key(COVERING_PREFIX): None, **match}
+
+
+def format_next_hops(route: Route, separator: str) -> str:
+    return separator.join(map(str, route.next_hops))
+
+
+def fetch_lookup(port: int, address: Address) -> Output:
+    with closing(http.client.HTTPConnection("127.0.0.1", port, TIMEOUT_S)) as connection:
+        try:
+            connection.request("GET", f"/v1/lookup/{address}")
+            return dict(json.load(connection.getresponse()))
+        except (OSError, http.client.HTTPException) as error:
+            return {"error": str(error)}
+
+
+class Sessions:
+    def __init__(self, deployment: Deployment, workload: Workload) -> None:
+        self._deployment = deployment
+        self._workload = workload
+        self._history = deployment.history
+        self._random = random.Random(SEED)
+        # By region and epoch.
+        self._python_clients: dict[tuple[int, int], Client] = {}
+
+    def build_clients(self) -> list[Coroutine[None, None, None]]:
+        return [
+            *map(self._run_relay_session, self._deployment.relays),
+            self._run_command_line_session(),
+            self._run_watch_session(),
+            self._run_python_client_session(),
+            self._run_timed_writer(),
+        ]
+
+    async def close(self) -> None:
+        for client in self._python_clients.values():
+            await client.__aexit__()
+
+    def _record_output(self, session: str, start_us: int, output: Output, routes: Routes) -> None:
+        if output.get("certificate"):
+            read = SessionRead(
+                start_us=start_us,
+                end_us=get_time_us(),
+                session=session,
+                routes=routes,
+                is_complete="routes" in output,
+                certificate=encode_json_certificate(output["certificate"]),
+                age_ms=output["age_ms"],
+            )
+            self._history.session_reads.append(read)
+
+    def _prepare_write(self, name: str, path: Path) -> tuple[list[object], Routes]:
+        """Returns the arguments and routes of a write whose input or receipt is `path`."""
+        prefixes = COMMAND_PREFIXES[1:] if name == "import" else COMMAND_PREFIXES[:1]
+        rows = [(prefix, self._workload.generate_route()) for prefix in prefixes]
+        routes = {
+            encode_key(prefix): None if name == "withdraw" else route for prefix, route in rows
+        }
+        self._history.command_routes.update(routes.items())
+        if name == "import":
+            lines = [
+                f"{item},{format_next_hops(route, '|')},{route.metric}" for item, route in rows
+            ]
+            path.write_text("\n".join(lines))
+            return [path], routes
+        prefix, route = rows[0]
+        options = ["--next-hop", format_next_hops(route, ","), "--metric", route.metric]
+        return [prefix, "--receipt", path, *(options if name == "add" else [])], routes
+
+    async def _run_command(
+        self, session: str, name: str, *, region: int = 0, node: int | None = None
+    ) -> bool:
+        """Runs `curlew route` as the client `session`. Returns whether it got a view."""
+        config_path = self._deployment.get_config_path(session, region)
+        path, prefix = config_path.with_suffix(".data"), self._random.choice(CONTENDED_PREFIXES)
+        queries: dict[str, list[object]] = {"get": [prefix], "lookup": [prefix[1]], "export": []}
+        arguments, routes = (
+            (queries[name], {}) if name in queries else self._prepare_write(name, path)
+        )
+        arguments += ["--config", config_path, *([] if node is None else ["--node", node])]
+
+        command = Command(name=name, node=region if node is None else node)
+        command.exit_code, output = await run_curlew("route", name, *arguments)
+        command.end_us = get_time_us()
+        read_result = "found" if output.get("found", True) else "not_found"
+        command.result = output.get("error") or output.get("outcome") or read_result
+        self._history.commands.append(command)
+
+        if name == "lookup":
+            routes = expand_longest_match(prefix, parse_routes(output))
+        elif name in queries:
+            routes = parse_routes(*output.get("routes", [output]))
+        elif command.result != "applied":
+            routes = {}
+        self._record_output(session, command.start_us, output, routes)
+        if "--receipt" in arguments and "error" not in output:
+            self._record_receipt(command, command.node, Receipt.load(path))
+        return "certificate" in output
+
+    def _record_receipt(self, interval: Interval, node: int, receipt: Receipt) -> None:
+        write = Write(
+            start_us=interval.start_us,
+            end_us=interval.end_us,
+            node=node,
+            status="OK",
+            certificate=receipt.certificate,
+            proof=receipt.proof,
+            records=receipt.request.build_records(),
+        )
+        self._history.session_receipts.append(write)
+
+    async def probe_region(self, region: int) -> None:
+        """Writes and reads as a new client in `region`, with failover. The read must succeed."""
+        run_command = partial(self._run_command, f"probe {get_time_us()}", region=region)
+        await run_command("add")
+        for name in ("lookup", "export"):
+            await wait_until(f"{name} to succeed in region {region}", partial(run_command, name))
+
+    async def read_current_then_stale(self, current_node: int, stale_node: int) -> None:
+        """Follows each kind of command at `current_node` with reads at `stale_node`."""
+
+        async def run_session(first_name: str, second_name: str) -> None:
+            run_command = partial(self._run_command, f"probe {first_name} {second_name}")
+            await wait_until(
+                f"{first_name} to succeed", partial(run_command, first_name, node=current_node)
+            )
+            await run_command(second_name, node=stale_node)
+
+        pairs = [*((name, "get") for name in COMMAND_NAMES), ("get", "lookup"), ("get", "export")]
+        await asyncio.gather(*itertools.starmap(run_session, pairs))
+
+    async def _run_command_line_session(self) -> None:
+        """`--node` also selects stale and Byzantine nodes."""
+        for name in itertools.cycle(COMMAND_NAMES):
+            await self._run_command("command-line", name)
+            read_name, node = (
+                self._random.choice(COMMAND_NAMES[1::2]),
+                self._random.choice(ALL_NODES),
+            )
+            await self._run_command("command-line", read_name, node=node)
+            await asyncio.sleep(RETRY_INTERVAL_S)
+
+    async def _run_watch_session(self) -> None:
+        """Applies the lines of `route watch`, and records the whole scope at each height."""
+        keys = [encode_key(prefix) for prefix in WATCHED_SCOPE.subnets(new_prefix=24)]
+        # The command exits if it cannot load its first view.
+        while True:
+            start_us, previous_line = get_time_us(), Output()
+            routes: Routes = dict.fromkeys(keys)
+            process = await start_curlew(
+                *("route", "watch", WATCHED_SCOPE, "--initial", "--json"),
+                *("--config", self._deployment.get_config_path("watch", 2)),
+            )
+            assert process.stdout
+            try:
+                async for text in process.stdout:
+                    line = json.loads(text)
+                    if line.get("height") != previous_line.get("height"):
+                        self._record_output("watch", start_us, previous_line, dict(routes))
+                    routes |= parse_routes(line)
+                    previous_line = line
+            finally:
+                await kill_process(process)
+
+    async def _run_relay_session(self, relay: Relay) -> None:
+        while True:
+            if relay.is_listening:
+                prefix, call = self._random.choice(CONTENDED_PREFIXES), Call(node=relay.node)
+                output = await asyncio.to_thread(fetch_lookup, relay.http_port, prefix[1])
+                call.end_us = get_time_us()
+                call.status = "OK" if output.get("certificate") else str(output)
+                self._history.relay_lookups.append(call)
+                routes = expand_longest_match(prefix, parse_routes(output))
+                self._record_output(relay.name, call.start_us, output, routes)
+            await asyncio.sleep(RETRY_INTERVAL_S)
+
+    def _get_python_client(self, region: int) -> Client:
+        cluster = self._deployment.cluster
+        if (region, cluster.epoch) not in self._python_clients:
+            config = ClientConfig.load(self._deployment.get_config_path("python", region))
+            self._python_clients[region, cluster.epoch] = Client(replace(config, cluster=cluster))
+        return self._python_clients[region, cluster.epoch]
+
+    async def _run_python_client_session(self) -> None:
+        while True:
+            prefix, start_us = self._random.choice(CONTENDED_PREFIXES), get_time_us()
+            with suppress(RequestError):
+                result = await self._get_python_client(0).lookup_address(prefix[1])
+                age_ms, match = result.certificate.get_age_ms(), result.value
+                routes = {encode_key(match[0]): match[1].route} if match else {}
+                read = SessionRead(
+                    start_us=start_us,
+                    end_us=get_time_us(),
+                    session="python",
+                    routes=expand_longest_match(prefix, routes),
+                    certificate=result.certificate.data,
+                    age_ms=age_ms,
+                )
+                self._history.session_reads.append(read)
+            await asyncio.sleep(SESSION_INTERVAL_S)
+
+    async def _run_timed_writer(self) -> None:
+        """Submits on a fixed schedule, so that an outage delays as many writes as it should."""
+        start_times_us = itertools.count(get_time_us(), TIMED_WRITE_INTERVAL_US)
+        async with asyncio.TaskGroup() as task_group:
+            for start_us, region in zip(start_times_us, itertools.cycle(ALL_REGIONS)):
+                await asyncio.sleep((start_us - get_time_us()) / 1e6)
+                write = TimedWrite(start_us=start_us, region=region)
+                self._history.timed_writes.append(write)
+                task_group.create_task(self._submit_timed_write(write))
+
+    async def _submit_timed_write(self, write: TimedWrite) -> None:
+        request = self._workload.generate_request(0)
+        self._history.signed_records.update(request.build_records())
+        with suppress(TimeoutError):
+            async with asyncio.timeout(TIMED_WRITE_TIMEOUT_S):
+                while True:
+                    try:
+                        commit = await self._get_python_client(write.region).submit_request(request)
+                        break
+                    except RequestError:
+                        await asyncio.sleep(RETRY_INTERVAL_S)
+            write.end_us = get_time_us()
+            self._record_receipt(write, write.region, commit.receipt)

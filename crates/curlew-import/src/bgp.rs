@@ -156,7 +156,7 @@ impl<'a> Decoder<'a> {
 
 #[derive(Default)]
 pub(super) struct Attributes<'a> {
-    pub metric: u32,
+    metric: Option<u32>,
     next_hop: Option<IpAddr>,
     mp_reach: Option<Decoder<'a>>,
     mp_unreach: Option<Decoder<'a>>,
@@ -181,9 +181,12 @@ impl<'a> Attributes<'a> {
                     .with_context(|| format!("{name} length is {}, expected 4", value.0.len()))
             };
             match code {
-                NEXT_HOP => attributes.next_hop = Some(read_word("NEXT_HOP")?.into()),
-                MULTI_EXIT_DISC => {
-                    attributes.metric = u32::from_be_bytes(read_word("MULTI_EXIT_DISC")?)
+                // RFC 7606 section 3: of a repeated attribute, the first occurrence counts.
+                NEXT_HOP if attributes.next_hop.is_none() => {
+                    attributes.next_hop = Some(read_word("NEXT_HOP")?.into())
+                }
+                MULTI_EXIT_DISC if attributes.metric.is_none() => {
+                    attributes.metric = Some(u32::from_be_bytes(read_word("MULTI_EXIT_DISC")?))
                 }
                 MP_REACH_NLRI => ensure!(
                     attributes.mp_reach.replace(value).is_none(),
@@ -197,6 +200,10 @@ impl<'a> Attributes<'a> {
             }
         }
         Ok(attributes)
+    }
+
+    pub fn get_metric(&self) -> u32 {
+        self.metric.unwrap_or(0)
     }
 
     /// The next hop of a table entry for a prefix of `family`.
@@ -257,7 +264,7 @@ impl UpdateMessage {
         Ok(Self {
             withdrawals,
             announcements,
-            metric: attributes.metric,
+            metric: attributes.get_metric(),
         })
     }
 }

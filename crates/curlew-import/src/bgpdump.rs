@@ -4,12 +4,15 @@
 use std::io::{BufRead, Read};
 use std::net::Ipv4Addr;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use curlew_table::Prefix;
 use ipnet::IpNet;
 
 use super::collector::{Nlri, RouteCollector};
 use super::{MAX_LINE_BYTES, parse_address, parse_field, parse_integer, quote_value};
+
+/// The number of that state of a BGP session.
+const ESTABLISHED: &str = "6";
 
 pub(super) fn has_record_type(line: &[u8]) -> bool {
     line.starts_with(b"TABLE_DUMP") || line.starts_with(b"BGP4MP")
@@ -58,19 +61,23 @@ fn read_line(line: &str, collector: &mut RouteCollector) -> Result<()> {
         "record type is {}, expected TABLE_DUMP or BGP4MP",
         quote_value(record_type)
     );
-    let is_withdrawal = match get_field(2, "action")? {
-        "A" | "B" => false,
-        "W" => true,
-        "STATE" => {
-            collector.skip_record();
-            return Ok(());
-        }
-        action => bail!(
-            "action is {}, expected A, B, W or STATE",
-            quote_value(action)
-        ),
-    };
+    let action = get_field(2, "action")?;
+    ensure!(
+        matches!(action, "A" | "B" | "W" | "STATE"),
+        "action is {}, expected A, B, W or STATE",
+        quote_value(action)
+    );
+    let is_session_end =
+        matches!(fields.get(5..7), Some([ESTABLISHED, new_state]) if *new_state != ESTABLISHED);
+    if action == "STATE" && !is_session_end {
+        collector.skip_record();
+        return Ok(());
+    }
     let peer = parse_address("peer", get_field(3, "peer")?)?;
+    if action == "STATE" {
+        collector.end_session(peer);
+        return Ok(());
+    }
     let network: IpNet = parse_field("prefix", get_field(5, "prefix")?, "ADDRESS/LENGTH")?;
     let has_path_id = record_type.ends_with("_AP");
     let nlri = Nlri {
@@ -79,7 +86,7 @@ fn read_line(line: &str, collector: &mut RouteCollector) -> Result<()> {
             .then(|| parse_integer("path_id", get_field(6, "path_id")?))
             .transpose()?,
     };
-    if is_withdrawal {
+    if action == "W" {
         return collector.withdraw_path(peer, nlri);
     }
     let offset = usize::from(has_path_id);
@@ -89,5 +96,8 @@ fn read_line(line: &str, collector: &mut RouteCollector) -> Result<()> {
     get_field(11 + offset, "communities")?;
     // bgpdump prints the broadcast address for an entry without a next hop.
     let next_hop = Some(next_hop).filter(|address| *address != Ipv4Addr::BROADCAST);
+    if action == "B" {
+        return collector.add_table_entry(peer, nlri, next_hop, metric);
+    }
     collector.announce_path(peer, nlri, next_hop, metric)
 }

@@ -1,7 +1,7 @@
 //! Reduces the rows of a file to the final route of each prefix.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use anyhow::{Result, bail, ensure};
@@ -34,6 +34,8 @@ pub(super) struct Nlri {
 pub(super) struct RouteCollector {
     selected_peer: Option<IpAddr>,
     routes: BTreeMap<Prefix, Option<Route>>,
+    /// The prefixes whose last row in the peer's ended sessions is a withdrawal.
+    earlier_withdrawals: BTreeSet<Prefix>,
     /// Live ADD-PATH paths with their identifiers, in the order of first announcement.
     paths: BTreeMap<Prefix, Vec<(u32, BgpPath)>>,
     peer_row_counts: BTreeMap<IpAddr, u64>,
@@ -60,15 +62,57 @@ impl RouteCollector {
         self.row_count += 1;
         self.routes.insert(prefix, route);
         ensure!(
-            self.routes.len() <= MAX_PREFIX_COUNT,
+            self.routes.len() + self.earlier_withdrawals.len() <= MAX_PREFIX_COUNT,
             "the file has more than {MAX_PREFIX_COUNT} prefixes"
         );
         Ok(())
     }
 
-    /// Records an announcement. Routing daemons dump their connected and blackhole routes with
-    /// an absent or unspecified `next_hop`: those are skipped.
+    /// Whether the rows of `peer` are the ones that are kept.
+    fn is_selected(&self, peer: IpAddr) -> bool {
+        self.selected_peer.map_or_else(
+            || self.peer_row_counts.keys().eq([&peer]),
+            |selected| selected == peer,
+        )
+    }
+
+    /// Discards the announcements of `peer`, which end with its session (RFC 4271 section 8.2.2).
+    /// They do not become withdrawals, since only the collector may have lost the peer.
+    pub fn end_session(&mut self, peer: IpAddr) {
+        self.skip_record();
+        if !self.is_selected(peer) {
+            return;
+        }
+        self.paths.clear();
+        for (prefix, route) in std::mem::take(&mut self.routes) {
+            match route {
+                Some(_) => self.earlier_withdrawals.remove(&prefix),
+                None => self.earlier_withdrawals.insert(prefix),
+            };
+        }
+    }
+
+    /// Without a usable `next_hop`, an announcement still replaces the peer's earlier one, and so
+    /// withdraws it (RFC 4271 section 9).
     pub fn announce_path(
+        &mut self,
+        peer: IpAddr,
+        nlri: Nlri,
+        next_hop: Option<IpAddr>,
+        metric: u32,
+    ) -> Result<()> {
+        if next_hop.is_none_or(|address| address.is_unspecified())
+            && self.is_selected(peer)
+            && self.routes.contains_key(&nlri.prefix)
+        {
+            return self.withdraw_path(peer, nlri);
+        }
+        self.add_table_entry(peer, nlri, next_hop, metric)
+    }
+
+    /// Routing daemons dump their connected and blackhole routes with an absent or unspecified
+    /// `next_hop`: those are skipped.
+    pub fn add_table_entry(
         &mut self,
         peer: IpAddr,
         nlri: Nlri,
@@ -99,10 +143,7 @@ impl RouteCollector {
             peer_count <= MAX_PEER_COUNT,
             "the file has more than {MAX_PEER_COUNT} BGP peers"
         );
-        if self
-            .selected_peer
-            .map_or(peer_count > 1, |selected| selected != peer)
-        {
+        if !self.is_selected(peer) {
             return Ok(());
         }
         let Some(path_id) = path_id else {
@@ -124,7 +165,10 @@ impl RouteCollector {
         self.set_route(prefix, route)
     }
 
-    pub fn into_route_file(self, format: FileFormat) -> Result<RouteFile> {
+    pub fn into_route_file(mut self, format: FileFormat) -> Result<RouteFile> {
+        for prefix in std::mem::take(&mut self.earlier_withdrawals) {
+            self.routes.entry(prefix).or_insert(None);
+        }
         let peer_count = self.peer_row_counts.len();
         ensure!(
             peer_count > 0 || self.missing_next_hop_count == 0,

@@ -126,7 +126,12 @@ pub(super) fn read_rows(
         input.skip_until(terminator)?;
     }
     // With a final terminator, the parser's position is always on the line after a record.
-    let input = NewlineTranslator { input, terminator }.chain(&b"\n"[..]);
+    let input = NewlineTranslator {
+        input,
+        terminator,
+        byte_count: 0,
+    }
+    .chain(&b"\n"[..]);
     let mut reader = ReaderBuilder::new()
         .has_headers(false)
         .flexible(true)
@@ -134,6 +139,7 @@ pub(super) fn read_rows(
         .terminator(Terminator::Any(b'\n'))
         .from_reader(input.take(MAX_LINE_BYTES));
     let mut record = ByteRecord::new();
+    let mut previous_field_count = 0;
     while reader.read_byte_record(&mut record)? {
         let first_line =
             record.position().map_or(1, csv::Position::line) as usize + layout.header_line_count;
@@ -151,6 +157,16 @@ pub(super) fn read_rows(
         let row = parse_row(&record, &layout.columns, default_route)
             .with_context(|| format!("line {line_number}"))?;
         if let Some((prefix, route)) = row {
+            // A cut inside the last field of a shortened row can leave another valid address.
+            let (translator, _) = reader.get_ref().get_ref().get_ref();
+            let has_line_ending = reader.position().byte() <= translator.byte_count;
+            ensure!(
+                has_line_ending || record.len() >= previous_field_count,
+                "line {line_number}: the file seems truncated: its last row has {} fields, expected \
+                 {previous_field_count}; if the row is complete, add a line ending",
+                record.len()
+            );
+            previous_field_count = record.len();
             collector.set_route(prefix, Some(route))?;
         }
     }
@@ -195,6 +211,11 @@ fn parse_row(
         quote_value(prefix)
     );
     let prefix: Prefix = prefix.parse()?;
+    // pandas writes `10.0` in a column that has empty cells. Three zeros could be a thousands group.
+    let metric = match metric.split_once('.') {
+        Some((integer, "0" | "00")) if !integer.is_empty() => integer,
+        _ => metric,
+    };
     let metric = (!metric.is_empty())
         .then(|| parse_integer("metric", metric))
         .transpose()?;
@@ -224,11 +245,13 @@ fn is_spreadsheet_error(field: &str) -> bool {
 struct NewlineTranslator<R> {
     input: R,
     terminator: u8,
+    byte_count: u64,
 }
 
 impl<R: Read> Read for NewlineTranslator<R> {
     fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
         let length = self.input.read(buffer)?;
+        self.byte_count += length as u64;
         for byte in buffer[..length]
             .iter_mut()
             .filter(|byte| **byte == self.terminator)

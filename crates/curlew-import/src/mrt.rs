@@ -33,12 +33,15 @@ const RIB_ADD_PATH_OFFSET: u16 = 6;
 const STATE_CHANGE_SUBTYPES: [u16; 2] = [0, 5];
 const ENTRY_SUBTYPE: u16 = 2;
 const SNAPSHOT_SUBTYPE: u16 = 3;
-const AS4_MESSAGE_SUBTYPES: [u16; 4] = [4, 7, 9, 11];
+const AS4_SUBTYPES: [u16; 5] = [4, 5, 7, 9, 11];
 const LOCAL_MESSAGE_SUBTYPES: [u16; 4] = [6, 7, 10, 11];
 const ADD_PATH_MESSAGE_SUBTYPES: [u16; 4] = [8, 9, 10, 11];
 const MAX_BGP4MP_SUBTYPE: u16 = 11;
+/// Zebra also writes shorter state changes, which name no peer.
+const MIN_STATE_CHANGE_BYTES: usize = 20;
 
 const BGP_MARKER: [u8; 16] = [0xff; 16];
+const BGP_ESTABLISHED: u8 = 6;
 const BGP_UPDATE: u8 = 2;
 /// OPEN, NOTIFICATION, KEEPALIVE, ROUTE-REFRESH, CAPABILITY and the pre-standard ROUTE-REFRESH.
 const BGP_CONTROL_TYPES: [u8; 6] = [1, 3, 4, 5, 6, 128];
@@ -71,6 +74,12 @@ fn read_part<'a>(
     Decoder(buffer)
         .read_bytes(name, length as usize)
         .map(Decoder)
+}
+
+/// Whether the `body` of a state change, which ends with the old and the new state, leaves Established.
+fn is_session_end(body: Decoder) -> bool {
+    body.0.len() >= MIN_STATE_CHANGE_BYTES
+        && matches!(body.0, [.., 0, BGP_ESTABLISHED, 0, new_state] if *new_state != BGP_ESTABLISHED)
 }
 
 struct RecordReader<'a> {
@@ -122,7 +131,7 @@ impl RecordReader<'_> {
         let attributes = Attributes::decode(body)?;
         let next_hop = attributes.find_table_next_hop(family)?;
         self.collector
-            .announce_path(peer, nlri, next_hop, attributes.metric)
+            .add_table_entry(peer, nlri, next_hop, attributes.get_metric())
     }
 
     fn read_table_dump(&mut self, subtype: u16, mut body: Decoder) -> Result<()> {
@@ -214,12 +223,13 @@ impl RecordReader<'_> {
             subtype <= MAX_BGP4MP_SUBTYPE,
             "BGP4MP subtype is {subtype}, expected at most {MAX_BGP4MP_SUBTYPE}"
         );
-        if STATE_CHANGE_SUBTYPES.contains(&subtype) || subtype == SNAPSHOT_SUBTYPE {
+        let is_state_change = STATE_CHANGE_SUBTYPES.contains(&subtype);
+        if (is_state_change && !is_session_end(body)) || subtype == SNAPSHOT_SUBTYPE {
             return self.skip_record();
         }
         body.read_bytes(
             "AS numbers",
-            if AS4_MESSAGE_SUBTYPES.contains(&subtype) {
+            if AS4_SUBTYPES.contains(&subtype) {
                 8
             } else {
                 4
@@ -240,6 +250,11 @@ impl RecordReader<'_> {
             .with_context(|| format!("address family is {afi}, expected 1 or 2"))?;
         let peer = body.read_address("peer address", family)?;
         let local_address = body.read_address("local address", family)?;
+        if is_state_change {
+            body.read_u32("old and new state")?;
+            self.collector.end_session(peer);
+            return body.check_end("the new state");
+        }
         if subtype == ENTRY_SUBTYPE {
             // OpenBGPD writes its own address first in this subtype.
             return self.read_bgp4mp_entry(local_address, body);
@@ -263,10 +278,10 @@ impl RecordReader<'_> {
             prefix: body.read_prefix(family)?,
             path_id: None,
         };
-        let metric = Attributes::decode(&mut body)?.metric;
+        let metric = Attributes::decode(&mut body)?.get_metric();
         body.check_end("the path attributes")?;
         self.collector
-            .announce_path(peer, nlri, Some(next_hop), metric)
+            .add_table_entry(peer, nlri, Some(next_hop), metric)
     }
 
     fn read_message(

@@ -132,7 +132,7 @@ pub(crate) fn build_update_records() -> Vec<Vec<u8>> {
         encode_record(
             16,
             5,
-            &[&[0; 11], &[1], &PEER, &LOCAL_ADDRESS, &[0, 6, 0, 1]],
+            &[&[0; 11], &[1], &PEER, &LOCAL_ADDRESS, &[0, 5, 0, 1]],
         ),
     ]
 }

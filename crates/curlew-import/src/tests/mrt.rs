@@ -196,3 +196,58 @@ fn refuse_table_without_any_next_hop() {
         &["none of the file's 1 routes has a next hop"],
     );
 }
+
+#[test]
+fn discard_announcements_of_ended_session() {
+    let encode_file = |subtype, as_numbers: &[u8], peer: [u8; 4], old_state| {
+        let state_change: [&[u8]; 5] = [
+            as_numbers,
+            &[0, 0, 0, 1],
+            &peer,
+            &LOCAL_ADDRESS,
+            &[0, old_state, 0, 1],
+        ];
+        [
+            encode_record(
+                16,
+                4,
+                &[&encode_update(&[8, 3], &encode_path(1), &[8, 1, 8, 2])],
+            ),
+            encode_record(16, subtype, &state_change),
+            encode_record(16, 4, &[&encode_update(&[], &encode_path(2), &[8, 2])]),
+        ]
+        .concat()
+    };
+    let expected = [
+        "1.0.0.0/8 198.51.100.1 1",
+        "2.0.0.0/8 198.51.100.2 2",
+        "3.0.0.0/8 withdrawn",
+    ];
+    for (subtype, as_numbers) in [(0, &[0; 4][..]), (5, &[0; 8])] {
+        assert_routes(encode_file(subtype, as_numbers, PEER, 6), &expected[1..]);
+        assert_routes(encode_file(subtype, as_numbers, PEER, 5), &expected);
+        assert_routes(
+            encode_file(subtype, as_numbers, [192, 0, 2, 9], 6),
+            &expected,
+        );
+    }
+}
+
+#[test]
+fn use_first_of_repeated_attributes() {
+    let update = encode_update(&[], &[encode_path(1), encode_path(2)].concat(), &[8, 1]);
+    assert_routes(
+        encode_record(16, 4, &[&update]),
+        &["1.0.0.0/8 198.51.100.1 1"],
+    );
+}
+
+#[test]
+fn replace_route_with_announcement_without_next_hop() {
+    let updates = [
+        encode_update(&[], &encode_path(1), &[8, 1]),
+        encode_update(&[], &encode_attribute(3, &[&[0; 4]]), &[8, 1, 8, 2]),
+    ];
+    let records = updates.map(|update| encode_record(16, 4, &[&update]));
+    assert_routes(records.concat(), &["1.0.0.0/8 withdrawn"]);
+}

@@ -14,6 +14,7 @@ fn read_csv_as_people_save_it() {
         format!("\u{feff}{}", CLEAN_CSV.replace('\n', "\r\n")),
         CLEAN_CSV.replace('\n', "\r"),
         CLEAN_CSV.replace(',', "\t"),
+        CLEAN_CSV.replace(",7", ",7.0").replace(",5", ",5.00"),
         CLEAN_CSV.replace(',', " , ").replace('|', " | "),
         CLEAN_CSV.replace('\n', ",,\n\n,,\n# comment\n"),
         format!("sep=;\nRoutes, \"March\n;;\n{}", CLEAN_CSV.replace(',', ";")),
@@ -39,6 +40,7 @@ fn name_line_and_cause_of_bad_csv_row() {
             "metric is \"4294967296\"",
         ),
         ("10.0.0.0/8,192.0.2.1,1,000", "field 4 is \"000\""),
+        ("10.0.0.0/8,192.0.2.1,1.000", "metric is \"1.000\""),
         ("10.0.0.0/8,,0", "--next-hop"),
         (&format!("10.0.0.0/8,{},0", nine_next_hops.join("|")), "9"),
         (&"x".repeat(10_000), "prefix is"),
@@ -142,4 +144,26 @@ fn read_bgpdump_lines() {
         format!("{text}BGP4MP|3|A|192.0.2.1|64500|10.0.0.0/8|64500"),
         &["line 10", "next_hop"],
     );
+}
+
+#[test]
+fn refuse_csv_that_is_cut_inside_next_hop() {
+    let text = "prefix,next_hop,metric\n1.0.0.0/8,192.0.2.1,5\n2.0.0.0/8,192.0.2.1";
+    for newline in ["\n", "\r\n", "\r"] {
+        let text = text.replace('\n', newline);
+        assert_error(&text, &["line 3", "truncated"]);
+        assert_routes(
+            text + newline,
+            &["1.0.0.0/8 192.0.2.1 5", "2.0.0.0/8 192.0.2.1 0"],
+        );
+    }
+}
+
+#[test]
+fn discard_bgpdump_announcements_of_ended_session() {
+    let text = format!(
+        "{}BGP4MP|6|STATE|192.0.2.1|64500|6|1",
+        crate::samples::BGPDUMP_LINES
+    );
+    assert_routes(text, &["10.0.0.0/8 withdrawn"]);
 }

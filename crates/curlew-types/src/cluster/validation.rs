@@ -12,6 +12,8 @@ use crate::{ClusterFile, Error, MAX_NODE_COUNT, PublicKey, Result};
 const MIN_NODE_COUNT: usize = 4;
 /// Bounds the signature checks that loading a file takes.
 const MAX_ADMINISTRATOR_COUNT: usize = 32;
+/// With its signatures and boot nonces, a file must fit in gRPC's default message limit of 4 MiB.
+const MAX_PLAN_BYTES: usize = 3 << 20;
 
 pub(crate) fn build_field_error(
     field: impl Display,
@@ -93,6 +95,8 @@ pub(super) fn check_fields(file: &ClusterFile) -> Result<()> {
     check_nodes(file)?;
     check_regions(file)?;
     check_operators(file)?;
+    let plan_bytes = crate::encode_borsh(&file.to_plan()).len();
+    check_range("the encoded size in bytes", plan_bytes, 0, MAX_PLAN_BYTES)?;
 
     let key_count = file.administrator_keys.len();
     check_range(

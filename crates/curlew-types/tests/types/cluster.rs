@@ -59,7 +59,7 @@ fn round_trip_cluster_file() {
 #[test]
 fn name_each_invalid_field() {
     type Edit = fn(&mut ClusterFile);
-    let cases: [(Edit, &str); 23] = [
+    let cases: [(Edit, &str); 24] = [
         (|file| file.nodes.truncate(3), "nodes.length is 3"),
         (
             |file| file.nodes[5].region = 0,
@@ -135,6 +135,10 @@ fn name_each_invalid_field() {
         (
             |file| file.administrator_keys.push(file.operators[0].public_key),
             "administrator_threshold is 1, expected 2",
+        ),
+        (
+            |file| file.operators[0].scopes = vec!["2001:db8::1/128".parse().unwrap(); 200_000],
+            "the encoded size in bytes is",
         ),
         (|file| file.epoch = 0, "epoch is 0"),
         (|file| file.epoch = 2, "previous_hash is missing"),

@@ -133,7 +133,7 @@ impl ClusterFiles for ClusterChain {
 }
 
 /// Writes the files of `cluster`'s epochs that `directory` lacks, up to the first that it has.
-pub fn save_files(cluster: &Cluster, directory: &Path) -> Result<()> {
+pub fn save_files(cluster: &Cluster, directory: &Path) -> std::io::Result<()> {
     files::create_directory(directory)?;
     let is_missing = |cluster: &&Cluster| {
         read_file(directory, cluster.get_epoch()).as_ref() != Some(cluster.get_file())

@@ -1,19 +1,43 @@
 //! Atomic, durable file writes. Every error names the path.
 
-use std::fs::{self, File, Permissions};
-use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
 
+use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
+use tempfile::NamedTempFile;
+
 /// Replaces `path` with `contents`. After a crash it holds either the old or the new contents, and
-/// after this function returns, the new ones.
+/// after this function returns, the new ones. An existing file keeps its mode, a symbolic link is
+/// followed, and a device or a pipe is written in place.
 pub fn write_atomically(path: &Path, contents: impl AsRef<[u8]>) -> io::Result<()> {
-    replace_file(path, contents.as_ref(), 0o666).map_err(|error| add_path(error, "write", path))
+    replace_file(path, contents.as_ref()).map_err(|error| add_path(error, "write", path))
 }
 
-/// Like [`write_atomically`], but the file has mode 0600 from its creation on.
+/// Like [`write_atomically`], but fails if `path` exists.
+pub fn write_new(path: &Path, contents: impl AsRef<[u8]>) -> io::Result<()> {
+    create_file(path, contents.as_ref(), 0o666).map_err(|error| add_path(error, "create", path))
+}
+
+/// Like [`write_new`], but the file has mode 0600 from its creation on.
 pub fn write_secret(path: &Path, contents: impl AsRef<[u8]>) -> io::Result<()> {
-    replace_file(path, contents.as_ref(), 0o600).map_err(|error| add_path(error, "write", path))
+    create_file(path, contents.as_ref(), 0o600).map_err(|error| add_path(error, "create", path))
+}
+
+/// Syncs `path`, then returns the contents that would survive a power loss.
+pub fn read_durable(path: &Path) -> io::Result<Vec<u8>> {
+    let read_file = || {
+        let mut file = File::open(path)?;
+        file.sync_data()?;
+        // After a failed fsync in an earlier process, Linux keeps the unwritten pages in its
+        // cache and marks them clean. Evict them, so that the read comes from the device.
+        posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED)?;
+        let mut bytes = Vec::new();
+        file.read_to_end(&mut bytes)?;
+        Ok(bytes)
+    };
+    read_file().map_err(|error| add_path(error, "sync and read", path))
 }
 
 /// Reads a UTF-8 file and removes a leading byte order mark.
@@ -45,6 +69,29 @@ pub fn sync_directory(directory: &Path) -> io::Result<()> {
 
 /// Creates `directory` and its missing ancestors durably.
 pub fn create_directory(directory: &Path) -> io::Result<()> {
+    create_directory_with_mode(directory, 0o777)
+}
+
+/// Locks `directory` against other processes for the lifetime of the result. A missing one is
+/// created with mode 0700, since reading the table otherwise needs a credential.
+pub fn lock_data_directory(directory: &Path) -> io::Result<File> {
+    create_directory_with_mode(directory, 0o700)?;
+    let file = File::open(directory).map_err(|error| add_path(error, "open", directory))?;
+    file.try_lock().map_err(|error| {
+        let error = match error {
+            TryLockError::WouldBlock => {
+                io::Error::new(io::ErrorKind::ResourceBusy, "another process is using it")
+            }
+            TryLockError::Error(error) => error,
+        };
+        add_path(error, "lock data_directory", directory)
+    })?;
+    // The previous process may have ended between a rename and its directory sync.
+    sync_directory(directory)?;
+    Ok(file)
+}
+
+fn create_directory_with_mode(directory: &Path, mode: u32) -> io::Result<()> {
     if directory.is_dir() {
         return Ok(());
     }
@@ -52,7 +99,11 @@ pub fn create_directory(directory: &Path) -> io::Result<()> {
     if parent != directory {
         create_directory(parent)?;
     }
-    fs::create_dir_all(directory).map_err(|error| add_path(error, "create", directory))?;
+    (DirBuilder::new()
+        .recursive(true)
+        .mode(mode)
+        .create(directory))
+    .map_err(|error| add_path(error, "create", directory))?;
     sync_directory(parent)
 }
 
@@ -71,33 +122,85 @@ pub fn add_path(error: io::Error, operation: &str, path: &Path) -> io::Error {
     )
 }
 
-fn replace_file(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
-    let directory = get_parent_directory(path);
+/// Returns a synced file in the directory of `path`. The umask applies to `mode`.
+fn write_temporary(path: &Path, contents: &[u8], mode: u32) -> io::Result<NamedTempFile> {
     let mut file = tempfile::Builder::new()
+        .suffix(".tmp")
         .permissions(Permissions::from_mode(mode))
-        .tempfile_in(directory)?;
+        .tempfile_in(get_parent_directory(path))?;
     file.write_all(contents)?;
     file.as_file().sync_all()?;
-    file.persist(path)?;
-    sync_directory(directory)
+    Ok(file)
+}
+
+fn create_file(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
+    write_temporary(path, contents, mode)?.persist_noclobber(path)?;
+    sync_directory(get_parent_directory(path))
+}
+
+fn replace_file(path: &Path, contents: &[u8]) -> io::Result<()> {
+    let (path, permissions) = match fs::metadata(path) {
+        Ok(metadata) if metadata.is_file() => (path.canonicalize()?, Some(metadata.permissions())),
+        Ok(_) => return fs::write(path, contents),
+        Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+        Err(_) => match path.read_link() {
+            Ok(target) => return replace_file(&get_parent_directory(path).join(target), contents),
+            Err(_) => (path.to_owned(), None),
+        },
+    };
+    let mode = permissions.as_ref().map_or(0o666, Permissions::mode);
+    let file = write_temporary(&path, contents, mode)?;
+    if let Some(permissions) = permissions {
+        file.as_file().set_permissions(permissions)?;
+    }
+    file.persist(&path)?;
+    sync_directory(get_parent_directory(&path))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn get_mode(path: &Path) -> u32 {
+        fs::metadata(path).unwrap().permissions().mode() & 0o777
+    }
+
     #[test]
-    fn replace_readable_file_with_secret() {
+    fn create_secret_and_never_replace_it() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("key");
-        write_atomically(&path, "old").unwrap();
-        write_secret(&path, "\u{feff}new").unwrap();
-        assert_eq!(read_text(&path).unwrap(), "new");
-        assert_eq!(
-            fs::metadata(&path).unwrap().permissions().mode() & 0o777,
-            0o600
-        );
+        write_secret(&path, "\u{feff}first").unwrap();
+        for result in [write_secret(&path, "second"), write_new(&path, "second")] {
+            assert_eq!(result.unwrap_err().kind(), io::ErrorKind::AlreadyExists);
+        }
+        assert_eq!(read_text(&path).unwrap(), "first");
+        assert_eq!(get_mode(&path), 0o600);
         assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn replace_target_of_symbolic_link_and_keep_its_mode() {
+        let directory = tempfile::tempdir().unwrap();
+        let [link, target] = ["link", "target"].map(|name| directory.path().join(name));
+        std::os::unix::fs::symlink("target", &link).unwrap();
+        write_atomically(&link, "").unwrap();
+        for mode in [0o600, 0o666] {
+            fs::set_permissions(&target, Permissions::from_mode(mode)).unwrap();
+            write_atomically(&link, mode.to_string()).unwrap();
+            assert_eq!(read_text(&target).unwrap(), mode.to_string());
+            assert_eq!(get_mode(&target), mode);
+        }
+        assert!(link.is_symlink());
+    }
+
+    #[test]
+    fn create_private_data_directory_and_lock_it_once() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("parent/data");
+        let _lock = lock_data_directory(&path).unwrap();
+        assert_eq!(get_mode(&path), 0o700);
+        let error = lock_data_directory(&path).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::ResourceBusy);
     }
 
     #[test]

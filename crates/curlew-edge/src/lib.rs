@@ -3,11 +3,13 @@
 //! Nodes reuse [`ViewPublisher`] and [`GrpcServer`] to serve reads and subscriptions.
 
 mod error;
+mod http_server;
 mod publisher;
 mod relay;
 mod server;
 
 pub use error::{Error, Result};
+pub use http_server::serve_http;
 pub use publisher::ViewPublisher;
 pub use relay::{ForwardingTable, KernelConfig, Relay, RelayConfig, RouteMatch, Store, run_edge};
 pub use server::{GrpcServer, ServerMetrics, ServerOptions, raise_descriptor_limit};

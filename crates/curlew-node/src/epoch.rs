@@ -9,7 +9,7 @@ use curlew_client::Connector;
 use curlew_client::chain::ClusterChain;
 use curlew_client::chunk_file::ChunkFile;
 use curlew_client::tls::Credential;
-use curlew_edge::ViewPublisher;
+use curlew_edge::{ViewPublisher, serve_http};
 use curlew_protocol::{DurableState, Event, Replica, ReplicaConfig};
 use curlew_types::{Cluster, NodeIndex, NodeKeys, PublicKey};
 use parking_lot::Mutex;
@@ -198,7 +198,7 @@ impl Host {
             self.http_listener.set_nonblocking(true)?;
             tokio::net::TcpListener::from_std(self.http_listener.try_clone()?)
         });
-        runtime.spawn(axum::serve(listener.map_err(Error::HttpServer)?, router).into_future());
+        runtime.spawn(serve_http(listener.map_err(Error::HttpServer)?, router));
         Ok(runtime)
     }
 

@@ -66,7 +66,7 @@ pub fn restore_directory(
         .adopt_view(view, delta)
     };
     restore().map_err(|cause| build_storage_error(directory, cause))?;
-    Ok(chain::save_files(cluster, directory)?)
+    save_cluster_files(cluster, directory)
 }
 
 /// Runs a node until SIGTERM or SIGINT. A storage error or a panic on any thread exits the process.
@@ -98,7 +98,7 @@ pub fn run_node_with(config: NodeConfig, hooks: Hooks) -> Result<(), Error> {
     };
     let (mut storage, mut state) = open_storage(directory, &cluster)?;
     // The log needs its epoch's file even if `cluster_file` is replaced with a later one.
-    chain::save_files(&cluster, directory)?;
+    save_cluster_files(&cluster, directory)?;
     announce_addresses(&config);
 
     let enter_epoch = |handover: Handover, storage: &mut Storage, cluster: &Cluster, node| {
@@ -141,6 +141,11 @@ pub(crate) fn build_storage_error(directory: &Path, cause: storage::Error) -> Er
         directory: directory.to_owned(),
         cause,
     }
+}
+
+fn save_cluster_files(cluster: &Cluster, directory: &Path) -> Result<(), Error> {
+    chain::save_files(cluster, directory)
+        .map_err(|cause| build_storage_error(directory, cause.into()))
 }
 
 fn open_storage(

@@ -195,7 +195,7 @@ fn report_readiness_during_partition_and_after_lost_disk() {
 }
 
 #[test]
-fn refuse_used_port_and_locked_data_directory() {
+fn refuse_used_port_and_locked_or_unwritable_data_directory() {
     let fixture = Fixture::start();
     let config_path = fixture.directory.path().join("nodes/0/node.toml");
     let run_second_node = || {
@@ -230,4 +230,11 @@ fn refuse_used_port_and_locked_data_directory() {
         error.contains("data_directory") && error.contains("another process"),
         "{error}"
     );
+
+    // Exit code 2 would keep systemd from restarting the node once the write can succeed.
+    let config = std::fs::read_to_string(&config_path).unwrap();
+    std::fs::write(&config_path, config.replace("\"data\"", "\"other\"")).unwrap();
+    std::fs::create_dir_all(config_path.with_file_name("other/epoch-1.toml")).unwrap();
+    let error = run_second_node();
+    assert!(error.contains("epoch-1.toml"), "{error}");
 }

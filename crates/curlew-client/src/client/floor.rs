@@ -124,10 +124,18 @@ impl HeightFloor {
         Ok(())
     }
 
+    fn rewrite_record(&self) -> io::Result<()> {
+        let _lock = self.lock_file()?;
+        let height = self.read_record()?.max(self.progress.lock().written);
+        self.file.write_all_at(&encode_height(height), 0)
+    }
+
     fn sync_record(&self) -> io::Result<()> {
         let Progress {
             written, synced, ..
         } = *self.progress.lock();
+        // After a failed fsync, in any process, Linux marks the page clean without writing it.
+        self.rewrite_record()?;
         self.file.sync_data()?;
         if synced == Height::default() {
             files::sync_directory(files::get_parent_directory(&self.path))?;
@@ -200,5 +208,23 @@ mod tests {
                 "byte {index}: {error}"
             );
         }
+    }
+
+    #[tokio::test]
+    async fn write_again_before_fsync() {
+        let directory = tempfile::tempdir().unwrap();
+        let floor = HeightFloor::open(directory.path(), Hash([0; 32])).unwrap();
+        let height = Height::new(1, 0, 7);
+        floor
+            .raise_height(height, Durability::Written)
+            .await
+            .unwrap();
+        // The state after a failed writeback and the eviction of its page.
+        floor.file.set_len(0).unwrap();
+        floor
+            .raise_height(height, Durability::Synced)
+            .await
+            .unwrap();
+        assert_eq!(floor.get_height().unwrap(), height);
     }
 }

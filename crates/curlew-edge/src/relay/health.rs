@@ -7,10 +7,11 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use curlew_table::Route;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use crate::{Error, Result};
@@ -23,7 +24,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(300);
 const FAILURES_UNTIL_DOWN: u32 = 2;
 const SUCCESSES_UNTIL_UP: u32 = 5;
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(super) enum Checker {
     External,
     /// The built-in probe of this port.
@@ -65,13 +66,35 @@ impl Deref for DownNextHops {
     }
 }
 
-#[derive(Default)]
+pub(super) type DownReports = BTreeSet<(IpAddr, Checker)>;
+
 pub(super) struct Health {
-    down_reports: Mutex<BTreeSet<(IpAddr, Checker)>>,
+    down_reports: Mutex<DownReports>,
+    pub report_changes: Notify,
     down_next_hops: watch::Sender<DownNextHops>,
 }
 
 impl Health {
+    /// Starts from the `reports` of an earlier run, except those of probes that no longer exist.
+    pub fn new(mut reports: DownReports, probes: &[SocketAddr]) -> Self {
+        reports.retain(|&(next_hop, checker)| match checker {
+            Checker::External => true,
+            Checker::Probe(port) => probes
+                .iter()
+                .any(|probe| (probe.ip(), probe.port()) == (next_hop, port)),
+        });
+        let next_hops = reports.iter().map(|(next_hop, _)| *next_hop).collect();
+        Self {
+            down_reports: Mutex::new(reports),
+            report_changes: Notify::new(),
+            down_next_hops: watch::Sender::new(DownNextHops(Arc::new(next_hops))),
+        }
+    }
+
+    pub fn get_down_reports(&self) -> DownReports {
+        self.down_reports.lock().clone()
+    }
+
     pub fn get_down_next_hops(&self) -> DownNextHops {
         self.down_next_hops.borrow().clone()
     }
@@ -102,6 +125,7 @@ impl Health {
         } else {
             reports.insert(report);
         }
+        self.report_changes.notify_one();
         let is_down = reports
             .range((next_hop, Checker::External)..)
             .next()
@@ -126,7 +150,9 @@ impl Health {
     pub async fn probe_next_hop(&self, target: SocketAddr) -> io::Result<()> {
         let mut ticks = interval(PROBE_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut is_healthy, mut contrary_result_count) = (true, 0);
+        let (next_hop, checker) = (target.ip(), Checker::Probe(target.port()));
+        let mut is_healthy = !self.down_reports.lock().contains(&(next_hop, checker));
+        let mut contrary_result_count = 0;
         loop {
             ticks.tick().await;
             let is_success = matches!(
@@ -146,7 +172,7 @@ impl Health {
                 }
             {
                 (is_healthy, contrary_result_count) = (is_success, 0);
-                self.report_next_hop(target.ip(), Checker::Probe(target.port()), is_healthy)
+                self.report_next_hop(next_hop, checker, is_healthy)
                     .map_err(io::Error::other)?;
             }
         }

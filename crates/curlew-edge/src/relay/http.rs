@@ -1,9 +1,7 @@
 //! The relay's unauthenticated HTTP server.
 
-use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::extract::rejection::JsonRejection;
 use axum::extract::{DefaultBodyLimit, Path};
@@ -12,54 +10,28 @@ use axum::response::IntoResponse;
 use axum::routing::{get, put};
 use axum::{Extension, Json, Router};
 use curlew_types::View;
-use hyper::server::conn::http1;
-use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::service::TowerToHyperService;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::net::TcpListener;
-use tokio::task::JoinSet;
-use tower::Layer;
 
 use super::health::Checker;
 use super::metrics::encode_metrics;
 use super::{RouteMatch, State, get_view_age};
 
-/// Further connections are closed at once.
-const MAX_CONNECTION_COUNT: usize = 512;
-/// A connection is closed after this long without a complete request header.
-const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_BODY_BYTES: usize = 1024;
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 type SharedState = axum::extract::State<Arc<State>>;
 type Reply = (StatusCode, Json<Value>);
 
-/// Serves until it is cancelled.
-pub(super) async fn serve_http(mut listener: TcpListener, state: Arc<State>) -> io::Result<()> {
-    let router = Router::new()
+pub(super) fn build_router(state: Arc<State>) -> Router {
+    Router::new()
         .route("/v1/lookup/{address}", get(lookup_address))
         .route("/v1/status", get(get_status))
         .route("/v1/next-hops/{address}", put(report_next_hop))
         .route("/ready", get(check_readiness))
         .route("/metrics", get(get_metrics))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
-        .with_state(state);
-    let mut connections = JoinSet::new();
-    loop {
-        let (stream, peer_address) = axum::serve::Listener::accept(&mut listener).await;
-        while connections.try_join_next().is_some() {}
-        if connections.len() < MAX_CONNECTION_COUNT && stream.set_nodelay(true).is_ok() {
-            let service = TowerToHyperService::new(
-                Extension(peer_address.ip().to_canonical()).layer(router.clone()),
-            );
-            let mut builder = http1::Builder::new();
-            builder
-                .timer(TokioTimer::new())
-                .header_read_timeout(HEADER_TIMEOUT);
-            connections.spawn(builder.serve_connection(TokioIo::new(stream), service));
-        }
-    }
+        .with_state(state)
 }
 
 fn build_error(status: StatusCode, name: &str, message: impl ToString) -> Reply {

@@ -15,8 +15,8 @@ use super::store::Store;
 use super::{State, get_view_age};
 use crate::publisher::build_initial_adoption;
 
-/// Pause after a failed write. The retry writes a whole snapshot.
-const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Pause after a failed write. The retry of a view writes a whole snapshot.
+pub(super) const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(super) struct Installer {
     state: Arc<State>,

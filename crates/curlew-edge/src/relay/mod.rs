@@ -3,6 +3,7 @@
 mod forwarding;
 mod grpc;
 mod health;
+mod health_file;
 mod http;
 mod installer;
 mod kernel;
@@ -18,6 +19,7 @@ use std::time::Duration;
 use curlew_client::follower::{Follower, FollowerConfig, FollowerStatus};
 use curlew_client::{Connector, get_unix_time_us};
 use curlew_types::View;
+use futures::FutureExt;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
@@ -30,7 +32,7 @@ use self::installer::Installer;
 pub use self::kernel::KernelConfig;
 use self::metrics::RelayMetrics;
 pub use self::store::Store;
-use crate::{Error, Result, ViewPublisher};
+use crate::{Error, Result, ViewPublisher, serve_http};
 
 #[derive(Clone)]
 pub struct RelayConfig {
@@ -117,7 +119,12 @@ impl Relay {
         let http_listener = bind_listener("HTTP", config.http_listen).await?;
         let grpc_listener = bind_listener("gRPC", config.grpc_listen).await?;
         let cluster = Arc::clone(connector.get_cluster());
-        let store = spawn_blocking(move || Store::open(&config.data_directory, &cluster))
+        let health_path = config.data_directory.join(health_file::FILE_NAME);
+        let open_files = move || {
+            let store = Store::open(&config.data_directory, &cluster)?;
+            Ok::<_, Error>((store, health_file::load_reports(&health_path), health_path))
+        };
+        let (store, reports, health_path) = spawn_blocking(open_files)
             .await
             .map_err(io::Error::from)??;
 
@@ -125,7 +132,7 @@ impl Relay {
         let state = Arc::new(State {
             views: watch::Sender::new(None),
             publisher: ViewPublisher::new(),
-            health: Health::default(),
+            health: Health::new(reports.clone(), &config.probes),
             follower_status: follower.watch_status(),
             metrics: RelayMetrics::default(),
             max_age: config.max_age,
@@ -138,6 +145,12 @@ impl Relay {
             shutdown: CancellationToken::new(),
         };
 
+        relay.tasks.spawn(health_file::store_reports(
+            health_path,
+            reports,
+            Arc::clone(&state),
+            relay.shutdown.clone(),
+        ));
         if let Some(kernel) = config.kernel {
             let synchronizer =
                 kernel::start_synchronizer(kernel, Arc::clone(&state), relay.shutdown.clone());
@@ -159,7 +172,7 @@ impl Relay {
             relay.spawn_task(async move { state.health.probe_next_hop(target).await });
         }
         if let Some((listener, address)) = http_listener {
-            relay.spawn_task(http::serve_http(listener, state));
+            relay.spawn_task(serve_http(listener, http::build_router(state)).map(Ok));
             relay.http_address = Some(address);
         }
         Ok(relay)
@@ -180,7 +193,7 @@ impl Relay {
         ForwardingTable::new(Arc::clone(&self.state))
     }
 
-    /// Reports the result of an external health check. It holds until the next report or a restart.
+    /// Reports the result of an external health check. It holds until the next report, across restarts.
     pub fn report_next_hop(&self, next_hop: IpAddr, is_healthy: bool) -> Result<()> {
         self.state
             .health

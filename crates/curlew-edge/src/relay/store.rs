@@ -10,7 +10,7 @@ use std::thread::JoinHandle;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use curlew_client::chunk_file::ChunkFile;
-use curlew_client::files::{add_path, create_directory, sync_directory};
+use curlew_client::files::{add_path, lock_data_directory, read_durable, sync_directory};
 use curlew_table::{Delta, KeyRange, Table};
 use curlew_types::frame::{FileFormat, Framing, HeaderError, Tail};
 use curlew_types::{
@@ -76,11 +76,7 @@ impl Store {
             directory: path.to_owned(),
             reason,
         };
-        create_directory(path)?;
-        let lock = File::open(path).map_err(|error| add_path(error, "open", path))?;
-        lock.try_lock()
-            .map_err(|error| build_error(format!("another process holds its lock ({error})")))?;
-
+        let lock = lock_data_directory(path)?;
         let directory = Directory {
             path: path.to_owned(),
             cluster_id: cluster.get_file().cluster_id,
@@ -276,7 +272,11 @@ impl Directory {
             fs::rename(&partial_path, path)?;
             Ok(file)
         };
-        let file = write_file().map_err(|error| add_path(error, "write", path))?;
+        let file = write_file().map_err(|error| {
+            // The unfinished file may be what filled the disk.
+            fs::remove_file(&partial_path).ok();
+            add_path(error, "write", path)
+        })?;
         sync_directory(&self.path)?;
         Ok(file)
     }
@@ -306,7 +306,10 @@ impl Directory {
 
     fn load_view(&self, segments: &[u64], cluster: &Cluster) -> Result<Option<View>, LoadError> {
         let snapshot_path = self.path.join(SNAPSHOT_NAME);
-        if !snapshot_path.exists() {
+        let has_snapshot = snapshot_path.try_exists().map_err(|error| {
+            LoadError::Refused(add_path(error, "stat", &snapshot_path).to_string())
+        })?;
+        if !has_snapshot {
             return if segments.is_empty() {
                 Ok(None)
             } else {
@@ -345,8 +348,8 @@ impl Directory {
 
     /// An invalid last frame is omitted: it cannot be told from a torn write, whose view was never served.
     fn read_steps(&self, path: &Path) -> Result<Vec<Step>, LoadError> {
-        let bytes = fs::read(path)
-            .map_err(|error| LoadError::Refused(add_path(error, "read", path).to_string()))?;
+        // The previous process may have ended between a write and its sync.
+        let bytes = read_durable(path).map_err(|error| LoadError::Refused(error.to_string()))?;
         let frames = FORMAT.strip_header(&bytes).map_err(|error| match error {
             HeaderError::UnknownVersion { .. } => LoadError::Refused(error.to_string()),
             HeaderError::Damaged { .. } => LoadError::from_damage(error),

@@ -36,10 +36,13 @@ use super::Runtimes;
 use super::batched_stream::BatchedStream;
 use super::handshake::Handshaker;
 use super::metrics::{GaugePermit, ServerMetrics};
+use super::request_body::{MAX_INCOMPLETE_REQUEST_BYTES, RequestBody};
 use super::service::ViewService;
 
 const VIEWS_PATH_PREFIX: &str = "/curlew.v1.Views/";
 const SUBSCRIBE_PATH: &str = "/curlew.v1.Views/Subscribe";
+/// A request of this service can hold a whole table. It is read only if an administrator sent it.
+const EPOCHS_PATH_PREFIX: &str = "/curlew.v1.Epochs/";
 
 /// Most TLS handshakes on the handshake thread. Further connections wait in the listen backlog.
 const MAX_HANDSHAKE_COUNT: usize = 1024;
@@ -51,6 +54,8 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 const MAX_STREAM_COUNT: u32 = 4096;
 /// HTTP/2 receive window of a call and of a connection. It fits the largest request.
 const RECEIVE_WINDOW_BYTES: u32 = 2 << 20;
+// h2 charges each unread small frame up to 256 bytes, and closes the connection at half the window.
+const _: () = assert!(MAX_STREAM_COUNT * 256 <= RECEIVE_WINDOW_BYTES / 2);
 /// Unsent bytes at which HTTP/2 (per call) and the kernel (per connection) stop taking more. Data
 /// that waits there cannot be merged with later deltas.
 const MAX_UNSENT_BYTES: u32 = 64 << 10;
@@ -73,6 +78,7 @@ pub(super) struct Acceptor {
     metrics: ServerMetrics,
     shutdown: CancellationToken,
     reads: Semaphore,
+    request_bytes: Arc<Semaphore>,
     response_bytes: Arc<Semaphore>,
 }
 
@@ -97,6 +103,7 @@ impl Acceptor {
             metrics,
             shutdown,
             reads: Semaphore::new(MAX_READ_COUNT),
+            request_bytes: Arc::new(Semaphore::new(MAX_INCOMPLETE_REQUEST_BYTES)),
             response_bytes: Arc::new(Semaphore::new(MAX_UNSENT_RESPONSE_BYTES)),
         }
     }
@@ -210,6 +217,13 @@ impl Acceptor {
         }
     }
 
+    fn limit_request(&self, request: Request<Incoming>) -> Request<Body> {
+        if request.uri().path().starts_with(EPOCHS_PATH_PREFIX) {
+            return request.map(Body::new);
+        }
+        request.map(|body| Body::new(RequestBody::new(body, Arc::clone(&self.request_bytes))))
+    }
+
     async fn serve_read(
         self: Arc<Self>,
         read: BoxFuture<'static, Result<Response<Body>, Infallible>>,
@@ -289,6 +303,7 @@ impl Executor {
         &self,
         request: Request<Incoming>,
     ) -> impl Future<Output = Result<Response<Body>, Infallible>> + use<> {
+        let request = self.0.acceptor.limit_request(request);
         let (acceptor, path) = (&self.0.acceptor, request.uri().path());
         if !path.starts_with(VIEWS_PATH_PREFIX) {
             self.0.is_writer.store(true, Ordering::Relaxed);

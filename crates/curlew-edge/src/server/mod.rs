@@ -8,6 +8,7 @@ mod delta_cache;
 mod feed;
 mod handshake;
 mod metrics;
+mod request_body;
 mod service;
 mod subscriber;
 mod transfers;
@@ -27,11 +28,12 @@ use self::feed::Feed;
 pub use self::metrics::ServerMetrics;
 use self::service::ViewService;
 use crate::ViewPublisher;
+use crate::http_server::MAX_HTTP_CONNECTION_COUNT;
 
 /// Added to the nice value of reader threads. Against a voter's thread, one gets a quarter of a core.
 const READER_NICE_INCREMENT: i32 = 5;
-/// File descriptors that connections leave to the rest of the process.
-const RESERVED_DESCRIPTOR_COUNT: u64 = 128;
+/// File descriptors that gRPC connections leave to the rest of the process.
+const RESERVED_DESCRIPTOR_COUNT: u64 = 128 + MAX_HTTP_CONNECTION_COUNT as u64;
 /// Most connections that wait in the kernel to be accepted.
 const LISTEN_BACKLOG: i32 = 4096;
 

@@ -319,3 +319,58 @@ async fn refuse_second_relay_with_same_nexthop_ids() {
     relay.stop().await;
     Relay::start(config).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn change_and_delete_own_routes_that_audit_has_not_listed() {
+    if !enter_namespace() {
+        return;
+    }
+    set_up_link();
+    // Duplicate address detection ends with an address change, which would start an audit.
+    wait_until(async || {
+        let links = run_ip("-6 address show scope link -tentative");
+        links
+            .iter()
+            .filter(|link| link.to_string().contains("fe80"))
+            .count()
+            == 2
+    })
+    .await;
+    let (mut fixture, server) = start_cluster();
+    let (config, _directory) = build_kernel_config(&fixture);
+    let _relay = Relay::start(config).await.unwrap();
+    fixture.publish_view(&[&server], parse_routes(1, &["2001:db8:9::/48 fd00::1"]));
+    wait_for_routes(&["2001:db8:9::/48 fd00::1"]).await;
+    for prefix in ["2001:db8:1::/48", "2001:db8:2::/48"] {
+        run_ip(&format!(
+            "route add {prefix} via fd00::1 proto 203 metric 2030"
+        ));
+    }
+
+    // The kernel rejects the second next hop. The last view is written after the others.
+    let routes = [
+        "2001:db8:1::/48 fd00::2",
+        "2001:db8:2::/48 fd01::2",
+        "2001:db8:9::/48 fd00::2",
+    ];
+    fixture.publish_view(&[&server], parse_routes(2, &routes));
+    wait_until(async || list_routes("203").contains(routes[2])).await;
+    fixture.publish_view(&[&server], parse_routes(3, &["2001:db8:9::/48"]));
+    wait_until(async || !list_routes("203").contains(routes[2])).await;
+    assert_eq!(list_routes("203"), BTreeSet::from([routes[0].to_owned()]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn install_routes_in_table_that_does_not_exist_yet() {
+    if !enter_namespace() {
+        return;
+    }
+    set_up_link();
+    let (mut fixture, server) = start_cluster();
+    let (mut config, _directory) = build_kernel_config(&fixture);
+    config.kernel = Some(KernelConfig::new(1000));
+    let _relay = Relay::start(config).await.unwrap();
+    fixture.publish_view(&[&server], parse_routes(1, &["192.0.2.0/24 10.0.0.1"]));
+    wait_until(async || !run_ip("route show table all proto 203").is_empty()).await;
+    assert_eq!(get_gateway(&run_ip("route show table 1000")[0]), "10.0.0.1");
+}

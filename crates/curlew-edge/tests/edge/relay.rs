@@ -228,3 +228,26 @@ async fn change_forwarding_table_only_on_request() {
     table.apply_changes();
     assert_eq!(list_next_hops(&table), json!(["10.0.0.2", null]));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_next_hops_down_across_restart() {
+    let ((mut fixture, server), directory) = (start_cluster(), tempdir().unwrap());
+    let port = bind_port(([127, 0, 0, 1], 0).into());
+    let mut config = fixture.build_relay_config(&directory);
+    config.probes = vec![get_address(&port)];
+    let relay = Relay::start(config.clone()).await.unwrap();
+    fixture.publish_view(
+        &[&server],
+        parse_routes(1, &["192.0.2.0/24 10.0.0.1 127.0.0.1 10.0.0.3"]),
+    );
+    relay.report_next_hop([10, 0, 0, 1].into(), false).unwrap();
+    wait_until(async || get_next_hop(&relay).await[0] == "10.0.0.3").await;
+    relay.stop().await;
+
+    let relay = Relay::start(config).await.unwrap();
+    assert_eq!(get_next_hop(&relay).await[0], "10.0.0.3");
+    relay.stop().await;
+    // The report of a removed probe is dropped.
+    let relay = fixture.start_relay(&directory).await;
+    assert_eq!(get_next_hop(&relay).await[0], "127.0.0.1");
+}

@@ -11,6 +11,7 @@ use curlew_client::{Client, Connector};
 use curlew_edge::ServerOptions;
 use curlew_table::Delta;
 use curlew_types::Height;
+use futures::StreamExt;
 use tonic::{Code, Status};
 use tonic_health::pb::health_check_response::ServingStatus;
 use tonic_health::pb::{HealthCheckRequest, health_client::HealthClient};
@@ -389,4 +390,43 @@ async fn bound_responses_of_client_that_stops_reading() {
 
     drop((unread_responses, stalled_client));
     wait_until(async || client.get_entries(build_request(1000)).await.is_ok()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn bound_memory_of_incomplete_requests() {
+    let (mut fixture, server) = start_cluster();
+    fixture.publish_view(&[&server], Delta::default());
+    let mut client = connect_client(&fixture).await;
+    let build_request = |count| GetEntriesRequest {
+        prefixes: vec!["2001:db8:aaaa:bbbb:cccc:dddd:eeee:ffff/128".into(); count],
+        ..Default::default()
+    };
+    // 400 requests of 440 kB whose streams never end.
+    let channel = fixture.connector.connect_node(0).unwrap();
+    let mut calls = tokio::task::JoinSet::new();
+    for _ in 0..400 {
+        let mut grpc = tonic::client::Grpc::new(channel.clone());
+        calls.spawn(async move {
+            let message = GetEntriesRequest {
+                prefixes: vec!["0".repeat(440_000)],
+                ..Default::default()
+            };
+            let messages = futures::stream::iter([message]).chain(futures::stream::pending());
+            let path = "/curlew.v1.Views/GetEntries".parse().unwrap();
+            let codec = tonic_prost::ProstCodec::<_, ProofResponse>::default();
+            grpc.ready().await.unwrap();
+            grpc.client_streaming(tonic::Request::new(messages), path, codec)
+                .await
+        });
+    }
+    let status = run_with_timeout(calls.join_next())
+        .await
+        .unwrap()
+        .unwrap()
+        .unwrap_err();
+    assert!(status.message().contains("incomplete requests"), "{status}");
+    client.get_entries(build_request(100)).await.unwrap();
+
+    drop((calls, channel));
+    wait_until(async || client.get_entries(build_request(10_000)).await.is_ok()).await;
 }

@@ -1,4 +1,5 @@
 use std::fs;
+use std::os::unix::fs::symlink;
 use std::path::Path;
 
 use curlew_edge::Relay;
@@ -214,4 +215,25 @@ async fn resume_transfer_after_restart_with_torn_chunk_file() {
         "second_bytes is {second_bytes}, expected under half of first_bytes {first_bytes}"
     );
     assert!(!path.exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_stored_file_that_cannot_be_synced_or_examined() {
+    // `/dev/null` can be read but not synced, and a link to itself fails `stat`.
+    for (target, expected) in [("/dev/null", "cannot sync"), ("snapshot", "cannot stat")] {
+        let directory = tempdir().unwrap();
+        symlink(target, directory.path().join("snapshot")).unwrap();
+        let result = Relay::start(Fixture::new().build_relay_config(&directory)).await;
+        let error = result.err().unwrap().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn remove_unfinished_snapshot_on_full_disk() {
+    let ((mut fixture, server), directory) = (start_cluster(), tempdir().unwrap());
+    symlink("/dev/full", directory.path().join("snapshot.partial")).unwrap();
+    let relay = fixture.start_relay(&directory).await;
+    let view = fixture.publish_view(&[&server], generate_routes(1, 0..10));
+    wait_for_install(&relay, &view).await;
 }

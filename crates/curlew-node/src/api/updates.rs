@@ -18,6 +18,9 @@ use crate::shared::Shared;
 /// Bound on verified requests that wait for their receipt at this node.
 const MAX_IN_FLIGHT_BYTES: usize = 64 << 20;
 
+/// Bound on large requests that wait for their verification.
+const MAX_UNVERIFIED_BYTES: usize = 32 << 20;
+
 /// Charged for each request in addition to its length, so at most 16,384 are in flight.
 const REQUEST_OVERHEAD_BYTES: usize = 4 << 10;
 
@@ -35,6 +38,7 @@ pub(super) struct UpdatesService {
     shared: Arc<Shared>,
     verifier: RequestVerifier,
     rate_limits: Arc<RateLimits>,
+    unverified_bytes: Arc<Semaphore>,
     in_flight_bytes: Arc<Semaphore>,
 }
 
@@ -86,6 +90,23 @@ async fn run_work<T: Send + 'static>(
         .map_err(convert_join_error)
 }
 
+/// Like [`run_work`], but refuses a large request that exceeds `budget`: tokio's queue has no bound.
+async fn run_verification<T: Send + 'static>(
+    budget: &Semaphore,
+    request_bytes: usize,
+    verify: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, Status> {
+    let _permit = (request_bytes > MAX_INLINE_REQUEST_BYTES)
+        .then(|| budget.try_acquire_many(request_bytes as u32))
+        .transpose()
+        .map_err(|_| {
+            Status::resource_exhausted(format!(
+                "unverified requests at this node exceed {MAX_UNVERIFIED_BYTES} bytes"
+            ))
+        })?;
+    run_work(request_bytes, verify).await
+}
+
 impl UpdatesService {
     /// Must be called within the runtime that serves the calls.
     pub fn new(shared: Arc<Shared>) -> Self {
@@ -93,6 +114,7 @@ impl UpdatesService {
             verifier: RequestVerifier::start(shared.cluster.clone()),
             shared,
             rate_limits: Arc::default(),
+            unverified_bytes: Arc::new(Semaphore::new(MAX_UNVERIFIED_BYTES)),
             in_flight_bytes: Arc::new(Semaphore::new(MAX_IN_FLIGHT_BYTES)),
         }
     }
@@ -151,7 +173,8 @@ impl UpdatesService {
             self.verifier.verify_request(request).await
         } else {
             let cluster = self.shared.cluster.clone();
-            run_work(request_bytes, move || verify_request(decode()?, &cluster)).await?
+            let verify = move || verify_request(decode()?, &cluster);
+            run_verification(&self.unverified_bytes, request_bytes, verify).await?
         };
         result.map_err(convert_request_error)
     }
@@ -210,5 +233,27 @@ impl Updates for UpdatesService {
             .get_or_create(&[("result", get_result_label(&result))])
             .inc();
         result.map(Response::new)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn refuse_only_large_requests_while_verification_queue_is_full() {
+        let budget = Semaphore::new(MAX_UNVERIFIED_BYTES);
+        let (sender, receiver) = std::sync::mpsc::channel::<()>();
+        let mut blocked = Box::pin(run_verification(&budget, MAX_UNVERIFIED_BYTES, move || {
+            receiver.recv().ok()
+        }));
+        assert!(futures::poll!(&mut blocked).is_pending());
+        let verify = |request_bytes| run_verification(&budget, request_bytes, || ());
+        let status = verify(MAX_INLINE_REQUEST_BYTES + 1).await.unwrap_err();
+        assert_eq!(status.code(), Code::ResourceExhausted);
+        verify(MAX_INLINE_REQUEST_BYTES).await.unwrap();
+        drop(sender);
+        blocked.await.unwrap();
+        verify(MAX_INLINE_REQUEST_BYTES + 1).await.unwrap();
     }
 }

@@ -1,12 +1,12 @@
 //! The file operations that storage needs, and their implementation on a real directory.
 
-use std::fs::{self, File, TryLockError};
-use std::io::{self, Read};
+use std::fs::{self, File};
+use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use curlew_client::files::{add_path, create_directory};
-use nix::fcntl::{OFlag, PosixFadviseAdvice, posix_fadvise};
+use curlew_client::files::{add_path, lock_data_directory, read_durable};
+use nix::fcntl::OFlag;
 
 /// The alignment of the memory, offset and length of a write that bypasses the page cache.
 const DIRECT_ALIGNMENT_BYTES: usize = 4096;
@@ -62,18 +62,9 @@ fn add_context<T>(result: io::Result<T>, operation: &str, path: &Path) -> io::Re
 impl FileDisk {
     /// Creates the directory if it is missing.
     pub fn open(path: &Path) -> io::Result<Self> {
-        create_directory(path)?;
-        let file = add_context(File::open(path), "open", path)?;
-        let locked = file.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => {
-                io::Error::new(io::ErrorKind::ResourceBusy, "another process is using it")
-            }
-            TryLockError::Error(error) => error,
-        });
-        add_context(locked, "lock data_directory", path)?;
         Ok(Self {
             directory: OpenFile {
-                file,
+                file: lock_data_directory(path)?,
                 path: path.to_owned(),
             },
         })
@@ -104,18 +95,7 @@ impl Disk for FileDisk {
     }
 
     fn read_durable(&self, name: &str) -> io::Result<Vec<u8>> {
-        let path = self.get_path(name);
-        let read = || {
-            let mut file = File::open(&path)?;
-            file.sync_data()?;
-            // After a failed fsync in an earlier process, Linux keeps the unwritten pages in its
-            // cache and marks them clean. Evict them, so that the read comes from the device.
-            posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED)?;
-            let mut bytes = Vec::new();
-            file.read_to_end(&mut bytes)?;
-            Ok(bytes)
-        };
-        add_context(read(), "read", &path)
+        read_durable(&self.get_path(name))
     }
 
     fn create_file(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {

@@ -4,6 +4,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anyhow::Context;
 use clap::Args;
 use curlew_client::{ClientConfig, Connector};
 use curlew_edge::{Error, KernelConfig, RelayConfig};
@@ -17,11 +18,11 @@ pub struct EdgeArguments {
     #[arg(long, value_name = "DIRECTORY")]
     data_directory: PathBuf,
     /// Address of the unauthenticated HTTP server: lookups, status, readiness and metrics
-    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7480", value_parser = resolve_address)]
-    listen: SocketAddr,
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7480", value_parser = check_address)]
+    listen: String,
     /// Serve other relays at this address, over gRPC with TLS
-    #[arg(long, value_name = "HOST:PORT", value_parser = resolve_address)]
-    grpc_listen: Option<SocketAddr>,
+    #[arg(long, value_name = "HOST:PORT", value_parser = check_address)]
+    grpc_listen: Option<String>,
     /// Follow these relays' --grpc-listen addresses, and nodes only while they fail
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = check_address)]
     upstream: Vec<String>,
@@ -42,16 +43,14 @@ pub struct EdgeArguments {
     kernel_metric: u32,
 }
 
-fn resolve_address(text: &str) -> Result<SocketAddr, String> {
-    let mut addresses = text
-        .to_socket_addrs()
-        .map_err(|error| format!("{error}, expected HOST:PORT"))?;
-    addresses
-        .next()
-        .ok_or_else(|| "the host has no address".into())
+/// A failure is not a usage error: a service manager must retry until the resolver is up.
+fn resolve_address(option: &str, text: &str) -> anyhow::Result<SocketAddr> {
+    let build_message = || format!("cannot resolve {option} {text}");
+    let mut addresses = text.to_socket_addrs().with_context(build_message)?;
+    addresses.next().with_context(build_message)
 }
 
-/// Checks only the syntax: the name is resolved at each connection.
+/// Checks only the syntax.
 fn check_address(text: &str) -> Result<String, &'static str> {
     let is_valid = text.rsplit_once(':').is_some_and(|(host, port)| {
         !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok()
@@ -70,8 +69,10 @@ pub fn run_edge(arguments: EdgeArguments, options: &GlobalOptions) -> anyhow::Re
     };
     let connector = Connector::from_config(&client_config, options.node)?;
     let mut config = RelayConfig {
-        http_listen: Some(arguments.listen),
-        grpc_listen: arguments.grpc_listen,
+        http_listen: Some(resolve_address("--listen", &arguments.listen)?),
+        grpc_listen: (arguments.grpc_listen)
+            .map(|text| resolve_address("--grpc-listen", &text))
+            .transpose()?,
         max_age: Duration::from_millis(arguments.max_age_ms),
         probes: arguments.probe,
         kernel: arguments.kernel_table.map(|table_id| KernelConfig {

@@ -45,6 +45,8 @@ fn agree_with_kernel_after_announcements_withdrawals_and_restart() {
     }
     set_up_link();
     let cluster = TestCluster::start("--nodes 4");
+    // A name with an empty label fails without a DNS query. Systemd does not retry exit code 2.
+    cluster.run_text("edge --data-directory relay --listen a..b:0", 1);
     let start_relay = || {
         let arguments = "edge --data-directory relay --listen 127.0.0.1:0 --kernel-table 254";
         ChildGuard(cluster.build_command(arguments).spawn().unwrap())

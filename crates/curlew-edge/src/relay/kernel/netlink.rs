@@ -15,6 +15,9 @@ use rustix::io::Errno;
 
 use super::KernelConfig;
 
+/// Most attempts at a dump that concurrent changes interrupt.
+const MAX_DUMP_ATTEMPT_COUNT: usize = 16;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum KernelNextHop {
     Gateway(IpAddr),
@@ -66,6 +69,19 @@ impl Netlink {
         }
     }
 
+    /// Repeats `dump` while a concurrent change interrupts it. Each attempt has its own socket,
+    /// since the kernel refuses a new dump on a socket with an unfinished one.
+    pub async fn retry_dump<T>(&self, dump: impl AsyncFn(&Self) -> io::Result<T>) -> io::Result<T> {
+        for _ in 1..MAX_DUMP_ATTEMPT_COUNT {
+            match dump(&Self::open(self.config)?).await {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                result => return result,
+            }
+        }
+        dump(&Self::open(self.config)?).await
+    }
+
+    /// While IPv6 routes change, the kernel skips some unchanged ones and reports no interruption.
     pub async fn list_routes(&self) -> io::Result<KernelRoutes> {
         let mut routes = Vec::new();
         for (family, unspecified) in [
@@ -157,6 +173,27 @@ pub(super) fn watch_interfaces() -> io::Result<impl Stream<Item = ()>> {
 pub(super) fn convert_error(error: rtnetlink::Error) -> io::Error {
     match error {
         rtnetlink::Error::NetlinkError(message) => message.to_io(),
+        rtnetlink::Error::IncompleteDump => io::Error::new(io::ErrorKind::Interrupted, error),
         error => io::Error::other(error),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn repeat_interrupted_dump_up_to_limit() {
+        let netlink = Netlink::open(KernelConfig::new(100)).unwrap();
+        for failure_count in [MAX_DUMP_ATTEMPT_COUNT - 1, MAX_DUMP_ATTEMPT_COUNT] {
+            let attempt_count = std::cell::Cell::new(0);
+            let result = netlink.retry_dump(async |_| {
+                if attempt_count.replace(attempt_count.get() + 1) < failure_count {
+                    return Err(convert_error(rtnetlink::Error::IncompleteDump));
+                }
+                Ok(())
+            });
+            assert_eq!(result.await.is_ok(), failure_count < MAX_DUMP_ATTEMPT_COUNT);
+        }
     }
 }

@@ -12,9 +12,9 @@ use std::net::IpAddr;
 use curlew_table::{Prefix, Route};
 use ipnet::IpNet;
 
-use super::is_valid_gateway;
 use super::netlink::{KernelNextHop, KernelRoutes, Netlink};
 use super::nexthop_messages::Nexthop;
+use super::target::is_valid_gateway;
 use crate::relay::health::DownNextHops;
 
 /// Routes of further lists name their gateway. The other half of the ids is left for gateways.
@@ -275,8 +275,8 @@ impl NexthopObjects {
     /// Reads the subnets and objects, which a link change or another program may have altered, and
     /// adopts those of an earlier run. [`Self::apply_health`] must follow.
     pub async fn load_objects(&mut self, netlink: &Netlink) -> io::Result<()> {
-        self.subnets = netlink.list_subnets().await?;
-        let mut objects = netlink.list_nexthops().await?;
+        self.subnets = netlink.retry_dump(Netlink::list_subnets).await?;
+        let mut objects = netlink.retry_dump(Netlink::list_nexthops).await?;
         self.set_free_ids(netlink, |id| objects.contains_key(&id));
         self.rejected_gateways.clear();
         self.gateways.clear();
@@ -338,7 +338,7 @@ impl NexthopObjects {
         let addresses = self.groups.keys().flatten();
         used_ids
             .extend(addresses.filter_map(|address| Some(self.gateways.get(address)?.permanent_id)));
-        let objects = netlink.list_nexthops().await?;
+        let objects = netlink.retry_dump(Netlink::list_nexthops).await?;
         for (id, object) in &objects {
             if *object == Nexthop::Foreign {
                 used_ids.insert(*id);

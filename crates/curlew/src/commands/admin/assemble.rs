@@ -86,7 +86,7 @@ pub(super) fn assemble_cluster(
         file.minimum_request_epoch = file.epoch;
     }
     file.check_contents().map_err(build_input_error)?;
-    files::write_atomically(&arguments.output, file.to_toml())?;
+    files::write_new(&arguments.output, file.to_toml())?;
     Ok(describe_cluster(
         &format!("wrote {}", arguments.output.display()),
         &file,

@@ -38,7 +38,7 @@ pub(super) fn write_backup(
     check_absent(&arguments.file)?;
     let (client, _) = options.open_client()?;
     let view = block_on(async { Ok(client.read_view().await?) })?;
-    files::write_atomically(&arguments.file, encode_backup(&view))?;
+    files::write_secret(&arguments.file, encode_backup(&view))?;
     Ok(describe_view("saved", &view))
 }
 

@@ -1,6 +1,5 @@
 //! `curlew route add` and `curlew route withdraw`.
 
-use std::fs;
 use std::path::Path;
 
 use anyhow::Context;
@@ -61,10 +60,5 @@ fn check_receipt_path(path: &Path) -> anyhow::Result<()> {
 }
 
 fn save_receipt(receipt: &Receipt, path: &Path) -> anyhow::Result<()> {
-    let text = receipt.to_json()?;
-    // An atomic replacement would remove a device, a pipe or a symbolic link.
-    if fs::symlink_metadata(path).is_ok_and(|metadata| !metadata.is_file()) {
-        return fs::write(path, text).with_context(|| format!("cannot write {}", path.display()));
-    }
-    Ok(files::write_atomically(path, text)?)
+    Ok(files::write_atomically(path, receipt.to_json()?)?)
 }

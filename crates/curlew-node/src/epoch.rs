@@ -21,7 +21,7 @@ use crate::api::{ApiServer, EpochsService, Participant, PendingReplies};
 use crate::clock::Clock;
 use crate::driver::Driver;
 use crate::epoch_poller::{POLL_INTERVAL, poll_cluster_files};
-use crate::handover::{self, BootNonce, Handover};
+use crate::handover::{BootNonce, Handover};
 use crate::inbox::Inbox;
 use crate::jobs::JobThreads;
 use crate::memory::release_collected_memory;
@@ -151,12 +151,12 @@ impl Host {
         let standby = Arc::new(Mutex::new(Some(standby)));
         let _api_server = self.start_api(&cluster, keys, Participant::Standby(standby.clone()))?;
         let runtime = self.start_http(http::build_standby_router(epoch))?;
-        // Members accept this node's key only once they hold a file that lists it.
-        let accepted_plan_path = self.config.data_directory.join(handover::FILE_NAME);
+        // Members accept this node's key only once they hold a file that lists it. That may be
+        // so already, if the node has lost the later files with its disk.
         runtime.spawn(poll_cluster_files(
             build_connector(&cluster, keys)?,
             self.chain.clone(),
-            move || accepted_plan_path.exists(),
+            || true,
         ));
         let end = self
             .signals

@@ -2,4 +2,5 @@
 
 mod epochs;
 mod fixture;
+mod lost_disk;
 mod setup;

@@ -35,8 +35,7 @@ impl Testnet {
         self.wait_until_nodes_ready(&nodes, timeout)
     }
 
-    /// Like `wait_until_ready`, for `nodes` only.
-    pub fn wait_until_nodes_ready(&self, nodes: &[NodeIndex], timeout: Duration) -> Result<()> {
+    fn wait_until_nodes_ready(&self, nodes: &[NodeIndex], timeout: Duration) -> Result<()> {
         let deadline = Instant::now() + timeout;
         // The cluster file's addresses reach each node through the proxy, from its own region.
         let mut config = self.get_client_config(0);

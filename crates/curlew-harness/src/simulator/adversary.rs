@@ -52,7 +52,7 @@ pub fn build_attack_factory(attack_config: AttackConfig) -> MachineFactory {
 }
 
 /// Forgets its votes at each start, signs every proposed header, and supports every complaint.
-pub fn build_unconditional_voter(
+fn build_unconditional_voter(
     _: &Keys,
     config: ReplicaConfig,
     state: DurableState,
@@ -98,7 +98,7 @@ pub fn build_unconditional_voter(
 }
 
 /// Offers unauthorized requests in every message that can carry one, and in its own proposals.
-pub fn build_forger(
+fn build_forger(
     keys: &Keys,
     mut config: ReplicaConfig,
     state: DurableState,

@@ -5,15 +5,13 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use curlew_harness::simulator::{Config, Fault, Simulator, build_update};
 use curlew_protocol::message::{Message, Proposal};
-use curlew_table::BootRecord;
 use curlew_types::{
-    Header, Height, NodeIndex, NodeSet, Request, SignedProposal, TermVote, View,
-    compute_batch_hash, sign_boot_request,
+    Header, Height, NodeIndex, NodeSet, Request, SignedProposal, TermVote, View, compute_batch_hash,
 };
 
 use crate::{
     COMMIT_TIMEOUT, SECOND, certify_term, commit_update, get_term, heal_and_converge,
-    restart_nodes, select_others, start_cluster,
+    restart_nodes, select_others, sign_boot_record, start_cluster,
 };
 
 /// Kills the idle `proposer`, so that the test can propose in its name. Returns its decided view.
@@ -236,23 +234,13 @@ fn keep_honest_proposer_under_flood_of_escalated_boot_records() -> Result<()> {
         get_term(&simulator),
     );
     restart_nodes(&mut simulator, NodeSet::from_node(restarted), Fault::Kill)?;
-    let keys = simulator.get_keys().clone();
     for sequence in 0..200 {
         for node in flooders {
-            let record = BootRecord {
-                height: Height {
-                    epoch: 1,
-                    term: term + 1,
-                    sequence,
-                },
-                nonce: [0; 16],
-            };
-            let request =
-                sign_boot_request(&keys.cluster, node, &*keys.get_signer(node), record).to_wire();
+            let request = sign_boot_record(&simulator, node, Height::new(1, term + 1, sequence));
             // The proposer learns of the request only from the nodes that would complain about it.
             simulator.inject_message(
                 node,
-                keys.cluster.get_all_nodes() - NodeSet::from_node(proposer),
+                simulator.get_keys().cluster.get_all_nodes() - NodeSet::from_node(proposer),
                 &Message::Escalation(vec![request]),
             )?;
         }

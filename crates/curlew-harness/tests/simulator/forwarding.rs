@@ -8,12 +8,12 @@ use anyhow::{Context, Result};
 use curlew_harness::simulator::{Config, Fault, Simulator, build_update};
 use curlew_protocol::Refusal;
 use curlew_protocol::message::Message;
-use curlew_table::{BootRecord, Route, Update};
-use curlew_types::{Height, NodeIndex, NodeSet, TermVote, sign_boot_request};
+use curlew_table::{Route, Update};
+use curlew_types::{Height, NodeIndex, NodeSet, TermVote};
 
 use crate::{
     COMMIT_TIMEOUT, SECOND, TIMEOUT, certify_term, commit_update, get_counters, get_region_peers,
-    get_term, heal_and_converge, select_others, start_cluster,
+    get_term, heal_and_converge, select_others, sign_boot_record, start_cluster,
 };
 
 /// Returns `update_count` updates of one prefix, each of about the maximum size.
@@ -40,20 +40,11 @@ fn delay_forwards(simulator: &mut Simulator, sender: NodeIndex, delay: Duration)
 fn keep_honest_forwarder_of_escalated_boot_records_connected() -> Result<()> {
     let (mut simulator, proposer) = start_cluster(Config::new(64, 1))?;
     let [forwarder, faulty @ ..] = select_others::<22>(&simulator, proposer);
-    let (keys, term) = (simulator.get_keys().clone(), get_term(&simulator));
+    let term = get_term(&simulator);
     for second in 0..40 {
         for node in faulty {
-            let sign_record = |sequence| {
-                let record = BootRecord {
-                    height: Height {
-                        epoch: 1,
-                        term: term + 1,
-                        sequence,
-                    },
-                    nonce: [0; 16],
-                };
-                sign_boot_request(&keys.cluster, node, &*keys.get_signer(node), record).to_wire()
-            };
+            let sign_record =
+                |sequence| sign_boot_record(&simulator, node, Height::new(1, term + 1, sequence));
             let requests = (second * 70..).take(70).map(sign_record).collect();
             simulator.inject_message(
                 node,

@@ -15,8 +15,10 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use curlew_harness::simulator::{Config, Fault, Simulator, build_update};
 use curlew_protocol::Counters;
+use curlew_table::BootRecord;
 use curlew_types::{
-    Height, NodeIndex, NodeSet, TermCertificate, TermVote, View, combine_term_votes,
+    Height, NodeIndex, NodeSet, TermCertificate, TermVote, View, WireRequest, combine_term_votes,
+    sign_boot_request,
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -55,6 +57,12 @@ fn certify_term(simulator: &Simulator, term: u64) -> TermCertificate {
     let sign_vote = |node| TermVote::sign(&keys.cluster, term, node, &*keys.get_signer(node));
     let votes: Vec<_> = keys.cluster.get_all_nodes().iter().map(sign_vote).collect();
     combine_term_votes(&votes, &keys.cluster).expect("all shares are valid")
+}
+
+fn sign_boot_record(simulator: &Simulator, node: NodeIndex, height: Height) -> WireRequest {
+    let (keys, nonce) = (simulator.get_keys(), [0; 16]);
+    let record = BootRecord { height, nonce };
+    sign_boot_request(&keys.cluster, node, &*keys.get_signer(node), record).to_wire()
 }
 
 /// Returns the lowest honest nodes other than `excluded`.

@@ -66,6 +66,35 @@ fn assert_positive(object: &Value, field: &str) {
 }
 
 #[test]
+fn refuse_action_that_would_affect_too_few_nodes() {
+    for (selector, expected) in [
+        (r#""node": [1]"#, "missing field nodes"),
+        (r#""nodes": ["random:5"]"#, "expected a count of at most 4"),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let faults =
+            format!(r#"[{{"at_s": 1, "action": "byzantine", "behavior": "slow", {selector}}}]"#);
+        for (name, text) in [
+            ("table.csv", ""),
+            ("trace.csv", ""),
+            ("faults.json", &faults),
+        ] {
+            fs::write(directory.path().join(name), text).unwrap();
+        }
+        let output = Command::new(env!("CARGO_BIN_EXE_curlew-harness"))
+            .args("replay . --nodes 4 --report report.json".split(' '))
+            .current_dir(&directory)
+            .output()
+            .unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            !output.status.success() && message.contains(expected),
+            "{message}"
+        );
+    }
+}
+
+#[test]
 fn keep_promises_during_partitions() {
     let report = run_replay(
         4,

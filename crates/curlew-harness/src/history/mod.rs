@@ -115,6 +115,13 @@ impl PrefixHistory {
         }
     }
 
+    fn find_highest_read_rank(&self, max_height: Height) -> Option<Rank> {
+        (self.reads.iter())
+            .filter(|range| range.lowest_height <= max_height)
+            .filter_map(|range| range.entry.as_ref().map(get_rank))
+            .max()
+    }
+
     /// Returns both ends of each range, by height.
     fn list_reads(&self) -> Vec<(Height, Option<Entry>)> {
         let get_ends = |range: &ReadRange| {
@@ -152,7 +159,9 @@ fn compute_update_fingerprint(prefix: &Prefix, entry: &Entry) -> u64 {
 }
 
 /// The rank without its last component: either of two entries that tie here may win.
-fn get_rank(entry: &Entry) -> (u64, u64, u32) {
+type Rank = (u64, u64, u32);
+
+fn get_rank(entry: &Entry) -> Rank {
     (entry.epoch, entry.version, entry.operator_id)
 }
 
@@ -256,16 +265,31 @@ impl History {
         self.verdict.refused_unauthorized_count += 1;
     }
 
-    /// Checks the history and `final_entries`, the table of a view at or above every receipt.
+    /// Checks the history and `final_entries`, the table of the view at `final_height`, which is
+    /// at or above every receipt.
     pub fn check_promises(
         &mut self,
+        final_height: Height,
         final_entries: impl Iterator<Item = (Prefix, Entry)>,
     ) -> Verdict {
+        // A read may hold an update that has no receipt. The final table must hold that too.
+        let mut read_ranks = HashMap::new();
         for (prefix, history) in std::mem::take(&mut self.watched_histories) {
+            read_ranks.extend(
+                history
+                    .find_highest_read_rank(final_height)
+                    .map(|rank| (prefix, rank)),
+            );
             self.check_reads(prefix, history);
         }
         for (prefix, entry) in final_entries {
             self.verdict.checked_final_entry_count += 1;
+            if read_ranks
+                .get(&prefix)
+                .is_some_and(|rank| *rank <= get_rank(&entry))
+            {
+                read_ranks.remove(&prefix);
+            }
             let saved = self.highest_saved.remove(&prefix);
             if saved.as_ref().map(get_rank) > Some(get_rank(&entry)) {
                 self.verdict.add_violation(
@@ -289,6 +313,14 @@ impl History {
             self.verdict.add_violation(
                 Promise::Durability,
                 format!("the final table lacks {prefix}, saved as {saved:?}"),
+            );
+        }
+        for (prefix, rank) in read_ranks {
+            self.verdict.add_violation(
+                Promise::Comparability,
+                format!(
+                    "the final table lacks rank {rank:?} of {prefix}, which an earlier view has"
+                ),
             );
         }
         Verdict {

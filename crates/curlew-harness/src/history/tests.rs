@@ -33,14 +33,15 @@ fn record_version(history: &mut History, reader: &str, sequence: u64, version: O
 }
 
 /// Versions 1 and 2 are saved at sequences 10 and 20. Version 3 is signed but has no receipt.
+/// The final table is at sequence 29.
 fn list_violations(extend: impl FnOnce(&mut History), final_entry: Option<Entry>) -> Vec<Promise> {
     let mut history = History::new(WatchedPrefixes { period: 1 });
     history.record_update(get_prefix(), build_entry(2), Some(build_height(20)));
     history.record_update(get_prefix(), build_entry(1), Some(build_height(10)));
     history.record_update(get_prefix(), build_entry(3), None);
     extend(&mut history);
-    let verdict =
-        history.check_promises(final_entry.map(|entry| (get_prefix(), entry)).into_iter());
+    let final_entries = final_entry.map(|entry| (get_prefix(), entry));
+    let verdict = history.check_promises(build_height(29), final_entries.into_iter());
     verdict
         .violations
         .iter()
@@ -115,6 +116,16 @@ fn detect_violation_between_equal_reads() {
         check_reads(&[("a", 19, Some(1)), ("a", 20, Some(1))]),
         [Durability]
     );
+}
+
+#[test]
+fn detect_final_table_below_earlier_read() {
+    let check_read_at = |sequence| {
+        let record_read = |history: &mut History| record_version(history, "a", sequence, Some(3));
+        list_violations(record_read, Some(build_entry(2)))
+    };
+    assert_eq!(check_read_at(29), [Comparability]);
+    assert_eq!(check_read_at(30), []);
 }
 
 #[test]

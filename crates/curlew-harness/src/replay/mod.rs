@@ -1,5 +1,6 @@
 //! Plays a workload and its faults on real node processes (`docs/replay.md`).
 
+mod actions;
 mod affinity;
 mod distributed;
 mod epoch_change;
@@ -25,8 +26,9 @@ use curlew_node::storage::StorageOptions;
 use curlew_table::{KeyRange, Table};
 use curlew_testnet::{DiskState, Fault, StartOptions, Testnet, TestnetSpec, reserve_port_block};
 
+use self::actions::{ScheduledAction, check_faults, count_standby_hosts, read_faults};
 pub use self::distributed::{DistributedCommand, run_distributed};
-use self::faults::{ScheduledAction, apply_fault, check_faults, read_faults};
+use self::faults::apply_fault;
 use self::playback::{Playback, PlaybackOptions};
 use self::recorder::{EventConsumer, Recorder};
 use self::report::{AttackReport, Details, Report, ReportOptions};
@@ -99,7 +101,7 @@ pub fn run_replay(options: &ReplayOptions) -> Result<()> {
         .expect("one of the two is set");
     let actions = read_faults(&workload.join(FAULTS_FILE))?;
     let spec = TestnetSpec {
-        standby_count: faults::count_standby_hosts(&actions)?,
+        standby_count: count_standby_hosts(&actions)?,
         ..TestnetSpec::new(options.cluster.nodes, base_port)
     };
     let testnet = Testnet::create(
@@ -159,8 +161,8 @@ async fn measure_workload(
 
     let mut history = history.finish_events();
     measurements.judge_replies(&run.timeline.lock(), &mut history);
-    let verdict =
-        history.check_promises(writers::filter_route_entries(final_view.get_table().iter()));
+    let final_entries = writers::filter_route_entries(final_view.get_table().iter());
+    let verdict = history.check_promises(final_view.get_height(), final_entries);
     let read_attack = |(node, behavior)| {
         Ok(AttackReport {
             node,

@@ -140,7 +140,9 @@ mod tests {
     fn count_violations(judge_reply: impl FnOnce(&mut History)) -> u64 {
         let mut history = History::new(crate::history::WatchedPrefixes { period: 1 });
         judge_reply(&mut history);
-        history.check_promises(std::iter::empty()).violation_count
+        history
+            .check_promises(HEIGHT, std::iter::empty())
+            .violation_count
     }
 
     #[test]

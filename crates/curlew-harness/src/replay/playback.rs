@@ -11,7 +11,8 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-use super::faults::{AppliedFaults, ScheduledAction, play_faults};
+use super::actions::ScheduledAction;
+use super::faults::{AppliedFaults, play_faults};
 use super::readers::{RelayLog, run_pinned_reader, run_regional_reader, watch_relay};
 use super::report::{Measurements, RelayInstalls};
 use super::subscribers::{SubscriberOptions, Subscribers};

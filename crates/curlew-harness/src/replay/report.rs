@@ -19,6 +19,8 @@ use crate::history::{History, Verdict};
 
 /// Recorded for an update that never arrived, and reported as `null`.
 const INFINITE_LATENCY: Duration = Duration::from_secs(1 << 20);
+/// The limit of P5.
+const PROMISED_LATENCY: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct ReportOptions {
@@ -56,6 +58,20 @@ fn compute_percentiles(latencies: impl Iterator<Item = (Duration, u64)>) -> Perc
         p99: get_quantile_ms(0.99),
         max: get_quantile_ms(1.0),
     }
+}
+
+/// Unlike the percentiles, this counts an update that was dropped as `overloaded` as late.
+fn check_latency_promise(outcomes: &[Outcome]) -> bool {
+    let (mut timely_count, mut late_count) = (0, 0);
+    for outcome in outcomes {
+        let is_timely = outcome.finished_at - outcome.scheduled_at <= PROMISED_LATENCY;
+        match outcome.status {
+            Status::Unavailable => {}
+            Status::Committed(_) if is_timely => timely_count += outcome.update_count,
+            _ => late_count += outcome.update_count,
+        }
+    }
+    timely_count > 0 && timely_count >= 99 * late_count
 }
 
 /// Counts of updates, and their latencies.
@@ -312,10 +328,7 @@ impl Measurements {
                 .try_fold(0.0, |worst: f64, region| {
                     Some(worst.max(region.commit_latency_ms.p99?))
                 }),
-            meets_latency_promise: summary
-                .commit_latency_ms
-                .p99
-                .is_some_and(|p99| p99 <= 2000.0),
+            meets_latency_promise: check_latency_promise(&self.outcomes),
             longest_commit_gap_ms: self.find_longest_commit_gap().as_secs_f64() * 1e3,
             term_change_count: self
                 .samples
@@ -390,7 +403,7 @@ impl Report {
         format!(
             "committed={} failed={} unavailable={} overloaded={} violations={} commit_p50_ms={} commit_p99_ms={} worst_region_ms={} edge_ms={} \
              gap_ms={:.0} term_changes={} node_cores={:.2} harness_cores={:.2} mean_rss_mib={:.0} rss_mib={:.0} wide_area_mb={} \
-             wide_area_bytes_per_update={} bls_per_node_s={:.1} ed25519_per_node_s={:.1}",
+             wide_area_bytes_per_update={} bls_per_node_s={:.1} ed25519_per_node_s={:.1} lateness_ms={}",
             summary.committed_count,
             summary.failed_count,
             summary.unavailable_count,
@@ -410,6 +423,47 @@ impl Report {
             format_optional(self.wide_area_bytes_per_update),
             self.bls_verifications_per_node_s,
             self.ed25519_verifications_per_node_s,
+            format_optional(self.submission_lateness_ms.p99),
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replay::outcomes::Reply;
+
+    #[test]
+    fn count_every_miss_with_quorum_against_latency_promise() {
+        let build_outcome = |status, latency_ms, update_count| Outcome {
+            scheduled_at: Duration::ZERO,
+            finished_at: Duration::from_millis(latency_ms),
+            lateness: Duration::ZERO,
+            region: 0,
+            operator: 0,
+            update_count,
+            reply: Reply::Unavailable,
+            status,
+        };
+        let committed = Status::Committed(Height::default());
+        for (status, latency_ms, update_count, expected) in [
+            (committed, 2000, 2, true),
+            (committed, 2001, 1, true),
+            (committed, 2001, 2, false),
+            (Status::Failed, 1, 2, false),
+            (Status::Overloaded, 1, 2, false),
+            (Status::Unavailable, 3000, 2, true),
+        ] {
+            let outcomes = [
+                build_outcome(committed, 1, 99),
+                build_outcome(status, latency_ms, update_count),
+            ];
+            assert_eq!(
+                check_latency_promise(&outcomes),
+                expected,
+                "{update_count} updates {status:?} after {latency_ms} ms"
+            );
+        }
+        assert!(!check_latency_promise(&[]));
     }
 }

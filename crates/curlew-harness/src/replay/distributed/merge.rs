@@ -8,7 +8,8 @@ use curlew_testnet::Testnet;
 
 use super::recording::{Item, Preamble, RecordingReader, Trailer};
 use crate::history::{History, WatchedPrefixes};
-use crate::replay::faults::{build_external_timeline, check_faults, read_faults};
+use crate::replay::actions::{check_faults, read_faults};
+use crate::replay::faults::build_external_timeline;
 use crate::replay::report::{Details, Measurements, ReportOptions};
 use crate::replay::sampler::merge_samples;
 
@@ -156,7 +157,7 @@ pub fn merge_recordings(options: &MergeOptions) -> Result<()> {
 
     let mut measurements = merge_measurements(contents.measurements, region_count);
     measurements.judge_replies(&timeline, &mut history);
-    let verdict = history.check_promises(contents.final_entries.into_iter());
+    let verdict = history.check_promises(final_height, contents.final_entries.into_iter());
     let details = Details {
         table_load_s,
         compressed_table_bytes,

@@ -83,7 +83,7 @@ On 32 cores, with 15 s traces and one figure per run. No run had a violation or 
 The proposer path, tuned in the meantime, reached 254 ms in the 120-node case; the fast path has none of that tuning.
 
 **The planned three runs per scenario on the 8-core machine failed**: other jobs kept its load average between 30 and 160. So clock offsets, the cut,
-silent voters and withholding have clean figures only from the simulator. These are the final code's runs there (`scripts/compare-fast-path`, 16 nodes, 20,000 prefixes,
+silent voters and withholding have clean figures only from the simulator. These are the final code's runs there (16 nodes, 20,000 prefixes,
 1,000 updates/s, nodes at normal priority). The load varied within each pair, so they show only that the fast path degrades further without CPU: its p99 was worse in 8 of 9 pairs.
 
 | Scenario | Proposer, p50 / p99 ms | Fast path | Takeovers | Load average |

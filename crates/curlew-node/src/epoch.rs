@@ -184,11 +184,12 @@ impl Host {
         let epochs = EpochsService {
             config: self.config.clone(),
             cluster: cluster.clone(),
+            keys: Arc::new(keys.clone()),
             boot_nonce: self.boot_nonce,
             participant,
         };
         let listener = self.api_listener.try_clone().map_err(Error::ApiServer)?;
-        ApiServer::start(listener, keys, &self.chain, epochs)
+        ApiServer::start(listener, &self.chain, epochs)
     }
 
     /// Dropping the result stops the server.

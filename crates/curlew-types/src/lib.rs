@@ -19,6 +19,7 @@ mod node_set;
 mod proposal;
 mod receipt;
 mod request;
+mod starting_root;
 mod term;
 mod text;
 mod view;
@@ -48,6 +49,7 @@ pub use request::{
     Author, MAX_REQUEST_BYTES, MAX_REQUEST_UPDATE_COUNT, Request, WireRequest, sign_boot_request,
     sign_request, sign_request_with, verify_request, verify_requests,
 };
+pub use starting_root::{SignedSealReply, encode_starting_root_proof, verify_starting_root};
 pub use term::{
     TermCertificate, TermVote, WireTermCertificate, combine_term_votes, verify_term_certificate,
 };

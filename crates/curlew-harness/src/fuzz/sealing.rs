@@ -1,11 +1,13 @@
-//! The messages of an epoch change: seals, coordinator tokens and seal replies.
+//! The messages of an epoch change: seals, coordinator tokens, seal replies and starting root proofs.
 
 use std::sync::LazyLock;
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
+use curlew_table::Table;
 use curlew_types::{
-    ClusterFile, CoordinatorToken, Seal, SealReplies, SealReply, encode_borsh, verify_requests,
+    ClusterFile, CoordinatorToken, Seal, SealReplies, SealReply, SignedSealReply, encode_borsh,
+    encode_starting_root_proof, verify_requests, verify_starting_root,
 };
 
 use super::decode_canonical;
@@ -16,6 +18,7 @@ enum Input {
     Seal(Seal),
     Token(CoordinatorToken),
     Reply(SealReply),
+    Proof(Vec<u8>),
 }
 
 /// The only plan that was ever signed.
@@ -35,14 +38,23 @@ static TOKEN: LazyLock<CoordinatorToken> = LazyLock::new(|| {
 });
 
 pub fn build_seeds() -> Result<Vec<Vec<u8>>> {
+    let reply = SealReply {
+        decided_height: HEIGHT,
+        pending: REQUESTS.to_vec(),
+        newest_height: HEIGHT,
+    };
+    let cluster = &GENERATED.cluster;
+    let sign_reply = |keys| SignedSealReply::sign(reply.clone(), cluster, keys);
+    let replies = [0, 1, 2].map(|node| (node, sign_reply(&GENERATED.node_keys[usize::from(node)])));
     let inputs = [
         Input::Seal(Seal::from_plan(&PLAN)),
         Input::Token(TOKEN.clone()),
-        Input::Reply(SealReply {
-            decided_height: HEIGHT,
-            pending: REQUESTS.to_vec(),
-            newest_height: HEIGHT,
-        }),
+        Input::Reply(reply),
+        Input::Proof(encode_starting_root_proof(
+            cluster,
+            &build_view()?,
+            &replies,
+        )),
     ];
     Ok(inputs.iter().map(encode_borsh).collect())
 }
@@ -67,6 +79,14 @@ pub fn check_message(input: &[u8]) -> Result<()> {
                 [0, 1].map(is_valid),
                 [contains_bytes(encode_borsh(&*TOKEN)), false]
             );
+        }
+        Input::Proof(proof) => {
+            let build_file = |table: &Table| ClusterFile {
+                starting_root: table.get_root(),
+                ..PLAN.clone()
+            };
+            assert!(verify_starting_root(&build_file(&Table::default()), &proof).is_err());
+            verify_starting_root(&build_file(build_view()?.get_table()), &proof)?;
         }
         Input::Reply(reply) => {
             let requests = verify_requests(reply.pending.clone(), cluster)?;

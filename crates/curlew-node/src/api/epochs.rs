@@ -9,8 +9,8 @@ use curlew_client::proto::{self, COORDINATOR_TOKEN_KEY, CertifiedDelta};
 use curlew_protocol::{Decided, Event};
 use curlew_table::Delta;
 use curlew_types::{
-    Cluster, ClusterFile, CoordinatorToken, NodeKey, Seal, View, verify_certificate,
-    verify_requests,
+    Cluster, ClusterFile, CoordinatorToken, NodeKey, NodeKeys, Seal, SignedSealReply, View,
+    verify_certificate, verify_requests,
 };
 use parking_lot::Mutex;
 use tonic::service::Routes;
@@ -42,6 +42,7 @@ pub(crate) enum Participant {
 pub(crate) struct EpochsService {
     pub config: Arc<NodeConfig>,
     pub cluster: Arc<Cluster>,
+    pub keys: Arc<NodeKeys>,
     pub boot_nonce: BootNonce,
     pub participant: Participant,
 }
@@ -62,8 +63,8 @@ fn convert_result<T>(result: StepResult<T>) -> Result<Response<T>, Status> {
 }
 
 impl EpochsService {
-    pub(super) fn into_routes(self, identity_key: NodeKey) -> Routes {
-        let cluster = self.cluster.clone();
+    pub(super) fn into_routes(self) -> Routes {
+        let (cluster, identity_key) = (self.cluster.clone(), self.keys.get_identity_key());
         let server = EpochsServer::new(self).max_decoding_message_size(MAX_MESSAGE_BYTES);
         Routes::new(InterceptedService::new(server, move |request| {
             check_token(&request, &cluster, &identity_key)
@@ -138,6 +139,7 @@ impl EpochsService {
                     shared.get_status().protocol.role
                 )
             })??;
+        let reply = SignedSealReply::sign(*reply, &self.cluster, &*self.keys);
         Ok(proto::SealResponse {
             reply: super::encode_field(&reply),
         })

@@ -16,7 +16,7 @@ use curlew_client::proto::monitor_server::MonitorServer;
 use curlew_client::proto::updates_server::UpdatesServer;
 use curlew_client::tls::build_node_server_config;
 use curlew_edge::{GrpcServer, ServerOptions, ViewPublisher};
-use curlew_types::{MAX_REQUEST_BYTES, NodeKeys};
+use curlew_types::MAX_REQUEST_BYTES;
 use tokio::runtime::Runtime;
 
 pub(crate) use self::epochs::{EpochsService, Participant};
@@ -43,13 +43,12 @@ pub(crate) struct ApiServer {
 impl ApiServer {
     pub fn start(
         listener: TcpListener,
-        keys: &NodeKeys,
         chain: &ClusterChain,
         epochs: EpochsService,
     ) -> Result<Self, Error> {
-        let tls_config = build_node_server_config(&epochs.cluster, keys)?;
-        let mut routes = (epochs.clone().into_routes(keys.get_identity_key()))
-            .add_service(ClusterFilesServer::new(chain.clone()));
+        let tls_config = build_node_server_config(&epochs.cluster, &epochs.keys)?;
+        let mut routes =
+            (epochs.clone().into_routes()).add_service(ClusterFilesServer::new(chain.clone()));
         let runtime = build_runtime("api", MAX_API_THREAD_COUNT, 0)?;
         let _context = runtime.enter();
         let mut publisher = ViewPublisher::new();

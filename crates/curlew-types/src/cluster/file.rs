@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use curlew_table::Prefix;
+use curlew_table::{Prefix, Table};
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::ed25519;
@@ -137,6 +137,19 @@ impl ClusterFile {
             length -= encode_borsh(&self.encrypted_beacon_shares).len();
         }
         Hash::compute(&bytes[..length])
+    }
+
+    /// Returns `minimum_request_epoch` if this file raises it, and so collects tombstones.
+    pub fn get_raised_minimum_request_epoch(&self) -> Option<u64> {
+        Some(self.minimum_request_epoch).filter(|epoch| *epoch == self.epoch)
+    }
+
+    /// Returns the `starting_root` of this epoch if the previous one has ended with `table`.
+    pub fn compute_starting_root(&self, table: &Table) -> Hash {
+        match self.get_raised_minimum_request_epoch() {
+            Some(epoch) => table.remove_tombstones(epoch).get_root(),
+            None => table.get_root(),
+        }
     }
 
     /// Whether this file is the plan of an epoch change, which lacks the starting table's root.

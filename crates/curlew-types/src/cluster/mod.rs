@@ -11,8 +11,7 @@ pub use file::{
     AdministratorSignature, Beacon, ClusterFile, DerCertificate, EncryptedShare, NodeInfo,
     OperatorInfo,
 };
-use validation::check_range;
-pub(crate) use validation::{build_field_error, check_node_count};
+pub(crate) use validation::{build_field_error, check_node_count, check_range};
 
 use crate::crypto::ClusterVerifier;
 use crate::{

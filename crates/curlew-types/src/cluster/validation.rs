@@ -27,7 +27,7 @@ pub(crate) fn build_field_error(
     }
 }
 
-pub(super) fn check_range<T: PartialOrd + Display>(
+pub(crate) fn check_range<T: PartialOrd + Display>(
     field: impl Display,
     value: T,
     min: T,

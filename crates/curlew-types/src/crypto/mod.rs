@@ -66,6 +66,7 @@ pub enum Domain {
     Seal,
     Coordinator,
     ProofOfPossession,
+    SealReply,
 }
 
 impl Domain {
@@ -83,6 +84,7 @@ impl Domain {
             Self::ClusterFile => b"CURLEW-V1-CLUSTER:",
             Self::Coordinator => b"CURLEW-V1-COORDINATOR:",
             Self::Seal => b"CURLEW-V1-SEAL:",
+            Self::SealReply => b"CURLEW-V1-SEAL-REPLY:",
         }
     }
 }

@@ -31,3 +31,84 @@ fn accept_plan_signatures_only_as_seal_of_their_epoch() {
     let unlisted = CoordinatorToken::sign(&other.administrator_keys[0], cluster, &node);
     assert_error(unlisted.verify(cluster, &node), "coordinator token");
 }
+
+#[test]
+fn accept_only_the_starting_root_that_a_sealed_quorum_proves() {
+    let generated = &create_cluster(4);
+    let cluster = &generated.cluster;
+    let sign_update = |key, prefix, next_hops: &[&str]| {
+        sign_request(cluster, key, &[create_update(prefix, 1, next_hops)]).unwrap()
+    };
+    let key = &generated.operator_keys[0];
+    let withdrawal = sign_update(key, "10.0.0.0/8", &[]);
+    let pending = sign_update(key, "11.0.0.0/8", &["192.0.2.1"]);
+    let view = certify_table(generated, 2, withdrawal.iter_records().collect());
+    let sign_replies = |cluster, request: &WireRequest| {
+        [0, 1, 2].map(|node: NodeIndex| {
+            let reply = SealReply {
+                decided_height: create_height(node.into()),
+                pending: vec![request.clone(); usize::from(node == 0)],
+                newest_height: create_height(2),
+            };
+            let keys = &generated.node_keys[usize::from(node)];
+            (node, SignedSealReply::sign(reply, cluster, keys))
+        })
+    };
+    // The root is the one that `view` and `replies` give, so only another check can refuse it.
+    let build_file = |view: &View, replies: &[(NodeIndex, SignedSealReply)]| {
+        let records = (replies[0].1.reply.pending.iter()).flat_map(WireRequest::iter_records);
+        ClusterFile {
+            epoch: 2,
+            previous_hash: Some(cluster.get_hash()),
+            starting_root: view.get_table().join_records(records).get_root(),
+            ..cluster.get_file().clone()
+        }
+    };
+    let assert_refused = |view: &View, replies: &[_], expected| {
+        let proof = encode_starting_root_proof(cluster, view, replies);
+        assert_error(
+            verify_starting_root(&build_file(view, replies), &proof),
+            expected,
+        );
+    };
+
+    let replies = sign_replies(cluster, &pending);
+    assert_refused(&view, &replies[..2], "2 usable seal replies");
+    assert_refused(
+        &view,
+        &[0, 1, 1].map(|index| replies[index].clone()),
+        "2 usable",
+    );
+    assert_refused(
+        &certify_table(generated, 1, Table::default()),
+        &replies,
+        "2 usable",
+    );
+    let mut edited = replies.clone();
+    edited[0].1.reply.pending.clear();
+    assert_refused(&view, &edited, "seal reply");
+    edited[0] = (3, replies[1].1.clone());
+    assert_refused(&view, &edited, "seal reply");
+    let other_cluster = &create_cluster(5).cluster;
+    assert_refused(&view, &sign_replies(other_cluster, &pending), "seal reply");
+    let other_key = &OperatorKey::generate(0, &mut create_rng(99));
+    let forged = sign_update(other_key, "11.0.0.0/8", &["192.0.2.1"]);
+    assert_refused(&view, &sign_replies(cluster, &forged), "operator_id 0");
+
+    let proof = encode_starting_root_proof(cluster, &view, &replies);
+    let mut file = build_file(&view, &replies);
+    verify_starting_root(&file, &proof).unwrap();
+    assert_error(
+        verify_starting_root(&file, &proof[..proof.len() - 1]),
+        "malformed",
+    );
+    file.minimum_request_epoch = 2;
+    assert_error(verify_starting_root(&file, &proof), "starting_root is");
+    file.starting_root = Table::from_iter(pending.iter_records()).get_root();
+    verify_starting_root(&file, &proof).unwrap();
+    file.previous_hash = Some(other_cluster.get_hash());
+    assert_error(verify_starting_root(&file, &proof), "cluster_hash is");
+    file.previous_hash = None;
+    assert_error(verify_starting_root(&file, &proof), "starting_root is");
+    verify_starting_root(cluster.get_file(), &[]).unwrap();
+}

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use curlew_client::{Client, ClientConfig, Commit, Error};
-use curlew_table::{Prefix, Route};
+use curlew_table::{Prefix, Route, Table};
 use curlew_types::{ClusterFile, Hash, OperatorKey, Receipt};
 use serde_json::json;
 use tokio::runtime::Runtime;
@@ -405,6 +405,27 @@ fn fetch_collected_starting_table_as_new_member() {
 }
 
 #[test]
+fn sign_only_the_proven_starting_root() {
+    let deployment = Deployment::start();
+    deployment.add_route("192.0.2.1", "--config noc.toml");
+    deployment.assemble_plan();
+    deployment.expect_error(1, &deployment.install_interrupting_signer(), "--signer");
+    let text = deployment.read_file("plan.toml");
+    let without_routes = ClusterFile {
+        starting_root: Table::default().get_root(),
+        ..ClusterFile::from_toml(&text).unwrap()
+    };
+    let sign = "admin sign plan.toml --key bob.key --plan reviewed.toml";
+    deployment.write_file("plan.toml", &without_routes.to_toml());
+    let expected = format!("starting_root is {}", without_routes.starting_root);
+    deployment.expect_error(2, sign, &expected);
+    deployment.write_file("copy.toml", &text);
+    deployment.expect_error(2, "admin sign copy.toml --key bob.key", "no valid proof");
+    deployment.write_file("plan.toml", &text);
+    deployment.run_json(sign);
+}
+
+#[test]
 fn sign_one_of_concurrent_cluster_files_per_epoch() {
     let deployment = &Deployment::assemble();
     let previous = ClusterFile::from_toml(&deployment.read_file("cluster.toml")).unwrap();
@@ -414,7 +435,7 @@ fn sign_one_of_concurrent_cluster_files_per_epoch() {
         starting_root: Hash::compute(&[index]),
         ..previous.clone()
     };
-    let format_command = |index| format!("admin sign {index}.toml --key alice.key");
+    let format_command = |index| format!("admin sign {index}.toml --key alice.key --force");
     let results = std::thread::scope(|scope| {
         [0, 1, 2, 3]
             .map(|index| {
@@ -596,10 +617,18 @@ fn measure_commit_gap_at_two_million_prefixes() {
     deployment.run_json("route import routes.csv --config noc.toml");
     (4..7).for_each(|host| deployment.start_standby(host));
     deployment.write_specification(&[4, 5, 6, 0], &["noc"]);
-    // The first change replaces three nodes, and the others keep the members.
-    for epoch in 2..6 {
+    // The first change replaces three nodes, and the others keep the members. In the last two, a
+    // `--signer` rebuilds the starting table.
+    for epoch in 2..8 {
         let load = Load::start(&deployment, epoch - 1);
-        deployment.change_epoch();
+        if epoch < 6 {
+            deployment.change_epoch();
+        } else {
+            deployment.assemble_plan();
+            let change = deployment.install_interrupting_signer();
+            std::fs::remove_file(deployment.get_path("interrupt")).unwrap();
+            deployment.run_json(&change);
+        }
         println!(
             "epoch {epoch}: commit gap {:?}",
             load.stop_and_verify(epoch)

@@ -1,16 +1,19 @@
 //! `curlew admin sign`.
 
-use std::io;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use clap::Args;
 use curlew_client::files;
-use curlew_types::ClusterFile;
+use curlew_types::{ClusterFile, verify_starting_root};
 use serde_json::json;
 
 use super::administrator::Administrator;
 use super::check::describe_cluster;
 use super::{Report, build_input_error};
+
+/// On standard input, separates the cluster file from the proof of its `starting_root`.
+pub(super) const PROOF_SEPARATOR: u8 = 0;
 
 #[derive(Args)]
 pub struct SignArguments {
@@ -22,16 +25,44 @@ pub struct SignArguments {
     /// Sign only this reviewed plan of an epoch change, or a cluster file derived from it; required with `-`
     #[arg(long, value_name = "FILE", required_if_eq("file", "-"))]
     plan: Option<PathBuf>,
+    /// Disaster recovery: sign without a proof of starting_root, so the coordinator alone chooses the table
+    #[arg(long)]
+    force: bool,
+}
+
+pub(super) fn get_proof_path(cluster_file: &Path) -> PathBuf {
+    cluster_file.with_added_extension("proof")
+}
+
+/// Returns the proof that `change-epoch` has stored beside `cluster_file`, or no bytes.
+pub(super) fn read_proof(cluster_file: &Path) -> io::Result<Vec<u8>> {
+    let path = get_proof_path(cluster_file);
+    match std::fs::read(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        result => result.map_err(|error| files::add_path(error, "read", &path)),
+    }
+}
+
+fn read_piped_input() -> anyhow::Result<(ClusterFile, Vec<u8>)> {
+    let mut input = Vec::new();
+    io::stdin().read_to_end(&mut input)?;
+    let mut parts = input.splitn(2, |&byte| byte == PROOF_SEPARATOR);
+    let [text, proof] = [(); 2].map(|()| parts.next().unwrap_or_default());
+    Ok((
+        ClusterFile::from_toml(str::from_utf8(text)?)?,
+        proof.to_vec(),
+    ))
 }
 
 pub(super) fn sign_file(arguments: &SignArguments) -> anyhow::Result<Report> {
     let administrator = Administrator::load(&arguments.key)?;
     let public_key = administrator.key.get_public_key();
     let is_piped = arguments.file == Path::new("-");
-    let mut file = if is_piped {
-        ClusterFile::from_toml(&io::read_to_string(io::stdin())?).map_err(build_input_error)?
+    let (mut file, proof) = if is_piped {
+        read_piped_input().map_err(build_input_error)?
     } else {
-        files::parse_file("cluster file", &arguments.file, ClusterFile::from_toml)?
+        let file = files::parse_file("cluster file", &arguments.file, ClusterFile::from_toml)?;
+        (file, read_proof(&arguments.file)?)
     };
     file.check_contents().map_err(build_input_error)?;
     if let Some(path) = &arguments.plan {
@@ -48,6 +79,14 @@ pub(super) fn sign_file(arguments: &SignArguments) -> anyhow::Result<Report> {
         return Err(build_input_error(format!(
             "--key has public key {public_key}, expected one of administrator_keys"
         )));
+    }
+    let is_seal = file.is_plan() && file.epoch > 1;
+    if !is_seal && !arguments.force {
+        verify_starting_root(&file, &proof).map_err(|error| {
+            build_input_error(format!(
+                "starting_root has no valid proof, which only --force allows: {error}"
+            ))
+        })?;
     }
     administrator.sign_file(&mut file)?;
     if is_piped {

@@ -1,17 +1,19 @@
 //! The steps from a plan to the next epoch's unsigned cluster file.
 
+use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use curlew_client::proto::epochs_client::EpochsClient;
 use curlew_client::proto::{self, COORDINATOR_TOKEN_KEY, CertifiedDelta, MAX_RESPONSE_BYTES};
-use curlew_client::{Client, ViewWatch};
+use curlew_client::{Client, ViewWatch, files};
 use curlew_node::handover::BootNonce;
 use curlew_table::Table;
 use curlew_types::{
-    Cluster, ClusterFile, CoordinatorToken, NodeIndex, NodeKey, Seal, SealReplies, SealReply,
-    StartingTable, View, encode_borsh, verify_requests,
+    Cluster, ClusterFile, CoordinatorToken, NodeIndex, NodeKey, Seal, SealReplies, SignedSealReply,
+    StartingTable, View, encode_borsh, encode_starting_root_proof, verify_requests,
 };
 use futures::StreamExt;
 use futures::future::try_join_all;
@@ -255,20 +257,24 @@ impl Coordinator {
     }
 
     /// Seals the epoch, and has a quorum of the next one store the starting table.
-    pub async fn close_epoch(&self, seal: &Seal) -> anyhow::Result<ClusterFile> {
+    /// Writes the proof of its root to `proof_file`.
+    pub async fn close_epoch(
+        &self,
+        seal: &Seal,
+        proof_file: Option<&Path>,
+    ) -> anyhow::Result<ClusterFile> {
+        let mut replies = BTreeMap::new();
         let StartingTable {
             view,
             pending,
             table,
-        } = self.seal_nodes(seal).await?;
-        let raised_epoch =
-            Some(self.plan.minimum_request_epoch).filter(|epoch| *epoch == self.plan.epoch);
-        let table = raised_epoch.map_or(table.clone(), |epoch| table.remove_tombstones(epoch));
+        } = self.seal_nodes(seal, &mut replies).await?;
+        let starting_root = self.plan.compute_starting_root(&table);
         let request = &proto::StoreStartingTableRequest {
-            raised_minimum_request_epoch: raised_epoch,
+            raised_minimum_request_epoch: self.plan.get_raised_minimum_request_epoch(),
             decided: Some(self.build_delta(&view)),
             pending: encode_borsh(&pending).into(),
-            starting_root: encode_borsh(&table.get_root()).into(),
+            starting_root: encode_borsh(&starting_root).into(),
         };
         let stores = self.members.iter().map(|member| {
             retry_call(self.timeout, move || async move {
@@ -287,8 +293,12 @@ impl Coordinator {
             stores,
         )
         .await?;
+        if let Some(path) = proof_file {
+            let proof = encode_starting_root_proof(&self.cluster, &view, &Vec::from_iter(replies));
+            files::write_atomically(path, proof)?;
+        }
         let mut file = ClusterFile {
-            starting_root: table.get_root(),
+            starting_root,
             ..self.plan.to_plan()
         };
         // Every new member is named, so none needs a fence, which would take a quorum of the others.
@@ -300,7 +310,12 @@ impl Coordinator {
         Ok(file)
     }
 
-    async fn seal_nodes(&self, seal: &Seal) -> anyhow::Result<StartingTable> {
+    /// Leaves the replies that the result is built from in `signed_replies`.
+    async fn seal_nodes(
+        &self,
+        seal: &Seal,
+        signed_replies: &mut BTreeMap<NodeIndex, SignedSealReply>,
+    ) -> anyhow::Result<StartingTable> {
         let (started_at, request) = (
             Instant::now(),
             &proto::SealRequest {
@@ -329,7 +344,10 @@ impl Coordinator {
         let (mut replies, mut failures) = (SealReplies::default(), Vec::new());
         while let Some((node, result)) = calls.next().await {
             match result {
-                Ok(reply) => replies.insert(node, reply),
+                Ok(signed) => {
+                    replies.insert(node, signed.reply.clone());
+                    signed_replies.insert(node, signed);
+                }
                 Err(error) => failures.push(format!(
                     "{:?}: {}",
                     self.cluster.get_node(node).name,
@@ -337,7 +355,10 @@ impl Coordinator {
                 )),
             }
             let view = self.views.borrow().clone();
-            let discard = |node| calls.push(ask_node(node, RETRY_INTERVAL));
+            let discard = |node| {
+                signed_replies.remove(&node);
+                calls.push(ask_node(node, RETRY_INTERVAL));
+            };
             if let Some(starting_table) = replies.build_starting_table(
                 &self.cluster,
                 self.cluster.get_quorum(),
@@ -376,16 +397,17 @@ impl Coordinator {
         &self,
         node: NodeIndex,
         request: proto::SealRequest,
-    ) -> anyhow::Result<SealReply> {
+    ) -> anyhow::Result<SignedSealReply> {
         let response = self.nodes[usize::from(node)].clone().seal(request).await?;
-        let reply: SealReply = borsh::from_slice(&response.get_ref().reply)?;
-        let (cluster, pending) = (self.cluster.clone(), reply.pending.clone());
+        let signed: SignedSealReply = borsh::from_slice(&response.get_ref().reply)?;
+        signed.verify_signature(&self.cluster, node)?;
+        let (cluster, pending) = (self.cluster.clone(), signed.reply.pending.clone());
         tokio::task::spawn_blocking(move || verify_requests(pending, &cluster)).await??;
         // A forged height only delays this reply: the view that reaches it is verified.
         self.views
             .clone()
-            .wait_for(|view| view.get_height() >= reply.decided_height)
+            .wait_for(|view| view.get_height() >= signed.reply.decided_height)
             .await?;
-        Ok(reply)
+        Ok(signed)
     }
 }

@@ -1,7 +1,7 @@
 //! `curlew admin change-epoch`: coordinates an epoch change (`docs/protocol.md` section 10).
 //!
-//! The plan file is the only state. It becomes the next cluster file before any signature on that
-//! file exists, so a rerun never produces a second one.
+//! The plan file and the proof beside it are the only state. The plan becomes the next cluster file
+//! before any signature on that file exists, so a rerun never produces a second one.
 
 mod calls;
 mod coordinator;
@@ -24,6 +24,7 @@ use self::calls::{RETRY_INTERVAL, collect_quorum, retry_call};
 use self::coordinator::Coordinator;
 use self::signers::Signers;
 use super::check::describe_cluster;
+use super::sign::{get_proof_path, read_proof};
 use super::{Report, build_input_error};
 use crate::commands::block_on;
 use crate::{GlobalOptions, output};
@@ -60,7 +61,7 @@ pub(super) fn change_epoch(
         .with_context(|| format!("another process is using {}", path.display()))?;
     let mut file = files::parse_file("plan", path, ClusterFile::from_toml)?;
     file.check_contents().map_err(build_input_error)?;
-    if arguments.force && file.minimum_request_epoch != file.epoch {
+    if arguments.force && file.get_raised_minimum_request_epoch().is_none() {
         return Err(build_input_error(
             "--force needs a plan assembled with --collect-tombstones, which makes readers replace their tables",
         ));
@@ -74,7 +75,7 @@ pub(super) fn change_epoch(
             let prepare = async {
                 let mut coordinator =
                     Coordinator::connect(&client, &file, &signers, arguments).await?;
-                let seal = Seal::from_plan(&signers.sign_file(&file, client.get_cluster())?);
+                let seal = Seal::from_plan(&signers.sign_file(&file, &[], client.get_cluster())?);
                 coordinator.prepare_members().await?;
                 anyhow::Ok((coordinator, seal))
             };
@@ -82,7 +83,8 @@ pub(super) fn change_epoch(
         }
         let finish = async {
             if let Some((coordinator, seal)) = &sealing {
-                file = coordinator.close_epoch(seal).await?;
+                let proof_file = (!arguments.signers.is_empty()).then(|| get_proof_path(path));
+                file = coordinator.close_epoch(seal, proof_file.as_deref()).await?;
                 files::write_atomically(path, file.to_toml())?;
             }
             let previous = client
@@ -92,7 +94,7 @@ pub(super) fn change_epoch(
                 Cluster::new(file.clone()).and_then(|next| previous.verify_successor(&next))
             };
             if verify(&file).is_err() {
-                file = signers.sign_file(&file, previous)?;
+                file = signers.sign_file(&file, &read_proof(path)?, previous)?;
                 verify(&file).map_err(build_input_error)?;
                 files::write_atomically(path, file.to_toml())?;
             }

@@ -9,6 +9,7 @@ use curlew_types::{AdministratorKey, AdministratorSignature, Cluster, ClusterFil
 
 use crate::commands::admin::administrator::Administrator;
 use crate::commands::admin::build_input_error;
+use crate::commands::admin::sign::PROOF_SEPARATOR;
 
 pub struct Signers {
     administrators: Vec<Administrator>,
@@ -47,16 +48,22 @@ impl Signers {
     }
 
     /// Returns `file` with exactly these signers' signatures, if they meet both epochs' thresholds.
-    pub fn sign_file(&self, file: &ClusterFile, previous: &Cluster) -> anyhow::Result<ClusterFile> {
+    /// The commands check its `starting_root` against `proof`.
+    pub fn sign_file(
+        &self,
+        file: &ClusterFile,
+        proof: &[u8],
+        previous: &Cluster,
+    ) -> anyhow::Result<ClusterFile> {
         let mut file = ClusterFile {
             signatures: Vec::new(),
             ..file.clone()
         };
-        let text = &file.to_toml();
+        let input = &[file.to_toml().as_bytes(), &[PROOF_SEPARATOR], proof].concat();
         // Writes are stopped while the cluster file is signed, so the commands run concurrently.
         std::thread::scope(|scope| {
             let threads: Vec<_> = (self.commands.iter())
-                .map(|command| (command, scope.spawn(move || run_signer(command, text))))
+                .map(|command| (command, scope.spawn(move || run_signer(command, input))))
                 .collect();
             threads.into_iter().try_for_each(|(command, thread)| {
                 let result = thread.join().expect("running a signer does not panic");
@@ -90,7 +97,7 @@ impl Signers {
     }
 }
 
-fn run_signer(command: &[String], text: &str) -> anyhow::Result<Vec<AdministratorSignature>> {
+fn run_signer(command: &[String], input: &[u8]) -> anyhow::Result<Vec<AdministratorSignature>> {
     let mut child = Command::new(&command[0])
         .args(&command[1..])
         .stdin(Stdio::piped())
@@ -101,7 +108,7 @@ fn run_signer(command: &[String], text: &str) -> anyhow::Result<Vec<Administrato
         .stdin
         .take()
         .context("no standard input")?
-        .write_all(text.as_bytes());
+        .write_all(input);
     let output = child.wait_with_output()?;
     anyhow::ensure!(output.status.success(), "{}", output.status);
     written?;

@@ -3,7 +3,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use curlew_client::{Client, ClientConfig, Commit, Error};
+use curlew_client::proto::GetClusterFileRequest;
+use curlew_client::proto::cluster_files_client::ClusterFilesClient;
+use curlew_client::{Client, ClientConfig, Commit, Connector, Error};
 use curlew_table::{Prefix, Route, Table};
 use curlew_types::{ClusterFile, Hash, OperatorKey, Receipt};
 use serde_json::json;
@@ -253,6 +255,22 @@ fn follow_missed_epochs_and_rotate_keys() {
     let fingerprint = deployment.configure_client("leaked", 3);
     deployment.add_route("192.0.2.1", "--config noc.toml");
     deployment.run_json("route get 192.0.2.1/32 --config leaked.toml");
+    // Unlike a `Client`, a channel keeps its connection in a new epoch unless the node closes it.
+    let runtime = Runtime::new().unwrap();
+    let channel = runtime.block_on(async {
+        let config = ClientConfig::load(&deployment.get_path("leaked.toml")).unwrap();
+        Connector::from_config(&config, None)
+            .unwrap()
+            .connect_node(2)
+            .unwrap()
+    });
+    let is_served = || {
+        let mut client = ClusterFilesClient::new(channel.clone());
+        runtime
+            .block_on(client.get_cluster_file(GetClusterFileRequest { epoch: 1 }))
+            .is_ok()
+    };
+    wait_until(is_served);
     deployment.kill_process(3);
     deployment.add_route("192.0.2.2", "--config noc.toml");
 
@@ -289,6 +307,7 @@ fn follow_missed_epochs_and_rotate_keys() {
     deployment.kill_process(0);
     deployment.add_route("192.0.2.3", "--config lab.toml");
     deployment.run_json("status --config lab.toml");
+    assert!(!is_served(), "the revoked credential's connection is open");
     deployment.expect_error(
         6,
         "route get 192.0.2.1/32 --config leaked.toml",

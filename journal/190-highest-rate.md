@@ -26,7 +26,7 @@ The gain is headroom for a slower machine: 9.6 cores are now idle.
   fewer cores at 500,000 than at 400,000. The tick is now at least 1 ms per 10,000 updates/s, up to 30 ms. Pairings halve, a batch shares more branches and repeats more prefixes, and p50 stays at 335 ms.
 - **Decoding.** A node reads each update three times, and each pass copied an address of variable size. With loads of fixed size, the decoder's symbols fell from about 0.7 core to 0.5.
 - **Proof verification** compares the keys' first 8 bytes before it calls `memcmp`, and allocates nothing per branch. The clients' threads fell from 3.9 cores to 3.7. The table benchmark was too noisy to confirm that.
-- **Batched hashes** save a fifth of the join on Zen 5, and nothing that this series can show.
+- **Batched hashes** save a fifth of the join on Zen 5, and nothing that this series can show. They were removed with their library after these runs (entry 212).
 
 Wrong guesses: lookups by `poll_unproposed`, rescans of pending requests, dominance checks and dropping old tables. None is among the 38 largest symbols, which end at 0.1 core.
 

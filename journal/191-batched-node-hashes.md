@@ -42,3 +42,5 @@ branches rose from 0.7 to 1.2, and the total stayed the same, with a tenth more 
 `tape-sha256` is young (0.2.2). We call a documented function that returns standard digests, it has no dependencies, and it selects AVX-512, SHA instructions, AVX2 or NEON itself. No format changed.
 A unit test compares it with `sha2` for every size up to the largest leaf, and proofs are still verified with `sha2`, so every receipt cross-checks a node's digests.
 A node with a wrong digest would compute other roots than its peers, and count as faulty. To remove the library, delete one branch of `hash_batch`.
+
+**The library was later removed** (entry 212). The code is now the third row of the first table, with the longer prefetch distances.

@@ -11,8 +11,8 @@ Entry 020 composed the BLS equation from blst's Miller loop and final exponentia
 | **`Signature::verify` with our key sum (kept)** | 1,040, 1,020, 1,260 |
 | `fast_aggregate_verify`, over all six runs | 1,080 to 1,170 |
 
-The best runs differ by 0.15 ms; entry 020 measured 0.085 ms for the loops alone. Computed from 0.15 ms: three checks add 0.45 ms to a commit, and 90 checks per second cost a node 0.014 core.
-That matters only where 120 nodes share a machine, and there it is at most 1.6 cores.
+The best runs differ by 0.15 ms; entry 020 measured 0.085 ms for the loops alone. Computed from 0.15 ms: three checks add 0.45 ms to a commit, and the 90 checks per second of entry 190 cost a node 0.014 core.
+That matters only where 120 nodes share a machine, and there that rate would take 1.6 cores.
 
 ## `tape-sha256`
 

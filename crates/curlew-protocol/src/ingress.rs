@@ -305,3 +305,20 @@ impl Ingress {
         client_request_ids
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_requests::sign_withdrawal;
+
+    #[test]
+    fn count_signatures_towards_the_limit() {
+        let mut ingress = Ingress::new(120);
+        for request in (1..300).map(sign_withdrawal) {
+            if ingress.check_capacity(request.get_author()).is_ok() {
+                ingress.insert(request, false, Duration::ZERO);
+            }
+        }
+        assert_eq!(ingress.get_request_count(), 2_000_usize.div_ceil(11));
+    }
+}

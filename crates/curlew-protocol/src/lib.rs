@@ -25,6 +25,9 @@ mod proposer;
 mod replica;
 mod stream;
 mod terms;
+#[cfg(test)]
+mod test_requests;
+mod timers;
 mod token_bucket;
 
 pub use durable::{
@@ -45,7 +48,7 @@ pub mod timeouts {
     pub use crate::escalation::OVERDUE_TIMEOUT;
     pub use crate::ingress::{ESCALATION_TIMEOUT, REQUEST_TIMEOUT};
     pub use crate::proposer::aggregators::VOTE_ALLOWANCE;
-    pub use crate::terms::{PROGRESS_TIMEOUT, SILENCE_TIMEOUT};
+    pub use crate::timers::{PROGRESS_TIMEOUT, SILENCE_TIMEOUT};
 }
 
 /// The traffic that a node accepts from one peer without banning it.

@@ -6,12 +6,14 @@ use anyhow::{Context, Result};
 use curlew_harness::simulator::{Config, Fault, Simulator, build_update};
 use curlew_protocol::message::{Message, Proposal};
 use curlew_types::{
-    Header, Height, NodeIndex, NodeSet, Request, SignedProposal, TermVote, View, compute_batch_hash,
+    Header, Height, NodeIndex, NodeSet, SignedProposal, TermVote, View, WireRequest,
+    compute_batch_hash,
 };
 
 use crate::{
-    COMMIT_TIMEOUT, SECOND, certify_term, commit_update, get_term, heal_and_converge,
-    restart_nodes, select_others, sign_boot_record, start_cluster,
+    COMMIT_TIMEOUT, SECOND, build_large_updates, certify_term, commit_update, get_counters,
+    get_region_peers, get_term, heal_and_converge, restart_nodes, select_others, sign_boot_record,
+    start_cluster,
 };
 
 /// Kills the idle `proposer`, so that the test can propose in its name. Returns its decided view.
@@ -26,13 +28,13 @@ fn take_over_proposer(simulator: &mut Simulator, proposer: NodeIndex) -> Result<
     Ok(view)
 }
 
-/// Builds a valid proposal of `base` joined with `request`, in `base`'s term.
+/// Builds a valid proposal of `base` joined with `batch`, in `base`'s term.
 fn build_proposal(
     simulator: &Simulator,
     proposer: NodeIndex,
     base: &View,
     sequence: u64,
-    request: &Request,
+    batch: &[WireRequest],
 ) -> Message {
     let (keys, height) = (
         simulator.get_keys(),
@@ -43,14 +45,14 @@ fn build_proposal(
     );
     let root = base
         .get_table()
-        .join_records(request.iter_records())
+        .join_records(batch.iter().flat_map(WireRequest::iter_records))
         .get_root();
     let header = Header {
         height,
         root,
         ..*base.get_certificate().get_header()
     };
-    let batch_hash = compute_batch_hash([request.get_id()]);
+    let batch_hash = compute_batch_hash(batch.iter().map(WireRequest::get_id));
     Message::Proposal(Box::new(Proposal {
         is_for_region: false,
         signed: SignedProposal::sign(
@@ -63,7 +65,7 @@ fn build_proposal(
         ),
         term_certificate: certify_term(simulator, height.term).to_wire(),
         certificate: Some(base.get_certificate().to_wire()),
-        batch: Some(vec![request.to_wire()]),
+        batch: Some(batch.to_vec()),
     }))
 }
 
@@ -161,7 +163,7 @@ fn certify_after_proposer_leaves_different_pending_requests_at_each_node() -> Re
             proposer,
             &base,
             1_000 + u64::from(node),
-            &request,
+            &[request.to_wire()],
         );
         simulator.inject_message(proposer, NodeSet::from_node(node), &proposal)?;
         requests.push(request);
@@ -204,7 +206,7 @@ fn continue_in_next_term_after_maximum_sequence() -> Result<()> {
     let base = take_over_proposer(&mut simulator, proposer)?;
     let [ingress] = select_others(&simulator, proposer);
     let request = simulator.sign_updates(&[build_update(1, 1, Some(1))])?;
-    let proposal = build_proposal(&simulator, proposer, &base, u64::MAX, &request);
+    let proposal = build_proposal(&simulator, proposer, &base, u64::MAX, &[request.to_wire()]);
 
     let mut future = proposal.clone();
     edit_header(&simulator, &mut future, |header| {
@@ -300,7 +302,7 @@ fn offer_escalated_requests_that_only_previous_term_proposed() -> Result<()> {
             proposer,
             &base,
             1_000 + u64::from(node),
-            &request,
+            &[request.to_wire()],
         );
         // Nobody votes for this timestamp, so no nack brings the request to the next proposer.
         edit_header(&simulator, &mut message, |header| {
@@ -323,5 +325,30 @@ fn offer_escalated_requests_that_only_previous_term_proposed() -> Result<()> {
             .iter()
             .all(|request| request.is_dominated_by(table))
     );
+    Ok(())
+}
+
+#[test]
+fn ban_proposer_that_pads_batches_with_decided_requests() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(64, 9))?;
+    let node = (get_region_peers(&simulator, proposer).iter().next()).context("no region peer")?;
+    let request = simulator.sign_updates(&build_large_updates(1, 1, 100))?;
+    simulator.commit_request(node, &request, COMMIT_TIMEOUT)?;
+    let batch = vec![request.to_wire(); (3 << 20) / request.get_bytes().len()];
+    let base = take_over_proposer(&mut simulator, proposer)?;
+    // The term lasts until the batches have arrived.
+    simulator.set_message_filter(|_, _, message| {
+        matches!(message, Message::Proposal(_)).then_some(Duration::ZERO)
+    });
+    // A peer's burst allowance is 8 MiB.
+    for (sequence, expected_ban_count) in (1_000..).zip([0, 0, 1]) {
+        let proposal = build_proposal(&simulator, proposer, &base, sequence, &batch);
+        simulator.inject_message(proposer, NodeSet::from_node(node), &proposal)?;
+        simulator.run_for(SECOND / 2)?;
+        assert_eq!(
+            get_counters(&simulator, node).disconnect_count,
+            expected_ban_count
+        );
+    }
     Ok(())
 }

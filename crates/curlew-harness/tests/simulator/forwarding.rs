@@ -1,33 +1,19 @@
 //! Honest nodes forward requests that their receiver does not need.
 //! The simulator fails if an honest node bans another.
 
-use std::net::IpAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use curlew_harness::simulator::{Config, Fault, Simulator, build_update};
 use curlew_protocol::Refusal;
 use curlew_protocol::message::Message;
-use curlew_table::{Route, Update};
 use curlew_types::{Height, NodeIndex, NodeSet, TermVote};
 
 use crate::{
-    COMMIT_TIMEOUT, SECOND, TIMEOUT, certify_term, commit_update, get_counters, get_region_peers,
-    get_term, heal_and_converge, select_others, sign_boot_record, start_cluster,
+    COMMIT_TIMEOUT, SECOND, TIMEOUT, build_large_updates, certify_term, commit_update,
+    get_counters, get_region_peers, get_term, heal_and_converge, select_others, sign_boot_record,
+    start_cluster,
 };
-
-/// Returns `update_count` updates of one prefix, each of about the maximum size.
-fn build_large_updates(prefix_index: u32, version: u64, update_count: u32) -> Vec<Update> {
-    let next_hops: Vec<IpAddr> = (1..=8)
-        .map(|host| [0x2001, 0xdb8, 0, 0, 0, 0, 0, host].into())
-        .collect();
-    (0..update_count)
-        .map(|metric| Update {
-            route: Route::new(&next_hops, metric).ok(),
-            ..build_update(prefix_index, version, None)
-        })
-        .collect()
-}
 
 fn delay_forwards(simulator: &mut Simulator, sender: NodeIndex, delay: Duration) {
     simulator.set_message_filter(move |from, _, message| {

@@ -10,12 +10,13 @@ mod seeds;
 mod storage;
 mod timeouts;
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use curlew_harness::simulator::{Config, Fault, Simulator, build_update};
 use curlew_protocol::Counters;
-use curlew_table::BootRecord;
+use curlew_table::{BootRecord, Route, Update};
 use curlew_types::{
     Height, NodeIndex, NodeSet, TermCertificate, TermVote, View, WireRequest, combine_term_votes,
     sign_boot_request,
@@ -63,6 +64,19 @@ fn sign_boot_record(simulator: &Simulator, node: NodeIndex, height: Height) -> W
     let (keys, nonce) = (simulator.get_keys(), [0; 16]);
     let record = BootRecord { height, nonce };
     sign_boot_request(&keys.cluster, node, &*keys.get_signer(node), record).to_wire()
+}
+
+/// Returns `update_count` updates of one prefix, each of about the maximum size.
+fn build_large_updates(prefix_index: u32, version: u64, update_count: u32) -> Vec<Update> {
+    let next_hops: Vec<IpAddr> = (1..=8)
+        .map(|host| [0x2001, 0xdb8, 0, 0, 0, 0, 0, host].into())
+        .collect();
+    (0..update_count)
+        .map(|metric| Update {
+            route: Route::new(&next_hops, metric).ok(),
+            ..build_update(prefix_index, version, None)
+        })
+        .collect()
 }
 
 /// Returns the lowest honest nodes other than `excluded`.

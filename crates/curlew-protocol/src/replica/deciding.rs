@@ -14,7 +14,7 @@ use crate::catch_up::{self, CatchUp};
 use crate::interface::{Action, Priority, Role};
 use crate::message::Message;
 use crate::outbox::Effect;
-use crate::terms::FRESH_CERTIFICATE_AGE;
+use crate::timers::FRESH_CERTIFICATE_AGE;
 
 /// A node asks for a certified table once its stream has built nothing for this long.
 const STREAM_TIMEOUT: Duration = Duration::from_millis(300);
@@ -125,7 +125,7 @@ impl Replica {
         loop {
             // The conditions of a cold start depend on every certificate that peers have sent.
             let is_fenced = self.fence.get_role() == Role::Fenced
-                && !self.terms.is_progressing(self.now.monotonic);
+                && !self.timers.is_progressing(self.now.monotonic);
             let awaited_height = if is_fenced {
                 Some(Height::default())
             } else {
@@ -207,7 +207,7 @@ impl Replica {
         if certificate.get_age(self.now.unix_us) <= FRESH_CERTIFICATE_AGE {
             self.fence.postpone_cold_start(now);
             if height.term == self.terms.get_term() {
-                self.terms.note_progress(now);
+                self.timers.note_progress(now);
             }
         }
     }
@@ -264,7 +264,7 @@ impl Replica {
         let newest_height = self.certificates.get_newest_height();
         self.aggregation.remove_finished(newest_height, now);
         if let Some(&(_, behind_since)) = self.certificates.iter_unadopted().last() {
-            let lag_allowance = self.terms.get_lag_allowance();
+            let lag_allowance = self.timers.get_lag_allowance();
             let is_outside_stream = !self.voting.has_backlog
                 && (newest_height <= self.stream.get_tip_height()
                     || now >= self.voting.built_at + STREAM_TIMEOUT + lag_allowance);
@@ -288,7 +288,7 @@ impl Replica {
             table: decided.get_table(),
             view: decided.get_view(),
             peers: self.links.get_peers(),
-            is_urgent: self.terms.is_stalled(now) || !self.terms.has_progressed(),
+            is_urgent: self.timers.is_stalled(now) || !self.timers.has_progressed(),
         };
         for output in step(&mut self.catch_up, &context) {
             match output {

@@ -27,15 +27,15 @@ impl Replica {
         };
         if self.evidence.contains_key(&proposer) || self.peer_quotas.is_banned(proposer, now) {
             Some("the proposer has sent conflicting or invalid messages")
-        } else if self.terms.is_proposer_silent(now) {
+        } else if self.timers.is_proposer_silent(now) {
             Some("the proposer is silent")
-        } else if !self.terms.has_heard_proposer()
+        } else if !self.timers.has_heard_proposer()
             && (!self.links.get_reachable().contains(proposer)
-                || (self.terms.is_first_message_due(now)
+                || (self.timers.is_first_message_due(now)
                     && !self.links.get_active_peers(now).contains(proposer)))
         {
             Some("the proposer is unreachable")
-        } else if self.terms.is_stalled(now) {
+        } else if self.timers.is_stalled(now) {
             Some("no fresh certificate has arrived")
         } else if self.escalated.has_overdue_request() {
             Some("an escalated request is overdue")
@@ -46,7 +46,7 @@ impl Replica {
 
     fn check_escalation_deadlines(&mut self) {
         let (timeout, now) = (
-            self.terms.scale_timeout(OVERDUE_TIMEOUT),
+            self.timers.scale_timeout(OVERDUE_TIMEOUT),
             self.now.monotonic,
         );
         if self.escalated.iter_older(timeout, now).next().is_some() {
@@ -67,7 +67,7 @@ impl Replica {
         }
         if let Some(reason) = self.find_complaint()
             && self.can_reach_quorum()
-            && self.terms.poll_complaint_timer(now)
+            && self.timers.poll_complaint_timer(now)
         {
             let term = self.terms.get_term();
             tracing::debug!(term, reason, "complaining about the proposer");
@@ -129,8 +129,9 @@ impl Replica {
         self.counters.term_change_count += 1;
 
         // A proposer that never proposed was only starting, and says nothing about its region.
-        let has_failed =
-            complaint.is_some() && term == self.terms.get_term() + 1 && self.terms.has_progressed();
+        let has_failed = complaint.is_some()
+            && term == self.terms.get_term() + 1
+            && self.timers.has_progressed();
         self.placement
             .note_term_entry(term, self.terms.get_proposer().filter(|_| has_failed), now);
 
@@ -147,7 +148,8 @@ impl Replica {
         if self.terms.get_proposer() == Some(self.config.node) {
             self.proposer_until = Some(now);
         }
-        self.terms.enter_term(certificate, now);
+        self.timers.restart(self.terms.get_term(), now);
+        self.terms.enter_term(certificate);
 
         self.proposer =
             (proposer == self.config.node).then(|| Proposer::new(&self.config, term, now));

@@ -65,7 +65,7 @@ impl Replica {
             return;
         }
         let after = self.stream.get_tip_height();
-        let lag_allowance = self.terms.get_lag_allowance();
+        let lag_allowance = self.timers.get_lag_allowance();
         let region_timeout = REGION_FETCH_TIMEOUT + lag_allowance;
         let stalled_height = self.find_stalled_height();
         let region_peers = self.get_region_peers() & self.links.get_peers();
@@ -109,7 +109,7 @@ impl Replica {
 
     /// Returns the highest proposal that has waited too long for its batch or for an earlier proposal.
     pub(super) fn find_stalled_height(&self) -> Option<Height> {
-        let timeout = REGION_FETCH_TIMEOUT + self.terms.get_lag_allowance();
+        let timeout = REGION_FETCH_TIMEOUT + self.timers.get_lag_allowance();
         (self.proposals).find_stalled_height(
             self.stream.get_tip_height(),
             timeout,
@@ -161,7 +161,7 @@ impl Replica {
             let now = self.now.monotonic;
             proposer
                 .direct_nodes
-                .note_fetch(source.origin, !self.terms.is_progressing(now), now);
+                .note_fetch(source.origin, !self.timers.is_progressing(now), now);
         }
         for (signed, batch) in served {
             self.send_proposal(NodeSet::from_node(source.origin), &signed, Some(batch));

@@ -40,6 +40,7 @@ use crate::proposal_store::ProposalStore;
 use crate::proposer::Proposer;
 use crate::stream::Stream;
 use crate::terms::Terms;
+use crate::timers::Timers;
 
 /// Resolution of all timers that are not on the commit path.
 const POLL_INTERVAL: Duration = Duration::from_millis(40);
@@ -80,6 +81,7 @@ pub struct Replica {
     /// When this node last left a term of which it was the proposer.
     proposer_until: Option<Duration>,
     terms: Terms,
+    timers: Timers,
     placement: Placement,
 
     links: Links,
@@ -126,7 +128,8 @@ impl Replica {
             proposer: None,
             synced_term: 0,
             proposer_until: None,
-            terms: Terms::new(config.clone(), state.term_certificate, now.monotonic),
+            terms: Terms::new(config.clone(), state.term_certificate),
+            timers: Timers::new(now.monotonic),
             placement: Placement::new(cluster.clone(), node),
             links: Links::new(cluster.clone(), node, now.monotonic, &mut rng),
             peer_quotas: PeerQuotas::new(&cluster),
@@ -196,10 +199,9 @@ impl Replica {
         self.handle_aggregation_outputs();
         self.advance_stream();
         if is_poll_due {
-            self.terms.note_load(
+            self.timers.note_load(
                 now.saturating_sub(self.next_poll_at),
-                self.stream.get_byte_count(),
-                self.stream.get_requests().len(),
+                self.stream.get_requests().values(),
             );
             self.next_poll_at = now + POLL_INTERVAL;
             self.poll_certificates();

@@ -77,7 +77,7 @@ impl Replica {
             Message::Proposal(proposal) => self.handle_proposal(source, *proposal)?,
             Message::KeepAlive { term } => {
                 if term == self.terms.get_term() && Some(sender) == self.terms.get_proposer() {
-                    self.terms.note_proposer_message(now);
+                    self.timers.note_proposer_message(now);
                 }
             }
             Message::FetchProposals { after, until, held } => {
@@ -167,7 +167,7 @@ impl Replica {
         }
         for peer in peers.iter().filter(|peer| {
             self.links
-                .needs_bypass(*peer, self.terms.get_lag_allowance(), now)
+                .needs_bypass(*peer, self.timers.get_lag_allowance(), now)
                 && !self.peer_quotas.is_banned(*peer, now)
         }) {
             let carriers = self.links.choose_carriers(peer, &mut self.rng);
@@ -201,7 +201,7 @@ impl Replica {
         self.placement.poll(
             &self.links,
             self.terms.get_term(),
-            self.terms.get_entry_time(),
+            self.timers.get_entry_time(),
             now,
         );
         let is_steady =
@@ -250,7 +250,7 @@ impl Replica {
         }
         self.links.handle_report(peer, &heartbeat.link, self.now);
         if heartbeat.link.echo.is_some() {
-            self.terms
+            self.timers
                 .set_quorum_round_trip(self.links.measure_quorum_round_trip());
         }
         if heartbeat.link.probe.is_some() {

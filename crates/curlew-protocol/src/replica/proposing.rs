@@ -116,7 +116,7 @@ impl Replica {
         let Some(mut proposer) = self.proposer.take_if(|_| may_propose) else {
             return;
         };
-        self.terms.note_proposer_message(now);
+        self.timers.note_proposer_message(now);
         if now >= proposer.get_proposal_deadline() {
             let is_ready = self.can_reach_quorum()
                 && !self.is_disk_behind()
@@ -177,7 +177,7 @@ impl Replica {
         } = proposer.aggregators.assign_aggregators(
             height,
             &self.links,
-            self.terms.get_lag_allowance(),
+            self.timers.get_lag_allowance(),
             now,
             &mut self.rng,
         );

@@ -127,11 +127,11 @@ impl Replica {
         }
 
         // Without certificates every request is late, and the complaint about that needs no escalation.
-        if self.terms.is_progressing(now) || self.terms.is_excluded(now) {
+        if self.timers.is_progressing(now) || self.timers.is_excluded(now) {
             let requests = self.ingress.take_escalations(
                 &self.escalated,
-                self.terms.get_lag_allowance(),
-                self.terms.get_distance_allowance(),
+                self.timers.get_lag_allowance(),
+                self.timers.get_distance_allowance(),
                 now,
                 &mut self.rng,
             );

@@ -76,7 +76,7 @@ impl Replica {
             self.startup.read_deadline = now + TRANSFER_TIMEOUT;
         }
         // While fresh certificates arrive, a quorum holds a newer view, however slowly it is delivered.
-        if self.terms.has_progressed() && !self.terms.is_stalled(now) {
+        if self.timers.has_progressed() && !self.timers.is_stalled(now) {
             self.startup.read_deadline = self.startup.read_deadline.max(now + TRANSFER_TIMEOUT);
         }
         let awaited_since = self

@@ -164,7 +164,7 @@ impl Replica {
                     return reject("wrong aggregators, parent or cluster_hash");
                 }
                 signed.verify(&self.cluster)?;
-                self.terms.note_proposer_message(now);
+                self.timers.note_proposer_message(now);
                 rate_cost += 1;
             }
         }
@@ -273,7 +273,11 @@ impl Replica {
         if signed.parent != self.stream.get_tip_height() {
             self.clear_stream();
         }
-        batch.retain(|request| !self.stream.is_proposed(request));
+        let redundant_bytes = self.stream.remove_redundant_requests(&mut batch);
+        // An honest proposer may lack a view of an earlier term, and propose its requests again.
+        if self.acceptor.get_decided().get_height().term == signed.header.height.term {
+            self.charge_peer(signed.proposer, redundant_bytes);
+        }
         match self.verify_new_requests(batch) {
             Ok(requests) => {
                 self.stream.append_batch(&requests, |_| signed.header);

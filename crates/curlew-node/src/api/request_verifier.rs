@@ -7,7 +7,7 @@ use std::time::Duration;
 use curlew_types::{Cluster, Request, WireRequest, verify_request, verify_requests};
 use tokio::sync::{mpsc, oneshot};
 
-/// Most requests in the queue. Further calls wait in order.
+/// Most requests in the queue. A further call verifies its request itself.
 const MAX_QUEUED_REQUEST_COUNT: usize = 1024;
 /// Most requests in one batch, which occupies a worker for about a millisecond.
 const MAX_BATCH_REQUEST_COUNT: usize = 64;
@@ -34,7 +34,7 @@ impl RequestVerifier {
     /// Has the same result as [`verify_request`], whatever else is in the batch.
     pub async fn verify_request(&self, request: WireRequest) -> curlew_types::Result<Request> {
         let (sender, receiver) = oneshot::channel();
-        self.jobs.send((request.clone(), sender)).await.ok();
+        self.jobs.try_send((request.clone(), sender)).ok();
         (receiver.await).or_else(|_| verify_request(request, &self.cluster))
     }
 }
@@ -58,25 +58,47 @@ async fn verify_batches(mut receiver: mpsc::Receiver<Job>, cluster: Arc<Cluster>
 
 #[cfg(test)]
 mod tests {
+    use std::pin::pin;
+    use std::task::{Context, Poll, Waker};
+
     use curlew_table::Update;
-    use curlew_types::genesis::{Spec, generate_cluster};
+    use curlew_types::genesis::{Generated, Spec, generate_cluster};
     use curlew_types::sign_request;
 
     use super::*;
 
+    fn sign_withdrawal(generated: &Generated, version: u64) -> WireRequest {
+        let update = Update {
+            prefix: "192.0.2.0/24".parse().unwrap(),
+            version,
+            route: None,
+        };
+        sign_request(&generated.cluster, &generated.operator_keys[0], &[update]).unwrap()
+    }
+
+    #[tokio::test]
+    async fn verify_without_waiting_once_the_queue_is_full() {
+        let generated = generate_cluster(&Spec::new(4), &mut rand::rng()).unwrap();
+        let request = sign_withdrawal(&generated, 1);
+        let verifier = RequestVerifier::start(Arc::new(generated.cluster));
+        // This test never yields, so the verifier's task does not run.
+        for queued_count in 0..=MAX_QUEUED_REQUEST_COUNT {
+            let call = pin!(verifier.verify_request(request.clone()));
+            let result = call.poll(&mut Context::from_waker(Waker::noop()));
+            assert_eq!(
+                matches!(result, Poll::Ready(Ok(_))),
+                queued_count == MAX_QUEUED_REQUEST_COUNT
+            );
+        }
+    }
+
     #[tokio::test]
     async fn refuse_only_the_invalid_requests_of_a_batch() {
         let generated = generate_cluster(&Spec::new(4), &mut rand::rng()).unwrap();
-        let cluster = Arc::new(generated.cluster);
-        let verifier = RequestVerifier::start(cluster.clone());
+        let verifier = RequestVerifier::start(Arc::new(generated.cluster.clone()));
         let mut calls = tokio::task::JoinSet::new();
         for version in 1..=4 * MAX_BATCH_REQUEST_COUNT as u64 {
-            let update = Update {
-                prefix: "192.0.2.0/24".parse().unwrap(),
-                version,
-                route: None,
-            };
-            let signed = sign_request(&cluster, &generated.operator_keys[0], &[update]).unwrap();
+            let signed = sign_withdrawal(&generated, version);
             let (mut bytes, is_valid) = (signed.get_bytes().to_vec(), version % 100 != 0);
             let scalar_index = bytes.len() - 32;
             bytes[scalar_index] ^= u8::from(!is_valid);

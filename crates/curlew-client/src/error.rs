@@ -23,7 +23,7 @@ pub enum Error {
     /// The nodes refuse a valid request for a reason that a retry does not remove, such as a full table.
     #[error("refused: {0}")]
     Refused(String),
-    /// Every node that answered sent an invalid certificate or proof.
+    /// At least f + 1 nodes, or the pinned one, sent an invalid certificate or proof.
     #[error("verification failed: {0}")]
     VerificationFailed(String),
     #[error(

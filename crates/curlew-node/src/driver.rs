@@ -33,7 +33,7 @@ impl Driver {
     /// Runs until the inbox is closed. Every log record is then durable.
     pub fn run(mut self) -> (Storage, Handover) {
         self.process_events();
-        let status = self.machine.get_status(self.shared.clock.get_now());
+        let status = self.machine.get_status();
         let handover = Handover {
             cluster_hash: self.shared.cluster.get_hash(),
             table: status.table,
@@ -156,7 +156,7 @@ impl Driver {
     }
 
     fn publish_status(&mut self) {
-        let protocol = self.machine.get_status(self.shared.clock.get_now());
+        let protocol = self.machine.get_status();
         self.shared.inbox.set_proposer(protocol.proposer);
         log_status_changes(&self.shared, &self.shared.get_status().protocol, &protocol);
         let storage = self.storage.get_statistics();

@@ -254,7 +254,7 @@ impl Host {
         }
         let machine = (self.hooks.wrap_replica)(replica, replica_config);
         let status = StatusSnapshot {
-            protocol: machine.get_status(clock.get_now()),
+            protocol: machine.get_status(),
             storage: storage.get_statistics(),
         };
         tracing::info!(node, role = ?status.protocol.role, height = %status.protocol.height, version = env!("CARGO_PKG_VERSION"), "node started");

@@ -10,7 +10,6 @@ use rand::Rng;
 use crate::RequestMap;
 use crate::escalation::{EscalatedRequests, EscalationQuota, is_sampled};
 use crate::interface::Refusal;
-use crate::proposer::get_request_cost;
 use crate::stream::Stream;
 
 /// A client's request that is undecided after this long is refused as `unavailable`.
@@ -26,7 +25,7 @@ const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(700);
 const FORWARD_INTERVAL: Duration = Duration::from_millis(2);
 /// A node admits as much cost as it committed in this interval, which bounds queueing delay.
 const THROUGHPUT_WINDOW: Duration = Duration::from_millis(700);
-/// The cost, in the unit of `get_request_cost`, that all nodes together admit regardless of their recent throughput.
+/// The cost, in the unit of `WireRequest::get_cost`, that all nodes together admit regardless of their recent throughput.
 const MIN_CLUSTER_COST_LIMIT: usize = 240_000;
 /// Upper bound on the bytes of undecided requests.
 const MAX_FORWARDED_BYTES: usize = 8 << 20;
@@ -126,7 +125,7 @@ impl Ingress {
             return;
         }
         self.byte_count += request.get_bytes().len();
-        self.cost += get_request_cost(&request);
+        self.cost += request.get_cost();
         *self.request_counts.entry(request.get_author()).or_default() += 1;
         self.unsent.push(id);
         self.entries.insert(
@@ -290,7 +289,7 @@ impl Ingress {
         let mut client_request_ids = Vec::new();
         for (id, entry) in self.entries.extract_if(.., |_, entry| is_finished(entry)) {
             self.byte_count -= entry.request.get_bytes().len();
-            self.cost -= get_request_cost(&entry.request);
+            self.cost -= entry.request.get_cost();
             self.request_counts
                 .entry(entry.request.get_author())
                 .and_modify(|count| *count -= 1);

@@ -39,7 +39,7 @@ pub trait StateMachine: Send {
     fn handle_event(&mut self, now: Now, event: Event) -> Vec<Action>;
     /// Returns the monotonic time at which [`Event::Timer`] is due. It may be in the past.
     fn get_deadline(&self) -> Duration;
-    fn get_status(&self, now: Now) -> Status;
+    fn get_status(&self) -> Status;
 }
 
 #[derive(Debug)]

@@ -3,8 +3,8 @@
 //! The crate has no sockets, disk, clock or threads. A driver feeds a [`Replica`] with [`Event`]s and
 //! executes its [`Action`]s. `docs/protocol.md` is the specification.
 //!
-//! Safety rests on `acceptor`, `stream`, `outbox`, `fence` and `durable`. The other modules provide
-//! progress and speed, and `replica` connects them all.
+//! Safety rests on `acceptor`, `stream`, `outbox`, `fence`, `durable` and `recovery`. The other modules
+//! provide progress and speed, and `replica` connects them all.
 
 mod acceptor;
 mod aggregation;
@@ -22,6 +22,7 @@ mod peer_quotas;
 mod placement;
 mod proposal_store;
 mod proposer;
+mod recovery;
 mod replica;
 mod stream;
 mod terms;
@@ -30,14 +31,12 @@ mod test_requests;
 mod timers;
 mod token_bucket;
 
-pub use durable::{
-    Checkpoint, Decided, DurableState, EpochChange, LogRecord, LoggedChange, Recovery,
-    RecoveryError,
-};
+pub use durable::{Checkpoint, Decided, DurableState, EpochChange, LogRecord, LoggedChange};
 pub use interface::{
     Action, Counters, Event, MAX_MESSAGE_BYTES, Now, PeerStatus, Priority, Refusal, ReplicaConfig,
     Role, StateMachine, Status,
 };
+pub use recovery::{Recovery, RecoveryError};
 pub use replica::Replica;
 
 /// Keeps insertion order. Ids are SHA-256 hashes, so a fast hasher with a random seed is enough.

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use curlew_types::{Cluster, NodeIndex, NodeSet};
+use curlew_types::{Cluster, NodeIndex};
 
 use crate::aggregation::MAX_PUBLICATION_COUNT;
 use crate::proposal_store::MAX_PROPOSAL_COUNT;
@@ -111,13 +111,10 @@ impl PeerQuotas {
             .try_take(byte_count, now)
     }
 
-    /// Lets each of `peers` send `message_count` more messages.
-    pub fn credit_messages(&mut self, peers: NodeSet, message_count: usize) {
-        for peer in peers.iter() {
-            self.peers[usize::from(peer)]
-                .bucket
-                .add_tokens(message_count * MESSAGE_COST_BYTES);
-        }
+    /// Lets `peer` send `message_count` more messages.
+    pub fn credit_messages(&mut self, peer: NodeIndex, message_count: usize) {
+        let bucket = &mut self.peers[usize::from(peer)].bucket;
+        bucket.add_tokens(message_count * MESSAGE_COST_BYTES);
     }
 
     /// Lets every peer send `byte_count` more bytes of requests that are already proposed.

@@ -14,7 +14,7 @@ use foldhash::{HashSet, HashSetExt};
 use crate::RequestMap;
 
 /// Upper bound on retained uncertified tables. A certificate for an older one needs a catch-up.
-const MAX_LINK_COUNT: usize = 256;
+const MAX_ENTRY_COUNT: usize = 256;
 
 /// The ids of between this many and twice this many decided requests are kept.
 const DECIDED_ID_COUNT: usize = 2048;
@@ -27,18 +27,19 @@ pub(crate) struct BuiltProposal<'a> {
     pub requests: &'a RequestMap<Request>,
 }
 
-struct Link {
+/// The table of one proposal.
+struct Entry {
     header: Header,
     table: Table,
-    /// How many entries of `Stream::requests` this link added to the previous one.
+    /// How many of `Stream::requests` this entry added to the previous one.
     request_count: usize,
 }
 
 pub(crate) struct Stream {
     base_height: Height,
     base_table: Table,
-    links: VecDeque<Link>,
-    /// The requests of all links, in link order.
+    entries: VecDeque<Entry>,
+    /// The requests of all entries, in entry order.
     requests: RequestMap<Request>,
     byte_count: usize,
     /// The previous and the current generation of requests that the base is known to dominate.
@@ -50,7 +51,7 @@ impl Stream {
         Self {
             base_height,
             base_table,
-            links: VecDeque::new(),
+            entries: VecDeque::new(),
             requests: RequestMap::default(),
             byte_count: 0,
             decided_ids: Default::default(),
@@ -58,22 +59,22 @@ impl Stream {
     }
 
     pub fn get_tip_height(&self) -> Height {
-        self.links
+        self.entries
             .back()
-            .map_or(self.base_height, |link| link.header.height)
+            .map_or(self.base_height, |entry| entry.header.height)
     }
 
     pub fn get_tip_table(&self) -> &Table {
-        self.links
+        self.entries
             .back()
-            .map_or(&self.base_table, |link| &link.table)
+            .map_or(&self.base_table, |entry| &entry.table)
     }
 
     pub fn get_tip(&self) -> Option<BuiltProposal<'_>> {
-        self.links.back().map(|link| BuiltProposal {
-            header: link.header,
+        self.entries.back().map(|entry| BuiltProposal {
+            header: entry.header,
             base_root: self.base_table.get_root(),
-            table: &link.table,
+            table: &entry.table,
             requests: &self.requests,
         })
     }
@@ -136,9 +137,9 @@ impl Stream {
         parent == self.get_tip_height() || parent <= self.base_height
     }
 
-    /// Drops all links.
+    /// Drops all entries.
     pub fn clear(&mut self) {
-        self.links.clear();
+        self.entries.clear();
         self.requests.clear();
         self.byte_count = 0;
     }
@@ -163,24 +164,24 @@ impl Stream {
             }
         }
         let header = get_header(table.get_root());
-        self.links.push_back(Link {
+        self.entries.push_back(Entry {
             header,
             table,
             request_count: self.requests.len() - previous_count,
         });
-        if self.links.len() > MAX_LINK_COUNT
-            && let Some(oldest) = self.links.pop_front()
+        if self.entries.len() > MAX_ENTRY_COUNT
+            && let Some(oldest) = self.entries.pop_front()
         {
-            self.links[0].request_count += oldest.request_count;
+            self.entries[0].request_count += oldest.request_count;
         }
         header
     }
 
     /// Returns the adoption of `certificate`, if this node has built its table.
     pub fn build_adoption(&self, certificate: &Certificate) -> Option<Adoption> {
-        let (index, request_count) = self.find_link(certificate.get_header())?;
+        let (index, request_count) = self.find_entry(certificate.get_header())?;
         Some(Adoption {
-            view: View::new(certificate.clone(), self.links[index].table.clone()).ok()?,
+            view: View::new(certificate.clone(), self.entries[index].table.clone()).ok()?,
             base: self.base_height,
             change: Change::Requests(
                 self.requests
@@ -192,16 +193,16 @@ impl Stream {
         })
     }
 
-    /// Makes `view` the base. Returns `false` if it is none of the links, which are then all dropped.
+    /// Makes `view` the base. Returns `false` if it is none of the entries, which are then all dropped.
     pub fn set_base(&mut self, view: &View) -> bool {
         self.base_height = view.get_height();
         self.base_table = view.get_table().clone();
-        let Some((index, request_count)) = self.find_link(view.get_certificate().get_header())
+        let Some((index, request_count)) = self.find_entry(view.get_certificate().get_header())
         else {
             self.clear();
             return false;
         };
-        self.links.drain(..=index);
+        self.entries.drain(..=index);
         for (id, request) in self.requests.drain(..request_count) {
             if self.decided_ids[1].len() == DECIDED_ID_COUNT {
                 self.decided_ids[0] = std::mem::take(&mut self.decided_ids[1]);
@@ -212,18 +213,18 @@ impl Stream {
         true
     }
 
-    /// Returns the index of the link with `header`'s height and root, and the request count up to it.
-    fn find_link(&self, header: &Header) -> Option<(usize, usize)> {
+    /// Returns the index of the entry with `header`'s height and root, and the request count up to it.
+    fn find_entry(&self, header: &Header) -> Option<(usize, usize)> {
         let index = self
-            .links
-            .binary_search_by_key(&header.height, |link| link.header.height)
+            .entries
+            .binary_search_by_key(&header.height, |entry| entry.header.height)
             .ok()?;
-        (self.links[index].table.get_root() == header.root).then(|| {
+        (self.entries[index].table.get_root() == header.root).then(|| {
             (
                 index,
-                self.links
+                self.entries
                     .range(..=index)
-                    .map(|link| link.request_count)
+                    .map(|entry| entry.request_count)
                     .sum(),
             )
         })

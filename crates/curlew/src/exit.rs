@@ -1,6 +1,6 @@
 //! Maps errors to exit codes.
 
-use std::fmt::{self, Display};
+use std::fmt::Display;
 use std::io;
 use std::process::ExitCode;
 
@@ -61,19 +61,12 @@ impl Failure {
     }
 }
 
-#[derive(Debug)]
+#[derive(Debug, thiserror::Error)]
+#[error("{message}")]
 struct ClassifiedError {
     failure: Failure,
     message: String,
 }
-
-impl Display for ClassifiedError {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&self.message)
-    }
-}
-
-impl std::error::Error for ClassifiedError {}
 
 fn classify_cause(cause: &(dyn std::error::Error + 'static)) -> Option<Failure> {
     if let Some(error) = cause.downcast_ref::<ClassifiedError>() {

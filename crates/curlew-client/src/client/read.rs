@@ -26,7 +26,7 @@ const READ_TIMEOUT: Duration = Duration::from_millis(2500);
 const FAILOVER_DELAY: Duration = Duration::from_millis(200);
 /// Nodes in the first failover. Each later one asks twice as many.
 const FAILOVER_NODE_COUNT: usize = 5;
-/// A healthy cluster certifies a view every 200 ms, so an older one starts a search for a newer one.
+/// A healthy cluster certifies a view every 250 ms, so an older one starts a search for a newer one.
 const STALE_AGE: Duration = Duration::from_millis(1500);
 /// Limit on that search: a new connection and one call, at a round trip of 180 ms.
 const SEARCH_TIMEOUT: Duration = Duration::from_millis(600);

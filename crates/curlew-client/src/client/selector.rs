@@ -26,15 +26,15 @@ const SLOW_FACTOR: f64 = 1.25;
 const SLOW_MARGIN: Duration = Duration::from_millis(50);
 /// Other regions are probed while no node answers faster than this.
 const REMOTE_PROBE_LATENCY: Duration = Duration::from_millis(450);
-/// Divided by the node count, the updates in flight at one ingress above which the next one is used.
+/// Divided by the node count, the request cost in flight at one ingress above which the next one is used.
 /// It is half of what a node always admits.
-const CLUSTER_IN_FLIGHT_UPDATE_COUNT: usize = 120_000;
+const CLUSTER_IN_FLIGHT_COST: usize = 120_000;
 
 /// This many alternatives stay the same, so that connections to them can be kept open. The others
 /// are random, since each node can escalate only a small part of a busy client's requests.
 pub const STANDBY_NODE_COUNT: usize = 4;
 
-/// Counts updates as in flight at an ingress until it is dropped.
+/// Counts a request's cost as in flight at an ingress until it is dropped.
 pub struct IngressLoad(Arc<AtomicUsize>, usize);
 
 impl Drop for IngressLoad {
@@ -44,7 +44,7 @@ impl Drop for IngressLoad {
 }
 
 struct NodeHealth {
-    in_flight_count: Arc<AtomicUsize>,
+    in_flight_cost: Arc<AtomicUsize>,
     /// Moving average of the latency, and the time of its last sample.
     estimate: Option<(Duration, Instant)>,
     is_failing: bool,
@@ -72,7 +72,7 @@ impl NodeSelector {
     /// `nodes` is not empty. Those that are in `region_nodes` are preferred.
     pub fn new(nodes: NodeSet, region_nodes: NodeSet, now: Instant) -> Self {
         let build_health = |_| NodeHealth {
-            in_flight_count: Arc::default(),
+            in_flight_cost: Arc::default(),
             estimate: None,
             is_failing: false,
             failed_at: None,
@@ -99,31 +99,27 @@ impl NodeSelector {
         self.add_probe(primary, healthy, now)
     }
 
-    /// Selects the first healthy node that has room for `update_count` more updates, or else the least
+    /// Selects the first healthy node that has room for a request of `cost`, or else the least
     /// loaded one. That may be a slow local node: one early receipt, as for a retry, makes all others seem slow.
-    pub fn select_ingress(
-        &mut self,
-        update_count: usize,
-        now: Instant,
-    ) -> (Selection, IngressLoad) {
+    pub fn select_ingress(&mut self, cost: usize, now: Instant) -> (Selection, IngressLoad) {
         let healthy = self.find_healthy_nodes(now);
         self.demote_nodes(self.filter_nodes(self.nodes - healthy, |health| !health.is_failing));
         let candidates = self.find_candidates(healthy);
-        let limit = CLUSTER_IN_FLIGHT_UPDATE_COUNT / self.nodes.len();
-        let get_counter = |node: NodeIndex| &self.health[usize::from(node)].in_flight_count;
-        let get_load = |node| get_counter(node).load(Ordering::Relaxed) + update_count;
+        let limit = CLUSTER_IN_FLIGHT_COST / self.nodes.len();
+        let get_counter = |node: NodeIndex| &self.health[usize::from(node)].in_flight_cost;
+        let get_load = |node| get_counter(node).load(Ordering::Relaxed) + cost;
         let usable = candidates | self.filter_nodes(self.local_nodes, |health| !health.is_failing);
         let order = self.ingress_order.iter().copied();
         let primary = (order.clone())
-            .find(|&node| candidates.contains(node) && get_load(node) <= limit.max(update_count))
+            .find(|&node| candidates.contains(node) && get_load(node) <= limit.max(cost))
             .or_else(|| {
                 order
                     .filter(|&node| usable.contains(node))
                     .min_by_key(|&node| get_load(node))
             })
             .expect("nodes is not empty");
-        get_counter(primary).fetch_add(update_count, Ordering::Relaxed);
-        let load = IngressLoad(get_counter(primary).clone(), update_count);
+        get_counter(primary).fetch_add(cost, Ordering::Relaxed);
+        let load = IngressLoad(get_counter(primary).clone(), cost);
 
         let mut selection = self.add_probe(primary, healthy, now);
         // Only another node's latency shows whether the ingress is slow.

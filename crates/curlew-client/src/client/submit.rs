@@ -44,8 +44,6 @@ const MAX_FAILOVER_COUNT: usize = 4;
 const OVERTAKE_MARGIN: Duration = Duration::from_millis(200);
 /// Most updates that one client has in escalation.
 const MAX_ESCALATED_UPDATE_COUNT: usize = 4096;
-/// A node's admission counts a signature as this many updates.
-const SIGNATURE_WEIGHT: usize = 10;
 /// An escalation counts as at least this many updates, for its signature and its call.
 const MIN_REQUEST_WEIGHT: usize = 32;
 /// Most retries per second, and their burst size, that one client makes after `overloaded`.
@@ -151,7 +149,7 @@ impl Client {
         let ((Selection { primary, probe }, _load), latency_limit) = {
             let mut selector = self.0.submits.selector.lock();
             (
-                selector.select_ingress(request.get_update_count() + SIGNATURE_WEIGHT, started_at),
+                selector.select_ingress(request.get_cost(), started_at),
                 selector.find_latency_limit(started_at),
             )
         };

@@ -116,8 +116,8 @@ impl StateMachine for FaultyNode {
             .min(self.context.get_deadline().unwrap_or(Duration::MAX))
     }
 
-    fn get_status(&self, now: Now) -> Status {
-        self.replica.get_status(now)
+    fn get_status(&self) -> Status {
+        self.replica.get_status()
     }
 }
 

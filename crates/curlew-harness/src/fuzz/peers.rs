@@ -154,8 +154,8 @@ impl StateMachine for EditingNode {
         self.replica.get_deadline()
     }
 
-    fn get_status(&self, now: Now) -> Status {
-        self.replica.get_status(now)
+    fn get_status(&self) -> Status {
+        self.replica.get_status()
     }
 }
 

@@ -228,7 +228,7 @@ pub fn check_node_files(input: &[u8]) -> Result<()> {
         replica.handle_event(get_time(seconds), Event::Timer);
     }
     assert_eq!(
-        replica.get_status(get_time(4)).height,
+        replica.get_status().height,
         expected.decided.get_height()
     );
     anyhow::ensure!(

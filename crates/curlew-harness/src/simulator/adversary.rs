@@ -205,7 +205,7 @@ impl<F: FnMut(&mut Replica, Now, Message) -> Vec<Action> + Send> StateMachine fo
         self.replica.get_deadline()
     }
 
-    fn get_status(&self, now: Now) -> Status {
-        self.replica.get_status(now)
+    fn get_status(&self) -> Status {
+        self.replica.get_status()
     }
 }

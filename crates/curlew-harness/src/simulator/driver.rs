@@ -76,10 +76,7 @@ impl Simulator {
                 running.immediate_timer_count < MAX_IMMEDIATE_TIMER_COUNT,
                 "busy loop: the deadline stays in the past"
             );
-            if is_timer
-                && !running.is_voting
-                && running.machine.get_status(now).role == Role::Voting
-            {
+            if is_timer && !running.is_voting && running.machine.get_status().role == Role::Voting {
                 running.is_voting = true;
                 return self.admit_voter(index, actions);
             }

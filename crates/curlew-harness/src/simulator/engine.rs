@@ -229,14 +229,8 @@ impl Simulator {
 
     /// Returns `None` if the process is not running.
     pub fn get_status(&self, process: ProcessIndex) -> Option<Status> {
-        let process = &self.processes[usize::from(process)];
-        Some(
-            process
-                .running
-                .as_ref()?
-                .machine
-                .get_status(process.read_clocks(self.now)),
-        )
+        let running = self.processes[usize::from(process)].running.as_ref()?;
+        Some(running.machine.get_status())
     }
 
     /// Returns the view that the process has published last since its start.

@@ -16,12 +16,12 @@ use self::aggregators::Aggregators;
 use self::direct_nodes::DirectNodes;
 use self::pacing::{Pacing, get_window_cost};
 use self::queue::FairQueue;
-pub(crate) use self::queue::{QueuedRequest, get_request_cost};
+pub(crate) use self::queue::QueuedRequest;
 use crate::interface::ReplicaConfig;
 use crate::message::{REQUEST_BUNDLE_BYTES, is_direct_height};
 
 /// The proposer sends every node something at least this often.
-pub const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(140);
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(140);
 /// Boot records are proposed together at this interval. A faulty node can sign any number of them,
 /// and each costs every node a verification.
 const BOOT_RECORD_INTERVAL: Duration = Duration::from_millis(150);

@@ -16,7 +16,7 @@ use std::time::Duration;
 use curlew_types::{Cluster, Height, WireRequest};
 
 /// Interval between proposals when there are no requests. They keep the certified age fresh.
-pub const IDLE_INTERVAL: Duration = Duration::from_millis(250);
+const IDLE_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_TICK: Duration = Duration::from_millis(10);
 /// Bounds the cluster's rate of votes.
 const TICK_PER_NODE: Duration = Duration::from_micros(125);

@@ -12,13 +12,6 @@ use crate::ingress::REQUEST_TIMEOUT;
 const MAX_PEER_BYTES: usize = 8 << 20;
 const MIN_PEER_BYTES: usize = 128 << 10;
 const MAX_CLASS_BYTES: usize = 32 << 20;
-/// Verifying a request's signature costs about as much as joining this many updates.
-const SIGNATURE_COST: usize = 10;
-
-/// Returns the work that `request` causes at each node, in updates.
-pub(crate) fn get_request_cost(request: &WireRequest) -> usize {
-    request.get_update_count() + SIGNATURE_COST
-}
 
 pub(crate) struct QueuedRequest {
     pub request: WireRequest,
@@ -102,7 +95,7 @@ impl FairQueue {
             if now < queued_at + REQUEST_TIMEOUT {
                 self.virtual_time = self.served_costs[&sender];
                 self.served_costs
-                    .insert(sender, self.virtual_time + get_request_cost(&request));
+                    .insert(sender, self.virtual_time + request.get_cost());
                 return Some(QueuedRequest {
                     request,
                     sender,

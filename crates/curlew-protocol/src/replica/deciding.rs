@@ -1,15 +1,13 @@
-//! Collects votes, verifies certificates, and adopts their views from the stream or a catch-up.
+//! Verifies certificates, and adopts their views from the stream or a catch-up.
 
 use std::time::Duration;
 
 use curlew_types::{
-    Adoption, Certificate, Evidence, Height, NodeIndex, NodeSet, PartialCertificate, Vote,
-    WireCertificate, verify_certificate,
+    Adoption, Certificate, Height, NodeIndex, NodeSet, WireCertificate, verify_certificate,
 };
 
 use super::Replica;
-use super::misbehavior::{Misbehavior, check_author};
-use crate::aggregation;
+use super::misbehavior::Misbehavior;
 use crate::catch_up::{self, CatchUp};
 use crate::interface::{Action, Priority, Role};
 use crate::message::Message;
@@ -25,81 +23,6 @@ const MAX_STREAM_LAG: Duration = Duration::from_secs(1);
 const BUSY_STREAM_INTERVAL: Duration = Duration::from_millis(60);
 
 impl Replica {
-    pub(super) fn handle_vote(
-        &mut self,
-        sender: NodeIndex,
-        vote: Vote,
-        is_awaited: bool,
-    ) -> Result<(), Misbehavior> {
-        let now = self.now.monotonic;
-        check_author(vote.node, sender)?;
-        if let Some(proposer) = &mut self.proposer {
-            proposer
-                .aggregators
-                .note_vote(sender, vote.header.height, now);
-        }
-        if self.proposer.is_some() || self.get_region_members(self.config.node).contains(sender) {
-            self.aggregation.add_vote(vote, is_awaited, now);
-            self.handle_aggregation_outputs();
-        }
-        Ok(())
-    }
-
-    pub(super) fn handle_partial(
-        &mut self,
-        sender: NodeIndex,
-        partial: PartialCertificate,
-    ) -> Result<(), Misbehavior> {
-        let now = self.now.monotonic;
-        if partial.signers.is_empty()
-            || !(partial.signers - self.get_region_members(sender)).is_empty()
-        {
-            return Err(Misbehavior::Malformed(
-                "a partial certificate has no signers, or signers outside its sender's region",
-            ));
-        }
-        if let Some(proposer) = &mut self.proposer {
-            proposer
-                .aggregators
-                .note_partial(sender, partial.header.height, partial.signers, now);
-        }
-        self.aggregation.add_partial(sender, partial, now);
-        self.handle_aggregation_outputs();
-        Ok(())
-    }
-
-    pub(super) fn handle_aggregation_outputs(&mut self) {
-        for output in self.aggregation.take_outputs() {
-            match output {
-                aggregation::Output::Partial { to, partial } => {
-                    if let Some(proposer) = &mut self.proposer {
-                        proposer.aggregators.note_partial(
-                            self.config.node,
-                            partial.header.height,
-                            partial.signers,
-                            self.now.monotonic,
-                        );
-                    }
-                    self.outbox.multicast(to, Message::Partial(partial));
-                }
-                aggregation::Output::Certificate(certificate) => {
-                    self.handle_verified_certificate(&certificate)
-                }
-                aggregation::Output::InvalidSignature(sender) => {
-                    self.ban_peer(sender, Misbehavior::InvalidSignature)
-                }
-                aggregation::Output::ConflictingVotes(votes) => {
-                    let sender = votes.0.node;
-                    if let Err(misbehavior) =
-                        self.handle_evidence(Evidence::Votes(votes.0, votes.1), true)
-                    {
-                        self.ban_peer(sender, misbehavior);
-                    }
-                }
-            }
-        }
-    }
-
     /// Handles a certificate whose table `sender` is expected to hold.
     pub(super) fn handle_held_certificate(&mut self, sender: NodeIndex, wire: WireCertificate) {
         if sender != self.config.node {
@@ -153,7 +76,7 @@ impl Replica {
         }
     }
 
-    fn handle_verified_certificate(&mut self, certificate: &Certificate) {
+    pub(super) fn handle_verified_certificate(&mut self, certificate: &Certificate) {
         let (height, now) = (certificate.get_height(), self.now.monotonic);
         self.detect_old_disk(certificate);
         let is_aggregator = self.certificates.get_newest_height() < self.voting.aggregated_height;
@@ -298,7 +221,7 @@ impl Replica {
                     is_bulk,
                 } => {
                     if matches!(message, catch_up::Message::Request(_)) {
-                        self.peer_quotas.credit_messages(NodeSet::from_node(to), 2);
+                        self.peer_quotas.credit_messages(to, 2);
                         self.outbox.push_action(Action::GrantWindow(to));
                     }
                     let bytes = Message::CatchUp(Box::new(message)).encode();

@@ -1,5 +1,6 @@
 //! One node's protocol: dispatches events to the components and turns their output into actions.
 
+mod aggregating;
 mod deciding;
 mod elections;
 mod fetching;
@@ -276,7 +277,7 @@ impl StateMachine for Replica {
             .fold(self.next_poll_at, Duration::min)
     }
 
-    fn get_status(&self, _now: Now) -> Status {
+    fn get_status(&self) -> Status {
         let decided = self.acceptor.get_decided();
         Status {
             role: self.fence.get_role(),

@@ -96,8 +96,7 @@ impl Replica {
             }
         }
         if queued_count > 0 {
-            self.peer_quotas
-                .credit_messages(NodeSet::from_node(source.peer), queued_count);
+            self.peer_quotas.credit_messages(source.peer, queued_count);
             self.outbox.push_action(Action::GrantWindow(source.peer));
         }
         self.charge_redundant_bytes(source, redundant_bytes);
@@ -211,7 +210,7 @@ impl Replica {
             .credit_copies(count_request_bytes(&batch), now);
 
         self.store_proposal(&signed, Some(batch));
-        self.finish_link(&signed, &requests);
+        self.handle_built_proposal(&signed, &requests);
     }
 
     /// Dequeues a batch and verifies it. After a failure, drops and bans the senders of invalid requests.

@@ -250,10 +250,10 @@ impl Replica {
     /// Builds the next stored proposal: one per event, so that its vote leaves before the next build.
     pub(super) fn advance_stream(&mut self) {
         self.voting.has_backlog =
-            self.build_next_link() && self.proposals.find_next(&self.stream).is_some();
+            self.build_next_proposal() && self.proposals.find_next(&self.stream).is_some();
     }
 
-    fn build_next_link(&mut self) -> bool {
+    fn build_next_proposal(&mut self) -> bool {
         let Some((signed, batch)) = self
             .proposals
             .find_next(&self.stream)
@@ -281,7 +281,7 @@ impl Replica {
         match self.verify_new_requests(batch) {
             Ok(requests) => {
                 self.stream.append_batch(&requests, |_| signed.header);
-                self.finish_link(&signed, &requests);
+                self.handle_built_proposal(&signed, &requests);
             }
             Err(error) => {
                 self.proposals.remove(signed.header.height);
@@ -291,8 +291,8 @@ impl Replica {
         true
     }
 
-    /// Acts on the link that `requests` have just added to the stream.
-    pub(super) fn finish_link(&mut self, signed: &SignedProposal, requests: &[Request]) {
+    /// Adopts or votes for the table that `requests` have just added to the stream.
+    pub(super) fn handle_built_proposal(&mut self, signed: &SignedProposal, requests: &[Request]) {
         let header = signed.header;
         self.voting.built_at = self.now.monotonic;
         let is_awaited = self.ingress.note_batch(requests, header.height);

@@ -19,6 +19,8 @@ use crate::{
 pub const MAX_REQUEST_UPDATE_COUNT: usize = 10_000;
 /// Maximum size of a request. [`MAX_REQUEST_UPDATE_COUNT`] updates of the maximum 159 bytes fit.
 pub const MAX_REQUEST_BYTES: usize = 1_600_000;
+/// Verifying a request's signature costs about as much as joining this many updates.
+const SIGNATURE_COST: usize = 10;
 
 /// The owner of the key that signed a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -203,6 +205,11 @@ impl WireRequest {
             Kind::Updates { update_count, .. } => update_count.into(),
             Kind::Boot { .. } => 1,
         }
+    }
+
+    /// The work that the request causes at each node, in updates.
+    pub fn get_cost(&self) -> usize {
+        self.get_update_count() + SIGNATURE_COST
     }
 
     pub fn get_boot_record(&self) -> Option<BootRecord> {

@@ -13,6 +13,7 @@ pub mod proto;
 pub mod tls;
 pub mod transport;
 
+pub use client::failure::sanitize_message;
 pub use client::{
     Client, Commit, MAX_SUBMISSION_COUNT, Read, RouteChange, SUBMIT_TIMEOUT, ViewWatch,
     get_unix_time_us,

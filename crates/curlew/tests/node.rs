@@ -1,10 +1,11 @@
 //! Admission, HTTP endpoints and start-up errors of real node processes.
 
-use std::io::{Read, Write};
-use std::net::{IpAddr, TcpStream};
-use std::process::Command;
-use std::time::{Duration, Instant};
+mod common;
 
+use std::net::IpAddr;
+use std::process::Command;
+
+use common::{PROGRAM, TIMEOUT, fetch_http, wait_until};
 use curlew_client::Connector;
 use curlew_client::proto::SubmitRequest;
 use curlew_client::proto::updates_client::UpdatesClient;
@@ -17,18 +18,6 @@ use curlew_types::{MAX_REQUEST_UPDATE_COUNT, OperatorKey, sign_request};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tonic::Code;
-
-const PROGRAM: &str = env!("CARGO_BIN_EXE_curlew");
-const TIMEOUT: Duration = Duration::from_secs(120);
-
-#[track_caller]
-fn wait_until(mut condition: impl FnMut() -> bool) {
-    let started_at = Instant::now();
-    while !condition() {
-        assert!(started_at.elapsed() < TIMEOUT, "timeout after {TIMEOUT:?}");
-        std::thread::sleep(Duration::from_millis(50));
-    }
-}
 
 /// Four nodes whose operators may submit one update per second. All calls go to node 0.
 struct Fixture {
@@ -91,16 +80,7 @@ impl Fixture {
     }
 
     fn fetch_path(&self, path: &str) -> (u16, String) {
-        let mut stream =
-            TcpStream::connect(self.testnet.get_addresses().get_http_address(0)).unwrap();
-        write!(stream, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
-        let mut response = String::new();
-        stream.read_to_string(&mut response).unwrap();
-        let (head, body) = response.split_once("\r\n\r\n").unwrap();
-        (
-            head.split(' ').nth(1).unwrap().parse().unwrap(),
-            body.to_owned(),
-        )
+        fetch_http(self.testnet.get_addresses().get_http_address(0), path).unwrap()
     }
 
     fn fetch_json(&self, path: &str) -> Value {
@@ -132,10 +112,20 @@ fn charge_rate_limit_only_for_authentic_undecided_requests() {
     );
     wait_until(|| fixture.submit_bytes(&request) == Code::Ok);
     wait_until(|| fixture.submit_bytes(&fixture.sign_updates(&other_key, 1_000, 2)) == Code::Ok);
+}
+
+#[test]
+fn serve_metrics_and_lookups_over_http() {
+    let fixture = Fixture::start();
+    let forged = fixture.sign_updates(&OperatorKey::generate(0, &mut rand::rng()), 1, 1);
+    assert_eq!(fixture.submit_bytes(&forged), Code::PermissionDenied);
+    let request = fixture.sign_updates(&fixture.testnet.load_operator_keys().unwrap()[0], 10, 1);
+    wait_until(|| fixture.submit_bytes(&request) == Code::Ok);
+    wait_until(|| fixture.fetch_json("/v1/status")["entry_count"] == 10);
 
     let metrics = fixture.fetch_path("/metrics").1;
     for expected in [
-        "curlew_routes 10000.0",
+        "curlew_routes 10.0",
         "curlew_requests_total{result=\"unauthorized\"} 1",
     ] {
         assert!(

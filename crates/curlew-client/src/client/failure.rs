@@ -12,6 +12,12 @@ use crate::{Connector, Error};
 /// Most characters of a node's message that an error repeats.
 const MAX_MESSAGE_LENGTH: usize = 300;
 
+/// Truncates a node's `message` and removes its control characters, since a faulty node chooses it.
+pub fn sanitize_message(message: &str) -> String {
+    let characters = message.chars().filter(|character| !character.is_control());
+    characters.take(MAX_MESSAGE_LENGTH).collect()
+}
+
 /// In ascending order of how well a failure explains an `unavailable` error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum FailureKind {
@@ -31,13 +37,10 @@ pub struct NodeFailure {
 }
 
 impl NodeFailure {
-    /// Truncates `message` and removes its control characters, since a faulty node chooses it.
     pub fn new(kind: FailureKind, message: impl Display) -> Self {
-        let message = message.to_string();
-        let characters = message.chars().filter(|character| !character.is_control());
         Self {
             kind,
-            message: characters.take(MAX_MESSAGE_LENGTH).collect(),
+            message: sanitize_message(&message.to_string()),
         }
     }
 

@@ -227,10 +227,7 @@ pub fn check_node_files(input: &[u8]) -> Result<()> {
     for seconds in 0..4 {
         replica.handle_event(get_time(seconds), Event::Timer);
     }
-    assert_eq!(
-        replica.get_status().height,
-        expected.decided.get_height()
-    );
+    assert_eq!(replica.get_status().height, expected.decided.get_height());
     anyhow::ensure!(
         expected.decided.get_table().get_record_count() > 0,
         "no table is recovered"

@@ -333,6 +333,17 @@ mod tests {
     }
 
     #[test]
+    fn grow_window_only_after_full_batch() {
+        let full_cost = Pacing::new(LONG_TICK).get_max_batch_cost();
+        for cost in [full_cost - 1, full_cost] {
+            let mut pacing = Pacing::new(LONG_TICK);
+            pacing.note_proposal(Height::default(), cost, Duration::ZERO);
+            pacing.note_certificate(Height::default(), LONG_TICK);
+            assert_eq!(pacing.get_max_batch_cost() > full_cost, cost == full_cost);
+        }
+    }
+
+    #[test]
     fn lengthen_tick_with_load_without_leaving_a_queue() {
         for (min_tick, requests_per_ms, update_count, expected_tick) in [
             (MIN_TICK, 2, 1, MIN_TICK),

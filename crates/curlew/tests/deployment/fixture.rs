@@ -2,29 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{Read, Write};
-use std::net::TcpStream;
 use std::path::PathBuf;
 use std::process::{Child, Command, Output};
-use std::time::{Duration, Instant};
 
 use curlew_testnet::{PortBlock, reserve_port_block};
 use serde_json::Value;
 use tempfile::TempDir;
 
-pub const PROGRAM: &str = env!("CARGO_BIN_EXE_curlew");
-const TIMEOUT: Duration = Duration::from_secs(90);
+use crate::common::{PROGRAM, fetch_http, wait_until};
+
 /// The exit codes `unavailable`, `overloaded` and `behind`, after which a user tries again.
 const TRANSIENT_EXIT_CODES: [i32; 3] = [4, 5, 9];
-
-#[track_caller]
-pub fn wait_until(mut condition: impl FnMut() -> bool) {
-    let started_at = Instant::now();
-    while !condition() {
-        assert!(started_at.elapsed() < TIMEOUT, "timeout after {TIMEOUT:?}");
-        std::thread::sleep(Duration::from_millis(50));
-    }
-}
 
 struct Process(Child);
 
@@ -237,14 +225,9 @@ impl Deployment {
 
     /// Returns `Value::Null` unless `host` answers with JSON.
     pub fn fetch_json(&self, host: u16, path: &str) -> Value {
-        let fetch = || {
-            let mut stream = TcpStream::connect(&self.get_addresses(host)[2]).ok()?;
-            write!(stream, "GET {path} HTTP/1.0\r\n\r\n").ok()?;
-            let mut response = String::new();
-            stream.read_to_string(&mut response).ok()?;
-            serde_json::from_str(response.split_once("\r\n\r\n")?.1).ok()
-        };
-        fetch().unwrap_or_default()
+        fetch_http(&self.get_addresses(host)[2], path)
+            .and_then(|(_, body)| serde_json::from_str(&body).ok())
+            .unwrap_or_default()
     }
 
     #[track_caller]

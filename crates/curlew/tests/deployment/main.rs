@@ -1,6 +1,11 @@
 //! Real node processes that are set up as `docs/deployment.md` describes, without a testnet.
 
+#[path = "../common/mod.rs"]
+mod common;
 mod epochs;
 mod fixture;
-mod lost_disk;
+mod load;
+mod recovery;
 mod setup;
+mod signing;
+mod steps;

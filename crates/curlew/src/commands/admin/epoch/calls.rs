@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use curlew_client::sanitize_message;
 use curlew_types::{ClusterFile, compute_quorum};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -11,19 +12,13 @@ use crate::exit::Failure;
 use crate::output;
 
 pub const RETRY_INTERVAL: Duration = Duration::from_millis(100);
-/// Most characters of a node's message that an error repeats.
-const MAX_MESSAGE_LENGTH: usize = 300;
 
 /// Describes the cause of a failed call. A faulty node chooses the text, so it is sanitized.
 pub fn describe_failure(error: &anyhow::Error) -> String {
     let cause = error.root_cause();
     let message = (cause.downcast_ref::<tonic::Status>())
         .map_or_else(|| cause.to_string(), |status| status.message().to_owned());
-    message
-        .chars()
-        .filter(|character| !character.is_control())
-        .take(MAX_MESSAGE_LENGTH)
-        .collect()
+    sanitize_message(&message)
 }
 
 /// Repeats `call` until it succeeds. After `timeout`, returns its last error.

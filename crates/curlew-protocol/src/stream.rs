@@ -3,13 +3,13 @@
 //! A node never builds on the proposer's base. Its own decided table is at least that base, so the
 //! roots are equal exactly if the proposed table dominates the decided one.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use curlew_table::Table;
 use curlew_types::{
     Adoption, Certificate, Change, Hash, Header, Height, Request, RequestId, View, WireRequest,
 };
-use foldhash::{HashSet, HashSetExt};
+use foldhash::HashSet;
 
 use crate::RequestMap;
 
@@ -109,29 +109,6 @@ impl Stream {
         self.byte_count
     }
 
-    /// Removes from `batch` what the tip dominates, repeated requests, and all but each node's highest
-    /// boot request. A faulty proposer can add any amount of those. Returns their size.
-    pub fn remove_redundant_requests(&self, batch: &mut Vec<WireRequest>) -> usize {
-        let mut highest_boot_requests = BTreeMap::new();
-        for request in batch.iter() {
-            if let Some(record) = request.get_boot_record() {
-                let rank = (record, request.get_id());
-                let highest = highest_boot_requests
-                    .entry(request.get_author())
-                    .or_insert(rank);
-                *highest = rank.max(*highest);
-            }
-        }
-        let mut ids = HashSet::with_capacity(batch.len());
-        let redundant = batch.extract_if(.., |request| {
-            let highest = highest_boot_requests.get(&request.get_author());
-            highest.is_some_and(|(_, id)| *id != request.get_id())
-                || !ids.insert(request.get_id())
-                || self.is_proposed(request)
-        });
-        redundant.map(|request| request.get_bytes().len()).sum()
-    }
-
     /// Returns whether a proposal with `parent` extends the tip or starts again from the base.
     pub fn can_build_on(&self, parent: Height) -> bool {
         parent == self.get_tip_height() || parent <= self.base_height
@@ -228,30 +205,5 @@ impl Stream {
                     .sum(),
             )
         })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::message::count_request_bytes;
-    use crate::test_requests::{sign_boot_record, sign_withdrawal};
-
-    #[test]
-    fn remove_only_requests_that_add_nothing() {
-        let [decided, new] = [1, 2].map(|version| sign_withdrawal(version).to_wire());
-        let [lower, highest, other_node] = [(0, 2), (0, 3), (1, 1)]
-            .map(|(node, sequence)| sign_boot_record(node, sequence).to_wire());
-        let table = Table::default().join_records(decided.iter_records());
-        let expected = [new, highest, other_node];
-        let redundant = [decided, lower];
-        let mut batch = [&redundant[..], &expected, &expected].concat();
-        let byte_count =
-            Stream::new(Height::default(), table).remove_redundant_requests(&mut batch);
-        assert_eq!(batch, expected);
-        assert_eq!(
-            byte_count,
-            count_request_bytes(&redundant) + count_request_bytes(&expected)
-        );
     }
 }

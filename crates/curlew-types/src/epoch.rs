@@ -7,7 +7,7 @@ use curlew_table::Table;
 
 use crate::{
     AdministratorKey, AdministratorSignature, Cluster, ClusterFile, Domain, Error, Hash, Height,
-    NodeIndex, NodeKey, Result, View, WireRequest,
+    NodeIndex, NodeKey, Result, View, WireRequest, remove_redundant_requests,
 };
 
 /// The administrators' order to stop voting in an epoch.
@@ -82,12 +82,13 @@ impl SealReplies {
     ) -> Option<StartingTable> {
         while self.0.len() >= quorum {
             let requests = self.0.values().flat_map(|reply| &reply.pending);
-            let pending: BTreeMap<_, _> = requests
-                .map(|request| (request.get_id(), request.clone()))
-                .collect();
+            let mut pending: Vec<_> = requests.cloned().collect();
+            remove_redundant_requests(&mut pending, |request| {
+                request.is_dominated_by(view.get_table())
+            });
             let table = view
                 .get_table()
-                .join_records(pending.values().flat_map(WireRequest::iter_records));
+                .join_records(pending.iter().flat_map(WireRequest::iter_records));
             let outdated = self.0.extract_if(.., |node, reply| {
                 table
                     .get_boot_record(&cluster.get_node(*node).identity_key)
@@ -96,7 +97,7 @@ impl SealReplies {
             if outdated.inspect(|(node, _)| on_discard(*node)).count() == 0 {
                 return Some(StartingTable {
                     view,
-                    pending: pending.into_values().collect(),
+                    pending,
                     table,
                 });
             }

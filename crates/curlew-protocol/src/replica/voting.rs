@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use curlew_types::{
     Author, Cluster, Evidence, Height, NodeIndex, NodeSet, Request, SignedProposal, WireRequest,
-    compute_batch_hash,
+    compute_batch_hash, remove_redundant_requests,
 };
 use rand::seq::SliceRandom;
 
@@ -273,7 +273,8 @@ impl Replica {
         if signed.parent != self.stream.get_tip_height() {
             self.clear_stream();
         }
-        let redundant_bytes = self.stream.remove_redundant_requests(&mut batch);
+        let redundant_bytes =
+            remove_redundant_requests(&mut batch, |request| self.stream.is_proposed(request));
         // An honest proposer may lack a view of an earlier term, and propose its requests again.
         if self.acceptor.get_decided().get_height().term == signed.header.height.term {
             self.charge_peer(signed.proposer, redundant_bytes);

@@ -2,11 +2,13 @@
 //!
 //! Validity depends only on a request's bytes and the cluster file (`docs/protocol.md` section 2).
 
+mod redundancy;
 mod updates;
 mod wire;
 
 use std::ops::Deref;
 
+pub use self::redundancy::remove_redundant_requests;
 use curlew_table::{BootRecord, Update};
 use wire::Kind;
 pub use wire::{Author, MAX_REQUEST_BYTES, MAX_REQUEST_UPDATE_COUNT, WireRequest};

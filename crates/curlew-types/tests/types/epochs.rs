@@ -112,3 +112,45 @@ fn accept_only_the_starting_root_that_a_sealed_quorum_proves() {
     assert_error(verify_starting_root(&file, &proof), "starting_root is");
     verify_starting_root(cluster.get_file(), &[]).unwrap();
 }
+
+#[test]
+fn omit_padding_of_seal_replies_from_starting_table() {
+    let generated = &create_cluster(4);
+    let cluster = &generated.cluster;
+    let [decided, new] = [1, 2].map(|version| {
+        let update = create_update("10.0.0.0/8", version, &[]);
+        sign_request(cluster, &generated.operator_keys[0], &[update]).unwrap()
+    });
+    let [lower, highest, other_node] = [(0, 2), (0, 3), (1, 1)].map(|(node, sequence)| {
+        let record = curlew_table::BootRecord {
+            height: create_height(sequence),
+            nonce: [0; 16],
+        };
+        sign_boot_request(
+            cluster,
+            node,
+            &generated.node_keys[usize::from(node)],
+            record,
+        )
+        .to_wire()
+    });
+    let view = certify_table(generated, 3, decided.iter_records().collect());
+    let expected = [new, highest, other_node];
+    let reply = SealReply {
+        decided_height: view.get_height(),
+        pending: [&[decided, lower][..], &expected, &expected].concat(),
+        newest_height: view.get_height(),
+    };
+    let expected_table: Table = reply
+        .pending
+        .iter()
+        .flat_map(WireRequest::iter_records)
+        .collect();
+    let mut replies = SealReplies::default();
+    replies.insert(0, reply);
+    let starting = replies
+        .build_starting_table(cluster, 1, view, drop)
+        .unwrap();
+    assert_eq!(starting.pending, expected);
+    assert_eq!(starting.table.get_root(), expected_table.get_root());
+}

@@ -16,6 +16,7 @@ from audit.settings import (
     ALL_NODES,
     ALL_REGIONS,
     CHECKS_LATENCY,
+    MIN_CUT_DURATION_S,
     NODE_COUNT,
     RANDOM_FAULT_COUNT,
     REGION_COUNT,
@@ -184,6 +185,7 @@ class Scenario:
             await self.wait_for_calls(current_nodes)
             await self._sessions.read_current_then_stale(current_nodes[0], stale_nodes[0])
         await self._restart_relay()
+        await asyncio.sleep(MIN_CUT_DURATION_S)
         await self.run_command("heal")
         await self.wait_for_recovery()
 
@@ -192,6 +194,7 @@ class Scenario:
         await self._partition_proposer_regions(5)
         async with self._record_isolation(self._list_honest_nodes()):
             await self._restart_relay()
+        await asyncio.sleep(MIN_CUT_DURATION_S)
         await self.run_command("heal")
         await self.wait_for_recovery()
 

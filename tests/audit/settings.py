@@ -9,6 +9,7 @@ BINARY_DIRECTORY = Path(
 NODE_COUNT = int(os.environ.get("CURLEW_AUDIT_NODES", 8))
 UPDATES_PER_SECOND = int(os.environ.get("CURLEW_AUDIT_UPDATES_PER_SECOND", 2000))
 RANDOM_FAULT_COUNT = int(os.environ.get("CURLEW_AUDIT_RANDOM_FAULTS", 16))
+MIN_CUT_DURATION_S = int(os.environ.get("CURLEW_AUDIT_CUT_SECONDS", 0))
 SEED = int(os.environ.get("CURLEW_AUDIT_SEED", 0))
 # Asserts the 2 s promise after each fault. Off by default, since it also fails on a machine
 # without idle cores. Turn it on with release binaries on an idle machine (journal 200).

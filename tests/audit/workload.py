@@ -40,7 +40,8 @@ UNPAIRED_PREFIXES += [RESTRICTED_PREFIX, *FORBIDDEN_PREFIXES]
 # A table read also names this many unused pairs, which requests may set while it is in flight.
 READ_AHEAD_PAIR_COUNT = 100
 ROUTE_COUNT = 4096
-# The mean for one writer, which also waits for each reply.
+# For the writer of each node.
+MAX_PENDING_WRITE_COUNT = 4
 WRITE_INTERVAL_S = 0.3
 CONTENDED_UPDATE_COUNT = round(UPDATES_PER_SECOND * WRITE_INTERVAL_S / NODE_COUNT)
 READ_INTERVAL_S = 0.05 * NODE_COUNT
@@ -128,13 +129,13 @@ class Workload:
         await self._record_reply(write, self.connections[node].submit(message))
 
     async def _run_writer(self, node: int) -> None:
-        while True:
-            request = self.generate_request(CONTENDED_UPDATE_COUNT)
-            # A quick refusal must not raise the request rate.
-            await asyncio.gather(
-                self._submit_request(node, request, is_authorized=True),
-                asyncio.sleep(self._random.uniform(0.7, 1.3) * WRITE_INTERVAL_S),
-            )
+        permits = asyncio.Semaphore(MAX_PENDING_WRITE_COUNT)
+        async with asyncio.TaskGroup() as task_group:
+            while await permits.acquire():
+                request = self.generate_request(CONTENDED_UPDATE_COUNT)
+                submission = self._submit_request(node, request, is_authorized=True)
+                task_group.create_task(submission).add_done_callback(lambda _: permits.release())
+                await asyncio.sleep(self._random.uniform(0.5, 1.5) * WRITE_INTERVAL_S)
 
     def _build_unauthorized_requests(self) -> list[Request]:
         key, cluster = self._operator_key, self._deployment.cluster

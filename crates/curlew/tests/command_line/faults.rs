@@ -34,6 +34,9 @@ fn serve_last_view_in_isolated_region_and_catch_up() {
         assert_eq!(cluster.run_json(command, 9)["error"], "behind");
     }
     cluster.run_json("route withdraw 10.9.0.0/16", 4);
+    cluster.write_file("routes.csv", "10.9.0.0/16,192.0.2.9,0\n");
+    cluster.run_json("route import routes.csv", 4);
+    cluster.run_json("route import routes.csv --replace", 4);
 
     cluster.run_testnet("heal");
     for node in [0, 8] {

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use clap::Args;
-use curlew_client::get_unix_time_us;
+use curlew_client::{Error, get_unix_time_us};
 use serde_json::json;
 
 use super::bulk::submit_changes;
@@ -57,7 +57,15 @@ pub async fn import_routes(
     }
 
     let read_started_us = get_unix_time_us();
-    let mut plan = Plan::build(&client, file.routes, arguments.replace).await?;
+    let mut plan = Plan::build(&client, file.routes, arguments.replace)
+        .await
+        .map_err(|error| match error.downcast_ref() {
+            // Nodes that stay behind are cut off from the quorum, which every write reports in one way.
+            Some(Error::Behind { .. }) if !arguments.dry_run => {
+                Failure::Unavailable.with_message(format!("unavailable: {error}"))
+            }
+            _ => error,
+        })?;
     let is_submitted = |change: &PlannedChange| !arguments.replace || change.is_difference();
     client.check_authorization(
         &key,

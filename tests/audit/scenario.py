@@ -162,6 +162,7 @@ class Scenario:
         await asyncio.gather(
             self._sessions.probe_region(nodes[0] % REGION_COUNT),
             self.wait_for_calls(nodes, must_succeed=False),
+            asyncio.sleep(MIN_CUT_DURATION_S),
         )
         isolation.end_us = get_time_us()
 
@@ -185,7 +186,6 @@ class Scenario:
             await self.wait_for_calls(current_nodes)
             await self._sessions.read_current_then_stale(current_nodes[0], stale_nodes[0])
         await self._restart_relay()
-        await asyncio.sleep(MIN_CUT_DURATION_S)
         await self.run_command("heal")
         await self.wait_for_recovery()
 
@@ -194,7 +194,6 @@ class Scenario:
         await self._partition_proposer_regions(5)
         async with self._record_isolation(self._list_honest_nodes()):
             await self._restart_relay()
-        await asyncio.sleep(MIN_CUT_DURATION_S)
         await self.run_command("heal")
         await self.wait_for_recovery()
 

@@ -189,7 +189,7 @@ class Sessions:
             await wait_until(f"{name} to succeed in region {region}", partial(run_command, name))
 
     async def read_current_then_stale(self, current_node: int, stale_node: int) -> None:
-        """Follows each kind of command at `current_node` with reads at `stale_node`."""
+        """Follows each kind of command at `current_node` with one at `stale_node`."""
 
         async def run_session(first_name: str, second_name: str) -> None:
             run_command = partial(self._run_command, f"probe {first_name} {second_name}")
@@ -198,7 +198,7 @@ class Sessions:
             )
             await run_command(second_name, node=stale_node)
 
-        pairs = [*((name, "get") for name in COMMAND_NAMES), ("get", "lookup"), ("get", "export")]
+        pairs = {pair for name in COMMAND_NAMES for pair in ((name, "get"), ("get", name))}
         await asyncio.gather(*itertools.starmap(run_session, pairs))
 
     async def _run_command_line_session(self) -> None:

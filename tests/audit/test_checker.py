@@ -1,7 +1,9 @@
 """Shows that each check can fail, on histories signed with a quorum of known keys."""
 
+import re
 from dataclasses import replace
 from ipaddress import ip_address, ip_network
+from pathlib import Path
 
 import pytest
 from py_arkworks_bls12381 import G1Point, G2Point
@@ -200,3 +202,16 @@ def test_violation_is_detected(promise, modify_history):
 
 def test_every_promise_has_a_violation_case():
     assert {promise for promise, _ in VIOLATIONS} == set(PROMISES)
+
+
+def test_documented_evidence_exists():
+    root = Path(__file__).parents[2]
+    text = (root / "docs/promises.md").read_text()
+    rows = [row.split("|") for row in re.findall(r"^\| [A-Z]\d.*", text, re.MULTILINE)]
+    checks, tests = (
+        {name for row in rows for name in re.findall(r"`(\w+)`", row[column])}
+        for column in (-3, -2)
+    )
+    source = "".join(path.read_text() for path in root.glob("crates/**/*.rs"))
+    assert checks == set(PROMISES)
+    assert tests and [name for name in tests if f"fn {name}(" not in source] == []

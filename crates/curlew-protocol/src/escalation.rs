@@ -20,9 +20,8 @@ const EXTENSION_BUDGET_MS: usize = 1000;
 const EXTENSION_MS_PER_SECOND: usize = 10;
 /// What all nodes together may escalate: about twice the peak load, which a proposer can serve.
 const CLUSTER_BYTES_PER_SECOND: usize = 1_200_000;
-/// From this lag allowance on, a sender charges itself `LAGGING_COST_FACTOR` times as much.
-const LAGGING_ALLOWANCE: Duration = Duration::from_millis(12);
-const LAGGING_COST_FACTOR: usize = 32;
+/// A loaded sender charges itself this many times as much.
+const LOADED_COST_FACTOR: usize = 32;
 /// The expected size of one attempt to escalate at such a sender.
 const SAMPLE_BYTES: usize = 1 << 10;
 /// Each request counts as at least this size, for the cost of its signature.
@@ -54,23 +53,10 @@ impl EscalationQuota {
         Self(TokenBucket::new(rate + rate / 8, 2 * rate))
     }
 
-    pub fn try_take(&mut self, request: &WireRequest, now: Duration) -> bool {
-        self.try_take_with_lag(request, Duration::ZERO, now)
-    }
-
-    /// A sender that is short of processor time escalates only a sample: its requests are probably
+    /// A loaded sender escalates only a sample: its requests are probably
     /// late from load, and each escalation adds a verification at every node.
-    pub fn try_take_with_lag(
-        &mut self,
-        request: &WireRequest,
-        lag_allowance: Duration,
-        now: Duration,
-    ) -> bool {
-        let factor = if lag_allowance >= LAGGING_ALLOWANCE {
-            LAGGING_COST_FACTOR
-        } else {
-            1
-        };
+    pub fn try_take(&mut self, request: &WireRequest, is_loaded: bool, now: Duration) -> bool {
+        let factor = if is_loaded { LOADED_COST_FACTOR } else { 1 };
         self.0.try_take(get_cost_bytes(request) * factor, now)
     }
 }
@@ -134,7 +120,7 @@ impl EscalatedRequests {
         now: Duration,
     ) -> bool {
         !self.entries.contains_key(&request.get_id())
-            && self.quotas[usize::from(sender)].try_take(request, now)
+            && self.quotas[usize::from(sender)].try_take(request, false, now)
             && (matches!(request.get_author(), Author::Operator(_))
                 || self.boot_quotas[usize::from(sender)].try_take(BOOT_REQUEST_COST_BYTES, now))
     }
@@ -231,12 +217,8 @@ impl EscalatedRequests {
 
 /// Draws whether to escalate `request` now. The quota admits one request of any size, and in a
 /// burst every ingress would send one to every node.
-pub(crate) fn is_sampled(
-    request: &WireRequest,
-    lag_allowance: Duration,
-    rng: &mut impl Rng,
-) -> bool {
-    lag_allowance < LAGGING_ALLOWANCE || rng.random_range(0..get_cost_bytes(request)) < SAMPLE_BYTES
+pub(crate) fn is_sampled(request: &WireRequest, is_loaded: bool, rng: &mut impl Rng) -> bool {
+    !is_loaded || rng.random_range(0..get_cost_bytes(request)) < SAMPLE_BYTES
 }
 
 fn get_cost_bytes(request: &WireRequest) -> usize {

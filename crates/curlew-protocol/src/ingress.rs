@@ -11,6 +11,7 @@ use crate::RequestMap;
 use crate::escalation::{EscalatedRequests, EscalationQuota, is_sampled};
 use crate::interface::Refusal;
 use crate::stream::Stream;
+use crate::timers::Timers;
 
 /// A client's request that is undecided after this long is refused as `unavailable`.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -223,28 +224,28 @@ impl Ingress {
     pub fn take_escalations(
         &mut self,
         escalated: &EscalatedRequests,
-        lag_allowance: Duration,
-        distance_allowance: Duration,
+        timers: &Timers,
         now: Duration,
         rng: &mut impl Rng,
     ) -> Vec<WireRequest> {
         let mut requests = Vec::new();
+        let allowance = timers.get_lag_allowance() + timers.get_distance_allowance();
+        let is_loaded = timers.is_loaded(now);
         for (id, entry) in &mut self.entries {
-            let delay = lag_allowance
-                + distance_allowance
+            let delay = allowance
                 + entry
                     .proposed_height
                     .map_or(Duration::ZERO, |_| PROPOSED_ESCALATION_DELAY);
             if entry.escalate_at.is_some_and(|time| now >= time + delay)
                 && !(entry.is_failover && escalated.is_recent(id, now))
             {
-                if !is_sampled(&entry.request, lag_allowance, rng) {
+                if !is_sampled(&entry.request, is_loaded, rng) {
                     entry.escalate_at = Some(now + ESCALATION_TIMEOUT - delay);
                     continue;
                 }
                 if !self
                     .escalation_quota
-                    .try_take_with_lag(&entry.request, lag_allowance, now)
+                    .try_take(&entry.request, is_loaded, now)
                 {
                     break;
                 }

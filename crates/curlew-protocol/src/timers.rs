@@ -31,6 +31,13 @@ const DELAY_PER_UNCERTIFIED_BYTE: Duration = Duration::from_nanos(750);
 /// a sample. Every node may forward an escalated request, and no proposer can receive so many copies.
 const NORMAL_UNCERTIFIED_REQUEST_COUNT: usize = 1024;
 const MANY_REQUESTS_LAG: Duration = Duration::from_millis(8);
+/// From this lag on, a node is loaded.
+const LOADED_LAG: Duration = Duration::from_millis(1);
+/// A backlog makes a node loaded only this long after it has gone. An overloaded proposer keeps the
+/// stream full, while one that hoards requests fills it in bursts (`journal/231-faked-load.md`).
+const BACKLOG_LIFETIME: Duration = Duration::from_millis(400);
+/// The time that a new proposer gets to take over the previous term's backlog.
+const BACKLOG_HANDOVER_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The timeouts are sized for round trips of 180 ms, which measure up to this much.
 const BASE_ROUND_TRIP: Duration = Duration::from_millis(200);
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(600);
@@ -45,7 +52,10 @@ pub(crate) struct Timers {
     next_complaint_at: Duration,
     failed_term_count: u32,
     /// A decaying maximum of this node's timer lateness.
-    lag: Duration,
+    lateness_lag: Duration,
+    /// A decaying maximum of the lag that a backlog of uncertified requests counts as.
+    backlog_lag: Duration,
+    backlog_seen_at: Duration,
     quorum_round_trip: Duration,
 }
 
@@ -96,25 +106,36 @@ impl Timers {
         &mut self,
         lateness: Duration,
         uncertified: impl Iterator<Item = &'a Request>,
+        now: Duration,
     ) {
         let (mut uncertified_request_count, mut uncertified_bytes) = (0, 0);
         for request in uncertified.filter(|request| request.get_boot_record().is_none()) {
             uncertified_request_count += 1;
             uncertified_bytes += request.get_bytes().len();
         }
-        if uncertified_request_count > NORMAL_UNCERTIFIED_REQUEST_COUNT {
-            self.lag = self.lag.max(MANY_REQUESTS_LAG);
-        }
         let excess_bytes = uncertified_bytes.saturating_sub(NORMAL_UNCERTIFIED_BYTES);
-        self.lag = lateness
-            .saturating_sub(TOLERATED_LAG)
-            .max(DELAY_PER_UNCERTIFIED_BYTE.mul_f64(excess_bytes as f64) / LAG_FACTOR)
-            .min(MAX_LAG)
-            .max(self.lag * 31 / 32);
+        let backlog_lag = (DELAY_PER_UNCERTIFIED_BYTE.mul_f64(excess_bytes as f64) / LAG_FACTOR)
+            .max(
+                MANY_REQUESTS_LAG
+                    * u32::from(uncertified_request_count > NORMAL_UNCERTIFIED_REQUEST_COUNT),
+            );
+        if backlog_lag >= LOADED_LAG {
+            self.backlog_seen_at = now;
+        }
+        let add_sample = |lag: Duration, sample: Duration| sample.min(MAX_LAG).max(lag * 31 / 32);
+        self.backlog_lag = add_sample(self.backlog_lag, backlog_lag);
+        self.lateness_lag = add_sample(self.lateness_lag, lateness.saturating_sub(TOLERATED_LAG));
     }
 
     pub fn get_lag_allowance(&self) -> Duration {
-        self.lag * LAG_FACTOR
+        self.lateness_lag.max(self.backlog_lag) * LAG_FACTOR
+    }
+
+    /// Returns whether late requests are probably late from load, and not censored.
+    pub fn is_loaded(&self, now: Duration) -> bool {
+        let is_backlog_recent = now < self.backlog_seen_at + BACKLOG_LIFETIME
+            || now < self.entered_at + BACKLOG_HANDOVER_TIMEOUT;
+        self.lateness_lag >= LOADED_LAG || (is_backlog_recent && self.backlog_lag >= LOADED_LAG)
     }
 
     pub fn set_quorum_round_trip(&mut self, round_trip: Duration) {
@@ -208,12 +229,33 @@ mod tests {
             (sign_boot_record(0, 1), 100_000, false),
         ] {
             let mut timers = Timers::default();
-            timers.note_load(Duration::ZERO, repeat_n(&request, request_count));
+            timers.note_load(
+                Duration::ZERO,
+                repeat_n(&request, request_count),
+                Duration::ZERO,
+            );
             assert_eq!(
                 !timers.get_lag_allowance().is_zero(),
                 is_loaded,
                 "request_count {request_count}"
             );
         }
+    }
+
+    #[test]
+    fn stay_loaded_after_backlog_only_briefly_or_in_new_term() {
+        let (mut timers, request) = (Timers::default(), sign_withdrawal(1));
+        let seen_at = BACKLOG_HANDOVER_TIMEOUT;
+        timers.note_load(Duration::ZERO, repeat_n(&request, 2_000), seen_at);
+        assert!(timers.is_loaded(seen_at + BACKLOG_LIFETIME / 2));
+        let now = seen_at + BACKLOG_LIFETIME;
+        assert!(!timers.is_loaded(now));
+        timers.restart(1, now);
+        assert!(timers.is_loaded(now));
+
+        let now = now + BACKLOG_HANDOVER_TIMEOUT;
+        assert!(!timers.is_loaded(now));
+        timers.note_load(TOLERATED_LAG + LOADED_LAG, std::iter::empty(), now);
+        assert!(timers.is_loaded(now));
     }
 }

@@ -1,14 +1,17 @@
 //! The timeouts on long links, and against a proposer that stays just inside them.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use curlew_harness::byzantine::{AttackConfig, Behavior};
 use curlew_harness::simulator::adversary::build_attack_factory;
 use curlew_harness::simulator::{Config, Fault, Simulator, build_update};
+use curlew_protocol::message::Message;
 use curlew_types::NodeSet;
 
-use crate::{COMMIT_TIMEOUT, SECOND, get_counters, get_term, start_cluster};
+use crate::{COMMIT_TIMEOUT, SECOND, build_large_updates, get_counters, get_term, start_cluster};
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(25);
 
@@ -93,6 +96,45 @@ fn commit_in_time_under_slow_proposer_that_keeps_its_term() -> Result<()> {
         );
         assert_eq!(get_term(&simulator), term);
         assert!(latencies[400] >= SECOND * 9 / 10);
+    }
+    Ok(())
+}
+
+/// The load has the bytes of 20,000 updates/s. Its first burst gives the proposer a backlog to start from.
+#[test]
+fn commit_in_time_under_proposer_that_releases_requests_in_bursts() -> Result<()> {
+    for (release_interval_ms, burst_count) in [(2_500, 80), (2_900, 200)] {
+        let (mut simulator, proposer) = start_cluster(Config::new(7, 1))?;
+        simulator.mark_faulty(proposer)?;
+        let time_to_release = Rc::new(Cell::new(Duration::ZERO));
+        let delay = time_to_release.clone();
+        simulator.set_message_filter(move |_, to, message| match message {
+            Message::Forward {
+                is_escalated: false,
+                ..
+            } if to == proposer => Some(delay.get()),
+            _ => Some(Duration::ZERO),
+        });
+        let nodes = Vec::from(simulator.get_honest_nodes());
+        let mut submissions = (1..).zip(nodes.iter().cycle());
+        let (mut pending, mut max_latency_ms) = (Vec::new(), 0);
+        for time_ms in (0..10_000).step_by(50) {
+            let request_count = if time_ms == 0 { burst_count } else { 2 };
+            for (index, &node) in submissions.by_ref().take(request_count) {
+                let request = simulator.sign_updates(&build_large_updates(index, 1, 53))?;
+                simulator.submit_request(node, &request, false);
+                pending.push((request, time_ms));
+            }
+            simulator.run_for(Duration::from_millis(50))?;
+            let now_ms = time_ms + 50;
+            time_to_release.set(Duration::from_millis(
+                release_interval_ms - now_ms % release_interval_ms,
+            ));
+            max_latency_ms = max_latency_ms.max(now_ms - pending[0].1);
+            pending.retain(|(request, _)| !matches!(simulator.get_reply(request), Some(Ok(_))));
+        }
+        println!("release_interval_ms {release_interval_ms}: max_latency_ms {max_latency_ms}");
+        assert!(Duration::from_millis(max_latency_ms) <= COMMIT_TIMEOUT);
     }
     Ok(())
 }

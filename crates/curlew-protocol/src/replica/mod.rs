@@ -203,6 +203,7 @@ impl Replica {
             self.timers.note_load(
                 now.saturating_sub(self.next_poll_at),
                 self.stream.get_requests().values(),
+                now,
             );
             self.next_poll_at = now + POLL_INTERVAL;
             self.poll_certificates();

@@ -128,13 +128,9 @@ impl Replica {
 
         // Without certificates every request is late, and the complaint about that needs no escalation.
         if self.timers.is_progressing(now) || self.timers.is_excluded(now) {
-            let requests = self.ingress.take_escalations(
-                &self.escalated,
-                self.timers.get_lag_allowance(),
-                self.timers.get_distance_allowance(),
-                now,
-                &mut self.rng,
-            );
+            let requests =
+                self.ingress
+                    .take_escalations(&self.escalated, &self.timers, now, &mut self.rng);
             if !requests.is_empty() {
                 self.counters.escalated_request_count += requests.len() as u64;
                 self.outbox

@@ -1,6 +1,8 @@
 //! Lets each administrator check the `starting_root` that a coordinator has computed
 //! (`docs/protocol.md` section 10). Otherwise one key would choose the next epoch's whole table.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use curlew_table::Table;
 
@@ -73,6 +75,12 @@ fn rebuild_table(previous_hash: Hash, proof: &[u8]) -> Result<Table> {
     let cluster = Cluster::new(file)?;
     cluster.check_hash(previous_hash)?;
     let view = decode_backup(&backup, &cluster)?;
+    // A request that the table omits can still displace another, so all of them are verified.
+    let requests: BTreeMap<_, _> = (signed_replies.iter())
+        .flat_map(|(_, signed)| &signed.reply.pending)
+        .map(|request| (request.get_id(), request))
+        .collect();
+    verify_requests(requests.into_values().cloned().collect(), &cluster)?;
     let mut replies = SealReplies::default();
     for (node, signed) in signed_replies {
         signed.verify_signature(&cluster, node)?;
@@ -87,7 +95,6 @@ fn rebuild_table(previous_hash: Hash, proof: &[u8]) -> Result<Table> {
             replies.get_count()
         )));
     };
-    verify_requests(starting_table.pending, &cluster)?;
     Ok(starting_table.table)
 }
 

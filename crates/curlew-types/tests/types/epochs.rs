@@ -94,6 +94,9 @@ fn accept_only_the_starting_root_that_a_sealed_quorum_proves() {
     let other_key = &OperatorKey::generate(0, &mut create_rng(99));
     let forged = sign_update(other_key, "11.0.0.0/8", &["192.0.2.1"]);
     assert_refused(&view, &sign_replies(cluster, &forged), "operator_id 0");
+    let dominated = sign_update(other_key, "10.0.0.0/8", &[]);
+    assert!(dominated.is_dominated_by(view.get_table()));
+    assert_refused(&view, &sign_replies(cluster, &dominated), "operator_id 0");
 
     let proof = encode_starting_root_proof(cluster, &view, &replies);
     let mut file = build_file(&view, &replies);
@@ -153,4 +156,44 @@ fn omit_padding_of_seal_replies_from_starting_table() {
         .unwrap();
     assert_eq!(starting.pending, expected);
     assert_eq!(starting.table.get_root(), expected_table.get_root());
+}
+
+#[test]
+fn refuse_proof_whose_forged_boot_request_hides_an_outdated_reply() {
+    let generated = &create_cluster(4);
+    let cluster = &generated.cluster;
+    let get_keys = |node: NodeIndex| &generated.node_keys[usize::from(node)];
+    let sign_boot = |node, sequence| {
+        let record = curlew_table::BootRecord {
+            height: create_height(sequence),
+            nonce: [1; 16],
+        };
+        let request = sign_boot_request(cluster, node, get_keys(node), record);
+        request.get_bytes().to_vec()
+    };
+    let decode = |bytes: &[u8]| WireRequest::decode(bytes).unwrap();
+    // Node 1 has restarted since its reply. Faulty node 2 names node 1 as the author of its own
+    // certified record, which is both higher and dominated.
+    let (restart, mut forged) = (decode(&sign_boot(1, 3)), sign_boot(2, 9));
+    let view = certify_table(generated, 2, decode(&forged).iter_records().collect());
+    forged[10] = 1;
+    assert_eq!(decode(&forged).get_author(), restart.get_author());
+
+    let pending = [(0, vec![restart]), (1, vec![]), (2, vec![decode(&forged)])];
+    let replies = pending.map(|(node, pending)| {
+        let reply = SealReply {
+            decided_height: create_height(2),
+            pending,
+            newest_height: create_height(2),
+        };
+        (node, SignedSealReply::sign(reply, cluster, get_keys(node)))
+    });
+    let file = ClusterFile {
+        epoch: 2,
+        previous_hash: Some(cluster.get_hash()),
+        starting_root: view.get_table().get_root(),
+        ..cluster.get_file().clone()
+    };
+    let proof = encode_starting_root_proof(cluster, &view, &replies);
+    assert_error(verify_starting_root(&file, &proof), "node 1");
 }

@@ -1,5 +1,7 @@
 //! Which cluster files an administrator key signs.
 
+use std::os::unix::fs::PermissionsExt;
+
 use curlew_table::Table;
 use curlew_types::{ClusterFile, Hash};
 
@@ -13,6 +15,8 @@ fn sign_only_the_proven_starting_root() {
     deployment.assemble_plan();
     deployment.expect_error(1, &deployment.install_interrupting_signer(), "--signer");
     let text = deployment.read_file("plan.toml");
+    let proof = std::fs::metadata(deployment.get_path("plan.toml.proof")).unwrap();
+    assert_eq!(proof.permissions().mode() & 0o777, 0o600);
     let without_routes = ClusterFile {
         starting_root: Table::default().get_root(),
         ..ClusterFile::from_toml(&text).unwrap()

@@ -295,7 +295,9 @@ impl Coordinator {
         .await?;
         if let Some(path) = proof_file {
             let proof = encode_starting_root_proof(&self.cluster, &view, &Vec::from_iter(replies));
-            files::write_atomically(path, proof)?;
+            // Like a backup, it holds the whole table. No file names an earlier run's root yet.
+            std::fs::remove_file(path).ok();
+            files::write_secret(path, proof)?;
         }
         let mut file = ClusterFile {
             starting_root,

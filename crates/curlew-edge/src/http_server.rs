@@ -1,14 +1,17 @@
 //! The HTTP/1 server of nodes and relays, with limits on connections and on slow clients.
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 use axum::extract::Request;
-use axum::http::StatusCode;
-use axum::middleware::{Next, from_fn};
-use axum::{Extension, Router};
+use axum::http::uri::Authority;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::middleware::{Next, from_fn, map_request};
+use axum::{Extension, Json, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use serde_json::{Value, json};
 use socket2::SockRef;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
@@ -20,8 +23,31 @@ pub(crate) const MAX_HTTP_CONNECTION_COUNT: usize = 256;
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Serves until it is cancelled. Each request has the client's `IpAddr` as an extension.
-pub async fn serve_http(listener: TcpListener, router: Router) {
+pub async fn serve_http(listener: TcpListener, mut router: Router) {
+    if (listener.local_addr()).is_ok_and(|address| address.ip().to_canonical().is_loopback()) {
+        router = router.layer(map_request(check_host));
+    }
     accept_connections(listener, router, MAX_HTTP_CONNECTION_COUNT, CLIENT_TIMEOUT).await
+}
+
+/// Prevents DNS rebinding, in which a web page's own host name resolves to a loopback address.
+async fn check_host(request: Request) -> Result<Request, (StatusCode, Json<Value>)> {
+    match request.headers().get(header::HOST) {
+        Some(host) if !is_address_or_localhost(host) => {
+            let host = String::from_utf8_lossy(host.as_bytes());
+            let message = format!("Host is \"{host:.64}\", expected localhost or an IP address");
+            let body = json!({ "error": "unauthorized", "message": message });
+            Err((StatusCode::FORBIDDEN, Json(body)))
+        }
+        _ => Ok(request),
+    }
+}
+
+fn is_address_or_localhost(host: &HeaderValue) -> bool {
+    Authority::try_from(host.as_bytes()).is_ok_and(|authority| {
+        let name = authority.host().trim_matches(['[', ']']);
+        name.eq_ignore_ascii_case("localhost") || name.parse::<IpAddr>().is_ok()
+    })
 }
 
 async fn accept_connections(
@@ -88,6 +114,31 @@ mod tests {
     async fn is_served(address: SocketAddr) -> bool {
         let mut stream = send_request(address, "PUT / HTTP/1.0\r\n\r\n").await;
         stream.read_u8().await.is_ok()
+    }
+
+    #[tokio::test]
+    async fn refuse_dns_name_as_host_only_on_loopback_listener() {
+        for (listen_address, host, expected) in [
+            ("127.0.0.1:0", "127.0.0.1:80", 200),
+            ("127.0.0.1:0", "[::1]:80", 200),
+            ("127.0.0.1:0", "LOCALHOST", 200),
+            ("127.0.0.1:0", "page.example:80", 403),
+            ("127.0.0.1:0", "localhost.example", 403),
+            ("127.0.0.1:0", "127.0.0.1.example", 403),
+            ("0.0.0.0:0", "node.example:80", 200),
+        ] {
+            let listener = TcpListener::bind(listen_address).await.unwrap();
+            let address = ([127, 0, 0, 1], listener.local_addr().unwrap().port()).into();
+            let router = Router::new().route("/", get(async || ()));
+            tokio::spawn(serve_http(listener, router));
+            let request = format!("GET / HTTP/1.0\r\nHost: {host}\r\n\r\n");
+            let (mut stream, mut response) = (send_request(address, &request).await, String::new());
+            stream.read_to_string(&mut response).await.unwrap();
+            assert!(
+                response.starts_with(&format!("HTTP/1.0 {expected} ")),
+                "{host}: {response}"
+            );
+        }
     }
 
     #[tokio::test]

@@ -1,6 +1,6 @@
 //! `curlew status`: asks every node for its state. Only certificates and evidence are verified.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use clap::Args;
@@ -127,6 +127,20 @@ impl ClusterReport<'_> {
         claims.swap_remove(claims.len() / 2)
     }
 
+    /// A node's own `has_quorum` also counts lost nodes, which cannot vote without a quorum of others.
+    fn has_quorum(&self) -> bool {
+        let is_lost = |report: &NodeReport| report.status.state() == State::Lost;
+        let lost_nodes: BTreeSet<_> = (self.nodes.iter())
+            .filter(|(_, report)| report.as_ref().is_ok_and(is_lost))
+            .map(|(node, _)| u32::from(*node))
+            .collect();
+        self.find_median(|status| {
+            let peers = status.reachable_peers.iter().map(|peer| peer.node);
+            let voters = (peers.chain([status.node])).filter(|node| !lost_nodes.contains(node));
+            voters.count() >= self.cluster.get_quorum()
+        })
+    }
+
     fn save_evidence(&self, directory: &Path) -> std::io::Result<()> {
         files::create_directory(directory)?;
         (self.evidence.iter()).try_for_each(|(node, evidence)| {
@@ -162,7 +176,7 @@ impl ClusterReport<'_> {
                 "node_count": self.cluster.get_node_count(),
                 "answer_count": self.iter_reports().count(),
                 "quorum": self.cluster.get_quorum(),
-                "has_quorum": self.find_median(|status| status.has_quorum),
+                "has_quorum": self.has_quorum(),
                 "term": term,
                 "proposer": proposer,
                 "route_count": self.find_median(|status| status.route_count),
@@ -251,7 +265,7 @@ impl ClusterReport<'_> {
             self.iter_reports().count(),
             self.nodes.len(),
             self.cluster.get_quorum(),
-            if self.find_median(|status| status.has_quorum) {
+            if self.has_quorum() {
                 "reachable"
             } else {
                 "NOT reachable"

@@ -18,8 +18,9 @@ use crate::shared::Shared;
 /// Bound on verified requests that wait for their receipt at this node.
 const MAX_IN_FLIGHT_BYTES: usize = 64 << 20;
 
-/// Bound on large requests that wait for their verification.
-const MAX_UNVERIFIED_BYTES: usize = 32 << 20;
+/// Bound on large requests that wait for their verification. A lower one would refuse a burst that
+/// fits [`MAX_IN_FLIGHT_BYTES`].
+const MAX_UNVERIFIED_BYTES: usize = MAX_IN_FLIGHT_BYTES;
 
 /// Charged for each request in addition to its length, so at most 16,384 are in flight.
 const REQUEST_OVERHEAD_BYTES: usize = 4 << 10;
@@ -238,7 +239,22 @@ impl Updates for UpdatesService {
 
 #[cfg(test)]
 mod tests {
+    use curlew_types::MAX_REQUEST_BYTES;
+
     use super::*;
+
+    #[tokio::test]
+    async fn queue_32_requests_of_maximum_size_for_verification() {
+        let budget = Semaphore::new(MAX_UNVERIFIED_BYTES);
+        let mut queued = Vec::new();
+        for _ in 0..32 {
+            let (sender, receiver) = std::sync::mpsc::channel::<()>();
+            let verify = move || receiver.recv().ok();
+            let mut call = Box::pin(run_verification(&budget, MAX_REQUEST_BYTES, verify));
+            assert!(futures::poll!(&mut call).is_pending());
+            queued.push((sender, call));
+        }
+    }
 
     #[tokio::test]
     async fn refuse_only_large_requests_while_verification_queue_is_full() {

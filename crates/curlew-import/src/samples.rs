@@ -112,7 +112,12 @@ pub(crate) fn build_update_records() -> Vec<Vec<u8>> {
     );
     let mp_unreach = encode_attribute(15, &[&[0, 2, 1, 0]]);
     let multicast = encode_attribute(14, &[&[0, 1, 2, 4], &PEER, &[0, 8, 99]]);
+    let encode_state_change = |old_state| {
+        let states = [0, old_state, 0, 1];
+        encode_record(16, 5, &[&[0; 11], &[1], &PEER, &LOCAL_ADDRESS, &states])
+    };
     vec![
+        encode_state_change(6),
         // A leading default route resembles a path identifier. The last prefix has host bits.
         encode_record(
             16,
@@ -129,11 +134,7 @@ pub(crate) fn build_update_records() -> Vec<Vec<u8>> {
             &[&[0; 4], &encode_update(&[16, 10, 1], &mp_unreach, &[])],
         ),
         encode_record(16, 4, &[&encode_update(&[], &multicast, &[])]),
-        encode_record(
-            16,
-            5,
-            &[&[0; 11], &[1], &PEER, &LOCAL_ADDRESS, &[0, 5, 0, 1]],
-        ),
+        encode_state_change(5),
     ]
 }
 

@@ -16,7 +16,7 @@ fn read_updates_of_both_families() {
     let file = assert_routes(build_update_records().concat(), &EXPECTED_UPDATES);
     assert_eq!(
         (file.format, file.row_count, file.skipped_count),
-        (FileFormat::Mrt, 6, 2)
+        (FileFormat::Mrt, 6, 3)
     );
 }
 

@@ -93,9 +93,9 @@ class Checker:
         self.violations: dict[str, list[str]] = defaultdict(list)
         self.check_counts: Counter[str] = Counter()
         self._history = history
-        self._signed_records = history.signed_records.union(
-            *(write.records for write in history.writes if write.is_authorized)
-        )
+        self._signed_records = {
+            record for write in history.writes if write.is_authorized for record in write.records
+        }
         self._accepted_receipt_ids = set(map(id, history.session_receipts))
         # In rank order.
         self._signed_values: dict[bytes, list[bytes]] = defaultdict(list)

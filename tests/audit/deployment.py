@@ -81,7 +81,7 @@ class Deployment:
         self.history = History()
         self.relays: list[Relay] = []
         self._base_port = 0
-        self._cluster_path = directory / "cluster.toml"
+        self.cluster_path = directory / "cluster.toml"
         self._supervisor: asyncio.subprocess.Process | None = None
 
     @property
@@ -98,7 +98,7 @@ class Deployment:
             assert self._supervisor.stdout
             output = json.loads(await self._supervisor.stdout.readline())
             if "error" not in output:
-                return self.history.clusters.append(Cluster.load(self._cluster_path))
+                return self.history.clusters.append(Cluster.load(self.cluster_path))
             await self._supervisor.wait()
             if "in use" not in output["message"]:
                 break
@@ -146,7 +146,7 @@ class Deployment:
 
     async def change_epoch(self, revoked_credential: str, *, collects_tombstones: bool) -> None:
         """Also revokes the testnet's restricted operator."""
-        plan, epoch = tomllib.loads(self._cluster_path.read_text()), self.cluster.epoch + 1
+        plan, epoch = tomllib.loads(self.cluster_path.read_text()), self.cluster.epoch + 1
         plan |= {
             "epoch": epoch,
             "previous_hash": self.cluster.cluster_hash.hex(),
@@ -159,7 +159,7 @@ class Deployment:
             plan["minimum_request_epoch"] = epoch
         for node in plan["nodes"]:
             node.pop("boot_nonce", None)
-        path = self._cluster_path = self.directory / f"epoch-{epoch}.toml"
+        path = self.directory / f"epoch-{epoch}.toml"
         path.write_text(tomli_w.dumps(plan))
 
         async def run_coordinator() -> bool:
@@ -172,6 +172,7 @@ class Deployment:
 
         # After a failure, docs/runbooks.md says to run the command again.
         await wait_until(f"a change to epoch {epoch}", run_coordinator)
+        self.cluster_path = path
         self.history.clusters.append(Cluster.load(path))
 
     def truncate_snapshot(self, node: int) -> None:

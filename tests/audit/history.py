@@ -78,9 +78,11 @@ class Command(Interval):
 
 @dataclass(kw_only=True)
 class TimedWrite(Interval):
-    """From the scheduled submission to a verified receipt, with failover and retries."""
+    """From the scheduled submission to a verified receipt, or to a timeout above 2 s."""
 
     region: int
+    # How long after `start_us` the client submitted it.
+    lateness_us: int = 0
 
 
 @dataclass(kw_only=True)
@@ -114,8 +116,6 @@ class History:
     # These relays were listening.
     relay_uptimes: list[Fault] = field(default_factory=list)
     healthy_periods: list[HealthyPeriod] = field(default_factory=list)
-    # The records of the requests that were given to verifying clients.
-    signed_records: set[Record] = field(default_factory=set)
     # Routes given to `curlew route`, which chooses their versions.
     command_routes: set[tuple[bytes, Route | None]] = field(default_factory=set)
     # Pairs of keys that every request sets together, to one value.

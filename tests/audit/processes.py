@@ -30,12 +30,16 @@ async def wait_until(description: str, is_satisfied: Callable[[], bool | Awaitab
         print(f"  waited {duration_s:.1f} s for {description}")
 
 
-async def start_curlew(*arguments: object, **options: Any) -> asyncio.subprocess.Process:
+async def start_process(*arguments: object, **options: Any) -> asyncio.subprocess.Process:
     """Starts a process that the kernel kills if the test dies."""
-    command = ("setpriv", "--pdeathsig", "KILL", "--", BINARY_DIRECTORY / "curlew", *arguments)
+    command = ("setpriv", "--pdeathsig", "KILL", "--", *arguments)
     return await asyncio.create_subprocess_exec(
         *map(str, command), stdout=asyncio.subprocess.PIPE, **options
     )
+
+
+async def start_curlew(*arguments: object, **options: Any) -> asyncio.subprocess.Process:
+    return await start_process(BINARY_DIRECTORY / "curlew", *arguments, **options)
 
 
 async def kill_process(process: asyncio.subprocess.Process | None) -> None:

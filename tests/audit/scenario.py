@@ -361,7 +361,6 @@ async def start_scenario(directory: Path) -> AsyncIterator[Scenario]:
             yield scenario
             for task in tasks:
                 task.cancel()
-        await sessions.close()
         for connection in workload.connections.values():
             connection.close()
     except ExceptionGroup:

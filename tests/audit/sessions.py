@@ -5,7 +5,8 @@ import http.client
 import itertools
 import json
 import random
-from collections.abc import Coroutine
+import sys
+from collections.abc import Callable, Coroutine
 from contextlib import closing, suppress
 from dataclasses import replace
 from functools import cache, partial
@@ -17,15 +18,22 @@ from audit.deployment import Deployment, Relay
 from audit.history import (
     Call,
     Command,
-    Interval,
     Routes,
     SessionRead,
     TimedWrite,
     Write,
     get_time_us,
 )
-from audit.processes import TIMEOUT_S, kill_process, run_curlew, start_curlew, wait_until
-from audit.settings import ALL_NODES, ALL_REGIONS, CHECKS_LATENCY, SEED
+from audit.processes import (
+    TIMEOUT_S,
+    kill_process,
+    run_curlew,
+    start_curlew,
+    start_process,
+    wait_until,
+)
+from audit.settings import ALL_NODES, ALL_REGIONS, SEED
+from audit.timed_writer import TIMED_PREFIXES, TIMED_ROUTE
 from audit.workload import (
     COMMAND_PREFIXES,
     CONTENDED_PREFIXES,
@@ -41,9 +49,6 @@ from curlew.table import Address, Prefix, encode_key
 COMMAND_NAMES = ("add", "get", "import", "export", "withdraw", "lookup")
 WATCHED_SCOPE = IPv4Network("172.16.0.0/20")
 SESSION_INTERVAL_S = 0.4
-TIMED_WRITE_INTERVAL_US = 50_000 if CHECKS_LATENCY else 500_000
-# Bounds the timed writes that are in flight during an outage.
-TIMED_WRITE_TIMEOUT_S = 4
 
 Output = dict[str, Any]
 
@@ -92,21 +97,15 @@ class Sessions:
         self._workload = workload
         self._history = deployment.history
         self._random = random.Random(SEED)
-        # By region and epoch.
-        self._python_clients: dict[tuple[int, int], Client] = {}
 
     def build_clients(self) -> list[Coroutine[None, None, None]]:
         return [
             *map(self._run_relay_session, self._deployment.relays),
             self._run_command_line_session(),
             self._run_watch_session(),
-            self._run_python_client_session(),
-            self._run_timed_writer(),
+            self._run_in_each_epoch(self._run_python_client_session),
+            self._run_in_each_epoch(self._run_timed_writer),
         ]
-
-    async def close(self) -> None:
-        for client in self._python_clients.values():
-            await client.__aexit__()
 
     def _record_output(self, session: str, start_us: int, output: Output, routes: Routes) -> None:
         if output.get("certificate"):
@@ -166,14 +165,14 @@ class Sessions:
             routes = {}
         self._record_output(session, command.start_us, output, routes)
         if "--receipt" in arguments and "error" not in output:
-            self._record_receipt(command, command.node, Receipt.load(path))
+            self._record_receipt(command, Receipt.load(path))
         return "certificate" in output
 
-    def _record_receipt(self, interval: Interval, node: int, receipt: Receipt) -> None:
+    def _record_receipt(self, command: Command, receipt: Receipt) -> None:
         write = Write(
-            start_us=interval.start_us,
-            end_us=interval.end_us,
-            node=node,
+            start_us=command.start_us,
+            end_us=command.end_us,
+            node=command.node,
             status="OK",
             certificate=receipt.certificate,
             proof=receipt.proof,
@@ -246,51 +245,48 @@ class Sessions:
                 self._record_output(relay.name, call.start_us, output, routes)
             await asyncio.sleep(RETRY_INTERVAL_S)
 
-    def _get_python_client(self, region: int) -> Client:
-        cluster = self._deployment.cluster
-        if (region, cluster.epoch) not in self._python_clients:
-            config = ClientConfig.load(self._deployment.get_config_path("python", region))
-            self._python_clients[region, cluster.epoch] = Client(replace(config, cluster=cluster))
-        return self._python_clients[region, cluster.epoch]
+    async def _run_in_each_epoch(
+        self, run_client: Callable[[], Coroutine[None, None, None]]
+    ) -> None:
+        """Restarts a Python client after each epoch change, since it works in one epoch."""
+        async with asyncio.TaskGroup() as task_group:
+            while True:
+                cluster, task = self._deployment.cluster, task_group.create_task(run_client())
+                while self._deployment.cluster is cluster:
+                    await asyncio.sleep(RETRY_INTERVAL_S)
+                task.cancel()
 
     async def _run_python_client_session(self) -> None:
-        while True:
-            prefix, start_us = self._random.choice(CONTENDED_PREFIXES), get_time_us()
-            with suppress(RequestError):
-                result = await self._get_python_client(0).lookup_address(prefix[1])
-                age_ms, match = result.certificate.get_age_ms(), result.value
-                routes = {encode_key(match[0]): match[1].route} if match else {}
-                read = SessionRead(
-                    start_us=start_us,
-                    end_us=get_time_us(),
-                    session="python",
-                    routes=expand_longest_match(prefix, routes),
-                    certificate=result.certificate.data,
-                    age_ms=age_ms,
-                )
-                self._history.session_reads.append(read)
-            await asyncio.sleep(SESSION_INTERVAL_S)
+        config = ClientConfig.load(self._deployment.config_path)
+        async with Client(replace(config, cluster=self._deployment.cluster)) as client:
+            while True:
+                prefix, start_us = self._random.choice(CONTENDED_PREFIXES), get_time_us()
+                with suppress(RequestError):
+                    result = await client.lookup_address(prefix[1])
+                    age_ms, match = result.certificate.get_age_ms(), result.value
+                    routes = {encode_key(match[0]): match[1].route} if match else {}
+                    read = SessionRead(
+                        start_us=start_us,
+                        end_us=get_time_us(),
+                        session="python",
+                        routes=expand_longest_match(prefix, routes),
+                        certificate=result.certificate.data,
+                        age_ms=age_ms,
+                    )
+                    self._history.session_reads.append(read)
+                await asyncio.sleep(SESSION_INTERVAL_S)
 
     async def _run_timed_writer(self) -> None:
-        """Submits on a fixed schedule, so that an outage delays as many writes as it should."""
-        start_times_us = itertools.count(get_time_us(), TIMED_WRITE_INTERVAL_US)
-        async with asyncio.TaskGroup() as task_group:
-            for start_us, region in zip(start_times_us, itertools.cycle(ALL_REGIONS)):
-                await asyncio.sleep((start_us - get_time_us()) / 1e6)
-                write = TimedWrite(start_us=start_us, region=region)
-                self._history.timed_writes.append(write)
-                task_group.create_task(self._submit_timed_write(write))
-
-    async def _submit_timed_write(self, write: TimedWrite) -> None:
-        request = self._workload.generate_request(0)
-        self._history.signed_records.update(request.build_records())
-        with suppress(TimeoutError):
-            async with asyncio.timeout(TIMED_WRITE_TIMEOUT_S):
-                while True:
-                    try:
-                        commit = await self._get_python_client(write.region).submit_request(request)
-                        break
-                    except RequestError:
-                        await asyncio.sleep(RETRY_INTERVAL_S)
-            write.end_us = get_time_us()
-            self._record_receipt(write, write.region, commit.receipt)
+        self._history.command_routes |= {(encode_key(item), TIMED_ROUTE) for item in TIMED_PREFIXES}
+        process = await start_process(
+            *(sys.executable, "-m", "audit.timed_writer", self._deployment.cluster_path),
+            *(self._deployment.get_config_path("timed", region) for region in ALL_REGIONS),
+            cwd=Path(__file__).parents[1],
+        )
+        assert process.stdout
+        try:
+            async for line in process.stdout:
+                self._history.timed_writes.append(TimedWrite(**json.loads(line)))
+        finally:
+            await kill_process(process)
+        raise AssertionError(f"the timed writer exited with code {process.returncode}")

@@ -1,15 +1,15 @@
 """Records histories on real testnets, and checks them. `pytest -rP` prints the counts."""
 
 import asyncio
-import gc
 from collections import Counter
+from statistics import median
 
 import pytest
 
 from audit.checker import PROMISES, Checker, list_latencies_us
 from audit.scenario import FOLLOWER_SESSIONS, start_scenario
-from audit.sessions import TIMED_WRITE_TIMEOUT_S
 from audit.settings import ALL_NODES, CHECKS_LATENCY
+from audit.timed_writer import WRITE_TIMEOUT_S
 from audit.workload import RESTRICTED_PREFIX
 from curlew.table import encode_key
 
@@ -27,11 +27,14 @@ def print_summary(history, checker):
     print("commands:", Counter(f"{item.name} {item.result}" for item in history.commands))
     for period in history.healthy_periods:
         if latencies_us := list_latencies_us(history, period):
-            median_s, maximum_s = (
-                min(latencies_us[index] / 1e6, TIMED_WRITE_TIMEOUT_S)
-                for index in (len(latencies_us) // 2, -1)
+            lateness_us = max(
+                write.lateness_us for write in history.timed_writes if period.overlaps(write)
             )
-            print(f"{len(latencies_us):4} writes, {median_s=:.2f}, {maximum_s=:.2f}: {period.name}")
+            print(
+                f"{len(latencies_us):4} timed writes: median {median(latencies_us) / 1e6:.2f} s, "
+                f"maximum {latencies_us[-1] / 1e6:.2f} s, "
+                f"client lateness up to {lateness_us / 1e6:.2f} s, after {period.name}"
+            )
     print("checks:", checker.check_counts)
     for promise, violations in checker.violations.items():
         print(f"{promise}: {len(violations)} violations", *violations[:5], sep="\n  ")
@@ -43,13 +46,7 @@ def run_audit(directory, inject_faults):
             await inject_faults(scenario)
         return scenario.history
 
-    # A full collection of a large history would pause the timed writes.
-    thresholds = gc.get_threshold()
-    gc.set_threshold(*thresholds[:2], 2**30)
-    try:
-        history = asyncio.run(record_history())
-    finally:
-        gc.set_threshold(*thresholds)
+    history = asyncio.run(record_history())
     checker = Checker(history)
     print_summary(history, checker)
     return history, checker
@@ -59,9 +56,14 @@ def check_promises(directory, inject_faults):
     async def run_scenario(scenario):
         await inject_faults(scenario)
         await scenario.wait_for_sessions({"command-line", "python", *FOLLOWER_SESSIONS})
+        if CHECKS_LATENCY:
+            # A timed write is recorded when it ends.
+            await asyncio.sleep(WRITE_TIMEOUT_S)
 
     history, checker = run_audit(directory, run_scenario)
     assert checker.violations.keys() - (set() if CHECKS_LATENCY else {"latency"}) == set()
+    if CHECKS_LATENCY:
+        assert checker.check_counts["latency"] == len(history.healthy_periods)
     revoked_operator_results = {
         (write.is_authorized, write.status)
         for write in history.writes

@@ -16,6 +16,7 @@ from audit.deployment import Deployment, Relay
 from audit.history import Call, TableRead, Write, get_time_us
 from audit.processes import TIMEOUT_S
 from audit.settings import ALL_NODES, NODE_COUNT, SEED, UPDATES_PER_SECOND
+from audit.timed_writer import TIMED_PREFIXES
 from curlew import ClientConfig, Route
 from curlew.connection import CALL_ERRORS, Connection
 from curlew.request import OperatorKey, Request, Update
@@ -36,7 +37,7 @@ RESTRICTED_PREFIX = IPv4Network("198.51.100.0/24")
 # Only unauthorized requests set these, inside and outside that scope. So no update can hide them.
 FORBIDDEN_PREFIXES = [IPv4Network("198.51.100.0/25"), IPv4Network("198.18.0.0/15")]
 UNPAIRED_PREFIXES = [COVERING_PREFIX, *CONTENDED_PREFIXES, *COMMAND_PREFIXES]
-UNPAIRED_PREFIXES += [RESTRICTED_PREFIX, *FORBIDDEN_PREFIXES]
+UNPAIRED_PREFIXES += [RESTRICTED_PREFIX, *FORBIDDEN_PREFIXES, *TIMED_PREFIXES]
 # A table read also names this many unused pairs, which requests may set while it is in flight.
 READ_AHEAD_PAIR_COUNT = 100
 ROUTE_COUNT = 4096

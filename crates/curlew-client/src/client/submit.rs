@@ -347,8 +347,15 @@ impl Submission<'_> {
                 || (node == self.primary && failure.kind == FailureKind::Refused)
             {
                 // Validity depends on the bytes and the cluster file alone, so the client can judge it.
-                verify_request(self.request.clone(), self.client.get_cluster())
-                    .map_err(Error::from_invalid_request)?;
+                verify_request(self.request.clone(), self.client.get_cluster()).map_err(
+                    |error| match error {
+                        // `InvalidRequest` would mean that the request had no effect.
+                        curlew_types::Error::Expired { .. } => {
+                            Error::Refused(format!("{error}; its own epoch may have decided it"))
+                        }
+                        _ => Error::from_invalid_request(error),
+                    },
+                )?;
             }
             self.state
                 .selector

@@ -295,7 +295,7 @@ fn keep_route_withdrawn_after_tombstone_collection() {
         let error = runtime
             .block_on(client.submit_request(request.clone()))
             .unwrap_err();
-        error.to_string().contains("expired")
+        matches!(error, curlew_client::Error::Refused(message) if message.contains("may have decided"))
     });
 
     // The second pass checks what the first left on the disks.

@@ -44,6 +44,7 @@ PROMISES = (
 EXIT_CODES = {
     "applied": 0,
     "found": 0,
+    "expired": 1,
     "not_found": 3,
     "unavailable": 4,
     "overloaded": 5,
@@ -394,10 +395,11 @@ class Checker:
         history = self._history
         for command in history.commands:
             failure = f"{command.name} ended in {command.result} with code {command.exit_code}"
-            is_attacked = any(attack.overlaps(command) for attack in history.attacks)
-            is_expected = EXIT_CODES.get(command.result) == command.exit_code and (
-                is_attacked or command.result != "verification_failed"
-            )
+            has_cause = {
+                "verification_failed": any(attack.overlaps(command) for attack in history.attacks),
+                "expired": history.clusters[-1].minimum_request_epoch > 1,
+            }.get(command.result, True)
+            is_expected = has_cause and EXIT_CODES.get(command.result) == command.exit_code
             self._check("exit_code", is_expected, command, failure)
             if command.name in WRITE_COMMANDS and any(
                 command.node in isolation.nodes and isolation.contains(command)

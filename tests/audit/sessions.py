@@ -155,6 +155,8 @@ class Sessions:
         command.end_us = get_time_us()
         read_result = "found" if output.get("found", True) else "not_found"
         command.result = output.get("error") or output.get("outcome") or read_result
+        if "request expired" in output.get("message", ""):
+            command.result = "expired"
         self._history.commands.append(command)
 
         if name == "lookup":

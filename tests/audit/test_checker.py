@@ -189,6 +189,7 @@ VIOLATIONS = [
     ("credential", lambda history: setattr(history.unauthenticated_calls[0], "status", "OK")),
     ("exit_code", lambda history: add_command(history, 30, "unavailable", 0)),
     ("exit_code", lambda history: add_command(history, 30, "unauthorized", 6)),
+    ("exit_code", lambda history: add_command(history, 30, "expired", 1)),
     ("latency", lambda history: setattr(history.timed_writes[0], "end_us", 2_000_001)),
 ]
 

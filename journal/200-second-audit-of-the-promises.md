@@ -39,8 +39,10 @@ promise, but a whole-run percentile would hide a slow recovery. All runs used de
 | The same, whole audit, two testnets at once | varying; 5-minute mean 23 | 27 of 32 periods passed, among them all six heals (maximum 0.73 to 1.58 s). Late writes: silent 6 of 100, equivocate 36 of 101, flood 25 of 129, two restarts with empty disks 2 of 100 and 22 of 189. |
 | Those three attacks, one testnet | 8 to 11 | Maximum 1.44 s for silent and 1.79 s for flood. Equivocate: **6 of 100 late**, maximum 2.24 s, all from its first 0.3 s. |
 
-At 8 nodes the two attackers are always consecutive proposers, which is a documented limit of P5. I did not change the schedule to avoid it, and I
-had no idle machine to tell that limit from processor contention. The check is off by default, since CI has no idle cores either.
+At 8 nodes the two attackers are always consecutive proposers, which is a documented limit of P5. Under equivocation the node logs show that timers cause it, not
+processor contention: the first term ended after 0.89 s and the second 1.06 s later, both for lack of a certificate, and the evidence was stored only after that.
+I changed neither the check nor the timers. Storing the evidence earlier should end both terms sooner, but I have not tried it.
+The check is off by default, since CI has no idle cores. Both attempts with 16 nodes overloaded the machine and failed it even before any fault.
 
 ## Other decisions
 

@@ -43,6 +43,6 @@ We then also delayed the term's votes, so that the backlog lasts longer. The fir
 
 ## What remains, by reasoning
 
-- **Timer lateness still causes sampling for seconds.** The simulator charges no processor time. On a real node, a hoard released as one batch makes a timer late if its join takes over about 36 ms.
-  Lateness during a backlog could expire with the backlog, but that is the rule that protects an overloaded machine, and we could not test it at scale.
+- A hoard released as one batch also makes a timer late, if its join takes over about 36 ms. The simulator charges no processor time, so it cannot show that.
+  Lateness now expires like a backlog, which also merged the two lags again. Only a unit test covers this; no such proposer has run on real nodes.
 - **With more than 1,024 requests always uncertified,** as at 20,000 requests/s, nodes always sample, and a proposer can delay the other requests.

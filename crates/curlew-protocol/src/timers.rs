@@ -33,9 +33,9 @@ const NORMAL_UNCERTIFIED_REQUEST_COUNT: usize = 1024;
 const MANY_REQUESTS_LAG: Duration = Duration::from_millis(8);
 /// From this lag on, a node is loaded.
 const LOADED_LAG: Duration = Duration::from_millis(1);
-/// A backlog makes a node loaded only this long after it has gone. An overloaded proposer keeps the
-/// stream full, while one that hoards requests fills it in bursts (`journal/231-faked-load.md`).
-const BACKLOG_LIFETIME: Duration = Duration::from_millis(400);
+/// A backlog or a late timer makes a node loaded only this long. Overload is continuous, while a
+/// proposer that hoards requests causes both in bursts (`journal/231-faked-load.md`).
+const LOAD_LIFETIME: Duration = Duration::from_millis(400);
 /// The time that a new proposer gets to take over the previous term's backlog.
 const BACKLOG_HANDOVER_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The timeouts are sized for round trips of 180 ms, which measure up to this much.
@@ -51,11 +51,9 @@ pub(crate) struct Timers {
     progress_at: Option<Duration>,
     next_complaint_at: Duration,
     failed_term_count: u32,
-    /// A decaying maximum of this node's timer lateness.
-    lateness_lag: Duration,
-    /// A decaying maximum of the lag that a backlog of uncertified requests counts as.
-    backlog_lag: Duration,
-    backlog_seen_at: Duration,
+    /// A decaying maximum of this node's timer lateness, and of the lag that a backlog counts as.
+    lag: Duration,
+    load_seen_at: Duration,
     quorum_round_trip: Duration,
 }
 
@@ -119,23 +117,22 @@ impl Timers {
                 MANY_REQUESTS_LAG
                     * u32::from(uncertified_request_count > NORMAL_UNCERTIFIED_REQUEST_COUNT),
             );
-        if backlog_lag >= LOADED_LAG {
-            self.backlog_seen_at = now;
+        let lag = backlog_lag.max(lateness.saturating_sub(TOLERATED_LAG));
+        if lag >= LOADED_LAG {
+            self.load_seen_at = now;
         }
-        let add_sample = |lag: Duration, sample: Duration| sample.min(MAX_LAG).max(lag * 31 / 32);
-        self.backlog_lag = add_sample(self.backlog_lag, backlog_lag);
-        self.lateness_lag = add_sample(self.lateness_lag, lateness.saturating_sub(TOLERATED_LAG));
+        self.lag = lag.min(MAX_LAG).max(self.lag * 31 / 32);
     }
 
     pub fn get_lag_allowance(&self) -> Duration {
-        self.lateness_lag.max(self.backlog_lag) * LAG_FACTOR
+        self.lag * LAG_FACTOR
     }
 
     /// Returns whether late requests are probably late from load, and not censored.
     pub fn is_loaded(&self, now: Duration) -> bool {
-        let is_backlog_recent = now < self.backlog_seen_at + BACKLOG_LIFETIME
+        let is_recent = now < self.load_seen_at + LOAD_LIFETIME
             || now < self.entered_at + BACKLOG_HANDOVER_TIMEOUT;
-        self.lateness_lag >= LOADED_LAG || (is_backlog_recent && self.backlog_lag >= LOADED_LAG)
+        is_recent && self.lag >= LOADED_LAG
     }
 
     pub fn set_quorum_round_trip(&mut self, round_trip: Duration) {
@@ -243,12 +240,23 @@ mod tests {
     }
 
     #[test]
+    fn stay_loaded_only_while_timers_keep_being_late() {
+        let mut timers = Timers::default();
+        let mut now = BACKLOG_HANDOVER_TIMEOUT;
+        for (lateness_ms, is_loaded) in [(150, true), (0, false), (12, true), (5, false)] {
+            timers.note_load(Duration::from_millis(lateness_ms), std::iter::empty(), now);
+            assert_eq!(timers.is_loaded(now), is_loaded, "{lateness_ms}");
+            now += LOAD_LIFETIME;
+        }
+    }
+
+    #[test]
     fn stay_loaded_after_backlog_only_briefly_or_in_new_term() {
         let (mut timers, request) = (Timers::default(), sign_withdrawal(1));
         let seen_at = BACKLOG_HANDOVER_TIMEOUT;
         timers.note_load(Duration::ZERO, repeat_n(&request, 2_000), seen_at);
-        assert!(timers.is_loaded(seen_at + BACKLOG_LIFETIME / 2));
-        let now = seen_at + BACKLOG_LIFETIME;
+        assert!(timers.is_loaded(seen_at + LOAD_LIFETIME / 2));
+        let now = seen_at + LOAD_LIFETIME;
         assert!(!timers.is_loaded(now));
         timers.restart(1, now);
         assert!(timers.is_loaded(now));

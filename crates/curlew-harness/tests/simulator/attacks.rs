@@ -69,8 +69,12 @@ fn build_proposal(
     }))
 }
 
-/// Changes the header of the proposal in `message`, and signs it again.
-fn edit_header(simulator: &Simulator, message: &mut Message, edit: impl FnOnce(&mut Header)) {
+/// Changes the header or aggregators of the proposal in `message`, and signs it again.
+fn edit_proposal(
+    simulator: &Simulator,
+    message: &mut Message,
+    edit: impl FnOnce(&mut Header, &mut NodeSet),
+) {
     let Message::Proposal(proposal) = message else {
         panic!("message is not a proposal");
     };
@@ -78,11 +82,11 @@ fn edit_header(simulator: &Simulator, message: &mut Message, edit: impl FnOnce(&
         mut header,
         parent,
         batch_hash,
-        aggregators,
+        mut aggregators,
         proposer,
         ..
     } = proposal.signed;
-    edit(&mut header);
+    edit(&mut header, &mut aggregators);
     let signer = simulator.get_keys().get_signer(proposer);
     proposal.signed =
         SignedProposal::sign(header, parent, batch_hash, aggregators, proposer, &*signer);
@@ -201,6 +205,28 @@ fn reunite_nodes_that_restart_in_different_terms() -> Result<()> {
 }
 
 #[test]
+fn find_equivocation_that_forms_no_certificate() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(7, 4))?;
+    let base = take_over_proposer(&mut simulator, proposer)?;
+    let honest = simulator.get_honest_nodes();
+    let half = NodeSet::from_iter(select_others::<3>(&simulator, proposer));
+    for (side, offset_us) in [(half, 1), (honest - half, 2)] {
+        let mut proposal = build_proposal(&simulator, proposer, &base, 1000, &[]);
+        edit_proposal(&simulator, &mut proposal, |header, aggregators| {
+            header.timestamp_us += offset_us;
+            *aggregators = honest;
+        });
+        simulator.inject_message(proposer, side, &proposal)?;
+    }
+    simulator.run_for(SECOND / 4)?;
+    for node in honest.iter() {
+        let evidence = simulator.get_status(node).context("no status")?.evidence;
+        assert_eq!(evidence.first().map(|item| item.get_node()), Some(proposer));
+    }
+    Ok(())
+}
+
+#[test]
 fn continue_in_next_term_after_maximum_sequence() -> Result<()> {
     let (mut simulator, proposer) = start_cluster(Config::new(7, 4))?;
     let base = take_over_proposer(&mut simulator, proposer)?;
@@ -209,7 +235,7 @@ fn continue_in_next_term_after_maximum_sequence() -> Result<()> {
     let proposal = build_proposal(&simulator, proposer, &base, u64::MAX, &[request.to_wire()]);
 
     let mut future = proposal.clone();
-    edit_header(&simulator, &mut future, |header| {
+    edit_proposal(&simulator, &mut future, |header, _| {
         header.height.term = u64::MAX
     });
     for message in [future, proposal] {
@@ -305,7 +331,7 @@ fn offer_escalated_requests_that_only_previous_term_proposed() -> Result<()> {
             &[request.to_wire()],
         );
         // Nobody votes for this timestamp, so no nack brings the request to the next proposer.
-        edit_header(&simulator, &mut message, |header| {
+        edit_proposal(&simulator, &mut message, |header, _| {
             header.timestamp_us = u64::MAX
         });
         for message in [message, Message::Escalation(vec![request.to_wire()])] {

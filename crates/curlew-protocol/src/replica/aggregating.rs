@@ -1,6 +1,6 @@
 //! Collects votes and partial certificates, as an aggregator or the proposer.
 
-use curlew_types::{Evidence, NodeIndex, PartialCertificate, Vote};
+use curlew_types::{Evidence, NodeIndex, NodeSet, PartialCertificate, Vote};
 
 use super::Replica;
 use super::misbehavior::{Misbehavior, check_author};
@@ -46,6 +46,7 @@ impl Replica {
                 .aggregators
                 .note_partial(sender, partial.header.height, partial.signers, now);
         }
+        self.share_conflicting_proposal(&partial.header, NodeSet::from_node(sender));
         self.aggregation.add_partial(sender, partial, now);
         self.handle_aggregation_outputs();
         Ok(())

@@ -103,15 +103,10 @@ impl Replica {
             && let Some(stored) = self.proposals.get(height)
         {
             if stored.signed.header != *certificate.get_header() {
-                // The signers hold the other half of the evidence against the proposer.
-                let signed = stored.signed.clone();
-                if !self.evidence.contains_key(&signed.proposer) {
-                    self.send_proposal(
-                        certificate.get_signers() & self.get_other_nodes(),
-                        &signed,
-                        None,
-                    );
-                }
+                self.share_conflicting_proposal(
+                    certificate.get_header(),
+                    certificate.get_signers(),
+                );
             } else if height < self.stream.get_tip_height() {
                 // A later term's stream has replaced this table. The stored proposals rebuild both.
                 self.clear_stream();

@@ -1,6 +1,6 @@
 //! Bans peers that send invalid messages, and stores evidence of equivocation.
 
-use curlew_types::{Evidence, Height, NodeIndex};
+use curlew_types::{Evidence, Header, Height, NodeIndex, NodeSet};
 
 use super::Replica;
 use super::peers::Source;
@@ -74,6 +74,21 @@ impl Replica {
             duration,
             reason: misbehavior.to_string(),
         });
+    }
+
+    /// If this node holds another proposal at `header`'s height, sends it to `signers`, who hold the
+    /// other half of the evidence against the proposer.
+    pub(super) fn share_conflicting_proposal(&mut self, header: &Header, signers: NodeSet) {
+        if let Some(stored) = self.proposals.get(header.height)
+            && stored.signed.header != *header
+            && !self.evidence.contains_key(&stored.signed.proposer)
+        {
+            self.send_proposal(
+                signers & self.get_other_nodes(),
+                &stored.signed.clone(),
+                None,
+            );
+        }
     }
 
     /// Stores the first valid evidence against each node. Passes it on if this node found it, or if

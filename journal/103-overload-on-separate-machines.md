@@ -28,7 +28,7 @@ three times to each node, and drew a 1 MiB nack from every node. We did not meas
 | One aggregator per region under load; a first nack of 64 KiB | Less to send in a new term |
 
 Together they took a burst of 250,000 updates on one machine from 8.0 to 5.2 s, and its run from 865 to 508 MB, with no ban. **They have not been run on separate machines.**
-The healthy p99 misses its target of 300 ms, and the CPU its 0.5 core. Requests of 100 have not been run there either.
+The healthy p99 misses its target of 300 ms, and the CPU its 0.5 core. Requests of 100 have not been run there either. Entries 104 and 105 continue this.
 
 ## Ten times the load
 

@@ -44,6 +44,9 @@ processor contention: the first term ended after 0.89 s and the second 1.06 s la
 I changed neither the check nor the timers. Storing the evidence earlier should end both terms sooner, but I have not tried it.
 The check is off by default, since CI has no idle cores. Both attempts with 16 nodes overloaded the machine and failed it even before any fault.
 
+**Later fixed.** Evidence was exchanged only when a certificate named another header, and a proposer that splits the votes forms none. Partial certificates now trigger the exchange too.
+On an idle machine, with the check unchanged, the maximum in that period fell to 0.99 s.
+
 ## Other decisions
 
 - Nodes that sent invalid signatures needed 58 s to recover after reinstallation, because their second ban lasts 40 s. That behavior now has its own testnet.

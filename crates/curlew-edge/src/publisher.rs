@@ -51,7 +51,7 @@ impl ViewPublisher {
         self.0.view.load().as_deref().cloned()
     }
 
-    /// Returns `true` once each time that subscribers are due a new view.
+    /// Returns `true` once each time that subscribers are due a new view, or a read waits for one.
     pub fn take_view_request(&self) -> bool {
         self.0.is_view_requested.swap(false, Ordering::Relaxed)
     }

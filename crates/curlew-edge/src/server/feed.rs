@@ -46,6 +46,7 @@ pub(super) struct Feed {
     pub options: ServerOptions,
     pub metrics: ServerMetrics,
     pub transfers: Transfers,
+    publisher: ViewPublisher,
     newest: watch::Sender<Option<ServedView>>,
     release: watch::Sender<Option<Release>>,
     history: Mutex<ViewHistory>,
@@ -62,6 +63,7 @@ impl Feed {
             options,
             metrics: metrics.clone(),
             transfers: Transfers::new(options.max_transfer_count, metrics.clone()),
+            publisher: publisher.clone(),
             newest: watch::Sender::new(None),
             release: watch::Sender::new(None),
             history: Mutex::default(),
@@ -70,25 +72,21 @@ impl Feed {
             bulk_threads: Arc::new(Semaphore::new(options.reader_thread_count)),
         });
         let mut queue = publisher.open_queue();
-        feed.drain_queue(publisher, &mut queue);
-        runtime.spawn(Arc::clone(&feed).receive_adoptions(publisher.clone(), queue));
-        runtime.spawn(Arc::clone(&feed).release_views(publisher.clone()));
+        feed.drain_queue(&mut queue);
+        runtime.spawn(Arc::clone(&feed).receive_adoptions(queue));
+        runtime.spawn(Arc::clone(&feed).release_views());
         feed
     }
 
-    async fn receive_adoptions(
-        self: Arc<Self>,
-        publisher: ViewPublisher,
-        mut queue: mpsc::Receiver<Adoption>,
-    ) {
+    async fn receive_adoptions(self: Arc<Self>, mut queue: mpsc::Receiver<Adoption>) {
         while let Some(adoption) = queue.recv().await {
             self.add_adoption(adoption);
-            self.drain_queue(&publisher, &mut queue);
+            self.drain_queue(&mut queue);
         }
     }
 
-    fn drain_queue(&self, publisher: &ViewPublisher, queue: &mut mpsc::Receiver<Adoption>) {
-        let published = publisher.get_view();
+    fn drain_queue(&self, queue: &mut mpsc::Receiver<Adoption>) {
+        let published = self.publisher.get_view();
         while let Ok(adoption) = queue.try_recv() {
             self.add_adoption(adoption);
         }
@@ -114,7 +112,7 @@ impl Feed {
         }
     }
 
-    async fn release_views(self: Arc<Self>, publisher: ViewPublisher) {
+    async fn release_views(self: Arc<Self>) {
         let mut newest = self.newest.subscribe();
         let mut previous_height = None;
         loop {
@@ -127,7 +125,7 @@ impl Feed {
             {
                 previous_height = Some(release.height);
                 self.release.send_replace(Some(release));
-                self.pause_releases(&publisher).await;
+                self.pause_releases().await;
             }
             self.evict_deltas();
             timeout(IDLE_TIMEOUT, newest.changed()).await.ok();
@@ -136,14 +134,14 @@ impl Feed {
 
     /// Waits for one update interval. A node verifies few certificates unless it is asked, so the
     /// next view is requested just early enough to be ready at the end.
-    async fn pause_releases(&self, publisher: &ViewPublisher) {
+    async fn pause_releases(&self) {
         let subscriber_count = self.metrics.subscribers.get() as u32;
         let interval = (INTERVAL_PER_SUBSCRIBER * subscriber_count)
             .max(MIN_UPDATE_INTERVAL)
             .min(self.options.update_interval);
         sleep(interval * 3 / 4).await;
         if subscriber_count > 0 {
-            publisher.request_view();
+            self.publisher.request_view();
         }
         sleep(interval / 4).await;
     }
@@ -176,6 +174,7 @@ impl Feed {
             return Ok(current);
         }
         drop(current);
+        self.publisher.request_view();
         let mut newest = self.newest.subscribe();
         timeout(
             HEIGHT_TIMEOUT,

@@ -344,11 +344,20 @@ async fn merge_deltas_for_stalled_subscriber_without_delaying_others() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn request_views_only_for_subscribers() {
+async fn request_views_only_for_subscribers_and_waiting_reads() {
     let (mut fixture, server) = start_cluster();
     let view = fixture.publish_view(&[&server], generate_routes(1, 0..10));
     tokio::time::sleep(50 * build_options().update_interval).await;
     assert!(!server.publisher.take_view_request());
+    let mut client = connect_client(&fixture).await;
+    let mut height = view.get_height();
+    for is_waiting in [false, true] {
+        height.sequence += u64::from(is_waiting);
+        let minimum_height = Some(height.into());
+        let request = GetCertificateRequest { minimum_height };
+        client.get_certificate(request).await.unwrap();
+        assert_eq!(server.publisher.take_view_request(), is_waiting);
+    }
 
     let mut follower = fixture.start_follower(None);
     follow_to_view(&mut follower, &view).await;

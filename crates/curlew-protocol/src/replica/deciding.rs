@@ -85,7 +85,8 @@ impl Replica {
         }
         if is_aggregator {
             // The other nodes find the certificate in the next proposal that this node passes on.
-            let is_proposal_expected = now < self.voting.built_at + BUSY_STREAM_INTERVAL;
+            let is_proposal_expected =
+                self.voting.had_requests && now < self.voting.built_at + BUSY_STREAM_INTERVAL;
             let recipients = if is_proposal_expected {
                 self.aggregation.get_waiters(height)
             } else {

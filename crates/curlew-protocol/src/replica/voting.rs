@@ -43,6 +43,8 @@ pub(super) struct Voting {
     /// The highest proposal that names this node as aggregator.
     pub aggregated_height: Height,
     pub built_at: Duration,
+    /// The last batch was not empty, so the proposer is not about to become idle.
+    pub had_requests: bool,
     proposal_rate: TokenBucket,
     uncertified_rate: TokenBucket,
     /// The term and the time of the last nack.
@@ -56,6 +58,7 @@ impl Voting {
             has_backlog: false,
             aggregated_height: Height::default(),
             built_at: Duration::ZERO,
+            had_requests: false,
             proposal_rate: TokenBucket::new(get_max_proposal_rate(cluster), MAX_PROPOSAL_COUNT),
             uncertified_rate: TokenBucket::new(
                 UNCERTIFIED_BYTES_PER_SECOND,
@@ -296,6 +299,7 @@ impl Replica {
     pub(super) fn handle_built_proposal(&mut self, signed: &SignedProposal, requests: &[Request]) {
         let header = signed.header;
         self.voting.built_at = self.now.monotonic;
+        self.voting.had_requests = !requests.is_empty();
         let is_awaited = self.ingress.note_batch(requests, header.height);
         if header.height <= self.certificates.get_newest_height() {
             self.adopt_from_stream();

@@ -27,8 +27,9 @@ Causes 1 to 4 come from the code, the logs and arithmetic. For 5 we had blamed t
 
 ## What remains
 
-- **The busy region misses P5 while the cluster is healthy,** in the last two runs, and we did not find out why. The other regions are fast at the same time, so it is its one client process or its 15 ingress nodes.
-  A guess: the trace starts at its full rate against the minimum admission limit, and the refused requests back off. Change 5 may also have made it worse.
+- **The busy region misses P5 at the start of the trace,** in the last two runs. In the final one its p99 is 2.4 to 6.7 s for requests of the first 6 s, 613 ms in seconds 8 to 10, and 367 to 404 ms afterward.
+  The other regions are fast meanwhile, so it is its one client process or its 15 ingress nodes. A guess, not tested: the step from idle to the full rate meets the minimum admission limit,
+  which change 2 made eleven times smaller for such requests, and refused requests back off. Change 5 may also have made it worse.
 - After a fault that region drains its backlog so slowly that some requests outlast the harness's retries.
 - We suspected the machines' network tunnels, since an aggregator sends 280 Mbit/s. The busiest used 0.6 core, so that is not confirmed.
 - Nodes use 0.72 core each, against a target of 0.5 (profile in entry 180).

@@ -129,6 +129,7 @@ class Scenario:
             await self.wait_until_voting()
             await self.wait_for_calls(self._list_honest_nodes())
             await self.wait_for_sessions(FOLLOWER_SESSIONS)
+            await self._workload.probe_next_epoch(self._list_honest_nodes())
 
     async def select_nodes(self, node_count: int | None = None) -> list[int]:
         """Returns the proposer and nodes in the regions of the following terms; by default f."""
@@ -213,6 +214,14 @@ class Scenario:
         await self.run_command("kill", *nodes, *other_killed_nodes)
         await self._restart_with_old_disks(nodes)
 
+    async def roll_back_all_disks(self) -> None:
+        """The copies are of one instant. A later one would show other nodes that theirs is old."""
+        for command in ("pause", "save-disk", "resume"):
+            await self.run_command(command, *ALL_NODES)
+        await self.wait_for_calls(ALL_NODES)
+        await self.run_command("kill", *ALL_NODES)
+        await self._restart_with_old_disks(ALL_NODES)
+
     async def roll_back_proposer_disks(self) -> None:
         await self.roll_back_disks(await self.select_nodes())
         await self.wait_for_recovery()
@@ -238,6 +247,16 @@ class Scenario:
         await self.wait_for_recovery()
 
     async def kill_all_nodes(self) -> None:
+        """f nodes also lose their disks. Of 8 nodes, that leaves exactly a quorum."""
+        nodes = await self.select_nodes()
+        await self.run_command("kill", *ALL_NODES)
+        await self._restart_relay()
+        await self._restart_with_empty_disks(nodes)
+        await self.run_command("restart", *self._list_honest_nodes(nodes))
+        await self.wait_until_voting()
+        await self.wait_for_recovery()
+
+    async def kill_all_nodes_and_roll_back_disk(self) -> None:
         """f nodes come back with an old or an empty disk."""
         old_node, *empty_nodes = await self.select_nodes()
         await self.roll_back_disks([old_node], self._list_honest_nodes([old_node]))
@@ -363,6 +382,7 @@ async def start_scenario(directory: Path) -> AsyncIterator[Scenario]:
                 task.cancel()
         for connection in workload.connections.values():
             connection.close()
+        sessions.verify_receipts()
     except ExceptionGroup:
         print(await run_curlew("status", "--config", deployment.config_path))
         raise

@@ -42,7 +42,7 @@ from audit.workload import (
     Workload,
 )
 from curlew import Client, ClientConfig, Receipt, RequestError, Route
-from curlew.certificate import encode_json_certificate
+from curlew.certificate import HEADER, encode_json_certificate
 from curlew.table import Address, Prefix, encode_key
 
 # Writes and reads alternate.
@@ -97,6 +97,7 @@ class Sessions:
         self._workload = workload
         self._history = deployment.history
         self._random = random.Random(SEED)
+        self._reported_outcomes: list[tuple[Receipt, str]] = []
 
     def build_clients(self) -> list[Coroutine[None, None, None]]:
         return [
@@ -181,6 +182,14 @@ class Sessions:
             records=receipt.request.build_records(),
         )
         self._history.session_receipts.append(write)
+        self._reported_outcomes.append((receipt, command.result))
+
+    def verify_receipts(self) -> None:
+        """Call this at the end, when the cluster file of each receipt's epoch is known."""
+        clusters = {cluster.epoch: cluster for cluster in self._history.clusters}
+        for receipt, outcome in self._reported_outcomes:
+            epoch = HEADER.unpack_from(receipt.certificate)[1]
+            assert receipt.verify(clusters[epoch]) == [outcome]
 
     async def probe_region(self, region: int) -> None:
         """Writes and reads as a new client in `region`, with failover. The read must succeed."""

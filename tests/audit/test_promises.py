@@ -10,7 +10,7 @@ from audit.checker import PROMISES, Checker, list_latencies_us
 from audit.scenario import FOLLOWER_SESSIONS, start_scenario
 from audit.settings import ALL_NODES, CHECKS_LATENCY
 from audit.timed_writer import WRITE_TIMEOUT_S
-from audit.workload import RESTRICTED_PREFIX
+from audit.workload import FORBIDDEN_PREFIXES, RESTRICTED_PREFIX
 from curlew.table import encode_key
 
 
@@ -49,6 +49,14 @@ def run_audit(directory, inject_faults):
     history = asyncio.run(record_history())
     checker = Checker(history)
     print_summary(history, checker)
+    assert any(
+        write.status == "PERMISSION_DENIED"
+        for write in history.writes
+        if write.records[0][0] == encode_key(FORBIDDEN_PREFIXES[0])
+    )
+    sessions = {read.session for read in history.session_reads}
+    assert sessions >= {"command-line", "python", *FOLLOWER_SESSIONS}
+    assert "invalid_input" not in {command.result for command in history.commands}
     return history, checker
 
 
@@ -88,6 +96,7 @@ def test_promises_hold_under_crashes_partitions_and_disk_faults(tmp_path):
         await scenario.inject_random_faults()
         await scenario.change_epoch(collects_tombstones=True)
         await scenario.kill_all_nodes()
+        await scenario.kill_all_nodes_and_roll_back_disk()
 
     checker = check_promises(tmp_path, inject_faults)
     assert [promise for promise in PROMISES if not checker.check_counts[promise]] == []
@@ -113,11 +122,12 @@ def test_promises_hold_with_byzantine_nodes(tmp_path):
 
 @pytest.mark.xdist_group("second_worker")
 def test_promises_hold_with_invalid_signatures(tmp_path):
-    """Has its own testnet, since the bans of these nodes would outlast their reinstallation."""
+    """Has its own testnet, since these nodes' bans grow with each further attack."""
 
     async def inject_faults(scenario):
         await scenario.prepare_attacks()
         await scenario.start_attack("bad_signature")
+        await scenario.reinstall_attackers()
 
     check_promises(tmp_path, inject_faults)
 
@@ -125,7 +135,7 @@ def test_promises_hold_with_invalid_signatures(tmp_path):
 @pytest.mark.xdist_group("first_worker")
 def test_checker_detects_real_data_loss_beyond_the_fault_bound(tmp_path):
     async def inject_faults(scenario):
-        await scenario.roll_back_disks(ALL_NODES)
+        await scenario.roll_back_all_disks()
         await scenario.wait_until_voting()
         await scenario.wait_for_calls(ALL_NODES)
 

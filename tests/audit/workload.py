@@ -75,7 +75,7 @@ class Workload:
         next_hops += [IPv6Address(f"2001:db8::{i}") for i in range(1, 4)]
         self._routes = [
             Route(tuple(self._random.sample(next_hops, count)), self._random.getrandbits(32))
-            for count in self._random.choices((1, 1, 1, 2, 3, 8), k=ROUTE_COUNT)
+            for count in self._random.choices(range(1, 9), k=ROUTE_COUNT)
         ]
 
     def build_clients(self) -> list[Coroutine[None, None, None]]:
@@ -159,6 +159,15 @@ class Workload:
                 node = self._random.choice(ALL_NODES)
                 await self._submit_request(node, request, is_authorized=False)
                 await asyncio.sleep(WRITE_INTERVAL_S / 3)
+
+    async def probe_next_epoch(self, nodes: list[int]) -> None:
+        """Submits a request of the next epoch, which must not begin before this returns."""
+        cluster = replace(self._deployment.cluster, epoch=self._deployment.cluster.epoch + 1)
+        updates = [Update(prefix, 1, self.generate_route()) for prefix in FORBIDDEN_PREFIXES]
+        request = self._operator_key.sign_request(cluster, updates)
+        await asyncio.gather(
+            *(self._submit_request(node, request, is_authorized=False) for node in nodes)
+        )
 
     async def _run_restricted_writer(self) -> None:
         """Goes on after its revocation, with requests of the first and of the current epoch."""

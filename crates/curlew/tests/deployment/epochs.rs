@@ -18,7 +18,7 @@ use crate::steps::{CHANGE_EPOCH, RELAY_HOST};
 const COORDINATOR_HOST: u16 = 21;
 
 #[test]
-fn replace_three_nodes_under_load() {
+fn replace_three_nodes_and_revoke_operator_under_load() {
     let mut deployment = Deployment::start();
     deployment.add_route("192.0.2.1", "--receipt receipt.json --config lab.toml");
     deployment.start_relay();
@@ -26,7 +26,8 @@ fn replace_three_nodes_under_load() {
     let load = Load::start(&deployment, 1);
 
     (4..7).for_each(|host| deployment.start_standby(host));
-    deployment.write_specification(&[4, 5, 6, 0], &["noc", "lab"]);
+    deployment.configure_client("new", 3);
+    deployment.write_specification(&[4, 5, 6, 0], &["noc", "new"]);
     deployment.change_epoch();
     load.stop_and_verify(2);
 
@@ -34,14 +35,19 @@ fn replace_three_nodes_under_load() {
         deployment.wait_until_standby(host);
         deployment.kill_process(host);
     }
-    deployment.add_route("192.0.2.2", "--config lab.toml");
+    deployment.expect_error(
+        6,
+        "route withdraw 192.0.2.1/32 --config lab.toml",
+        "operator_id 2",
+    );
+    deployment.add_route("192.0.2.2", "--config new.toml");
     deployment.wait_for_route(RELAY_HOST, "192.0.2.2");
     assert_eq!(
         deployment.run_json("route get 192.0.2.1/32 --config lab.toml")["height"][0],
         2
     );
     assert_eq!(
-        deployment.run_json("verify receipt.json --config lab.toml")["height"][0],
+        deployment.run_json("verify receipt.json --config new.toml")["height"][0],
         1
     );
 
@@ -56,7 +62,7 @@ fn replace_three_nodes_under_load() {
         deployment.start_node(host);
     }
     deployment.add_route("192.0.2.3", "--config noc.toml");
-    deployment.run_json("verify receipt.json --config lab.toml");
+    deployment.run_json("verify receipt.json --config new.toml");
 }
 
 #[test]
@@ -128,10 +134,17 @@ fn keep_all_nodes_running_through_consecutive_changes() {
 #[test]
 fn follow_missed_epochs_and_rotate_keys() {
     let mut deployment = Deployment::start();
+    let fingerprint = deployment.configure_client("leaked", 3);
     deployment.add_route("192.0.2.1", "--config noc.toml");
+    deployment.run_json("route get 192.0.2.1/32 --config leaked.toml");
     deployment.kill_process(3);
     deployment.add_route("192.0.2.2", "--config noc.toml");
 
+    deployment.edit_file(
+        "specification.toml",
+        "credentials = []",
+        &format!("credentials = [{fingerprint}]"),
+    );
     deployment.run_json("admin generate-key administrator dave.key");
     deployment.edit_file("specification.toml", "bob.key", "dave.key");
     deployment.assemble_plan();
@@ -160,6 +173,11 @@ fn follow_missed_epochs_and_rotate_keys() {
     deployment.kill_process(0);
     deployment.add_route("192.0.2.3", "--config lab.toml");
     deployment.run_json("status --config lab.toml");
+    deployment.expect_error(
+        6,
+        "route get 192.0.2.1/32 --config leaked.toml",
+        "credential_file",
+    );
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use curlew_table::Table;
 use curlew_types::{
@@ -130,9 +131,10 @@ pub enum Refusal {
 }
 
 /// Whether a node may vote (`docs/protocol.md` section 7).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Role {
     /// Started with an intact disk; waits for the fence or a cold start.
+    #[default]
     Fenced,
     /// Started with a lost disk; waits for the fence.
     Lost,
@@ -172,6 +174,9 @@ pub struct Status {
 pub struct PeerStatus {
     pub node: NodeIndex,
     pub round_trip: Option<Duration>,
+    /// The peer's claim in its last heartbeat, like `is_sealed`.
+    pub role: Role,
+    pub is_sealed: bool,
 }
 
 /// Totals since the node started.

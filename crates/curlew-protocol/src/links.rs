@@ -8,8 +8,8 @@ use curlew_types::{Cluster, NodeIndex, NodeSet, RegionIndex};
 use rand::seq::IteratorRandom;
 use rand::{Rng, RngExt};
 
-use crate::interface::{Now, PeerStatus};
-use crate::message::LinkReport;
+use crate::interface::{Now, PeerStatus, Role};
+use crate::message::{Heartbeat, LinkReport};
 
 /// Interval between heartbeats on a link that is down or unmeasured, and during an election.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -49,6 +49,8 @@ struct Link {
     clock_offset_us: i64,
     reported_peers: NodeSet,
     reported_round_trips_ms: Vec<Option<u16>>,
+    role: Role,
+    is_sealed: bool,
 }
 
 impl Link {
@@ -198,8 +200,9 @@ impl Links {
         }
     }
 
-    pub fn handle_report(&mut self, peer: NodeIndex, report: &LinkReport, now: Now) {
-        let link = &mut self.links[usize::from(peer)];
+    pub fn handle_heartbeat(&mut self, peer: NodeIndex, heartbeat: &Heartbeat, now: Now) {
+        let (link, report) = (&mut self.links[usize::from(peer)], &heartbeat.link);
+        (link.role, link.is_sealed) = (heartbeat.role, heartbeat.is_sealed);
         if let Some(index) = link
             .probes
             .iter()
@@ -322,6 +325,8 @@ impl Links {
             .map(|node| PeerStatus {
                 node,
                 round_trip: self.get_link(node).get_round_trip(),
+                role: self.get_link(node).role,
+                is_sealed: self.get_link(node).is_sealed,
             })
             .collect()
     }

@@ -84,6 +84,9 @@ pub struct Heartbeat {
     pub is_complaining: bool,
     /// A later term whose proposer's region would give a lower commit latency.
     pub preferred_term: Option<u64>,
+    /// For monitoring only, like `is_sealed`.
+    pub role: crate::Role,
+    pub is_sealed: bool,
 }
 
 /// The part of a heartbeat that describes the sender's links.

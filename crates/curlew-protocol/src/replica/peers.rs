@@ -226,6 +226,8 @@ impl Replica {
             term_votes: self.terms.list_own_votes(),
             is_complaining: self.find_complaint().is_some(),
             preferred_term: self.placement.get_preferred_term(),
+            role: self.fence.get_role(),
+            is_sealed: self.is_sealed,
         };
         self.outbox
             .send(peer, Message::Heartbeat(Box::new(heartbeat)));
@@ -248,7 +250,7 @@ impl Replica {
                 "a heartbeat has more term_votes or round_trips_ms than region_count",
             ));
         }
-        self.links.handle_report(peer, &heartbeat.link, self.now);
+        self.links.handle_heartbeat(peer, &heartbeat, self.now);
         if heartbeat.link.echo.is_some() {
             self.timers
                 .set_quorum_round_trip(self.links.measure_quorum_round_trip());

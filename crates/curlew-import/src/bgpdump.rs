@@ -1,51 +1,74 @@
 //! The output of `bgpdump -m`:
 //! `TYPE|time|A|peer|peer AS|prefix[|path identifier]|AS path|origin|next hop|preference|MED|...`
 
-use std::io::{BufRead, Read};
-use std::net::Ipv4Addr;
+use std::io::BufRead;
+use std::net::IpAddr;
 
 use anyhow::{Context, Result, ensure};
 use curlew_table::Prefix;
 use ipnet::IpNet;
 
-use super::collector::{Nlri, RouteCollector};
-use super::{MAX_LINE_BYTES, parse_address, parse_field, parse_integer, quote_value};
+use super::bgp::Nlri;
+use super::collector::RouteCollector;
+use super::lines::Lines;
+use super::{FileFormat, RouteFile, parse_address, parse_field, parse_integer, quote_value};
 
 /// The number of that state of a BGP session.
 const ESTABLISHED: &str = "6";
+const PREFIX_INDEX: usize = 5;
+const ADD_PATH_ADVICE: &str =
+    "bgpdump seems to have printed ADD-PATH identifiers as prefixes; import the MRT file itself";
 
-pub(super) fn has_record_type(line: &[u8]) -> bool {
-    line.starts_with(b"TABLE_DUMP") || line.starts_with(b"BGP4MP")
+/// Consecutive lines that differ only in their prefix, as those of one UPDATE message do.
+#[derive(Default)]
+struct Message {
+    other_fields: String,
+    has_default_route: bool,
+    has_other_route: bool,
+    zero_address_count: u64,
 }
 
-pub(super) fn read_lines(mut input: impl BufRead, collector: &mut RouteCollector) -> Result<()> {
-    let mut line = Vec::new();
-    let mut line_number = 0u64;
-    while input
-        .by_ref()
-        .take(MAX_LINE_BYTES + 1)
-        .read_until(b'\n', &mut line)?
-        > 0
-    {
-        line_number += 1;
-        ensure!(
-            line.len() as u64 <= MAX_LINE_BYTES,
-            "line {line_number} is longer than {MAX_LINE_BYTES} bytes"
-        );
-        let text = String::from_utf8_lossy(line.trim_ascii());
-        if !text.is_empty() {
-            read_line(&text, collector).with_context(|| format!("line {line_number}"))?;
+impl Message {
+    /// Under a plain MRT subtype, bgpdump prints the zero bytes of a path identifier as routes.
+    fn add_line(&mut self, fields: &[&str], prefix: Prefix) -> Result<()> {
+        let other_fields = [&fields[..PREFIX_INDEX], &fields[PREFIX_INDEX + 1..]]
+            .concat()
+            .join("|");
+        if other_fields != self.other_fields {
+            *self = Self {
+                other_fields,
+                ..Self::default()
+            };
         }
-        line.clear();
+        self.has_default_route |= prefix.get_length() == 0;
+        self.has_other_route |= prefix.get_length() > 0;
+        self.zero_address_count += u64::from(prefix.get_address().is_unspecified());
+        ensure!(
+            !(self.has_default_route && self.has_other_route && self.zero_address_count > 1),
+            "{ADD_PATH_ADVICE}: one message has {} prefixes whose address is zero",
+            self.zero_address_count
+        );
+        Ok(())
     }
-    Ok(())
 }
 
-fn read_line(line: &str, collector: &mut RouteCollector) -> Result<()> {
-    ensure!(
-        !line.contains('\r'),
-        "the line ending is CR, expected LF or CRLF"
-    );
+pub(super) fn has_record_type(line: &str) -> bool {
+    line.starts_with("TABLE_DUMP") || line.starts_with("BGP4MP")
+}
+
+pub(super) fn read_lines(input: impl BufRead, peer: Option<IpAddr>) -> Result<RouteFile> {
+    let (mut collector, mut message) = (RouteCollector::new(peer), Message::default());
+    for line in Lines::new(input) {
+        let line = line?;
+        if !line.is_comment() {
+            read_line(line.text.trim(), &mut message, &mut collector)
+                .with_context(|| line.format_position())?;
+        }
+    }
+    collector.into_route_file(FileFormat::Bgpdump)
+}
+
+fn read_line(line: &str, message: &mut Message, collector: &mut RouteCollector) -> Result<()> {
     let fields: Vec<&str> = line.split('|').collect();
     let get_field = |index: usize, name: &str| {
         fields.get(index).copied().with_context(|| {
@@ -57,7 +80,7 @@ fn read_line(line: &str, collector: &mut RouteCollector) -> Result<()> {
     };
     let record_type = fields[0];
     ensure!(
-        has_record_type(record_type.as_bytes()),
+        has_record_type(record_type),
         "record type is {}, expected TABLE_DUMP or BGP4MP",
         quote_value(record_type)
     );
@@ -69,7 +92,8 @@ fn read_line(line: &str, collector: &mut RouteCollector) -> Result<()> {
     );
     let is_session_end =
         matches!(fields.get(5..7), Some([ESTABLISHED, new_state]) if *new_state != ESTABLISHED);
-    if action == "STATE" && !is_session_end {
+    // A LOCAL line is a route that the collector sent, whichever address the line names.
+    if (action == "STATE" && !is_session_end) || record_type.contains("_LOCAL") {
         collector.skip_record();
         return Ok(());
     }
@@ -78,7 +102,11 @@ fn read_line(line: &str, collector: &mut RouteCollector) -> Result<()> {
         collector.end_session(peer);
         return Ok(());
     }
-    let network: IpNet = parse_field("prefix", get_field(5, "prefix")?, "ADDRESS/LENGTH")?;
+    let network: IpNet = parse_field(
+        "prefix",
+        get_field(PREFIX_INDEX, "prefix")?,
+        "ADDRESS/LENGTH",
+    )?;
     let has_path_id = record_type.ends_with("_AP");
     let nlri = Nlri {
         prefix: Prefix::new(network.addr(), network.prefix_len())?,
@@ -86,6 +114,9 @@ fn read_line(line: &str, collector: &mut RouteCollector) -> Result<()> {
             .then(|| parse_integer("path_id", get_field(6, "path_id")?))
             .transpose()?,
     };
+    if action != "B" && !has_path_id && collector.is_selected(peer) {
+        message.add_line(&fields, nlri.prefix)?;
+    }
     if action == "W" {
         return collector.withdraw_path(peer, nlri);
     }
@@ -94,10 +125,8 @@ fn read_line(line: &str, collector: &mut RouteCollector) -> Result<()> {
     let metric = parse_integer("metric", get_field(10 + offset, "metric")?)?;
     // Without a following field, the metric might be truncated.
     get_field(11 + offset, "communities")?;
-    // bgpdump prints the broadcast address for an entry without a next hop.
-    let next_hop = Some(next_hop).filter(|address| *address != Ipv4Addr::BROADCAST);
     if action == "B" {
-        return collector.add_table_entry(peer, nlri, next_hop, metric);
+        return collector.add_table_entry(fields[1], peer, nlri, Some(next_hop), metric);
     }
-    collector.announce_path(peer, nlri, next_hop, metric)
+    collector.announce_path(peer, nlri, Some(next_hop), metric)
 }

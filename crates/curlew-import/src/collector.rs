@@ -1,48 +1,42 @@
-//! Reduces the rows of a file to the final route of each prefix.
+//! Replays the BGP rows of a file to the final routes of one peer.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use anyhow::{Result, bail, ensure};
-use curlew_table::{MAX_NEXT_HOP_COUNT, Prefix, Route};
+use curlew_table::{MAX_NEXT_HOP_COUNT, Prefix, Route, check_next_hop};
 
-use super::{FileFormat, RouteFile};
+use super::bgp::{Family, Nlri};
+use super::dumps::DumpTracker;
+use super::{FileFormat, RouteFile, check_peer_count, check_prefix_count};
 
-/// Distinct prefixes in a file, which bounds the memory that a compressed file can demand.
-const MAX_PREFIX_COUNT: usize = 32_000_000;
-/// Distinct peers in a file: the capacity of an MRT peer index table.
-const MAX_PEER_COUNT: usize = 65_535;
-/// Live ADD-PATH paths of one prefix.
+/// Live paths of one prefix.
 const MAX_PATH_COUNT: usize = 1024;
 
-#[derive(Clone, Copy)]
 struct BgpPath {
+    path_id: Option<u32>,
     next_hop: IpAddr,
     /// The MULTI_EXIT_DISC attribute, or 0.
     metric: u32,
 }
 
-/// A prefix, with its path identifier if the session uses ADD-PATH.
-#[derive(Clone, Copy)]
-pub(super) struct Nlri {
-    pub prefix: Prefix,
-    pub path_id: Option<u32>,
-}
-
 #[derive(Default)]
 pub(super) struct RouteCollector {
     selected_peer: Option<IpAddr>,
-    routes: BTreeMap<Prefix, Option<Route>>,
-    /// The prefixes whose last row in the peer's ended sessions is a withdrawal.
-    earlier_withdrawals: BTreeSet<Prefix>,
-    /// Live ADD-PATH paths with their identifiers, in the order of first announcement.
-    paths: BTreeMap<Prefix, Vec<(u32, BgpPath)>>,
+    /// By family, the live paths of each prefix, at least one, in the order of first announcement.
+    paths: [BTreeMap<Prefix, Vec<BgpPath>>; 2],
+    /// The prefixes whose last row withdrew their last path.
+    withdrawals: BTreeSet<Prefix>,
+    /// By family, the prefixes with a path that was skipped for its next hop.
+    skipped_prefixes: [BTreeSet<Prefix>; 2],
+    dumps: DumpTracker,
     peer_row_counts: BTreeMap<IpAddr, u64>,
-    row_count: u64,
     skipped_count: u64,
-    /// The part of `skipped_count` that is routes without a next hop.
+    /// The part of `skipped_count` that is routes without a possible next hop.
     missing_next_hop_count: u64,
+    /// The number of the selected peer's routes that each warning applies to.
+    warning_counts: BTreeMap<&'static str, usize>,
 }
 
 impl RouteCollector {
@@ -57,21 +51,10 @@ impl RouteCollector {
         self.skipped_count += 1;
     }
 
-    /// Replaces any earlier row for `prefix`.
-    pub fn set_route(&mut self, prefix: Prefix, route: Option<Route>) -> Result<()> {
-        self.row_count += 1;
-        self.routes.insert(prefix, route);
-        ensure!(
-            self.routes.len() + self.earlier_withdrawals.len() <= MAX_PREFIX_COUNT,
-            "the file has more than {MAX_PREFIX_COUNT} prefixes"
-        );
-        Ok(())
-    }
-
     /// Whether the rows of `peer` are the ones that are kept.
-    fn is_selected(&self, peer: IpAddr) -> bool {
+    pub fn is_selected(&self, peer: IpAddr) -> bool {
         self.selected_peer.map_or_else(
-            || self.peer_row_counts.keys().eq([&peer]),
+            || self.peer_row_counts.keys().all(|known| *known == peer),
             |selected| selected == peer,
         )
     }
@@ -80,19 +63,60 @@ impl RouteCollector {
     /// They do not become withdrawals, since only the collector may have lost the peer.
     pub fn end_session(&mut self, peer: IpAddr) {
         self.skip_record();
-        if !self.is_selected(peer) {
-            return;
-        }
-        self.paths.clear();
-        for (prefix, route) in std::mem::take(&mut self.routes) {
-            match route {
-                Some(_) => self.earlier_withdrawals.remove(&prefix),
-                None => self.earlier_withdrawals.insert(prefix),
-            };
+        if self.is_selected(peer) {
+            self.discard_routes(&Family::ALL, "dropped because their BGP session ended");
         }
     }
 
-    /// Without a usable `next_hop`, an announcement still replaces the peer's earlier one, and so
+    /// Starts a dump of the table named `view`.
+    pub fn start_dump(&mut self, view: String) {
+        self.end_dump();
+        self.dumps.start_dump(view);
+    }
+
+    fn end_dump(&mut self) {
+        let families = self.dumps.end_dump();
+        self.discard_routes(&families, "replaced by a later, empty table dump");
+    }
+
+    fn discard_routes(&mut self, families: &[Family], warning: &'static str) {
+        for family in families {
+            let route_count = std::mem::take(&mut self.paths[*family as usize]).len();
+            self.skipped_prefixes[*family as usize].clear();
+            self.add_warning(warning, route_count);
+        }
+    }
+
+    fn add_warning(&mut self, warning: &'static str, route_count: usize) {
+        if route_count > 0 {
+            *self.warning_counts.entry(warning).or_default() += route_count;
+        }
+    }
+
+    /// Entries of one peer for one prefix are separate paths, also without path identifiers.
+    /// Routing daemons dump their connected and blackhole routes without a possible `next_hop`.
+    pub fn add_table_entry(
+        &mut self,
+        timestamp: &str,
+        peer: IpAddr,
+        nlri: Nlri,
+        next_hop: Option<IpAddr>,
+        metric: u32,
+    ) -> Result<()> {
+        let is_selected = self.is_selected(peer);
+        let has_routes = !self.get_paths(nlri).is_empty();
+        (self.dumps).check_repetition(timestamp, peer, nlri, is_selected)?;
+        let families = (self.dumps).enter_family(nlri.get_family(), is_selected, has_routes)?;
+        self.discard_routes(&families, "replaced by a later table dump");
+        match self.build_path(peer, nlri, next_hop, metric) {
+            Some(path) if self.count_row(peer)? => self.insert_path(nlri, path, None)?,
+            Some(_) => {}
+            None => self.skip_route(peer, nlri)?,
+        }
+        Ok(())
+    }
+
+    /// Without a possible `next_hop`, an announcement still replaces the peer's earlier one, and so
     /// withdraws it (RFC 4271 section 9).
     pub fn announce_path(
         &mut self,
@@ -101,78 +125,144 @@ impl RouteCollector {
         next_hop: Option<IpAddr>,
         metric: u32,
     ) -> Result<()> {
-        if next_hop.is_none_or(|address| address.is_unspecified())
-            && self.is_selected(peer)
-            && self.routes.contains_key(&nlri.prefix)
-        {
-            return self.withdraw_path(peer, nlri);
+        match self.build_path(peer, nlri, next_hop, metric) {
+            Some(path) if self.count_row(peer)? => {
+                let index = self.remove_paths(nlri);
+                self.insert_path(nlri, path, index)?;
+            }
+            Some(_) => {}
+            None if self.is_selected(peer) && self.get_paths(nlri).contains_key(&nlri.prefix) => {
+                self.withdraw_path(peer, nlri)?;
+            }
+            None => self.skip_route(peer, nlri)?,
         }
-        self.add_table_entry(peer, nlri, next_hop, metric)
-    }
-
-    /// Routing daemons dump their connected and blackhole routes with an absent or unspecified
-    /// `next_hop`: those are skipped.
-    pub fn add_table_entry(
-        &mut self,
-        peer: IpAddr,
-        nlri: Nlri,
-        next_hop: Option<IpAddr>,
-        metric: u32,
-    ) -> Result<()> {
-        let Some(next_hop) = next_hop.filter(|address| !address.is_unspecified()) else {
-            self.missing_next_hop_count += 1;
-            self.skip_record();
-            return Ok(());
-        };
-        self.set_path(peer, nlri, Some(BgpPath { next_hop, metric }))
+        Ok(())
     }
 
     pub fn withdraw_path(&mut self, peer: IpAddr, nlri: Nlri) -> Result<()> {
-        self.set_path(peer, nlri, None)
+        if self.count_row(peer)? {
+            self.remove_paths(nlri);
+            if !self.get_paths(nlri).contains_key(&nlri.prefix) {
+                self.withdrawals.insert(nlri.prefix);
+            }
+        }
+        self.check_size()
     }
 
-    fn set_path(
+    /// Withdraws a path that was announced with missing or malformed attributes.
+    pub fn withdraw_malformed_path(&mut self, peer: IpAddr, nlri: Nlri) -> Result<()> {
+        self.add_warning(
+            "treated as withdrawn because of a missing or malformed attribute (RFC 7606)",
+            self.is_selected(peer).into(),
+        );
+        self.withdraw_path(peer, nlri)
+    }
+
+    fn build_path(
         &mut self,
         peer: IpAddr,
-        Nlri { prefix, path_id }: Nlri,
-        path: Option<BgpPath>,
-    ) -> Result<()> {
+        Nlri { path_id, .. }: Nlri,
+        next_hop: Option<IpAddr>,
+        metric: u32,
+    ) -> Option<BgpPath> {
+        let next_hop = next_hop.filter(|address| check_next_hop(*address).is_ok());
+        if next_hop.is_none() && self.is_selected(peer) {
+            self.add_warning(
+                "not imported because of a missing or impossible next hop",
+                1,
+            );
+        }
+        Some(BgpPath {
+            path_id,
+            next_hop: next_hop?,
+            metric,
+        })
+    }
+
+    fn skip_route(&mut self, peer: IpAddr, nlri: Nlri) -> Result<()> {
+        self.missing_next_hop_count += 1;
+        self.skip_record();
+        if self.selected_peer.is_none_or(|selected| selected == peer) {
+            self.skipped_prefixes[nlri.get_family() as usize].insert(nlri.prefix);
+        }
+        self.check_size()
+    }
+
+    /// Returns whether `peer` is selected.
+    fn count_row(&mut self, peer: IpAddr) -> Result<bool> {
         *self.peer_row_counts.entry(peer).or_default() += 1;
-        let peer_count = self.peer_row_counts.len();
-        ensure!(
-            peer_count <= MAX_PEER_COUNT,
-            "the file has more than {MAX_PEER_COUNT} BGP peers"
-        );
-        if !self.is_selected(peer) {
-            return Ok(());
-        }
-        let Some(path_id) = path_id else {
-            self.paths.remove(&prefix);
-            return self.set_route(prefix, build_route(path.into_iter())?);
+        check_peer_count(self.peer_row_counts.len())?;
+        Ok(self.is_selected(peer))
+    }
+
+    fn get_paths(&mut self, nlri: Nlri) -> &mut BTreeMap<Prefix, Vec<BgpPath>> {
+        &mut self.paths[nlri.get_family() as usize]
+    }
+
+    /// Removes the paths that `nlri` names, and returns the index of the first one. An absent
+    /// identifier matches every identifier.
+    fn remove_paths(&mut self, nlri: Nlri) -> Option<usize> {
+        let paths = self.get_paths(nlri).get_mut(&nlri.prefix)?;
+        let is_removed = |path: &BgpPath| {
+            (path.path_id.zip(nlri.path_id)).is_none_or(|(stored, named)| stored == named)
         };
-        let paths = self.paths.entry(prefix).or_default();
-        match (paths.iter().position(|(id, _)| *id == path_id), path) {
-            (Some(index), Some(path)) => paths[index].1 = path,
-            (Some(index), None) => _ = paths.remove(index),
-            (None, Some(path)) => paths.push((path_id, path)),
-            (None, None) => {}
+        let index = paths.iter().position(is_removed);
+        paths.retain(|path| !is_removed(path));
+        if paths.is_empty() {
+            self.get_paths(nlri).remove(&nlri.prefix);
         }
+        index
+    }
+
+    fn insert_path(&mut self, nlri: Nlri, path: BgpPath, index: Option<usize>) -> Result<()> {
+        self.withdrawals.remove(&nlri.prefix);
+        let entry = self.get_paths(nlri).entry(nlri.prefix);
+        let paths = entry.or_insert_with(|| Vec::with_capacity(1));
+        paths.insert(index.unwrap_or(paths.len()), path);
         ensure!(
             paths.len() <= MAX_PATH_COUNT,
-            "prefix {prefix} has more than {MAX_PATH_COUNT} live paths"
+            "prefix {} has more than {MAX_PATH_COUNT} live paths",
+            nlri.prefix
         );
-        let route = build_route(paths.iter().map(|(_, path)| *path))?;
-        self.set_route(prefix, route)
+        self.check_size()
+    }
+
+    fn check_size(&self) -> Result<()> {
+        let route_count: usize = self.paths.iter().map(BTreeMap::len).sum();
+        let skipped_count: usize = self.skipped_prefixes.iter().map(BTreeSet::len).sum();
+        check_prefix_count(route_count + skipped_count + self.withdrawals.len())
     }
 
     pub fn into_route_file(mut self, format: FileFormat) -> Result<RouteFile> {
-        for prefix in std::mem::take(&mut self.earlier_withdrawals) {
-            self.routes.entry(prefix).or_insert(None);
+        self.end_dump();
+        let row_count = self.find_row_count()?;
+        let withdrawals = self.withdrawals.into_iter();
+        let mut routes: Vec<_> = withdrawals.map(|prefix| (prefix, None)).collect();
+        for (prefix, paths) in self.paths.into_iter().flatten() {
+            routes.push((prefix, Some(build_route(&paths)?)));
         }
+        routes.sort_by_key(|(prefix, _)| *prefix);
+        let skipped_prefixes = (self.skipped_prefixes.into_iter().flatten())
+            .filter(|skipped| routes.binary_search_by_key(skipped, |row| row.0).is_err())
+            .collect();
+        Ok(RouteFile {
+            skipped_prefixes,
+            routes,
+            format,
+            row_count,
+            skipped_count: self.skipped_count,
+            warnings: (self.warning_counts.iter())
+                .map(|(warning, route_count)| format!("{route_count} routes were {warning}"))
+                .collect(),
+        })
+    }
+
+    /// Returns the row count of the selected peer, or of the only one.
+    fn find_row_count(&self) -> Result<u64> {
         let peer_count = self.peer_row_counts.len();
         ensure!(
             peer_count > 0 || self.missing_next_hop_count == 0,
-            "none of the file's {} routes has a next hop",
+            "none of the file's {} routes has a next hop that a router can have",
             self.missing_next_hop_count
         );
         match self.selected_peer {
@@ -180,18 +270,14 @@ impl RouteCollector {
                 "the file has {peer_count} BGP peers: select one with --peer IP{}",
                 self.format_peers()
             ),
-            Some(peer) if !self.peer_row_counts.contains_key(&peer) => {
-                bail!(
+            None => Ok(self.peer_row_counts.values().sum()),
+            Some(peer) => match self.peer_row_counts.get(&peer) {
+                Some(row_count) => Ok(*row_count),
+                None => bail!(
                     "--peer is {peer}, expected one of the file's {peer_count} BGP peers{}",
                     self.format_peers()
-                )
-            }
-            _ => Ok(RouteFile {
-                routes: self.routes.into_iter().collect(),
-                format,
-                row_count: self.row_count,
-                skipped_count: self.skipped_count,
-            }),
+                ),
+            },
         }
     }
 
@@ -206,15 +292,12 @@ impl RouteCollector {
 }
 
 /// The first distinct next hops of `paths`, with the metric of the first path.
-fn build_route(mut paths: impl Iterator<Item = BgpPath>) -> Result<Option<Route>> {
-    let Some(first_path) = paths.next() else {
-        return Ok(None);
-    };
-    let mut next_hops = vec![first_path.next_hop];
+fn build_route(paths: &[BgpPath]) -> Result<Route> {
+    let mut next_hops = Vec::new();
     for path in paths {
         if next_hops.len() < MAX_NEXT_HOP_COUNT && !next_hops.contains(&path.next_hop) {
             next_hops.push(path.next_hop);
         }
     }
-    Ok(Some(Route::new(&next_hops, first_path.metric)?))
+    Ok(Route::new(&next_hops, paths[0].metric)?)
 }

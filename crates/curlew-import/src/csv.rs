@@ -1,16 +1,20 @@
 //! CSV with the columns `prefix`, `next_hop` and `metric`, and plain lists of prefixes.
 
-use std::borrow::Cow;
-use std::io::Read;
+use std::io::BufRead;
 
 use anyhow::{Context, Result, bail, ensure};
-use csv::{ByteRecord, ReaderBuilder, Terminator};
+use csv_core::{ReadFieldResult, Reader, ReaderBuilder};
 use curlew_table::{Prefix, Route};
 
-use super::collector::RouteCollector;
-use super::{MAX_LINE_BYTES, MAX_QUOTED_CHARACTERS, parse_address, parse_integer, quote_value};
+use super::lines::{Line, Lines};
+use super::route_list::RouteList;
+use super::{
+    FileFormat, MAX_QUOTED_CHARACTERS, RouteFile, parse_address, parse_integer, quote_value,
+};
 
 const DELIMITERS: [char; 3] = [',', ';', '\t'];
+/// The search for a header ends after this many bytes of title lines.
+const MAX_TITLE_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Column {
@@ -44,10 +48,38 @@ impl Column {
 }
 
 struct Layout {
-    delimiter: char,
+    parser: Reader,
     columns: Vec<Column>,
-    /// Lines up to and including the header, or 0 without a header.
-    header_line_count: usize,
+    /// Concatenated files repeat this line.
+    header: Option<String>,
+}
+
+impl Layout {
+    fn new(delimiter: char, columns: Vec<Column>, header: Option<String>) -> Self {
+        Self {
+            parser: ReaderBuilder::new().delimiter(delimiter as u8).build(),
+            columns,
+            header,
+        }
+    }
+
+    fn split_fields(&mut self, line: &str) -> Result<Vec<String>> {
+        let line = format!("{line}\n");
+        let (mut input, mut output) = (line.as_bytes(), vec![0; line.len()]);
+        let mut fields = Vec::new();
+        loop {
+            let (result, read_count, written_count) = self.parser.read_field(input, &mut output);
+            // A field of several lines could be an unclosed quote that hides the rows after it.
+            let ReadFieldResult::Field { record_end } = result else {
+                bail!("a quoted field does not end on its line");
+            };
+            fields.push(String::from_utf8_lossy(&output[..written_count]).into_owned());
+            if record_end {
+                return Ok(fields);
+            }
+            input = &input[read_count..];
+        }
+    }
 }
 
 /// Removes spaces, and the quotes that a space after the delimiter hides from the CSV parser.
@@ -61,36 +93,80 @@ fn find_delimiter(line: &str) -> char {
         .unwrap_or(',')
 }
 
-/// Finds the header: a line with a `prefix` column that precedes every line with a prefix value.
-fn detect_layout(head: &str, terminator: u8) -> Result<Layout> {
-    let mut first_row = None;
-    for (index, line) in head.split(char::from(terminator)).enumerate() {
-        if line
-            .split(DELIMITERS)
-            .any(|field| Column::from_name(field) == Some(Column::Prefix))
-        {
-            let delimiter = find_delimiter(line);
-            let columns =
-                parse_header(line, delimiter).with_context(|| format!("line {}", index + 1))?;
-            return Ok(Layout {
-                delimiter,
-                columns,
-                header_line_count: index + 1,
-            });
+/// Returns the text before a trailing comment. A `#` without a space is left to fail as a value.
+fn strip_trailing_comment(text: &str) -> Option<&str> {
+    let text = text.trim_start();
+    let start = text.starts_with("# ").then_some(0);
+    let start = start
+        .or_else(|| text.find(" #"))
+        .or_else(|| text.find("\t#"));
+    start.map(|start| &text[..start])
+}
+
+fn remove_trailing_comment(text: &str) -> &str {
+    strip_trailing_comment(text).unwrap_or(text)
+}
+
+fn has_prefix_value(line: &str) -> bool {
+    let mut values = line.split(DELIMITERS).map(remove_trailing_comment);
+    values.any(|value| trim_field(value).parse::<ipnet::IpNet>().is_ok())
+}
+
+fn has_prefix_name(line: &str) -> bool {
+    let mut columns = line.split(DELIMITERS).map(Column::from_name);
+    columns.any(|column| column == Some(Column::Prefix))
+}
+
+/// Reads up to the first row with a prefix. The header is the last line before it with a `prefix`
+/// column or, failing that, a comment of only column names. Also returns the lines after the header.
+fn detect_layout(lines: &mut Lines<impl BufRead>) -> Result<(Layout, Vec<Line>)> {
+    let (mut header, mut commented_columns) = (None::<Result<Layout>>, None);
+    let (mut rows, mut title_size) = (Vec::new(), 0);
+    for line in lines {
+        let line = line?;
+        let layout = header.as_ref().and_then(|header| header.as_ref().ok());
+        if is_comment(&line, layout) {
+            if line.text.contains(DELIMITERS) && has_prefix_name(&line.text) {
+                let columns = parse_header(&line.text, find_delimiter(&line.text));
+                commented_columns = columns.ok().or(commented_columns);
+            }
+            continue;
         }
-        if line
-            .split(DELIMITERS)
-            .any(|field| trim_field(field).parse::<ipnet::IpNet>().is_ok())
-        {
-            first_row = Some(line);
+        title_size += line.text.len();
+        let is_last = has_prefix_value(&line.text) || title_size > MAX_TITLE_BYTES;
+        let names = remove_trailing_comment(&line.text);
+        if !is_last && has_prefix_name(names) {
+            let delimiter = find_delimiter(names);
+            let columns = parse_header(names, delimiter).with_context(|| line.format_position());
+            header = Some(columns.map(|columns| Layout::new(delimiter, columns, Some(line.text))));
+            rows.clear();
+        } else {
+            rows.push(line);
+        }
+        if is_last {
             break;
         }
     }
-    Ok(Layout {
-        delimiter: find_delimiter(first_row.unwrap_or(head)),
-        columns: vec![Column::Prefix, Column::NextHop, Column::Metric],
-        header_line_count: 0,
-    })
+    if let Some(layout) = header {
+        return Ok((layout?, rows));
+    }
+    let first_row = rows
+        .last()
+        .map_or("", |row| remove_trailing_comment(&row.text));
+    let delimiter = find_delimiter(first_row);
+    let field_count = first_row
+        .trim_end_matches(delimiter)
+        .split(delimiter)
+        .count();
+    let columns = (commented_columns.filter(|columns| columns.len() >= field_count))
+        .unwrap_or_else(|| vec![Column::Prefix, Column::NextHop, Column::Metric]);
+    Ok((Layout::new(delimiter, columns, None), rows))
+}
+
+/// If the first column is free text, a row may start with `#` too.
+fn is_comment(line: &Line, layout: Option<&Layout>) -> bool {
+    let starts_with_text = layout.is_some_and(|layout| layout.columns[0] == Column::Comment);
+    line.is_comment() && !(starts_with_text && has_prefix_value(&line.text))
 }
 
 /// Refuses unknown columns: ignoring `action`, or a misspelled `metric`, would import wrong routes.
@@ -113,84 +189,59 @@ fn parse_header(line: &str, delimiter: char) -> Result<Vec<Column>> {
     Ok(columns)
 }
 
-/// `head` is a copy of the first bytes of `input`.
-pub(super) fn read_rows(
-    head: &[u8],
-    mut input: impl std::io::BufRead,
-    default_route: Option<&Route>,
-    collector: &mut RouteCollector,
-) -> Result<()> {
-    let terminator = if head.contains(&b'\n') { b'\n' } else { b'\r' };
-    let layout = detect_layout(&String::from_utf8_lossy(head), terminator)?;
-    for _ in 0..layout.header_line_count {
-        input.skip_until(terminator)?;
-    }
-    // With a final terminator, the parser's position is always on the line after a record.
-    let input = NewlineTranslator {
-        input,
-        terminator,
-        byte_count: 0,
-    }
-    .chain(&b"\n"[..]);
-    let mut reader = ReaderBuilder::new()
-        .has_headers(false)
-        .flexible(true)
-        .delimiter(layout.delimiter as u8)
-        .terminator(Terminator::Any(b'\n'))
-        .from_reader(input.take(MAX_LINE_BYTES));
-    let mut record = ByteRecord::new();
-    let mut previous_field_count = 0;
-    while reader.read_byte_record(&mut record)? {
-        let first_line =
-            record.position().map_or(1, csv::Position::line) as usize + layout.header_line_count;
-        // An unclosed quote in a comment would hide the rows after it.
-        ensure!(
-            !record.as_slice().contains(&b'\n'),
-            "line {first_line}: a quoted field does not end on its line"
-        );
-        ensure!(
-            reader.get_ref().limit() > 0,
-            "line {first_line} is longer than {MAX_LINE_BYTES} bytes"
-        );
-        reader.get_mut().set_limit(MAX_LINE_BYTES);
-        let line_number = reader.position().line() as usize - 1 + layout.header_line_count;
-        let row = parse_row(&record, &layout.columns, default_route)
-            .with_context(|| format!("line {line_number}"))?;
-        if let Some((prefix, route)) = row {
-            // A cut inside the last field of a shortened row can leave another valid address.
-            let (translator, _) = reader.get_ref().get_ref().get_ref();
-            let has_line_ending = reader.position().byte() <= translator.byte_count;
-            ensure!(
-                has_line_ending || record.len() >= previous_field_count,
-                "line {line_number}: the file seems truncated: its last row has {} fields, expected \
-                 {previous_field_count}; if the row is complete, add a line ending",
-                record.len()
-            );
-            previous_field_count = record.len();
-            collector.set_route(prefix, Some(route))?;
+pub(super) fn read_rows(input: impl BufRead, default_route: Option<&Route>) -> Result<RouteFile> {
+    let mut lines = Lines::new(input);
+    let (mut layout, first_rows) = detect_layout(&mut lines)?;
+    let (mut routes, mut previous_field_count) = (RouteList::default(), 0);
+    let mut read_row = |line: &Line| {
+        if is_comment(line, Some(&layout)) || layout.header.as_ref() == Some(&line.text) {
+            return Ok(());
         }
+        let mut fields = layout.split_fields(&line.text)?;
+        remove_comment_fields(&mut fields, &layout.columns);
+        let Some((prefix, route)) = parse_row(&fields, &layout.columns, default_route)? else {
+            return Ok(());
+        };
+        // A cut inside the last field of a shortened row can leave another valid address.
+        ensure!(
+            line.has_line_ending || fields.len() >= previous_field_count,
+            "the file seems truncated: its last row has {} fields, expected \
+             {previous_field_count}; if the row is complete, add a line ending",
+            fields.len()
+        );
+        previous_field_count = fields.len();
+        routes.add_route(prefix, route, "line", line.number)
+    };
+    for line in first_rows.into_iter().map(Ok).chain(lines) {
+        let line = line?;
+        read_row(&line).with_context(|| line.format_position())?;
     }
-    ensure!(
-        reader.get_ref().limit() > 0,
-        "the file has a run of about {MAX_LINE_BYTES} empty lines or more"
-    );
-    Ok(())
+    Ok(routes.into_route_file(FileFormat::Csv))
 }
 
-/// Returns `None` for an empty row or a `#` comment.
+/// Removes a trailing comment that starts in the row's last field or after its last value column.
+/// Any earlier `#` is left to fail as a value, since the fields after it might be values too.
+fn remove_comment_fields(fields: &mut Vec<String>, columns: &[Column]) {
+    let is_value = |column: &Column| !matches!(column, Column::Comment | Column::Unnamed);
+    let last_value_index = columns.iter().rposition(is_value).unwrap_or(0);
+    for index in last_value_index.min(fields.len() - 1)..fields.len() {
+        if let Some(value) = strip_trailing_comment(&fields[index]) {
+            fields[index] = value.to_owned();
+            return fields.truncate(index + 1);
+        }
+    }
+}
+
+/// Returns `None` for a row without values.
 fn parse_row(
-    record: &ByteRecord,
+    fields: &[String],
     columns: &[Column],
     default_route: Option<&Route>,
 ) -> Result<Option<(Prefix, Route)>> {
-    let fields: Vec<Cow<str>> = record.iter().map(String::from_utf8_lossy).collect();
     let (mut prefix, mut next_hops, mut metric) = ("", "", "");
     for (index, field) in fields.iter().map(|field| trim_field(field)).enumerate() {
         match columns.get(index).unwrap_or(&Column::Unnamed) {
             Column::Comment => {}
-            _ if index == 0 && field.starts_with('#') && !is_spreadsheet_error(field) => {
-                return Ok(None);
-            }
             Column::Prefix => prefix = field,
             Column::NextHop => next_hops = field,
             Column::Metric => metric = field,
@@ -231,33 +282,4 @@ fn parse_row(
         Route::new(&addresses.collect::<Result<Vec<_>>>()?, metric.unwrap_or(0))?
     };
     Ok(Some((prefix, route)))
-}
-
-/// Whether `field` is the value of a failed formula, such as `#N/A` or `#REF!`, and not a comment.
-fn is_spreadsheet_error(field: &str) -> bool {
-    [
-        "#N/A", "#REF!", "#VALUE!", "#NAME?", "#NUM!", "#DIV/0!", "#NULL!",
-    ]
-    .contains(&field)
-}
-
-/// Replaces `terminator` with LF, since the CSV parser counts only LF as the end of a line.
-struct NewlineTranslator<R> {
-    input: R,
-    terminator: u8,
-    byte_count: u64,
-}
-
-impl<R: Read> Read for NewlineTranslator<R> {
-    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
-        let length = self.input.read(buffer)?;
-        self.byte_count += length as u64;
-        for byte in buffer[..length]
-            .iter_mut()
-            .filter(|byte| **byte == self.terminator)
-        {
-            *byte = b'\n';
-        }
-        Ok(length)
-    }
 }

@@ -3,11 +3,13 @@
 use std::io::{BufReader, Read};
 use std::net::IpAddr;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use curlew_table::{Prefix, Route};
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 
-use super::collector::RouteCollector;
+use super::route_list::RouteList;
+use super::{FileFormat, RouteFile};
 
 /// The largest document: about 25 million routes.
 const MAX_DOCUMENT_BYTES: u64 = 2 << 30;
@@ -27,6 +29,11 @@ struct RowFields {
     next_hops: Vec<IpAddr>,
     #[serde(default)]
     metric: u32,
+    /// The importing operator signs with its own identifier and versions.
+    #[serde(default, rename = "operator_id")]
+    _operator_id: IgnoredAny,
+    #[serde(default, rename = "version")]
+    _version: IgnoredAny,
 }
 
 /// Validated during deserialization, so that an error has a line number.
@@ -42,6 +49,7 @@ impl TryFrom<RowFields> for Row {
             prefix,
             next_hops,
             metric,
+            ..
         }: RowFields,
     ) -> Result<Self, String> {
         let route =
@@ -51,11 +59,7 @@ impl TryFrom<RowFields> for Row {
 }
 
 /// `head` is a copy of the first bytes of `input`.
-pub(super) fn read_document(
-    head: &[u8],
-    input: impl Read,
-    collector: &mut RouteCollector,
-) -> Result<()> {
+pub(super) fn read_document(head: &[u8], input: impl Read) -> Result<RouteFile> {
     let mut input = input.take(MAX_DOCUMENT_BYTES + 1);
     let reader = BufReader::new(&mut input);
     let rows = if head.trim_ascii_start().starts_with(b"[") {
@@ -67,7 +71,14 @@ pub(super) fn read_document(
         input.limit() > 0,
         "the JSON document is longer than {MAX_DOCUMENT_BYTES} bytes"
     );
-    rows?
-        .into_iter()
-        .try_for_each(|Row(prefix, route)| collector.set_route(prefix, Some(route)))
+    let rows: Vec<Row> = match rows {
+        Err(error) if error.is_eof() => bail!("the JSON document is truncated: {error}"),
+        rows => rows.context("the JSON document is invalid")?,
+    };
+    let mut routes = RouteList::default();
+    for (Row(prefix, route), number) in rows.into_iter().zip(1..) {
+        (routes.add_route(prefix, route, "route", number))
+            .with_context(|| format!("route {number} ({prefix})"))?;
+    }
+    Ok(routes.into_route_file(FileFormat::Json))
 }

@@ -1,30 +1,39 @@
 //! Readers of route files: MRT, `bgpdump -m` output, CSV and JSON, each optionally compressed.
 
+mod add_path;
 mod bgp;
 mod bgpdump;
 mod collector;
 mod csv;
+mod dumps;
 mod json;
+mod lines;
 mod mrt;
+mod route_list;
 pub mod samples;
 #[cfg(test)]
 mod tests;
+mod update;
 
 use std::fmt;
 use std::fs::File;
 use std::io::{self, BufReader, Read};
 use std::net::IpAddr;
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use curlew_table::{Prefix, Route};
+use encoding_rs_io::DecodeReaderBytesBuilder;
 
-use self::collector::RouteCollector;
+use self::lines::Lines;
 
-/// Leading bytes that select the format and hold the CSV header.
+/// Leading bytes that select the format.
 const HEAD_BYTES: usize = 64 << 10;
-/// The longest line of a text format. A `bgpdump -m` line holds a whole BGP message as text.
-const MAX_LINE_BYTES: u64 = 1 << 20;
+/// Distinct prefixes in a file, which bounds the memory that a compressed file can demand.
+const MAX_PREFIX_COUNT: usize = 32_000_000;
+/// Distinct peers in a file: the capacity of an MRT peer index table.
+const MAX_PEER_COUNT: usize = 65_535;
 /// Characters of an invalid value that an error message repeats.
 const MAX_QUOTED_CHARACTERS: usize = 80;
 
@@ -59,11 +68,15 @@ impl fmt::Display for FileFormat {
 pub struct RouteFile {
     /// The final state of each prefix, sorted. `None` is a withdrawal.
     pub routes: Vec<(Prefix, Option<Route>)>,
+    /// The other prefixes that the file lists, without a possible next hop. Sorted.
+    pub skipped_prefixes: Vec<Prefix>,
     pub format: FileFormat,
     /// Announcements and withdrawals read, of the selected peer only.
     pub row_count: u64,
-    /// Records that hold no unicast route, and table entries without a next hop.
+    /// Records that hold no unicast route, and table entries without a possible next hop.
     pub skipped_count: u64,
+    /// For each reason why announced routes are not in `routes`, a sentence with their number.
+    pub warnings: Vec<String>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -74,14 +87,18 @@ pub struct ImportError {
 }
 
 /// Reads and checks the whole file at `path`, whose contents select the format.
-/// `progress` receives the number of bytes read and the file size.
+/// The path `-` is standard input. `progress` receives the number of bytes read and the file size.
 pub fn read_route_file(
     path: &Path,
     options: &ImportOptions,
     progress: &dyn Fn(u64, u64),
 ) -> Result<RouteFile, ImportError> {
     let read_file = || {
-        let file = File::open(path)?;
+        let file = if path == Path::new("-") {
+            io::stdin().as_fd().try_clone_to_owned()?.into()
+        } else {
+            File::open(path)?
+        };
         let file_size = file.metadata()?.len();
         read_routes(
             ProgressReader {
@@ -103,7 +120,7 @@ pub fn read_route_file(
 pub fn read_routes(mut input: impl Read, options: &ImportOptions) -> Result<RouteFile> {
     let raw_head = read_head(&mut input)?;
     let input = raw_head.as_slice().chain(input);
-    let mut input: Box<dyn Read> = match raw_head[..] {
+    let input: Box<dyn Read> = match raw_head[..] {
         [0x1f, 0x8b, ..] => Box::new(Decompressor(
             "gzip",
             flate2::read::MultiGzDecoder::new(input),
@@ -113,10 +130,14 @@ pub fn read_routes(mut input: impl Read, options: &ImportOptions) -> Result<Rout
             "bzip2",
             bzip2::read::MultiBzDecoder::new(input),
         )),
+        [0xff, 0xfe, 0, 0, ..] | [0, 0, 0xfe, 0xff, ..] => {
+            bail!("the encoding is UTF-32, expected UTF-8 or UTF-16")
+        }
         _ => Box::new(input),
     };
-    let head = read_head(&mut input)?;
-    let head = head.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&head);
+    // Without a byte order mark, the bytes pass unchanged.
+    let mut input = DecodeReaderBytesBuilder::new().build(input);
+    let head = &read_head(&mut input)?[..];
     let format = detect_format(head)?;
     if let (Some(peer), FileFormat::Csv | FileFormat::Json) = (options.peer, format) {
         bail!("--peer is {peer}, but a {format} file has no BGP peers");
@@ -125,16 +146,12 @@ pub fn read_routes(mut input: impl Read, options: &ImportOptions) -> Result<Rout
         bail!("--next-hop applies to CSV files and prefix lists, but the format is {format}");
     }
     let input = BufReader::with_capacity(HEAD_BYTES, head.chain(input));
-    let mut collector = RouteCollector::new(options.peer);
     match format {
-        FileFormat::Mrt => mrt::read_records(input, &mut collector),
-        FileFormat::Bgpdump => bgpdump::read_lines(input, &mut collector),
-        FileFormat::Csv => {
-            csv::read_rows(head, input, options.default_route.as_ref(), &mut collector)
-        }
-        FileFormat::Json => json::read_document(head, input, &mut collector),
-    }?;
-    collector.into_route_file(format)
+        FileFormat::Mrt => mrt::read_records(input, options.peer),
+        FileFormat::Bgpdump => bgpdump::read_lines(input, options.peer),
+        FileFormat::Csv => csv::read_rows(input, options.default_route.as_ref()),
+        FileFormat::Json => json::read_document(head, input),
+    }
 }
 
 fn read_head(input: impl Read) -> io::Result<Vec<u8>> {
@@ -145,8 +162,8 @@ fn read_head(input: impl Read) -> io::Result<Vec<u8>> {
 
 fn detect_format(head: &[u8]) -> Result<FileFormat> {
     match head {
-        [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => {
-            bail!("the encoding is UTF-16 or UTF-32, expected UTF-8")
+        [_, 0, _, 0, 1..=255, 0, ..] | [0, _, 0, _, 0, b' '..=255, 0, ..] => {
+            bail!("the encoding seems to be UTF-16 without a byte order mark: save it as UTF-8")
         }
         [b'P', b'K', 3, 4, 1..=255, ..] => {
             bail!("the file is a ZIP archive or a spreadsheet: extract it or save it as CSV")
@@ -158,12 +175,32 @@ fn detect_format(head: &[u8]) -> Result<FileFormat> {
         [_, _, _, _, 0, ..] => return Ok(FileFormat::Mrt),
         _ => {}
     }
-    Ok(match head.trim_ascii_start() {
-        [] => bail!("the file is empty"),
-        [b'{' | b'[', ..] => FileFormat::Json,
-        text if bgpdump::has_record_type(text) => FileFormat::Bgpdump,
+    ensure!(
+        head.len() == HEAD_BYTES || !head.trim_ascii().is_empty(),
+        "the file is empty"
+    );
+    let first_line = Lines::new(head).flatten().find(|line| !line.is_comment());
+    Ok(match first_line.as_ref().map(|line| line.text.trim()) {
+        Some(text) if text.starts_with(['{', '[']) => FileFormat::Json,
+        Some(text) if bgpdump::has_record_type(text) => FileFormat::Bgpdump,
         _ => FileFormat::Csv,
     })
+}
+
+fn check_prefix_count(prefix_count: usize) -> Result<()> {
+    ensure!(
+        prefix_count <= MAX_PREFIX_COUNT,
+        "the file has more than {MAX_PREFIX_COUNT} prefixes"
+    );
+    Ok(())
+}
+
+fn check_peer_count(peer_count: usize) -> Result<()> {
+    ensure!(
+        peer_count <= MAX_PEER_COUNT,
+        "the file has more than {MAX_PEER_COUNT} BGP peers"
+    );
+    Ok(())
 }
 
 /// Quotes a bounded part of `text` for an error message, with control characters escaped.

@@ -1,12 +1,16 @@
 //! MRT records (RFC 6396, and RFC 8050 for ADD-PATH).
 
+use std::collections::BTreeMap;
 use std::io::{BufRead, Read};
 use std::net::IpAddr;
 
 use anyhow::{Context, Result, bail, ensure};
 
-use super::bgp::{Attributes, Decoder, Family, UpdateMessage, build_masked_prefix};
-use super::collector::{Nlri, RouteCollector};
+use super::add_path::{Encoding, read_offered_families};
+use super::bgp::{Decoder, Family, Nlri, build_masked_prefix};
+use super::collector::RouteCollector;
+use super::update::{Attributes, UpdateMessage};
+use super::{FileFormat, RouteFile, check_peer_count};
 
 const HEADER_BYTES: u32 = 12;
 /// The largest record body. A table record holds the attributes of every peer.
@@ -42,14 +46,16 @@ const MIN_STATE_CHANGE_BYTES: usize = 20;
 
 const BGP_MARKER: [u8; 16] = [0xff; 16];
 const BGP_ESTABLISHED: u8 = 6;
+const BGP_OPEN: u8 = 1;
 const BGP_UPDATE: u8 = 2;
+const BGP_NOTIFICATION: u8 = 3;
 /// OPEN, NOTIFICATION, KEEPALIVE, ROUTE-REFRESH, CAPABILITY and the pre-standard ROUTE-REFRESH.
 const BGP_CONTROL_TYPES: [u8; 6] = [1, 3, 4, 5, 6, 128];
 
-pub(super) fn read_records(mut input: impl BufRead, collector: &mut RouteCollector) -> Result<()> {
+pub(super) fn read_records(mut input: impl BufRead, peer: Option<IpAddr>) -> Result<RouteFile> {
     let mut reader = RecordReader {
-        collector,
-        peers: Vec::new(),
+        collector: RouteCollector::new(peer),
+        ..RecordReader::default()
     };
     let mut buffer = Vec::new();
     let (mut record_number, mut offset) = (1u64, 0);
@@ -60,7 +66,10 @@ pub(super) fn read_records(mut input: impl BufRead, collector: &mut RouteCollect
         record_number += 1;
         offset += u64::from(HEADER_BYTES) + buffer.len() as u64;
     }
-    Ok(())
+    for (&(sender, _), &encodings) in &reader.encodings {
+        reader.check_encodings(sender, encodings)?;
+    }
+    reader.collector.into_route_file(FileFormat::Mrt)
 }
 
 fn read_part<'a>(
@@ -82,17 +91,37 @@ fn is_session_end(body: Decoder) -> bool {
         && matches!(body.0, [.., 0, BGP_ESTABLISHED, 0, new_state] if *new_state != BGP_ESTABLISHED)
 }
 
-struct RecordReader<'a> {
-    collector: &'a mut RouteCollector,
-    /// The last PEER_INDEX_TABLE.
-    peers: Vec<IpAddr>,
+/// Whether the `body` of a NOTIFICATION refuses a new connection, and so leaves an established one
+/// intact: OPEN Message Error, or Cease for Connection Rejected or Collision Resolution (RFC 4486).
+fn is_connection_refusal(body: Decoder) -> bool {
+    matches!(body.0, [2, ..] | [6, 5 | 7, ..])
 }
 
-impl RecordReader<'_> {
+/// What a BGP4MP record states about its message.
+struct Envelope {
+    peer: IpAddr,
+    local_address: IpAddr,
+    sender: IpAddr,
+    is_internal_peer: bool,
+    has_path_ids: bool,
+}
+
+#[derive(Default)]
+struct RecordReader {
+    collector: RouteCollector,
+    /// The last PEER_INDEX_TABLE.
+    peers: Vec<IpAddr>,
+    /// The timestamp of the current record.
+    timestamp: String,
+    /// By the sender and the peer of a session, then by family.
+    encodings: BTreeMap<(IpAddr, IpAddr), [Encoding; 2]>,
+}
+
+impl RecordReader {
     /// Reads one record, and leaves its body in `buffer`.
     fn read_record(&mut self, mut input: impl Read, buffer: &mut Vec<u8>) -> Result<()> {
         let mut header = read_part(&mut input, "record header", HEADER_BYTES, buffer)?;
-        header.read_u32("timestamp")?;
+        self.timestamp = header.read_u32("timestamp")?.to_string();
         let record_type = header.read_u16("type")?;
         let subtype = header.read_u16("subtype")?;
         let length = header.read_u32("length")?;
@@ -128,10 +157,11 @@ impl RecordReader<'_> {
         nlri: Nlri,
         family: Family,
     ) -> Result<()> {
-        let attributes = Attributes::decode(body)?;
+        let attributes = Attributes::decode_table_entry(body)?;
         let next_hop = attributes.find_table_next_hop(family)?;
+        let metric = attributes.read_metric()?;
         self.collector
-            .add_table_entry(peer, nlri, next_hop, attributes.get_metric())
+            .add_table_entry(&self.timestamp, peer, nlri, next_hop, metric)
     }
 
     fn read_table_dump(&mut self, subtype: u16, mut body: Decoder) -> Result<()> {
@@ -201,8 +231,10 @@ impl RecordReader<'_> {
     }
 
     fn read_peer_index_table(&mut self, mut body: Decoder) -> Result<()> {
-        body.read_u32("collector identifier")?;
-        body.read_section("view name")?;
+        let collector_id = body.read_address("collector identifier", Family::Ipv4)?;
+        let view_name = String::from_utf8_lossy(body.read_section("view name")?.0);
+        self.collector
+            .start_dump(format!("{collector_id}/{view_name}"));
         self.peers.clear();
         for _ in 0..body.read_u16("peer count")? {
             let peer_type = body.read_u8("peer type")?;
@@ -227,14 +259,13 @@ impl RecordReader<'_> {
         if (is_state_change && !is_session_end(body)) || subtype == SNAPSHOT_SUBTYPE {
             return self.skip_record();
         }
-        body.read_bytes(
-            "AS numbers",
-            if AS4_SUBTYPES.contains(&subtype) {
-                8
-            } else {
-                4
-            },
-        )?;
+        let as_number_size = if AS4_SUBTYPES.contains(&subtype) {
+            4
+        } else {
+            2
+        };
+        let peer_as = body.read_bytes("peer AS", as_number_size)?;
+        let local_as = body.read_bytes("local AS", as_number_size)?;
         // Zebra omits the addresses from messages of a session that is not established.
         if body.0.starts_with(&BGP_MARKER)
             && body
@@ -252,7 +283,7 @@ impl RecordReader<'_> {
         let local_address = body.read_address("local address", family)?;
         if is_state_change {
             body.read_u32("old and new state")?;
-            self.collector.end_session(peer);
+            self.end_session(peer, local_address)?;
             return body.check_end("the new state");
         }
         if subtype == ENTRY_SUBTYPE {
@@ -264,7 +295,39 @@ impl RecordReader<'_> {
         } else {
             peer
         };
-        self.read_message(sender, ADD_PATH_MESSAGE_SUBTYPES.contains(&subtype), body)
+        let envelope = Envelope {
+            peer,
+            local_address,
+            sender,
+            is_internal_peer: peer_as == local_as,
+            has_path_ids: ADD_PATH_MESSAGE_SUBTYPES.contains(&subtype),
+        };
+        self.read_message(&envelope, body)
+    }
+
+    fn end_session(&mut self, peer: IpAddr, local_address: IpAddr) -> Result<()> {
+        self.collector.end_session(peer);
+        for sender in [peer, local_address] {
+            let encodings = self.encodings.remove(&(sender, peer));
+            self.check_encodings(sender, encodings.unwrap_or_default())?;
+        }
+        Ok(())
+    }
+
+    fn get_encodings(&mut self, envelope: &Envelope) -> Result<&mut [Encoding; 2]> {
+        check_peer_count(self.encodings.len() / 2)?;
+        Ok(self
+            .encodings
+            .entry((envelope.sender, envelope.peer))
+            .or_default())
+    }
+
+    fn check_encodings(&self, sender: IpAddr, encodings: [Encoding; 2]) -> Result<()> {
+        if !self.collector.is_selected(sender) {
+            return Ok(());
+        }
+        (encodings.into_iter().try_for_each(Encoding::check_decided))
+            .with_context(|| format!("peer {sender}"))
     }
 
     /// BGP4MP_ENTRY is OpenBGPD's `table-mp` format.
@@ -278,18 +341,13 @@ impl RecordReader<'_> {
             prefix: body.read_prefix(family)?,
             path_id: None,
         };
-        let metric = Attributes::decode(&mut body)?.get_metric();
+        let metric = Attributes::decode_table_entry(&mut body)?.read_metric()?;
         body.check_end("the path attributes")?;
         self.collector
-            .add_table_entry(peer, nlri, Some(next_hop), metric)
+            .add_table_entry(&self.timestamp, peer, nlri, Some(next_hop), metric)
     }
 
-    fn read_message(
-        &mut self,
-        sender: IpAddr,
-        has_path_ids: bool,
-        mut message: Decoder,
-    ) -> Result<()> {
+    fn read_message(&mut self, envelope: &Envelope, mut message: Decoder) -> Result<()> {
         let expected_length = message.0.len();
         let marker = message.read_array("BGP marker")?;
         ensure!(
@@ -302,20 +360,48 @@ impl RecordReader<'_> {
             "BGP message length is {length}, expected {expected_length}"
         );
         match message.read_u8("BGP message type")? {
-            BGP_UPDATE => {}
-            message_type if BGP_CONTROL_TYPES.contains(&message_type) => return self.skip_record(),
+            BGP_UPDATE => self.read_update(envelope, message),
+            BGP_OPEN => self.read_open(envelope, message),
+            BGP_NOTIFICATION if !is_connection_refusal(message) => {
+                self.end_session(envelope.peer, envelope.local_address)
+            }
+            message_type if BGP_CONTROL_TYPES.contains(&message_type) => self.skip_record(),
             message_type => bail!("BGP message type is {message_type}, expected 1 to 6 or 128"),
         }
-        let update = UpdateMessage::decode(message, has_path_ids)?;
+    }
+
+    /// An OPEN message that cannot be decoded is no evidence, and holds no route.
+    fn read_open(&mut self, envelope: &Envelope, body: Decoder) -> Result<()> {
+        if let Ok(offered_families) = read_offered_families(body) {
+            for (encoding, family) in self.get_encodings(envelope)?.iter_mut().zip(Family::ALL) {
+                encoding.record_open(offered_families.contains(&family));
+            }
+        }
+        self.skip_record()
+    }
+
+    fn read_update(&mut self, envelope: &Envelope, body: Decoder) -> Result<()> {
+        let encodings = self.get_encodings(envelope)?;
+        let update = UpdateMessage::decode(body, envelope.is_internal_peer, |list, family| {
+            if envelope.has_path_ids {
+                list.read_nlri_list(family, true)
+            } else {
+                encodings[family as usize].read_nlri_list(list, family)
+            }
+        })?;
         if update.withdrawals.is_empty() && update.announcements.is_empty() {
             return self.skip_record();
         }
+        let (collector, sender) = (&mut self.collector, envelope.sender);
         for nlri in update.withdrawals {
-            self.collector.withdraw_path(sender, nlri)?;
+            collector.withdraw_path(sender, nlri)?;
         }
         for (nlri, next_hop) in update.announcements {
-            self.collector
-                .announce_path(sender, nlri, Some(next_hop), update.metric)?;
+            if update.is_malformed {
+                collector.withdraw_malformed_path(sender, nlri)?;
+            } else {
+                collector.announce_path(sender, nlri, next_hop, update.metric)?;
+            }
         }
         Ok(())
     }

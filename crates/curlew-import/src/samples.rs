@@ -38,12 +38,15 @@ pub(crate) fn encode_attribute(code: u8, parts: &[&[u8]]) -> Vec<u8> {
     [vec![0x90, code], encode_section(&parts.concat())].concat()
 }
 
-/// NEXT_HOP 198.51.100.`host` and MULTI_EXIT_DISC `host`.
+/// ORIGIN and an empty AS_PATH.
+pub(crate) const BASE_ATTRIBUTES: [u8; 7] = [0x40, 1, 1, 0, 0x40, 2, 0];
+
+/// NEXT_HOP 198.51.100.`host`, MULTI_EXIT_DISC `host` and `BASE_ATTRIBUTES`.
 pub(crate) fn encode_path(host: u8) -> Vec<u8> {
-    vec![0x40, 3, 4, 198, 51, 100, host, 0x80, 4, 4, 0, 0, 0, host]
+    let next_hop = [0x40, 3, 4, 198, 51, 100, host];
+    [next_hop, [0x80, 4, 4, 0, 0, 0, host], BASE_ATTRIBUTES].concat()
 }
 
-/// The body of a BGP4MP record with 4-byte AS numbers.
 pub(crate) fn encode_update(withdrawn: &[u8], attributes: &[u8], announced: &[u8]) -> Vec<u8> {
     let body = [
         &encode_section(withdrawn),
@@ -51,6 +54,11 @@ pub(crate) fn encode_update(withdrawn: &[u8], attributes: &[u8], announced: &[u8
         announced,
     ]
     .concat();
+    encode_message(2, &body)
+}
+
+/// The body of a BGP4MP record with 4-byte AS numbers, for an internal peer.
+pub(crate) fn encode_message(message_type: u8, body: &[u8]) -> Vec<u8> {
     let length = (body.len() as u16 + 19).to_be_bytes();
     [
         &[0; 11][..],
@@ -59,8 +67,8 @@ pub(crate) fn encode_update(withdrawn: &[u8], attributes: &[u8], announced: &[u8
         &LOCAL_ADDRESS,
         &[0xff; 16],
         &length,
-        &[2],
-        &body,
+        &[message_type],
+        body,
     ]
     .concat()
 }

@@ -24,6 +24,11 @@ pub enum Error {
     },
     #[error("route next_hop_count is {next_hop_count}, expected 1 to {MAX_NEXT_HOP_COUNT}")]
     InvalidNextHopCount { next_hop_count: usize },
+    #[error("next hop {address} is {class}, expected the unicast address of a router")]
+    ImpossibleNextHop {
+        address: IpAddr,
+        class: &'static str,
+    },
     #[error("hash {text:?} is invalid, expected 64 hexadecimal digits")]
     InvalidHash { text: String },
     #[error("{format} format_version is {format_version}, expected {expected_version}")]

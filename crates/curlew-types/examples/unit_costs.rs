@@ -77,7 +77,7 @@ fn measure_requests(cluster: &Cluster, operator_keys: &[OperatorKey]) -> Result<
         Ok(Update {
             prefix: Prefix::new(address, 24)?,
             version: index.into(),
-            route: Some(Route::new(&[address], 1)?),
+            route: Some(Route::new(&[[192, 0, 2, 1].into()], 1)?),
         })
     });
     let updates = updates.collect::<Result<Vec<_>>>()?;

@@ -1,6 +1,8 @@
 //! Tests of all readers, on generated files.
 
+mod dumps;
 mod mrt;
+mod sessions;
 mod text;
 
 use super::*;
@@ -61,4 +63,20 @@ fn report_progress_and_name_path() {
             .starts_with(&format!("{}: line 1: ", file.path().display())),
         "{error}"
     );
+}
+
+#[test]
+fn read_every_format_from_input_with_short_reads() {
+    struct SingleByteReader<'a>(&'a [u8]);
+
+    impl Read for SingleByteReader<'_> {
+        fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+            (&mut self.0).take(1).read(buffer)
+        }
+    }
+
+    for contents in samples::build_sample_files() {
+        let file = read_routes(SingleByteReader(&contents), &ImportOptions::default()).unwrap();
+        assert_eq!(file.routes, read_contents(&contents, None).unwrap().routes);
+    }
 }

@@ -150,10 +150,6 @@ fn refuse_corruption_inside_complete_record() {
         record[index] = value;
         assert_error([encode_peer_table(), record].concat(), &[cause]);
     }
-    assert_error(
-        encode_record(16, 4, &[&encode_update(&[], &[], &[8, 10])]),
-        &["10.0.0.0/8 has no NEXT_HOP"],
-    );
 }
 
 #[test]
@@ -246,7 +242,11 @@ fn use_first_of_repeated_attributes() {
 fn replace_route_with_announcement_without_next_hop() {
     let updates = [
         encode_update(&[], &encode_path(1), &[8, 1]),
-        encode_update(&[], &encode_attribute(3, &[&[0; 4]]), &[8, 1, 8, 2]),
+        encode_update(
+            &[],
+            &[BASE_ATTRIBUTES, [0x40, 3, 4, 0, 0, 0, 0]].concat(),
+            &[8, 1, 8, 2],
+        ),
     ];
     let records = updates.map(|update| encode_record(16, 4, &[&update]));
     assert_routes(records.concat(), &["1.0.0.0/8 withdrawn"]);

@@ -1,6 +1,6 @@
 use super::*;
 
-const CLEAN_CSV: &str = "prefix,next_hop,metric\n2001:db8::/32,2001:db8::1|192.0.2.9,7\n10.0.0.0/8,192.0.2.1,1\n10.0.0.0/8,192.0.2.2,5\n";
+const CLEAN_CSV: &str = "prefix,next_hop,metric\n2001:db8::/32,2001:db8::1|192.0.2.9,7\n10.0.0.0/8,192.0.2.2,5\n10.0.0.0/8,192.0.2.2,5\n";
 const EXPECTED: [&str; 2] = [
     "10.0.0.0/8 192.0.2.2 5",
     "2001:db8::/32 2001:db8::1|192.0.2.9 7",
@@ -66,20 +66,18 @@ fn refuse_ambiguous_or_oversized_text() {
         "10.0.0/8,192.0.2.1\n10.0.0.0/8,192.0.2.1\n",
         &["line 1", "10.0.0/8"],
     );
-    assert_error(format!("::/0,::1\n{CLEAN_CSV}"), &["line 2"]);
+    assert_error(format!("::/0,fd00::1\n{CLEAN_CSV}"), &["line 2"]);
     assert_error(
         format!("{CLEAN_CSV}{}", " ".repeat(2 << 20)),
         &["line 5 is longer"],
     );
     assert_error(
-        format!("{CLEAN_CSV}{}::/0,::1", "\n".repeat(2 << 20)),
-        &["empty lines"],
-    );
-    assert_error(
         format!("BGP4MP|{}", "1".repeat(2 << 20)),
         &["line 1 is longer"],
     );
-    assert_error(b"\xff\xfep\0r\0", &["UTF-16"]);
+    assert_error(b"p\0r\0e\0f\0", &["UTF-16 without"]);
+    assert_error(b"\xff\xfe\0\0p\0\0\0", &["UTF-32"]);
+    assert_error("prefix,next_hop,metric\n1", &["line 2"]);
     assert_error(" \n", &["empty"]);
 }
 
@@ -166,4 +164,183 @@ fn discard_bgpdump_announcements_of_ended_session() {
         crate::samples::BGPDUMP_LINES
     );
     assert_routes(text, &["10.0.0.0/8 withdrawn"]);
+}
+
+#[test]
+fn read_every_mixture_of_line_endings() {
+    let csv = [
+        "# comment",
+        "1.0.0.0/8,192.0.2.1,5",
+        "2.0.0.0/8,192.0.2.1,5",
+    ];
+    let bgpdump = [
+        "# comment",
+        "BGP4MP|1|A|192.0.2.1|1|1.0.0.0/8|1|IGP|192.0.2.1|0|5||",
+        "BGP4MP|1|A|192.0.2.1|1|2.0.0.0/8|1|IGP|192.0.2.1|0|5||",
+    ];
+    for lines in [csv, bgpdump] {
+        for mixture in 0..27 {
+            let endings = [1, 3, 9].map(|divisor| ["\r", "\n", "\r\n"][mixture / divisor % 3]);
+            let text: String = (lines.into_iter().zip(endings))
+                .flat_map(<[_; 2]>::from)
+                .collect();
+            assert_routes(&text, &["1.0.0.0/8 192.0.2.1 5", "2.0.0.0/8 192.0.2.1 5"]);
+            assert_error(text + "invalid", &["line 4"]);
+        }
+    }
+}
+
+#[test]
+fn ignore_comments_of_any_content() {
+    let long_comment = "# comment\n".repeat(10_000);
+    for comment in [
+        "# one prefix per row; prefix, gateway and cost",
+        "# old: removed,10.9.0.0/16",
+        "#10.9.0.0/16;192.0.2.9;1",
+        "  # an unclosed,\"quote",
+        "\"# quoted, by a spreadsheet\",,",
+        "# prefix",
+        "# prefix,next_hop,metric",
+        &long_comment,
+    ] {
+        for rows in [
+            "10.1.0.0/16,192.0.2.1,5",
+            "prefix;metric;next_hop\n10.1.0.0/16;5;192.0.2.1",
+            "# prefix,metric,next_hop\n10.1.0.0/16,5,192.0.2.1",
+            "prefix,next_hop,metric # names\n10.1.0.0/16,192.0.2.1,5 # uplink, primary",
+            "10.1.0.0/16\t192.0.2.1\t5\t# uplink",
+        ] {
+            assert_routes(
+                format!("{comment}\n{rows}\n{comment}"),
+                &["10.1.0.0/16 192.0.2.1 5"],
+            );
+        }
+    }
+    assert_routes(
+        "note,prefix,next_hop\n# a comment, not a row\n#1,1.0.0.0/8,192.0.2.1\n",
+        &["1.0.0.0/8 192.0.2.1 0"],
+    );
+    assert_error("1.0.0.0/8,192.0.2.1,####\n", &["metric is"]);
+    assert_error("1.0.0.0/8,192.0.2.1 #2,5\n", &["next_hop is"]);
+}
+
+#[test]
+fn read_utf16_and_concatenated_files() {
+    let text = format!("\u{feff}{CLEAN_CSV}");
+    for encode_unit in [u16::to_le_bytes, u16::to_be_bytes] {
+        let bytes: Vec<u8> = text.encode_utf16().flat_map(encode_unit).collect();
+        assert_routes(bytes, &EXPECTED);
+    }
+    assert_routes(text.repeat(2), &EXPECTED);
+}
+
+fn format_json_route(next_hop: &str) -> String {
+    format!(
+        r#"{{"prefix": "10.1.0.0/16", "next_hops": ["{next_hop}"], "operator_id": 3, "version": 9}}"#
+    )
+}
+
+#[test]
+fn refuse_two_routes_for_one_prefix() {
+    for second_route in ["192.0.2.2,5", "192.0.2.1,200"] {
+        assert_error(
+            format!("10.1.0.0/16,192.0.2.1,5\n\n10.1.0.0/16,{second_route}\n"),
+            &["line 3: duplicate prefix 10.1.0.0/16", "line 1"],
+        );
+    }
+    let [primary, backup] = ["192.0.2.1", "192.0.2.2"].map(format_json_route);
+    assert_error(
+        format!("[{primary}, {backup}]"),
+        &["route 2", "duplicate", "route 1"],
+    );
+    assert_routes(
+        format!("[{primary}, {primary}]"),
+        &["10.1.0.0/16 192.0.2.1 0"],
+    );
+}
+
+#[test]
+fn import_no_impossible_next_hop() {
+    for address in [
+        "0.0.0.0",
+        "255.255.0.0",
+        "127.0.0.1",
+        "224.0.0.1",
+        "::1",
+        "ff02::1",
+    ] {
+        let cause = format!("next hop {address} is");
+        assert_error(
+            format!("10.1.0.0/16,192.0.2.1|{address},5\n"),
+            &["line 1", &cause],
+        );
+        assert_error(
+            format!("[{}]", format_json_route(address)),
+            &["route 1", &cause],
+        );
+        let file = assert_routes(
+            format!(
+                "TABLE_DUMP2|1|B|192.0.2.1|1|1.0.0.0/8|1|IGP|192.0.2.1|0|0||\n\
+                 TABLE_DUMP2|1|B|192.0.2.1|1|2.0.0.0/8|1|IGP|{address}|0|0||\n\
+                 BGP4MP|2|A|192.0.2.1|1|1.0.0.0/8|1|IGP|{address}|0|0||\n"
+            ),
+            &["1.0.0.0/8 withdrawn"],
+        );
+        assert_eq!(file.skipped_prefixes, ["2.0.0.0/8".parse().unwrap()]);
+        assert_eq!(
+            file.warnings,
+            ["2 routes were not imported because of a missing or impossible next hop"]
+        );
+    }
+}
+
+#[test]
+fn refuse_every_truncation_of_json_export() {
+    let text = format!(
+        "{{\"route_count\": 1, \"routes\": [\n{}\n]}}",
+        format_json_route("192.0.2.1")
+    );
+    assert_routes(&text, &["10.1.0.0/16 192.0.2.1 0"]);
+    for length in 1..text.len() {
+        assert_error(&text[..length], &["truncated"]);
+    }
+}
+
+#[test]
+fn skip_bgpdump_lines_that_collector_sent() {
+    for (record_type, path_id) in [
+        ("BGP4MP_LOCAL", ""),
+        ("BGP4MP_ET_LOCAL", ""),
+        ("BGP4MP_LOCAL_AP", "|1"),
+        ("BGP4MP_ET_LOCAL_AP", "|1"),
+    ] {
+        let text = format!(
+            "BGP4MP|1|A|192.0.2.1|1|1.0.0.0/8|1|IGP|192.0.2.1|0|0||\n\
+             {record_type}|2|W|192.0.2.1|1|1.0.0.0/8{path_id}\n\
+             {record_type}|2|A|192.0.2.1|1|2.0.0.0/8{path_id}|1|IGP|192.0.2.9|0|0||\n"
+        );
+        assert_eq!(
+            assert_routes(text, &["1.0.0.0/8 192.0.2.1 0"]).skipped_count,
+            2
+        );
+    }
+}
+
+#[test]
+fn refuse_path_ids_that_bgpdump_printed_as_prefixes() {
+    let format_lines = |prefixes: &[&str]| -> String {
+        let format_line =
+            |prefix| format!("BGP4MP|1|A|192.0.2.1|1|{prefix}|1|IGP|192.0.2.1|0|0||\n");
+        prefixes.iter().map(format_line).collect()
+    };
+    for second_prefix in ["0.0.0.0/0", "0.0.0.0/1", "0.0.0.0/16"] {
+        assert_error(
+            format_lines(&["0.0.0.0/0", second_prefix, "1.0.0.0/8"]),
+            &["ADD-PATH"],
+        );
+    }
+    assert_routes(
+        format_lines(&["0.0.0.0/0", "1.0.0.0/8"]),
+        &["0.0.0.0/0 192.0.2.1 0", "1.0.0.0/8 192.0.2.1 0"],
+    );
 }

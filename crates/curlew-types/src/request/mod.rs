@@ -43,18 +43,23 @@ fn build_message(cluster: &Cluster, body_hash: Hash) -> [u8; 64] {
     message
 }
 
-/// Signs `updates` in the epoch of `cluster`, keeping their order. Does not check authorization.
+/// Signs `updates` in the epoch of `cluster`, keeping their order. Refuses impossible next hops, but
+/// does not check authorization.
 pub fn sign_request(
     cluster: &Cluster,
     key: &OperatorKey,
     updates: &[Update],
 ) -> Result<WireRequest> {
+    for route in updates.iter().filter_map(|update| update.route.as_ref()) {
+        route.check_next_hops()?;
+    }
     sign_request_with(cluster, key.get_operator_id(), updates, |message| {
         key.sign_message(message)
     })
 }
 
-/// Like [`sign_request`]; `sign` signs [`OperatorSignature::message`] in [`Domain::OperatorRequest`].
+/// Like [`sign_request`], for any next hops; `sign` signs [`OperatorSignature::message`] in
+/// [`Domain::OperatorRequest`].
 pub fn sign_request_with(
     cluster: &Cluster,
     operator_id: OperatorId,

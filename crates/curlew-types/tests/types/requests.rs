@@ -13,8 +13,34 @@ fn sign_updates(updates: &[Update]) -> Result<WireRequest> {
     sign_request(&GENERATED.cluster, &GENERATED.operator_keys[1], updates)
 }
 
+#[test]
+fn refuse_to_sign_impossible_next_hop() {
+    let vectors: std::collections::HashMap<&str, Vec<&str>> =
+        serde_json::from_str(include_str!("../../../../docs/vectors/next-hops.json")).unwrap();
+    let build_updates = |next_hop| [create_update("10.0.0.0/8", 1, &["10.0.0.1", next_hop])];
+    for next_hop in &vectors["possible"] {
+        sign_updates(&build_updates(next_hop)).unwrap();
+    }
+    for next_hop in &vectors["impossible"] {
+        let updates = build_updates(next_hop);
+        let message = sign_updates(&updates).unwrap_err().to_string();
+        assert!(
+            message.starts_with(&format!("next hop {next_hop} is")),
+            "{message}"
+        );
+    }
+}
+
 fn generate_update() -> impl Strategy<Value = Update> {
-    let route = proptest::option::of((vec(any::<IpAddr>(), 1..=8), any::<u32>()));
+    let route = proptest::option::of((
+        vec(
+            any::<IpAddr>().prop_filter("impossible next hop", |address| {
+                curlew_table::check_next_hop(*address).is_ok()
+            }),
+            1..=8,
+        ),
+        any::<u32>(),
+    ));
     (
         any::<(u128, bool)>(),
         0..=128u8,
@@ -105,7 +131,7 @@ fn refuse_every_modified_byte() {
 #[test]
 fn enforce_size_limits() {
     let largest: Vec<_> = (1..=10_001)
-        .map(|version| create_update("2001:db8::1/128", version, &["::1"; 8]))
+        .map(|version| create_update("2001:db8::1/128", version, &["fd00::1"; 8]))
         .collect();
     WireRequest::decode(sign_updates(&largest[1..]).unwrap().get_bytes()).unwrap();
     assert_error(sign_updates(&largest), "update_count is 10001");

@@ -96,6 +96,7 @@ pub fn run_route(command: RouteCommand, options: &GlobalOptions) -> anyhow::Resu
 
 fn build_route(next_hops: &[IpAddr], metric: u32) -> anyhow::Result<Route> {
     Route::new(next_hops, metric)
+        .and_then(|route| route.check_next_hops().map(|()| route))
         .map_err(|error| Failure::InvalidInput.with_message(format!("invalid --next-hop: {error}")))
 }
 

@@ -53,6 +53,12 @@ impl FileArguments {
             },
             &report_progress,
         )
+        .inspect(|file| {
+            progress_bar.finish_and_clear();
+            for warning in &file.warnings {
+                output::print_notice(format!("warning: {warning}"));
+            }
+        })
         .map_err(|error| Failure::InvalidInput.with_message(error))
     }
 }

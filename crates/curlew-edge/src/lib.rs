@@ -12,4 +12,4 @@ pub use error::{Error, Result};
 pub use http_server::serve_http;
 pub use publisher::ViewPublisher;
 pub use relay::{ForwardingTable, KernelConfig, Relay, RelayConfig, RouteMatch, Store, run_edge};
-pub use server::{GrpcServer, ServerMetrics, ServerOptions, raise_descriptor_limit};
+pub use server::{GrpcServer, ServerMetrics, ServerOptions, add_health_service, raise_descriptor_limit};

@@ -22,6 +22,7 @@ mod starting_table;
 mod status_log;
 pub mod storage;
 mod threads;
+mod voters;
 
 pub use config::NodeConfig;
 pub use error::Error;
@@ -29,3 +30,4 @@ pub use membership::Membership;
 pub use mesh::probe::Probe;
 pub use metrics::read_process_usage;
 pub use node::{Hooks, create_genesis_directory, restore_directory, run_node, run_node_with};
+pub use voters::{Voters, get_voter_state_name};

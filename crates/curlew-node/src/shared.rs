@@ -42,9 +42,4 @@ impl Shared {
     pub fn get_view_age(&self, view: &View) -> Duration {
         view.get_certificate().get_age(self.clock.get_now().unix_us)
     }
-
-    /// Returns how many reachable nodes may fail before the quorum is lost; negative without one.
-    pub fn get_quorum_margin(&self, status: &Status) -> i64 {
-        status.reachable.len() as i64 - self.cluster.get_quorum() as i64
-    }
 }

@@ -2,26 +2,35 @@
 
 use std::io;
 use std::net::TcpListener;
+use std::sync::Arc;
 
 use curlew_client::proto::cluster_files_server::ClusterFilesServer;
+use curlew_client::proto::views_server;
 use curlew_client::{Connector, tls};
 use tonic::service::Routes;
 
-use crate::{GrpcServer, Result, ServerOptions, ViewPublisher};
+use super::State;
+use crate::{GrpcServer, Result, ServerOptions, add_health_service};
 
 /// The returned future owns the server. It restarts the server in each epoch, which disconnects the
 /// holders of revoked credentials.
 pub(super) fn start_server(
     listener: TcpListener,
     mut connector: Connector,
-    publisher: ViewPublisher,
+    state: Arc<State>,
 ) -> Result<impl Future<Output = io::Result<()>>> {
     let start = move |connector: &Connector| -> Result<GrpcServer> {
+        let routes = Routes::new(ClusterFilesServer::new(connector.get_chain().clone()));
+        let health_state = Arc::clone(&state);
+        let routes = add_health_service(routes, move |service| {
+            matches!(service, "" | views_server::SERVICE_NAME)
+                .then(|| health_state.check_readiness().is_ok())
+        });
         Ok(GrpcServer::start(
             listener.try_clone()?,
             tls::build_server_config(connector.get_cluster(), connector.get_credential())?,
-            &publisher,
-            Routes::new(ClusterFilesServer::new(connector.get_chain().clone())),
+            &state.publisher,
+            routes,
             ServerOptions::default(),
         )?)
     };

@@ -158,7 +158,7 @@ impl Relay {
         }
         if let Some((listener, address)) = grpc_listener {
             let server =
-                grpc::start_server(listener.into_std()?, connector, state.publisher.clone())?;
+                grpc::start_server(listener.into_std()?, connector, Arc::clone(&state))?;
             relay.spawn_task(server);
             relay.grpc_address = Some(address);
         }

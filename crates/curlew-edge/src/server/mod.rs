@@ -7,6 +7,7 @@ mod connection;
 mod delta_cache;
 mod feed;
 mod handshake;
+mod health;
 mod metrics;
 mod request_body;
 mod service;
@@ -25,6 +26,7 @@ use tonic::service::Routes;
 
 use self::connection::Acceptor;
 use self::feed::Feed;
+pub use self::health::add_health_service;
 pub use self::metrics::ServerMetrics;
 use self::service::ViewService;
 use crate::ViewPublisher;
@@ -82,7 +84,7 @@ impl Drop for Runtimes {
 }
 
 impl GrpcServer {
-    /// Serves the views of `publisher`, gRPC health and reflection, and `routes`, on `listener`.
+    /// Serves the views of `publisher`, gRPC reflection, and `routes`, on `listener`.
     ///
     /// Must be called within a tokio runtime. That runtime runs the calls of `routes`.
     pub fn start(
@@ -163,7 +165,6 @@ fn add_standard_services(routes: Routes) -> Result<Routes, tonic_reflection::ser
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
     Ok(routes
-        .add_service(tonic_health::server::health_reporter().1)
         .add_service(configure_reflection().build_v1()?)
         .add_service(configure_reflection().build_v1alpha()?))
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use curlew_client::tls::{self, ClientAuthority, Credential};
 use curlew_client::{Connector, get_unix_time_us};
-use curlew_edge::{GrpcServer, ServerOptions, ViewPublisher};
+use curlew_edge::{GrpcServer, ServerOptions, ViewPublisher, add_health_service};
 use curlew_table::{Delta, Table};
 use curlew_types::genesis::{Spec, generate_cluster};
 use curlew_types::{
@@ -115,8 +115,9 @@ impl Fixture {
     pub fn start_server(&self, node: usize, options: ServerOptions) -> Server {
         let (listener, tls_config) = self.listen_as_node(node);
         let publisher = ViewPublisher::new();
+        let routes = add_health_service(Routes::default(), |_| Some(true));
         let server =
-            GrpcServer::start(listener, tls_config, &publisher, Routes::default(), options);
+            GrpcServer::start(listener, tls_config, &publisher, routes, options);
         Server {
             publisher,
             _server: server.unwrap(),

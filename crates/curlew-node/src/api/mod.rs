@@ -14,8 +14,9 @@ use curlew_client::chain::ClusterChain;
 use curlew_client::proto::cluster_files_server::ClusterFilesServer;
 use curlew_client::proto::monitor_server::MonitorServer;
 use curlew_client::proto::updates_server::UpdatesServer;
+use curlew_client::proto::{updates_server, views_server};
 use curlew_client::tls::build_node_server_config;
-use curlew_edge::{GrpcServer, ServerOptions, ViewPublisher};
+use curlew_edge::{GrpcServer, ServerOptions, ViewPublisher, add_health_service};
 use curlew_types::MAX_REQUEST_BYTES;
 use tokio::runtime::Runtime;
 
@@ -25,6 +26,7 @@ pub(crate) use self::monitor::build_node_status;
 pub(crate) use self::pending_replies::PendingReplies;
 use self::updates::UpdatesService;
 use crate::Error;
+use crate::http::{check_reads, check_writes};
 use crate::starting_table::StartingTableService;
 use crate::threads::build_runtime;
 
@@ -49,6 +51,8 @@ impl ApiServer {
         let tls_config = build_node_server_config(&epochs.cluster, &epochs.keys)?;
         let mut routes =
             (epochs.clone().into_routes()).add_service(ClusterFilesServer::new(chain.clone()));
+        let participant = epochs.participant.clone();
+        routes = add_health_service(routes, move |service| is_ready(&participant, service));
         let runtime = build_runtime("api", MAX_API_THREAD_COUNT, 0)?;
         let _context = runtime.enter();
         let mut publisher = ViewPublisher::new();
@@ -72,6 +76,22 @@ impl ApiServer {
             _runtime: runtime,
         })
     }
+}
+
+/// The gRPC health of `service`. The server as a whole is healthy only if it takes writes.
+fn is_ready(participant: &Participant, service: &str) -> Option<bool> {
+    let needs_writes = match service {
+        "" | updates_server::SERVICE_NAME => true,
+        views_server::SERVICE_NAME => false,
+        _ => return None,
+    };
+    Some(match participant {
+        Participant::Member(shared) if needs_writes => {
+            check_writes(shared, &shared.get_status().protocol).is_ok()
+        }
+        Participant::Member(shared) => check_reads(shared, None).is_ok(),
+        Participant::Standby(_) => false,
+    })
 }
 
 /// Returns the canonical bytes of `value`.

@@ -11,6 +11,7 @@ use tonic::{Request, Response};
 
 use super::encode_field;
 use crate::shared::Shared;
+use crate::voters::Voters;
 
 pub(super) struct MonitorService(pub Arc<Shared>);
 
@@ -44,6 +45,7 @@ pub(crate) fn build_node_status(shared: &Shared, status: &Status) -> NodeStatus 
             }
         })
         .collect();
+    let voters = Voters::from_status(shared, status);
     let mut node_status = NodeStatus {
         node: shared.node.into(),
         region: cluster.get_file().regions[cluster.get_region(shared.node)].clone(),
@@ -52,7 +54,9 @@ pub(crate) fn build_node_status(shared: &Shared, status: &Status) -> NodeStatus 
         proposer: status.proposer.map(u32::from),
         reachable_peers: peers,
         quorum: cluster.get_quorum() as u32,
-        has_quorum: shared.get_quorum_margin(status) >= 0,
+        has_quorum: voters.get_quorum_margin() >= 0,
+        voter_states: Vec::from_iter(voters.get_states().iter().map(|state| *state as i32)),
+        is_sealed: status.is_sealed,
         clock_offset_us: status.clock_offset_ms.saturating_mul(1000),
         catch_up: status.catch_up.as_ref().map(|progress| CatchUp {
             target_height: encode_height(progress.target),

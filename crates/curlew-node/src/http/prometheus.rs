@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
+use curlew_client::proto::node_status::VoterState;
 use curlew_protocol::{Role, Status};
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
@@ -13,6 +14,7 @@ use prometheus_client::registry::Registry;
 use super::readiness::{check_reads, check_writes};
 use crate::metrics::{Metrics, read_own_usage};
 use crate::shared::{Shared, StatusSnapshot};
+use crate::voters::Voters;
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -32,6 +34,7 @@ pub(super) async fn export_metrics(State(shared): State<Arc<Shared>>) -> impl In
 
 fn register_status_gauges(registry: &mut Registry, shared: &Shared, snapshot: &StatusSnapshot) {
     let (cluster, status): (_, &Status) = (&shared.cluster, &snapshot.protocol);
+    let voters = Voters::from_status(shared, status);
     #[rustfmt::skip]
     let mut gauges = vec![
         ("node_index", "Index of this node in the cluster file", f64::from(shared.node)),
@@ -40,13 +43,15 @@ fn register_status_gauges(registry: &mut Registry, shared: &Shared, snapshot: &S
         ("write_ready", "1 if the node votes and commits", check_writes(shared, status).is_ok().into()),
         ("voting", "1 once the node has passed its restart fence", (status.role == Role::Voting).into()),
         ("disk_lost", "1 while the node recovers from a lost disk", (status.role == Role::Lost).into()),
+        ("sealed", "1 while the node has stopped voting for an epoch change", status.is_sealed.into()),
         ("catching_up", "1 while the node fetches a newer table", status.catch_up.is_some().into()),
         ("proposer", "1 if this node is the proposer", (status.proposer == Some(shared.node)).into()),
         ("epoch", "Current epoch", cluster.get_epoch() as f64),
         ("term", "Current term", status.term as f64),
         ("nodes", "Nodes in the cluster file", cluster.get_node_count() as f64),
         ("quorum", "Votes in a certificate", cluster.get_quorum() as f64),
-        ("quorum_margin", "Reachable nodes minus the quorum", shared.get_quorum_margin(status) as f64),
+        ("quorum_margin", "Reachable nodes that can vote, minus the quorum", voters.get_quorum_margin() as f64),
+        ("lost_nodes", "Reachable nodes with a lost disk", voters.filter_nodes(VoterState::Lost).len() as f64),
         ("connected_peers", "Peers whose direct link is up", status.peers.len() as f64),
         ("clock_offset_seconds", "This clock minus the median of the peers", status.clock_offset_ms as f64 / 1e3),
         ("equivocating_nodes", "Nodes that signed conflicting messages", status.evidence.len() as f64),

@@ -8,9 +8,7 @@ use curlew_protocol::{Role, Status};
 use serde::Deserialize;
 
 use crate::shared::Shared;
-
-/// A cluster that commits certifies several views per second, even when it is idle.
-const MAX_WRITABLE_VIEW_AGE_MS: u64 = 3000;
+use crate::voters::{MAX_WRITABLE_VIEW_AGE_MS, Voters};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -19,7 +17,7 @@ pub(super) struct ReadParameters {
 }
 
 /// Fails if the node serves no view, or one older than `max_age_ms`.
-pub(super) fn check_reads(shared: &Shared, max_age_ms: Option<u64>) -> Result<(), String> {
+pub(crate) fn check_reads(shared: &Shared, max_age_ms: Option<u64>) -> Result<(), String> {
     let view = shared
         .publisher
         .get_view()
@@ -33,16 +31,17 @@ pub(super) fn check_reads(shared: &Shared, max_age_ms: Option<u64>) -> Result<()
     }
 }
 
-/// Fails unless the node reaches a quorum, votes, and receives fresh certificates.
-pub(super) fn check_writes(shared: &Shared, status: &Status) -> Result<(), String> {
-    if shared.get_quorum_margin(status) < 0 {
-        let (reachable_count, quorum) = (status.reachable.len(), shared.cluster.get_quorum());
-        return Err(format!(
-            "reachable_count is {reachable_count}, expected at least quorum {quorum}"
-        ));
-    }
+/// Fails unless the node reaches a quorum of voters, votes, and receives fresh certificates.
+pub(crate) fn check_writes(shared: &Shared, status: &Status) -> Result<(), String> {
     if status.is_sealed {
         return Err("the epoch is sealed, and the next cluster file has not arrived".into());
+    }
+    let voter_count = Voters::from_status(shared, status).get_voter_count();
+    let quorum = shared.cluster.get_quorum();
+    if voter_count < quorum {
+        return Err(format!(
+            "voter_count is {voter_count}, expected at least quorum {quorum}"
+        ));
     }
     if status.role != Role::Voting {
         return Err("the node has not passed its restart fence".to_owned());
@@ -70,5 +69,9 @@ pub(super) async fn report_read_readiness(
 pub(super) async fn report_write_readiness(
     State(shared): State<Arc<Shared>>,
 ) -> (StatusCode, String) {
-    build_response(check_writes(&shared, &shared.get_status().protocol))
+    let status = &shared.get_status().protocol;
+    build_response(check_writes(&shared, status).map_err(|reason| {
+        let problems = Voters::from_status(&shared, status).describe_problems();
+        [vec![reason], problems].concat().join("\n")
+    }))
 }

@@ -13,6 +13,7 @@ use serde_json::{Value, json};
 use super::readiness::{check_reads, check_writes};
 use crate::api::build_node_status;
 use crate::shared::Shared;
+use crate::voters::{Voters, get_voter_state_name};
 
 type ErrorResponse = (StatusCode, Json<Value>);
 
@@ -24,6 +25,11 @@ pub(super) async fn report_status(State(shared): State<Arc<Shared>>) -> Json<Val
     let protocol = &shared.get_status().protocol;
     let status = build_node_status(&shared, protocol);
     let file = shared.cluster.get_file();
+    let voters = Voters::from_status(&shared, protocol);
+    let state = match status.state() {
+        _ if status.is_sealed => "sealed",
+        state => state.as_str_name().trim_start_matches("STATE_"),
+    };
     let nodes = (0..).zip(&file.nodes).map(|(index, info)| {
         let peer = protocol.peers.iter().find(|peer| peer.node == index);
         let link = match peer {
@@ -33,16 +39,19 @@ pub(super) async fn report_status(State(shared): State<Arc<Shared>>) -> Json<Val
             None => "down",
         };
         let round_trip_ms = peer.and_then(|peer| peer.round_trip).map(|time| time.as_micros() as f64 / 1000.0);
-        json!({ "node": index, "name": info.name, "region": info.region, "link": link, "round_trip_ms": round_trip_ms })
+        let state = get_voter_state_name(voters.get_states()[usize::from(index)]);
+        json!({ "node": index, "name": info.name, "region": info.region, "state": state, "link": link, "round_trip_ms": round_trip_ms })
     });
     Json(json!({
         "node": status.node,
         "version": status.version,
-        "state": status.state().as_str_name().trim_start_matches("STATE_").to_lowercase(),
+        "state": state.to_lowercase(),
+        "is_sealed": status.is_sealed,
         "read_error": check_reads(&shared, None).err(),
         "write_error": check_writes(&shared, protocol).err(),
         "quorum": status.quorum,
-        "quorum_margin": shared.get_quorum_margin(protocol),
+        "quorum_margin": voters.get_quorum_margin(),
+        "problems": voters.describe_problems(),
         "term": status.term,
         "proposer": status.proposer,
         "complaint": protocol.complaint,
@@ -69,7 +78,7 @@ pub(super) async fn report_status(State(shared): State<Arc<Shared>>) -> Json<Val
 pub(super) async fn look_up_address(
     State(shared): State<Arc<Shared>>,
     Path(text): Path<String>,
-) -> Result<Json<Value>, ErrorResponse> {
+) -> Result<(StatusCode, Json<Value>), ErrorResponse> {
     let address: IpAddr = text.parse().map_err(|_| {
         build_error(
             StatusCode::BAD_REQUEST,
@@ -86,20 +95,24 @@ pub(super) async fn look_up_address(
         .get_table()
         .find_longest_match(address)
         .and_then(|(prefix, entry)| Some((prefix, entry.operator_id, entry.route?)));
-    let (prefix, operator_id, route) = found.ok_or_else(|| {
-        build_error(
+    let (code, Json(mut fields)) = match found {
+        Some((prefix, operator_id, route)) => {
+            let fields = json!({
+                "prefix": prefix,
+                "next_hops": route.get_next_hops(),
+                "metric": route.get_metric(),
+                "operator_id": operator_id,
+            });
+            (StatusCode::OK, Json(fields))
+        }
+        None => build_error(
             StatusCode::NOT_FOUND,
             format!("no route matches address {address}"),
-        )
-    })?;
-    Ok(Json(json!({
-        "prefix": prefix,
-        "next_hops": route.get_next_hops(),
-        "metric": route.get_metric(),
-        "operator_id": operator_id,
-        "height": view.get_height(),
-        "age_ms": shared.get_view_age(&view).as_millis() as u64,
-    })))
+        ),
+    };
+    fields["height"] = json!(view.get_height());
+    fields["age_ms"] = json!(shared.get_view_age(&view).as_millis() as u64);
+    Ok((code, Json(fields)))
 }
 
 pub(super) async fn export_evidence(

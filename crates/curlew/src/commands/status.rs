@@ -1,12 +1,13 @@
 //! `curlew status`: asks every node for its state. Only certificates and evidence are verified.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use clap::Args;
 use curlew_client::proto::NodeStatus;
-use curlew_client::proto::node_status::State;
+use curlew_client::proto::node_status::{State, VoterState};
 use curlew_client::{Client, files};
+use curlew_node::{Voters, get_voter_state_name};
 use curlew_types::{Certificate, Cluster, Evidence, NodeIndex};
 use futures::future::join_all;
 use serde_json::{Value, json};
@@ -127,17 +128,27 @@ impl ClusterReport<'_> {
         claims.swap_remove(claims.len() / 2)
     }
 
-    /// A node's own `has_quorum` also counts lost nodes, which cannot vote without a quorum of others.
     fn has_quorum(&self) -> bool {
-        let is_lost = |report: &NodeReport| report.status.state() == State::Lost;
-        let lost_nodes: BTreeSet<_> = (self.nodes.iter())
-            .filter(|(_, report)| report.as_ref().is_ok_and(is_lost))
-            .map(|(node, _)| u32::from(*node))
-            .collect();
-        self.find_median(|status| {
-            let peers = status.reachable_peers.iter().map(|peer| peer.node);
-            let voters = (peers.chain([status.node])).filter(|node| !lost_nodes.contains(node));
-            voters.count() >= self.cluster.get_quorum()
+        !self.find_median(|status| !status.has_quorum)
+    }
+
+    fn get_quorum_margin(&self, status: &NodeStatus) -> i64 {
+        Voters::new(self.cluster, |node| get_voter_state(status, node)).get_quorum_margin()
+    }
+
+    /// Like [`Self::has_quorum`], takes the worse of two middle claims.
+    fn find_quorum_margin(&self) -> i64 {
+        -self.find_median(|status| -self.get_quorum_margin(status))
+    }
+
+    /// A node's own claim that it cannot vote is newer than the heartbeats that its peers have.
+    fn find_voters(&self) -> Voters<'_> {
+        Voters::new(self.cluster, |node| {
+            let report = self.nodes.get(&node).and_then(|report| report.as_ref().ok());
+            report
+                .map(|report| get_voter_state(&report.status, node))
+                .filter(|state| *state != VoterState::Voting)
+                .unwrap_or_else(|| self.find_median(|status| get_voter_state(status, node)))
         })
     }
 
@@ -164,6 +175,7 @@ impl ClusterReport<'_> {
             json!({})
         };
         let (term, proposer) = self.find_median(|status| (status.term, status.proposer));
+        let voters = self.find_voters();
         let evidence: Vec<_> = self
             .evidence
             .iter()
@@ -177,6 +189,9 @@ impl ClusterReport<'_> {
                 "answer_count": self.iter_reports().count(),
                 "quorum": self.cluster.get_quorum(),
                 "has_quorum": self.has_quorum(),
+                "quorum_margin": self.find_quorum_margin(),
+                "is_sealed": !voters.filter_nodes(VoterState::Sealed).is_empty(),
+                "problems": voters.describe_problems(),
                 "term": term,
                 "proposer": proposer,
                 "route_count": self.find_median(|status| status.route_count),
@@ -205,7 +220,13 @@ impl ClusterReport<'_> {
                 age_ms,
             }) => {
                 let peers: Vec<_> = (status.reachable_peers.iter())
-                    .map(|peer| json!({ "node": peer.node, "round_trip_ms": peer.round_trip_us.map(|time_us| time_us as f64 / 1e3) }))
+                    .map(|peer| {
+                        json!({
+                            "node": peer.node,
+                            "state": get_voter_state_name(get_voter_state(status, peer.node)),
+                            "round_trip_ms": peer.round_trip_us.map(|time_us| time_us as f64 / 1e3),
+                        })
+                    })
                     .collect();
                 json!({
                     "height": certificate.as_ref().map(Certificate::get_height),
@@ -213,6 +234,8 @@ impl ClusterReport<'_> {
                     "term": status.term,
                     "proposer": status.proposer,
                     "has_quorum": status.has_quorum,
+                    "quorum_margin": self.get_quorum_margin(status),
+                    "is_sealed": status.is_sealed,
                     "reachable_peers": peers,
                     "route_count": status.route_count,
                     "entry_count": status.entry_count,
@@ -243,16 +266,18 @@ impl ClusterReport<'_> {
         rows.extend(self.nodes.keys().map(|&node| self.format_node(node)));
         let mut sections = vec![output::format_table(&rows)];
         if self.nodes.len() == 1 {
-            let mut rows = vec![vec!["PEER".into(), "ROUND TRIP".into()]];
+            let mut rows = vec![vec!["PEER".into(), "STATE".into(), "ROUND TRIP".into()]];
             for peer in self
                 .iter_reports()
                 .flat_map(|report| &report.status.reachable_peers)
             {
+                let state = self.find_median(|status| get_voter_state(status, peer.node));
                 let round_trip = peer
                     .round_trip_us
                     .map(|time_us| format!("{:.1}ms", time_us as f64 / 1e3));
                 rows.push(vec![
                     peer.node.to_string(),
+                    get_voter_state_name(state).into(),
                     round_trip.unwrap_or("indirect".into()),
                 ]);
             }
@@ -261,7 +286,7 @@ impl ClusterReport<'_> {
 
         let (term, proposer) = self.find_median(|status| (status.term, status.proposer));
         let mut lines = vec![format!(
-            "{} of {} nodes answered, quorum {} {}, term {term}, proposer {}, {} routes",
+            "{} of {} nodes answered, quorum {} {}, margin {:+}, term {term}, proposer {}, {} routes",
             self.iter_reports().count(),
             self.nodes.len(),
             self.cluster.get_quorum(),
@@ -270,6 +295,7 @@ impl ClusterReport<'_> {
             } else {
                 "NOT reachable"
             },
+            self.find_quorum_margin(),
             format_optional(proposer),
             self.find_median(|status| status.route_count),
         )];
@@ -277,6 +303,7 @@ impl ClusterReport<'_> {
             self.find_newest_certificate()
                 .map(output::format_certificate),
         );
+        lines.extend(self.find_voters().describe_problems());
         lines.extend(self.evidence.values().map(format_evidence));
         sections.push(lines.join("\n"));
         sections.join("\n\n")
@@ -296,6 +323,7 @@ impl ClusterReport<'_> {
         }) = report
         {
             let note = match &status.catch_up {
+                _ if status.is_sealed => "epoch change".into(),
                 _ if !status.has_quorum => "no quorum".into(),
                 Some(progress) => format!(
                     "{:.0}% fetched",
@@ -326,8 +354,17 @@ fn format_optional(value: Option<impl ToString>) -> String {
     value.map_or("-".into(), |value| value.to_string())
 }
 
+/// Returns the state of `node` that `status` claims.
+fn get_voter_state(status: &NodeStatus, node: impl Into<u32>) -> VoterState {
+    let value = status.voter_states.get(node.into() as usize);
+    value
+        .and_then(|value| VoterState::try_from(*value).ok())
+        .unwrap_or_default()
+}
+
 fn get_state_name(report: &curlew_client::Result<NodeReport>) -> &'static str {
     match report.as_ref().map(|report| report.status.state()) {
+        _ if report.as_ref().is_ok_and(|report| report.status.is_sealed) => "sealed",
         Ok(State::Unspecified) => "unknown",
         Ok(State::Fenced) => "fenced",
         Ok(State::Voting) => "voting",

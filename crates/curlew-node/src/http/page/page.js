@@ -2,6 +2,7 @@
 
 const REFRESH_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 3000;
+const LOOKUP_AGE_INTERVAL_MS = 100;
 const PLOT_SPAN_MS = 300_000;
 // Samples further apart are not connected, so a stall shows as a gap.
 const PLOT_GAP_MS = 2500;
@@ -53,19 +54,20 @@ function renderHeader(status) {
   const facts = [`Node ${status.node} in ${status.regions[region]}`, status.state.replace("_", " "),
     `clock offset ${status.clock_offset_ms} ms`, `version ${status.version}`];
   setText("identity", facts.join(" · "));
+  const setBanner = (text, className) => setText("banner", [text, ...status.problems].join("\n"), className);
   if (status.read_error) {
-    setText("banner", `Not ready: ${status.read_error}`, "error");
+    setBanner(`Not ready: ${status.read_error}.`, "error");
   } else if (status.write_error) {
-    setText("banner", `Serving the last certified view. Not ready for writes: ${status.write_error}`, "warning");
+    setBanner(`Serving the last certified view. Not ready for writes: ${status.write_error}.`, "error");
   } else {
-    setText("banner", "Ready for reads and writes", "ok");
+    setBanner("Ready for reads and writes.", status.problems.length ? "warning" : "ok");
   }
 }
 
 function renderCards(status) {
   const margin = status.quorum_margin;
   setCard("margin", margin > 0 ? `+${margin}` : margin,
-    `${status.quorum + margin} of ${status.nodes.length} nodes reachable, ${status.quorum} needed`,
+    `${status.quorum + margin} of ${status.nodes.length} nodes can vote, ${status.quorum} needed`,
     ["error", "warning", "ok"][Math.sign(margin) + 1]);
   const proposer = status.nodes[status.proposer];
   setCard("proposer", proposer?.name ?? "none",
@@ -92,13 +94,22 @@ function renderCatchUp(progress) {
 function renderRegions(status) {
   setChildren("regions", status.regions.map((name, region) => {
     const nodes = status.nodes.filter((node) => node.region === region);
-    const reachableCount = nodes.filter((node) => node.link !== "down").length;
+    const createCountCell = (predicate) => {
+      const count = nodes.filter(predicate).length;
+      return createHtml("td", { class: count < nodes.length ? "error" : "" }, `${count} of ${nodes.length}`);
+    };
     const roundTrips = nodes.flatMap((node) => node.round_trip_ms ?? []).sort((left, right) => left - right);
-    const badges = nodes.map(({ node, name, link }) => createHtml("span",
-      { class: `node ${link}${node === status.proposer ? " proposer" : ""}`, title: `${name}: ${link}` }, node));
+    const badges = nodes.map(({ node, name, link, state }) => {
+      const isNonVoting = state !== "voting" && link !== "down";
+      const classNames = [link, isNonVoting && "non-voting", node === status.proposer && "proposer"];
+      return createHtml("span",
+        { class: `node ${classNames.filter(Boolean).join(" ")}`, title: `${name}: ${state}, link ${link}` },
+        isNonVoting ? `${node} ${state}` : node);
+    });
     return createHtml("tr", {},
       createHtml("td", {}, name),
-      createHtml("td", { class: reachableCount < nodes.length ? "error" : "" }, `${reachableCount} of ${nodes.length}`),
+      createCountCell((node) => node.link !== "down"),
+      createCountCell((node) => node.state === "voting"),
       createHtml("td", {}, roundTrips.length ? formatDuration(roundTrips[roundTrips.length >> 1]) : "–"),
       createHtml("td", {}, ...badges));
   }));
@@ -144,7 +155,8 @@ function renderEvidence(status) {
 async function fetchJson(path) {
   const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
   const body = await response.json();
-  if (!response.ok) throw new Error(body.error);
+  // "No route" is an answer from a view, and has its age.
+  if (!response.ok && body.age_ms === undefined) throw new Error(body.error ?? body.state);
   return body;
 }
 
@@ -165,18 +177,30 @@ async function refreshStatus() {
   setTimeout(refreshStatus, REFRESH_INTERVAL_MS);
 }
 
+// The time of the view that answered the displayed lookup, by this browser's clock.
+let lookupViewTimeMs = null;
+
+function renderLookupAge() {
+  setText("lookup-age", lookupViewTimeMs === null ? "" : `view age ${formatDuration(Date.now() - lookupViewTimeMs)}`);
+}
+
 async function lookUpAddress(event) {
   event.preventDefault();
   const address = getElement("address").value.trim();
   if (!address) return;
+  const requestTimeMs = Date.now();
   try {
-    const route = await fetchJson(`v1/lookup/${encodeURIComponent(address)}`);
-    setText("lookup-result", `${route.prefix} via ${route.next_hops.join(", ")}\n` +
-      `metric ${route.metric}, operator ${route.operator_id}, view age ${formatDuration(route.age_ms)}`, "");
+    const answer = await fetchJson(`v1/lookup/${encodeURIComponent(address)}`);
+    lookupViewTimeMs = requestTimeMs - answer.age_ms;
+    setText("lookup-answer", answer.error ??
+      `${answer.prefix} via ${answer.next_hops.join(", ")}\nmetric ${answer.metric}, operator ${answer.operator_id}`, "");
   } catch (error) {
-    setText("lookup-result", error.message, "error");
+    lookupViewTimeMs = null;
+    setText("lookup-answer", error.message, "error");
   }
+  renderLookupAge();
 }
 
 getElement("lookup").addEventListener("submit", lookUpAddress);
+setInterval(renderLookupAge, LOOKUP_AGE_INTERVAL_MS);
 refreshStatus();

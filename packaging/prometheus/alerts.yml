@@ -78,3 +78,27 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The table at {{ $labels.instance }} is above 90% of max_entry_count."
+      - alert: CurlewRecoveryNeeded
+        expr: curlew_lost_nodes > curlew_nodes - curlew_quorum
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} sees too many lost disks for a quorum. Writes need a forced recovery."
+      - alert: CurlewEpochSealed
+        expr: curlew_sealed == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has sealed its epoch. Run the interrupted change-epoch command again."
+      - alert: CurlewServerAtLimit
+        expr: rate(curlew_server_evictions_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps closing connections of its heaviest client to admit others."
+      - alert: CurlewEdgeUnresolvedRoutes
+        expr: curlew_edge_unresolved_routes > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} routes on {{ $labels.instance }} have no next hop that the host can reach. See unresolved_next_hops in /v1/status."

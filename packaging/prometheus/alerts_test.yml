@@ -139,3 +139,45 @@ tests:
         exp_alerts:
           - exp_labels: {job: curlew, instance: a, severity: warning}
             exp_annotations: {summary: "The table at a is above 90% of max_entry_count."}
+  - interval: 1m
+    input_series:
+      - {series: 'curlew_lost_nodes{job="curlew",instance="a"}', values: "5x20 6x30"}
+      - {series: 'curlew_nodes{job="curlew",instance="a"}', values: "16x51"}
+      - {series: 'curlew_quorum{job="curlew",instance="a"}', values: "11x51"}
+    alert_rule_test:
+      - {alertname: CurlewRecoveryNeeded, eval_time: 20m}
+      - alertname: CurlewRecoveryNeeded
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {job: curlew, instance: a, severity: critical}
+            exp_annotations: {summary: "a sees too many lost disks for a quorum. Writes need a forced recovery."}
+  - interval: 1m
+    input_series:
+      - {series: 'curlew_sealed{job="curlew",instance="a"}', values: "0x20 1x30"}
+    alert_rule_test:
+      - {alertname: CurlewEpochSealed, eval_time: 20m}
+      - alertname: CurlewEpochSealed
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {job: curlew, instance: a, severity: critical}
+            exp_annotations: {summary: "a has sealed its epoch. Run the interrupted change-epoch command again."}
+  - interval: 1m
+    input_series:
+      - {series: 'curlew_server_evictions_total{job="curlew",instance="a"}', values: "0x20 0+5x30"}
+    alert_rule_test:
+      - {alertname: CurlewServerAtLimit, eval_time: 20m}
+      - alertname: CurlewServerAtLimit
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {job: curlew, instance: a, severity: warning}
+            exp_annotations: {summary: "a keeps closing connections of its heaviest client to admit others."}
+  - interval: 1m
+    input_series:
+      - {series: 'curlew_edge_unresolved_routes{job="curlew",instance="a"}', values: "0x20 7x30"}
+    alert_rule_test:
+      - {alertname: CurlewEdgeUnresolvedRoutes, eval_time: 20m}
+      - alertname: CurlewEdgeUnresolvedRoutes
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {job: curlew, instance: a, severity: warning}
+            exp_annotations: {summary: "7 routes on a have no next hop that the host can reach. See unresolved_next_hops in /v1/status."}

@@ -1,6 +1,8 @@
 //! The HTTP/1 server of nodes and relays, with limits on connections and on slow clients.
 
+use std::io;
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::Request;
@@ -9,25 +11,29 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::{Next, from_fn, map_request};
 use axum::{Extension, Json, Router};
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use serde_json::{Value, json};
 use socket2::SockRef;
 use tokio::net::TcpListener;
-use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
 use tower::Layer;
 
-/// Further connections are closed at once.
-pub(crate) const MAX_HTTP_CONNECTION_COUNT: usize = 256;
+use crate::limits::{Budget, ConnectionLimits, Listener, Overflow, Peer};
+
+/// Bounds a request header.
+const MAX_BUFFER_BYTES: usize = 32 << 10;
 /// Limit on each of: a request header, the rest of a request, and a response that is not being read.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Serves until it is cancelled. Each request has the client's `IpAddr` as an extension.
-pub async fn serve_http(listener: TcpListener, mut router: Router) {
+pub async fn serve_http(listener: TcpListener, mut router: Router) -> io::Result<()> {
     if (listener.local_addr()).is_ok_and(|address| address.ip().to_canonical().is_loopback()) {
         router = router.layer(map_request(check_host));
     }
-    accept_connections(listener, router, MAX_HTTP_CONNECTION_COUNT, CLIENT_TIMEOUT).await
+    let limits = ConnectionLimits::from_descriptor_limit()?;
+    accept_connections(listener, router, limits.http_count, CLIENT_TIMEOUT).await
 }
 
 /// Prevents DNS rebinding, in which a web page's own host name resolves to a loopback address.
@@ -51,11 +57,11 @@ fn is_address_or_localhost(host: &HeaderValue) -> bool {
 }
 
 async fn accept_connections(
-    mut listener: TcpListener,
+    listener: TcpListener,
     router: Router,
     max_connection_count: usize,
     timeout: Duration,
-) {
+) -> io::Result<()> {
     let router = router.layer(from_fn(move |request: Request, next: Next| async move {
         let response = tokio::time::timeout(timeout, next.run(request)).await;
         response.map_err(|_| StatusCode::REQUEST_TIMEOUT)
@@ -63,20 +69,30 @@ async fn accept_connections(
     let mut builder = http1::Builder::new();
     builder
         .timer(TokioTimer::new())
+        .max_buf_size(MAX_BUFFER_BYTES)
         .header_read_timeout(timeout);
-    let mut connections = JoinSet::new();
+    let mut listener = Listener::new(listener, max_connection_count)?;
+    let budget = Budget::new("max_connection_count", max_connection_count, &Default::default());
+    let budget = Arc::new(budget.with_overflow(Overflow::EvictLeastRecentlyActive));
+    let shutdown = CancellationToken::new();
+    let _guard = shutdown.clone().drop_guard();
     loop {
-        let (stream, peer_address) = axum::serve::Listener::accept(&mut listener).await;
-        while connections.try_join_next().is_some() {}
-        if connections.len() < max_connection_count
-            && stream.set_nodelay(true).is_ok()
-            && SockRef::from(&stream)
-                .set_tcp_user_timeout(Some(timeout))
-                .is_ok()
+        let (stream, address, descriptor) = listener.accept_connection().await;
+        let peer = Peer::new(0, address, &shutdown);
+        if let Ok(()) = SockRef::from(&stream).set_tcp_user_timeout(Some(timeout))
+            && let Ok(charge) = budget.charge_unit(&peer)
         {
-            let service = Extension(peer_address.ip().to_canonical()).layer(router.clone());
-            let service = TowerToHyperService::new(service);
-            connections.spawn(builder.serve_connection(TokioIo::new(stream), service));
+            let closure = peer.closure.clone();
+            let service = TowerToHyperService::new(Extension(address).layer(router.clone()));
+            let service = service_fn(move |request| {
+                peer.record_activity();
+                service.call(request)
+            });
+            let connection = builder.serve_connection(TokioIo::new(stream), service);
+            tokio::spawn(async move {
+                let _permits = (charge, descriptor);
+                closure.run_until_cancelled_owned(connection).await
+            });
         }
     }
 }
@@ -91,7 +107,7 @@ mod tests {
 
     use super::*;
 
-    /// Starts a server that takes one connection.
+    /// Starts a server that takes two connections.
     async fn start_server(timeout: Duration) -> SocketAddr {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
@@ -99,7 +115,7 @@ mod tests {
         tokio::spawn(accept_connections(
             listener,
             Router::new().route("/", handlers),
-            1,
+            2,
             timeout,
         ));
         address
@@ -111,9 +127,27 @@ mod tests {
         stream
     }
 
-    async fn is_served(address: SocketAddr) -> bool {
-        let mut stream = send_request(address, "PUT / HTTP/1.0\r\n\r\n").await;
-        stream.read_u8().await.is_ok()
+    /// Sends a request on a persistent connection, and reads the header of its empty response.
+    async fn is_served(stream: &mut TcpStream) -> bool {
+        stream.write_all(b"PUT / HTTP/1.1\r\n\r\n").await.ok();
+        let mut response = Vec::new();
+        while !response.ends_with(b"\r\n\r\n") {
+            match stream.read_u8().await {
+                Ok(byte) => response.push(byte),
+                Err(_) => return false,
+            }
+        }
+        true
+    }
+
+    /// Returns whether the server's socket is in state `ESTABLISHED`, without any I/O on `stream`.
+    fn is_open_at_server(stream: &TcpStream, address: SocketAddr) -> bool {
+        let ports = [address, stream.local_addr().unwrap()].map(|end| format!(":{:04X}", end.port()));
+        let sockets = std::fs::read_to_string("/proc/net/tcp").unwrap();
+        sockets.lines().any(|line| {
+            let fields: Vec<_> = line.split_whitespace().collect();
+            fields[1].ends_with(&ports[0]) && fields[2].ends_with(&ports[1]) && fields[3] == "01"
+        })
     }
 
     #[tokio::test]
@@ -142,10 +176,13 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn close_connection_above_limit() {
+    async fn close_least_recently_active_connection_at_limit() {
         let address = start_server(Duration::from_secs(3600)).await;
-        let _stream = send_request(address, "").await;
-        assert!(!is_served(address).await);
+        let mut active = send_request(address, "").await;
+        let mut idle = send_request(address, "").await;
+        assert!(is_served(&mut idle).await && is_served(&mut active).await);
+        assert!(is_served(&mut send_request(address, "").await).await);
+        assert!(is_served(&mut active).await && !is_served(&mut idle).await);
     }
 
     #[tokio::test]
@@ -156,9 +193,9 @@ mod tests {
             "GET / HTTP/1.1\r\n\r\n",
         ] {
             let address = start_server(Duration::from_millis(300)).await;
-            let _stream = send_request(address, request).await;
+            let stream = send_request(address, request).await;
             let retries = async {
-                while !is_served(address).await {
+                while is_open_at_server(&stream, address) {
                     tokio::time::sleep(Duration::from_millis(50)).await;
                 }
             };

@@ -4,12 +4,14 @@
 
 mod error;
 mod http_server;
+mod limits;
 mod publisher;
 mod relay;
 mod server;
 
 pub use error::{Error, Result};
 pub use http_server::serve_http;
+pub use limits::{ConnectionLimits, raise_descriptor_limit};
 pub use publisher::ViewPublisher;
 pub use relay::{ForwardingTable, KernelConfig, Relay, RelayConfig, RouteMatch, Store, run_edge};
-pub use server::{GrpcServer, ServerMetrics, ServerOptions, add_health_service, raise_descriptor_limit};
+pub use server::{GrpcServer, ServerMetrics, ServerOptions, add_health_service};

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use curlew_client::chain;
-use curlew_edge::ViewPublisher;
+use curlew_edge::{ConnectionLimits, ViewPublisher};
 use curlew_protocol::{DurableState, Replica, ReplicaConfig, StateMachine};
 use curlew_types::{Cluster, View};
 
@@ -80,6 +80,7 @@ pub fn run_node(config: NodeConfig) -> Result<(), Error> {
 pub fn run_node_with(config: NodeConfig, hooks: Hooks) -> Result<(), Error> {
     crate::memory::start_memory_release();
     install_panic_hook();
+    ConnectionLimits::from_descriptor_limit().map_err(Error::ApiServer)?;
     let directory = &config.data_directory;
     let chain = config.load_chain()?;
     let mut cluster = chain.get_newest();

@@ -19,7 +19,6 @@ use std::time::Duration;
 use curlew_client::follower::{Follower, FollowerConfig, FollowerStatus};
 use curlew_client::{Connector, get_unix_time_us};
 use curlew_types::View;
-use futures::FutureExt;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
@@ -172,7 +171,7 @@ impl Relay {
             relay.spawn_task(async move { state.health.probe_next_hop(target).await });
         }
         if let Some((listener, address)) = http_listener {
-            relay.spawn_task(serve_http(listener, http::build_router(state)).map(Ok));
+            relay.spawn_task(serve_http(listener, http::build_router(state)));
             relay.http_address = Some(address);
         }
         Ok(relay)

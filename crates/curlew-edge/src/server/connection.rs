@@ -5,25 +5,25 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::task::Poll;
 use std::time::Duration;
 
-use bytes::Bytes;
 use curlew_client::proto::views_server::ViewsServer;
 use curlew_client::transport::{Repoll, TaskGroup};
 use futures::future::BoxFuture;
-use futures::{FutureExt, TryFutureExt, TryStreamExt};
-use http_body_util::{BodyStream, StreamBody};
-use hyper::body::{Frame, Incoming};
+use futures::{FutureExt, TryFutureExt};
+use hyper::body::Incoming;
 use hyper::server::conn::http2;
 use hyper::{Request, Response};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use tokio::net::{TcpListener, TcpStream};
+use parking_lot::Mutex;
+use tokio::net::TcpStream;
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{sleep, timeout};
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::timeout;
 use tokio_rustls::server::TlsStream;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
@@ -32,22 +32,22 @@ use tonic::body::Body;
 use tonic::service::Routes;
 use tower::{Service, ServiceExt};
 
-use super::Runtimes;
 use super::batched_stream::BatchedStream;
 use super::handshake::Handshaker;
-use super::metrics::{GaugePermit, ServerMetrics};
-use super::request_body::{MAX_INCOMPLETE_REQUEST_BYTES, RequestBody};
+use super::request_body::RequestBody;
+use super::response_body::ResponseBody;
 use super::service::ViewService;
+use super::{Runtimes, ServerMetrics};
+use crate::limits::{Account, Budget, Charge, Listener, Overflow, Peer};
 
 const VIEWS_PATH_PREFIX: &str = "/curlew.v1.Views/";
 const SUBSCRIBE_PATH: &str = "/curlew.v1.Views/Subscribe";
-/// A request of this service can hold a whole table. It is read only if an administrator sent it.
+/// This service bounds the requests that it has decoded. Its methods stream, except [`SUBMIT_PATH`].
+const UPDATES_PATH_PREFIX: &str = "/curlew.v1.Updates/";
+const SUBMIT_PATH: &str = "/curlew.v1.Updates/Submit";
+/// A message of this service can hold a whole table. It is read only if an administrator sent it.
 const EPOCHS_PATH_PREFIX: &str = "/curlew.v1.Epochs/";
 
-/// Most TLS handshakes on the handshake thread. Further connections wait in the listen backlog.
-const MAX_HANDSHAKE_COUNT: usize = 1024;
-/// Pause after a failed `accept`, which would otherwise fail again at once.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A silent peer is pinged after this long, and disconnected after as long again.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 /// Most open calls on one connection.
@@ -59,115 +59,107 @@ const _: () = assert!(MAX_STREAM_COUNT * 256 <= RECEIVE_WINDOW_BYTES / 2);
 /// Unsent bytes at which HTTP/2 (per call) and the kernel (per connection) stop taking more. Data
 /// that waits there cannot be merged with later deltas.
 const MAX_UNSENT_BYTES: u32 = 64 << 10;
-/// Most `Views` calls that have not started their response, over all connections.
-const MAX_READ_COUNT: usize = 8192;
 /// Limit on a `Views` call until its response starts.
 const READ_TIMEOUT: Duration = Duration::from_secs(15);
-/// Most bytes of large read responses that their readers have not taken yet, over all connections.
+/// Limits over all connections.
+const MAX_CALL_COUNT: usize = 32 << 10;
+const MAX_INCOMPLETE_REQUEST_BYTES: usize = 128 << 20;
 const MAX_UNSENT_RESPONSE_BYTES: usize = 96 << 20;
-/// Smaller responses do not count toward [`MAX_UNSENT_RESPONSE_BYTES`].
-const LARGE_RESPONSE_BYTES: usize = 16 << 10;
+/// A connection that holds less than this does not count toward those limits.
+const CALL_GRANULARITY: usize = 4;
+const BYTE_GRANULARITY: usize = 16 << 10;
+
+pub(super) struct Budgets {
+    connections: Arc<Budget>,
+    calls: Arc<Budget>,
+    request_bytes: Arc<Budget>,
+    response_bytes: Arc<Budget>,
+}
+
+impl Budgets {
+    #[rustfmt::skip]
+    pub fn new(max_connection_count: usize, metrics: &ServerMetrics) -> Self {
+        let build_budget = |name, capacity, granularity| {
+            Arc::new(Budget::new(name, capacity, metrics).with_granularity(granularity))
+        };
+        let connections = Budget::new("max_connection_count", max_connection_count, metrics)
+            .with_overflow(Overflow::EvictLeastRecentlyActive)
+            .with_gauge(&metrics.connections);
+        Self {
+            connections: Arc::new(connections),
+            calls: build_budget("max_call_count", MAX_CALL_COUNT, CALL_GRANULARITY),
+            request_bytes: build_budget("max_incomplete_request_bytes", MAX_INCOMPLETE_REQUEST_BYTES, BYTE_GRANULARITY),
+            response_bytes: build_budget("max_unsent_response_bytes", MAX_UNSENT_RESPONSE_BYTES, BYTE_GRANULARITY),
+        }
+    }
+}
 
 pub(super) struct Acceptor {
-    handshaker: Arc<Handshaker>,
-    routes: Routes,
-    views: ViewsServer<ViewService>,
-    writer_runtime: Handle,
-    reader_runtime: Handle,
-    runtimes: Weak<Runtimes>,
-    metrics: ServerMetrics,
-    shutdown: CancellationToken,
-    reads: Semaphore,
-    request_bytes: Arc<Semaphore>,
-    response_bytes: Arc<Semaphore>,
+    pub handshaker: Arc<Handshaker>,
+    pub budgets: Budgets,
+    pub routes: Routes,
+    pub views: ViewsServer<ViewService>,
+    pub writer_runtime: Handle,
+    pub reader_runtime: Handle,
+    pub runtimes: Weak<Runtimes>,
+    pub metrics: ServerMetrics,
+    pub shutdown: CancellationToken,
 }
 
 impl Acceptor {
-    /// The current runtime becomes the writers' runtime.
-    pub fn new(
-        tls_config: rustls::ServerConfig,
-        routes: Routes,
-        views: ViewsServer<ViewService>,
-        reader_runtime: Handle,
-        runtimes: Weak<Runtimes>,
-        metrics: ServerMetrics,
-        shutdown: CancellationToken,
-    ) -> Self {
-        Self {
-            handshaker: Handshaker::new(tls_config, reader_runtime.clone()),
-            routes,
-            views,
-            writer_runtime: Handle::current(),
-            reader_runtime,
-            runtimes,
-            metrics,
-            shutdown,
-            reads: Semaphore::new(MAX_READ_COUNT),
-            request_bytes: Arc::new(Semaphore::new(MAX_INCOMPLETE_REQUEST_BYTES)),
-            response_bytes: Arc::new(Semaphore::new(MAX_UNSENT_RESPONSE_BYTES)),
-        }
-    }
-
-    pub async fn accept_connections(
-        self: Arc<Self>,
-        listener: TcpListener,
-        max_connection_count: usize,
-        handshake_runtime: Handle,
-    ) {
-        let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
-        while let Ok(handshake_permit) = Arc::clone(&handshakes).acquire_owned().await {
-            let (stream, peer_address) = match listener.accept().await {
-                Ok(accepted) => accepted,
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection");
-                    sleep(ACCEPT_RETRY_DELAY).await;
-                    continue;
-                }
-            };
-            let Some(permit) =
-                GaugePermit::try_acquire(&self.metrics.connections, max_connection_count)
-            else {
-                self.metrics.refusals.inc();
-                continue;
-            };
+    pub async fn accept_connections(self: Arc<Self>, mut listener: Listener) {
+        loop {
+            let (stream, address, descriptor) = listener.accept_connection().await;
             let acceptor = Arc::clone(&self);
-            handshake_runtime.spawn(async move {
-                match acceptor.run_handshake(stream, handshake_permit).await {
-                    Ok(stream) => acceptor.spawn_connection(stream, permit),
-                    Err(error) => {
-                        acceptor.metrics.failed_handshakes.inc();
-                        tracing::debug!(%peer_address, %error, "TLS handshake failed");
-                    }
+            tokio::spawn(async move {
+                if let Err(error) = acceptor.admit_connection(stream, address, descriptor).await {
+                    acceptor.metrics.failed_handshakes.inc();
+                    tracing::debug!(%address, %error, "TLS handshake failed");
                 }
             });
         }
     }
 
-    async fn run_handshake(
-        &self,
+    async fn admit_connection(
+        self: &Arc<Self>,
         stream: TcpStream,
-        permit: OwnedSemaphorePermit,
-    ) -> io::Result<TlsStream<TcpStream>> {
-        stream.set_nodelay(true)?;
+        address: IpAddr,
+        descriptor: OwnedSemaphorePermit,
+    ) -> io::Result<()> {
         socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
-        Arc::clone(&self.handshaker)
-            .run_handshake(stream, permit)
-            .await
+        let anonymous = Peer::new(0, address, &self.shutdown);
+        let (stream, credential_id) = self.handshaker.run_handshake(stream, anonymous).await?;
+        let peer = Peer::new(credential_id, address, &self.shutdown);
+        let charge = (self.budgets.connections.charge_unit(&peer)).map_err(io::Error::other)?;
+        self.spawn_connection(stream, peer, (charge, descriptor));
+        Ok(())
     }
 
-    fn spawn_connection(self: Arc<Self>, stream: TlsStream<TcpStream>, permit: GaugePermit) {
+    fn spawn_connection(
+        self: &Arc<Self>,
+        stream: TlsStream<TcpStream>,
+        peer: Arc<Peer>,
+        permit: (Charge, OwnedSemaphorePermit),
+    ) {
         // The connection's task runs its reads, so they wake no thread and their responses leave together.
         let (reader_calls, mut call_driver) = TaskGroup::new();
         let stream = BatchedStream::new(stream);
         stream.register_socket(&self.reader_runtime);
         let executor = Executor(Arc::new(ConnectionState {
             reader_calls,
-            acceptor: Arc::clone(&self),
+            acceptor: Arc::clone(self),
+            calls: self.budgets.calls.open_account(&peer),
+            request_bytes: self.budgets.request_bytes.open_account(&peer),
+            response_bytes: self.budgets.response_bytes.open_account(&peer),
+            peer: Arc::clone(&peer),
             is_writer: AtomicBool::new(false),
         }));
         let service = hyper::service::service_fn({
             let executor = executor.clone();
-            move |request| executor.dispatch_call(request)
+            move |request| match executor.admit_call(request) {
+                Ok(call) => call.left_future(),
+                Err(status) => std::future::ready(Ok(status.into_http())).right_future(),
+            }
         });
         let connection = http2::Builder::new(executor.clone())
             .timer(TokioTimer::new())
@@ -182,7 +174,7 @@ impl Acceptor {
             .max_send_buf_size(MAX_UNSENT_BYTES as usize)
             .serve_connection(TokioIo::new(stream.clone()), service);
         let mut connection = Box::pin(
-            self.shutdown
+            peer.closure
                 .clone()
                 .run_until_cancelled_owned(stream.clone().drive_connection(Box::pin(connection))),
         );
@@ -216,70 +208,6 @@ impl Acceptor {
             self.writer_runtime.spawn(task.map(|_| drop(owner)));
         }
     }
-
-    fn limit_request(&self, request: Request<Incoming>) -> Request<Body> {
-        if request.uri().path().starts_with(EPOCHS_PATH_PREFIX) {
-            return request.map(Body::new);
-        }
-        request.map(|body| Body::new(RequestBody::new(body, Arc::clone(&self.request_bytes))))
-    }
-
-    async fn serve_read(
-        self: Arc<Self>,
-        read: BoxFuture<'static, Result<Response<Body>, Infallible>>,
-        is_subscription: bool,
-    ) -> Result<Response<Body>, Status> {
-        let _permit = self
-            .reads
-            .try_acquire()
-            .map_err(|_| self.metrics.refuse_call("max_read_count", MAX_READ_COUNT))?;
-        let Ok(response) = timeout(READ_TIMEOUT, read).await.map_err(|_| {
-            Status::deadline_exceeded(format!("the read took more than {READ_TIMEOUT:?}"))
-        })?;
-        if is_subscription {
-            return Ok(response);
-        }
-        let acceptor = Arc::clone(&self);
-        Ok(response.map(|body| {
-            if hyper::body::Body::is_end_stream(&body) {
-                return body;
-            }
-            let frames = BodyStream::new(body)
-                .and_then(move |frame| std::future::ready(acceptor.charge_frame(frame)));
-            Body::new(StreamBody::new(frames))
-        }))
-    }
-
-    /// Counts a large `frame` toward [`MAX_UNSENT_RESPONSE_BYTES`] until HTTP/2 has sent it.
-    fn charge_frame(&self, frame: Frame<Bytes>) -> Result<Frame<Bytes>, Status> {
-        let byte_count = frame.data_ref().map_or(0, Bytes::len);
-        if byte_count < LARGE_RESPONSE_BYTES {
-            return Ok(frame);
-        }
-        let permit = Arc::clone(&self.response_bytes)
-            .try_acquire_many_owned(byte_count.try_into().unwrap_or(u32::MAX))
-            .map_err(|_| {
-                self.metrics
-                    .refuse_call("max_unsent_response_bytes", MAX_UNSENT_RESPONSE_BYTES)
-            })?;
-        Ok(frame.map_data(|bytes| {
-            Bytes::from_owner(ChargedBytes {
-                bytes,
-                _permit: permit,
-            })
-        }))
-    }
-}
-
-struct ChargedBytes {
-    bytes: Bytes,
-    _permit: OwnedSemaphorePermit,
-}
-
-impl AsRef<[u8]> for ChargedBytes {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
 }
 
 /// Runs the calls of one connection.
@@ -288,6 +216,10 @@ struct Executor(Arc<ConnectionState>);
 
 struct ConnectionState {
     acceptor: Arc<Acceptor>,
+    peer: Arc<Peer>,
+    calls: Arc<Account>,
+    request_bytes: Arc<Account>,
+    response_bytes: Arc<Account>,
     /// Set at the first call outside the `Views` service.
     is_writer: AtomicBool,
     /// Takes the calls that start before that. HTTP/2 admits [`MAX_STREAM_COUNT`] at a time.
@@ -299,21 +231,51 @@ impl Executor {
         self.0.is_writer.load(Ordering::Relaxed)
     }
 
-    fn dispatch_call(
+    /// Charges the call, its request and its response to this connection.
+    fn admit_call(
         &self,
         request: Request<Incoming>,
-    ) -> impl Future<Output = Result<Response<Body>, Infallible>> + use<> {
-        let request = self.0.acceptor.limit_request(request);
-        let (acceptor, path) = (&self.0.acceptor, request.uri().path());
-        if !path.starts_with(VIEWS_PATH_PREFIX) {
+    ) -> Result<impl Future<Output = Result<Response<Body>, Infallible>> + use<>, Status> {
+        let (state, path) = (&self.0, request.uri().path());
+        let call = Arc::new(state.calls.charge_amount(1)?);
+        let peer = Arc::clone(&state.peer);
+        peer.record_activity();
+        let is_administrative = path.starts_with(EPOCHS_PATH_PREFIX);
+        let is_update = path.starts_with(UPDATES_PATH_PREFIX);
+        let is_streaming = is_update && path != SUBMIT_PATH;
+        let unsent_bytes = (!is_administrative && path != SUBSCRIBE_PATH)
+            .then(|| Arc::clone(&state.response_bytes));
+        let request_charge = Arc::new(Mutex::new(state.request_bytes.create_charge()));
+        // A decoded request may wait in a queue until its response starts.
+        let decoded_request_charge = (!is_update).then(|| Arc::clone(&request_charge));
+        let request = request.map(|body| match is_administrative {
+            true => Body::new(body),
+            false => Body::new(RequestBody::new(body, request_charge, is_streaming)),
+        });
+        Ok(self.dispatch_call(request).map_ok(move |response| {
+            drop(decoded_request_charge);
+            response.map(|body| Body::new(ResponseBody { body, peer, call, unsent_bytes }))
+        }))
+    }
+
+    fn dispatch_call(
+        &self,
+        mut request: Request<Body>,
+    ) -> BoxFuture<'static, Result<Response<Body>, Infallible>> {
+        let acceptor = &self.0.acceptor;
+        if !request.uri().path().starts_with(VIEWS_PATH_PREFIX) {
             self.0.is_writer.store(true, Ordering::Relaxed);
             return acceptor.routes.clone().oneshot(request).boxed();
         }
-        let is_subscription = path == SUBSCRIBE_PATH;
+        request.extensions_mut().insert(Arc::clone(&self.0.peer));
         // A generated server is always ready. It boxes `request`, which keeps the outer futures small.
         let read = acceptor.views.clone().call(request);
-        let read = (Arc::clone(acceptor).serve_read(read, is_subscription))
-            .map(|result| Ok(result.unwrap_or_else(Status::into_http)));
+        let read = async {
+            timeout(READ_TIMEOUT, read).await.unwrap_or_else(|_| {
+                let message = format!("the read took more than {READ_TIMEOUT:?}");
+                Ok(Status::deadline_exceeded(message).into_http())
+            })
+        };
         if !self.is_writer() {
             return read.boxed();
         }

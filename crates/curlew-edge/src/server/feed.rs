@@ -8,13 +8,14 @@ use curlew_client::follower::MAX_DELTA_RECORD_COUNT;
 use curlew_types::{Adoption, Change, Height, View, ViewHistory, encode_borsh, merge_changes};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 use tonic::Status;
 
 use super::delta_cache::{DeltaCache, IDLE_TIMEOUT, SharedDelta};
 use super::transfers::Transfers;
 use super::{ServerMetrics, ServerOptions};
+use crate::limits::{Budget, FairQueue, Peer};
 use crate::publisher::{ViewPublisher, build_initial_adoption};
 
 /// How long a read waits for its `minimum_height`.
@@ -43,33 +44,36 @@ pub(super) struct Release {
 }
 
 pub(super) struct Feed {
-    pub options: ServerOptions,
+    options: ServerOptions,
     pub metrics: ServerMetrics,
     pub transfers: Transfers,
+    pub subscribers: Arc<Budget>,
     publisher: ViewPublisher,
     newest: watch::Sender<Option<ServedView>>,
     release: watch::Sender<Option<Release>>,
     history: Mutex<ViewHistory>,
     deltas: Mutex<DeltaCache>,
     /// Held while a large delta is merged for a lagging subscriber, so that the next can reuse it.
-    merge_lock: tokio::sync::Mutex<()>,
-    bulk_threads: Arc<Semaphore>,
+    merge_lock: FairQueue,
+    bulk_threads: FairQueue,
 }
 
 impl Feed {
     pub fn start(publisher: &ViewPublisher, options: ServerOptions, runtime: &Handle) -> Arc<Self> {
         let metrics = publisher.get_metrics();
+        let subscribers = Budget::new("max_subscriber_count", options.max_subscriber_count, metrics);
         let feed = Arc::new(Self {
             options,
             metrics: metrics.clone(),
-            transfers: Transfers::new(options.max_transfer_count, metrics.clone()),
+            transfers: Transfers::new(options.max_transfer_count, metrics),
+            subscribers: Arc::new(subscribers.with_gauge(&metrics.subscribers)),
             publisher: publisher.clone(),
             newest: watch::Sender::new(None),
             release: watch::Sender::new(None),
             history: Mutex::default(),
             deltas: Mutex::default(),
-            merge_lock: tokio::sync::Mutex::default(),
-            bulk_threads: Arc::new(Semaphore::new(options.reader_thread_count)),
+            merge_lock: FairQueue::new(1),
+            bulk_threads: FairQueue::new(options.reader_thread_count),
         });
         let mut queue = publisher.open_queue();
         feed.drain_queue(&mut queue);
@@ -188,9 +192,10 @@ impl Feed {
     /// Runs `compute` on a blocking thread, in turn with all other chunks, large proofs and merges.
     pub async fn run_bulk_work<T: Send + 'static>(
         &self,
+        peer: &Peer,
         compute: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Status> {
-        let permit = Arc::clone(&self.bulk_threads).acquire_owned().await;
+        let permit = self.bulk_threads.acquire_permit(peer).await;
         run_blocking(move || {
             let _permit = permit;
             compute()
@@ -202,6 +207,7 @@ impl Feed {
     /// since `base` are not retained. The cache owns the delta, so a stalled subscriber pins no memory.
     pub async fn get_delta(
         &self,
+        peer: &Peer,
         base: Height,
         release: &Release,
     ) -> Result<Option<Weak<SharedDelta>>, Status> {
@@ -226,7 +232,7 @@ impl Feed {
         let is_lagging = Some(base) < release.previous_height;
         let is_large = record_count > MAX_INLINE_RECORD_COUNT;
         let _merge_guard = if is_lagging && is_large {
-            Some(self.merge_lock.lock().await)
+            Some(self.merge_lock.acquire_permit(peer).await)
         } else {
             None
         };
@@ -251,7 +257,7 @@ impl Feed {
             match (is_large, is_lagging) {
                 (false, _) => Ok(encode()),
                 (true, false) => run_blocking(encode).await,
-                (true, true) => self.run_bulk_work(encode).await,
+                (true, true) => self.run_bulk_work(peer, encode).await,
             }
             .inspect(|_| self.evict_deltas())
         };

@@ -7,21 +7,23 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_client::tls::LOW_PRIORITY_PROTOCOL;
+use curlew_client::tls::{LOW_PRIORITY_PROTOCOL, compute_fingerprint};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_rustls::server::TlsStream;
 use tokio_rustls::{Accept, LazyConfigAcceptor, StartHandshake};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::ServerMetrics;
+use crate::limits::{Budget, FairQueue, Overflow, Peer};
+
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A low-priority handshake that has not started after this long is closed. A client waits 2 s, so a
 /// longer queue would spend every key exchange on a client that has left.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
-/// Most key exchanges per pass over the reader threads' run queue, so that subscribers and
+/// Most key exchanges per pass over a runtime's run queue, so that subscribers and
 /// handshakes in progress go ahead of new connections.
 const MAX_KEY_EXCHANGE_COUNT: usize = 8;
 /// Most input that is read and discarded after a failed handshake.
@@ -30,49 +32,83 @@ const MAX_DISCARDED_BYTES: u64 = 64 << 10;
 pub(super) struct Handshaker {
     config: Arc<rustls::ServerConfig>,
     reader_runtime: Handle,
-    key_exchanges: Semaphore,
+    /// Connections before and after their `ClientHello`. Silent ones thus evict no handshake.
+    silent_connections: Arc<Budget>,
+    handshakes: Arc<Budget>,
+    /// Of normal and of low priority.
+    key_exchanges: [FairQueue; 2],
 }
 
 impl Handshaker {
-    pub fn new(config: rustls::ServerConfig, reader_runtime: Handle) -> Arc<Self> {
+    pub fn new(
+        config: rustls::ServerConfig,
+        reader_runtime: Handle,
+        max_handshake_count: usize,
+        metrics: &ServerMetrics,
+    ) -> Arc<Self> {
+        let build_budget = || {
+            let budget = Budget::new("max_handshake_count", max_handshake_count, metrics);
+            Arc::new(budget.with_overflow(Overflow::EvictLeastRecentlyActive))
+        };
         Arc::new(Self {
             config: Arc::new(config),
             reader_runtime,
-            key_exchanges: Semaphore::new(MAX_KEY_EXCHANGE_COUNT),
+            silent_connections: build_budget(),
+            handshakes: build_budget(),
+            key_exchanges: [MAX_KEY_EXCHANGE_COUNT; 2].map(FairQueue::new),
         })
     }
 
-    /// A low-priority handshake releases `permit` before it waits, so the listen backlog keeps draining.
+    /// Returns the stream, and a prefix of its credential's fingerprint.
     pub async fn run_handshake(
-        self: Arc<Self>,
+        self: &Arc<Self>,
         stream: TcpStream,
-        permit: OwnedSemaphorePermit,
-    ) -> io::Result<TlsStream<TcpStream>> {
-        let queue_deadline = Instant::now() + QUEUE_TIMEOUT;
+        peer: Arc<Peer>,
+    ) -> io::Result<(TlsStream<TcpStream>, u128)> {
+        let started_at = Instant::now();
+        let charge_peer = |budget: &Arc<Budget>| budget.charge_unit(&peer).map_err(io::Error::other);
         let handshake = async {
+            let charge = charge_peer(&self.silent_connections)?;
             let start = LazyConfigAcceptor::new(Default::default(), stream).await?;
+            drop(charge);
+            let _charge = charge_peer(&self.handshakes)?;
             let is_low_priority = start.client_hello().alpn().is_some_and(|mut protocols| {
                 protocols.any(|protocol| protocol == LOW_PRIORITY_PROTOCOL)
             });
-            if !is_low_priority {
-                return finish_handshake(start.into_stream(Arc::clone(&self.config))).await;
+            let handshake =
+                Arc::clone(self).answer_hello(start, Arc::clone(&peer), is_low_priority, started_at);
+            if is_low_priority {
+                AbortOnDropHandle::new(self.reader_runtime.spawn(handshake)).await?
+            } else {
+                handshake.await
             }
-            drop(permit);
-            let handshake = Arc::clone(&self).run_queued_handshake(start, queue_deadline);
-            AbortOnDropHandle::new(self.reader_runtime.spawn(handshake)).await?
         };
-        timeout(HANDSHAKE_TIMEOUT, handshake).await?
+        let handshake = peer.closure.run_until_cancelled(Box::pin(handshake));
+        let stream = (timeout(HANDSHAKE_TIMEOUT, handshake).await?)
+            .ok_or_else(|| io::Error::other("evicted at max_handshake_count"))??;
+        let certificate = (stream.get_ref().1.peer_certificates())
+            .and_then(<[_]>::first)
+            .ok_or_else(|| io::Error::other("the client has no certificate"))?;
+        let fingerprint = compute_fingerprint(certificate).map_err(io::Error::other)?;
+        let credential_id = u128::from_be_bytes(std::array::from_fn(|index| fingerprint.0[index]));
+        Ok((stream, credential_id))
     }
 
-    async fn run_queued_handshake(
+    async fn answer_hello(
         self: Arc<Self>,
         start: StartHandshake<TcpStream>,
-        deadline: Instant,
+        peer: Arc<Peer>,
+        is_low_priority: bool,
+        started_at: Instant,
     ) -> io::Result<TlsStream<TcpStream>> {
-        let permit = timeout_at(deadline, self.key_exchanges.acquire()).await?;
+        let priority_index = usize::from(is_low_priority);
+        let deadline = started_at + [HANDSHAKE_TIMEOUT, QUEUE_TIMEOUT][priority_index];
+        let permit = self.key_exchanges[priority_index].acquire_permit(&peer);
+        let permit = timeout_at(deadline, permit).await?;
         if Instant::now() >= deadline {
             return Err(io::ErrorKind::TimedOut.into());
         }
+        peer.record_activity();
         // This call computes the key exchange and the signature.
         let handshake = start.into_stream(Arc::clone(&self.config));
         tokio::task::yield_now().await;

@@ -13,6 +13,7 @@ pub struct ServerMetrics {
     pub cached_delta_bytes: Gauge,
     pub failed_handshakes: Counter,
     pub refusals: Counter,
+    pub evictions: Counter,
     pub reads: Counter,
     pub encoded_deltas: Counter,
     pub merged_deltas: Counter,
@@ -35,7 +36,8 @@ impl ServerMetrics {
         }
         for (name, help, counter) in [
             ("failed_handshakes", "TLS handshakes that failed or timed out", &self.failed_handshakes),
-            ("refusals", "Connections, reads, subscriptions and transfers refused at a limit", &self.refusals),
+            ("refusals", "Calls refused at a limit", &self.refusals),
+            ("evictions", "gRPC connections closed to admit another client at a limit", &self.evictions),
             ("reads", "Reads answered with a proof", &self.reads),
             ("encoded_deltas", "Deltas encoded", &self.encoded_deltas),
             ("merged_deltas", "Deltas encoded for lagging subscribers", &self.merged_deltas),
@@ -44,29 +46,5 @@ impl ServerMetrics {
         ] {
             registry.register(name, help, counter.clone());
         }
-    }
-
-    /// Counts and builds the refusal of a call that exceeds the limit `name`.
-    pub(super) fn refuse_call(&self, name: &str, limit: usize) -> tonic::Status {
-        self.refusals.inc();
-        tonic::Status::resource_exhausted(format!("the server has reached {name} {limit}"))
-    }
-}
-
-/// One unit of a gauge, until it is dropped.
-pub(super) struct GaugePermit(Gauge);
-
-impl GaugePermit {
-    /// Returns `None` if `gauge` has reached `limit`.
-    pub fn try_acquire(gauge: &Gauge, limit: usize) -> Option<Self> {
-        let previous_count = gauge.inc();
-        let permit = Self(gauge.clone());
-        ((previous_count as usize) < limit).then_some(permit)
-    }
-}
-
-impl Drop for GaugePermit {
-    fn drop(&mut self) {
-        self.0.dec();
     }
 }

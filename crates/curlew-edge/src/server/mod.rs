@@ -10,6 +10,7 @@ mod handshake;
 mod health;
 mod metrics;
 mod request_body;
+mod response_body;
 mod service;
 mod subscriber;
 mod transfers;
@@ -19,35 +20,31 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_client::proto::FILE_DESCRIPTOR_SET;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 
-use self::connection::Acceptor;
+use self::connection::{Acceptor, Budgets};
 use self::feed::Feed;
+use self::handshake::Handshaker;
 pub use self::health::add_health_service;
 pub use self::metrics::ServerMetrics;
 use self::service::ViewService;
 use crate::ViewPublisher;
-use crate::http_server::MAX_HTTP_CONNECTION_COUNT;
+use crate::limits::{ConnectionLimits, Listener};
 
 /// Added to the nice value of reader threads. Against a voter's thread, one gets a quarter of a core.
 const READER_NICE_INCREMENT: i32 = 5;
-/// File descriptors that gRPC connections leave to the rest of the process.
-const RESERVED_DESCRIPTOR_COUNT: u64 = 128 + MAX_HTTP_CONNECTION_COUNT as u64;
-/// Most connections that wait in the kernel to be accepted.
-const LISTEN_BACKLOG: i32 = 4096;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ServerOptions {
-    /// Further connections are closed at once. The descriptor limit may lower this value.
+    /// Most authenticated connections. The descriptor limit may lower this value.
     pub max_connection_count: usize,
     /// At most three quarters of the connections may subscribe, so that writers can connect.
     pub max_subscriber_count: usize,
     /// Most readers that fetch the table by chunks at one time.
     pub max_transfer_count: usize,
-    /// Time between two updates of a subscription. With few subscribers it is shorter.
+    /// Longest pause between two updates of a subscription. With few subscribers it is shorter.
     pub update_interval: Duration,
     /// Threads that serve readers' connections. As many again build chunks and large proofs.
     pub reader_thread_count: usize,
@@ -94,43 +91,51 @@ impl GrpcServer {
         routes: Routes,
         mut options: ServerOptions,
     ) -> io::Result<Self> {
-        let descriptor_count = raise_descriptor_limit()?.saturating_sub(RESERVED_DESCRIPTOR_COUNT);
-        options.max_connection_count = options.max_connection_count.min(descriptor_count as usize);
+        let limits = ConnectionLimits::from_descriptor_limit()?;
+        if limits.grpc_count < options.max_connection_count {
+            options.max_connection_count = limits.grpc_count;
+            tracing::warn!(
+                max_connection_count = limits.grpc_count,
+                "the hard limit on open files restricts connections: raise `ulimit -n` or LimitNOFILE"
+            );
+        }
         options.max_subscriber_count = options
             .max_subscriber_count
             .min(options.max_connection_count * 3 / 4);
         options.reader_thread_count = options.reader_thread_count.max(1);
 
-        socket2::SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
-        listener.set_nonblocking(true)?;
-        let listener = tokio::net::TcpListener::from_std(listener)?;
         let routes = add_standard_services(routes).map_err(io::Error::other)?;
 
         let reader_runtime = build_reader_runtime(options.reader_thread_count)?;
         let handshake_runtime = Builder::new_multi_thread()
             .thread_name("handshakes")
             .worker_threads(1)
-            .enable_time()
+            .enable_all()
             .build()?;
-        let feed = Feed::start(publisher, options, reader_runtime.handle());
-        let shutdown = CancellationToken::new();
         let reader_handle = reader_runtime.handle().clone();
         let handshake_handle = handshake_runtime.handle().clone();
         let runtimes = Arc::new(Runtimes(vec![reader_runtime, handshake_runtime]));
-        let acceptor = Acceptor::new(
-            tls_config,
-            routes.prepare(),
-            ViewService::build_server(feed),
-            reader_handle,
-            Arc::downgrade(&runtimes),
-            publisher.get_metrics().clone(),
-            shutdown.clone(),
-        );
-        let accept_loop = Arc::new(acceptor).accept_connections(
-            listener,
-            options.max_connection_count,
-            handshake_handle,
-        );
+        let (metrics, shutdown) = (publisher.get_metrics(), CancellationToken::new());
+        let acceptor = Acceptor {
+            handshaker: Handshaker::new(tls_config, reader_handle.clone(), limits.handshake_count, metrics),
+            budgets: Budgets::new(options.max_connection_count, metrics),
+            routes: routes.prepare(),
+            views: ViewService::build_server(Feed::start(publisher, options, &reader_handle)),
+            writer_runtime: Handle::current(),
+            reader_runtime: reader_handle,
+            runtimes: Arc::downgrade(&runtimes),
+            metrics: metrics.clone(),
+            shutdown: shutdown.clone(),
+        };
+
+        // Unauthenticated sockets belong to the handshake thread, so they wake no writer's thread.
+        let _context = handshake_handle.enter();
+        listener.set_nonblocking(true)?;
+        let listener = Listener::new(
+            tokio::net::TcpListener::from_std(listener)?,
+            options.max_connection_count + 2 * limits.handshake_count,
+        )?;
+        let accept_loop = Arc::new(acceptor).accept_connections(listener);
         tokio::spawn(shutdown.clone().run_until_cancelled_owned(accept_loop));
         Ok(Self {
             shutdown,
@@ -143,19 +148,6 @@ impl Drop for GrpcServer {
     fn drop(&mut self) {
         self.shutdown.cancel();
     }
-}
-
-/// Raises the soft limit on open files to the hard limit, and returns it.
-pub fn raise_descriptor_limit() -> io::Result<u64> {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(
-        Resource::Nofile,
-        Rlimit {
-            current: maximum,
-            maximum,
-        },
-    )?;
-    Ok(maximum.unwrap_or(u64::MAX))
 }
 
 fn add_standard_services(routes: Routes) -> Result<Routes, tonic_reflection::server::Error> {

@@ -1,59 +1,74 @@
-//! Bounds the memory of requests that have not arrived completely.
+//! Charges the memory of a request as it arrives.
 //!
-//! HTTP/2 flow control does not: tonic reopens the window as it copies each frame into its buffer.
+//! HTTP/2 flow control does not bound it: tonic reopens the window as it copies each frame into its buffer.
 
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
-use std::time::Duration;
+use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use hyper::body::{Body, Frame, Incoming};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Sleep, sleep};
+use parking_lot::Mutex;
 use tonic::Status;
 
-/// Most bytes of large incomplete requests, over all connections.
-pub(super) const MAX_INCOMPLETE_REQUEST_BYTES: usize = 128 << 20;
-/// Smaller requests do not count toward [`MAX_INCOMPLETE_REQUEST_BYTES`].
-const LARGE_REQUEST_BYTES: usize = 16 << 10;
-/// Limit on the arrival of a large request.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+use crate::limits::Charge;
+
+/// The position in a sequence of gRPC messages, each a flag byte, a 32-bit length and a payload.
+#[derive(Default)]
+struct MessageFraming {
+    header_bytes: usize,
+    remaining_payload_bytes: u32,
+}
+
+impl MessageFraming {
+    /// Advances over `data`. If a message ends in it, returns the byte count after the last such end.
+    fn find_last_message_end(&mut self, mut data: &[u8]) -> Option<usize> {
+        const HEADER_BYTES: usize = 5;
+        let mut trailing_bytes = None;
+        while let [first, rest @ ..] = data {
+            if self.header_bytes < HEADER_BYTES {
+                // The four length bytes shift the flag byte out.
+                self.remaining_payload_bytes =
+                    self.remaining_payload_bytes << 8 | u32::from(*first);
+                (self.header_bytes, data) = (self.header_bytes + 1, rest);
+            } else {
+                let byte_count = data.len().min(self.remaining_payload_bytes as usize);
+                self.remaining_payload_bytes -= byte_count as u32;
+                data = &data[byte_count..];
+            }
+            if (self.header_bytes, self.remaining_payload_bytes) == (HEADER_BYTES, 0) {
+                (self.header_bytes, trailing_bytes) = (0, Some(data.len()));
+            }
+        }
+        trailing_bytes
+    }
+}
 
 pub(super) struct RequestBody {
     body: Incoming,
-    budget: Arc<Semaphore>,
-    uncharged_bytes: usize,
-    /// The charged bytes and the deadline, once the request is large.
-    charge: Option<(OwnedSemaphorePermit, Pin<Box<Sleep>>)>,
+    charge: Arc<Mutex<Charge>>,
+    /// Present for a streaming call, which is charged only for its incomplete message.
+    framing: Option<MessageFraming>,
 }
 
 impl RequestBody {
-    pub fn new(body: Incoming, budget: Arc<Semaphore>) -> Self {
+    pub fn new(body: Incoming, charge: Arc<Mutex<Charge>>, is_streaming: bool) -> Self {
         Self {
             body,
-            budget,
-            uncharged_bytes: 0,
-            charge: None,
+            charge,
+            framing: is_streaming.then(MessageFraming::default),
         }
     }
 
     fn charge_frame(&mut self, frame: Frame<Bytes>) -> Result<Frame<Bytes>, Status> {
-        self.uncharged_bytes += frame.data_ref().map_or(0, Bytes::len);
-        if self.uncharged_bytes < LARGE_REQUEST_BYTES {
-            return Ok(frame);
+        let data = frame.data_ref().map_or(&[][..], |data| data);
+        let trailing_bytes =
+            (self.framing.as_mut()).and_then(|framing| framing.find_last_message_end(data));
+        let mut charge = self.charge.lock();
+        if trailing_bytes.is_some() {
+            charge.release_all();
         }
-        let permit = Arc::clone(&self.budget)
-            .try_acquire_many_owned(std::mem::take(&mut self.uncharged_bytes) as u32)
-            .map_err(|_| {
-                Status::resource_exhausted(format!(
-                    "incomplete requests at this server exceed {MAX_INCOMPLETE_REQUEST_BYTES} bytes"
-                ))
-            })?;
-        match &mut self.charge {
-            Some((charged, _)) => charged.merge(permit),
-            None => self.charge = Some((permit, Box::pin(sleep(REQUEST_TIMEOUT)))),
-        }
+        charge.add_amount(trailing_bytes.unwrap_or(data.len()))?;
         Ok(frame)
     }
 }
@@ -66,22 +81,41 @@ impl Body for RequestBody {
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
-        match (
-            Pin::new(&mut self.body).poll_frame(context),
-            &mut self.charge,
-        ) {
-            (Poll::Ready(result), _) => Poll::Ready(result.map(|frame| {
-                self.charge_frame(frame.map_err(|error| Status::from_error(error.into()))?)
-            })),
-            (Poll::Pending, Some((_, deadline))) => deadline.as_mut().poll(context).map(|()| {
-                let message = format!("the request did not arrive within {REQUEST_TIMEOUT:?}");
-                Some(Err(Status::deadline_exceeded(message)))
-            }),
-            (Poll::Pending, None) => Poll::Pending,
-        }
+        let result = ready!(Pin::new(&mut self.body).poll_frame(context));
+        Poll::Ready(result.map(|frame| {
+            self.charge_frame(frame.map_err(|error| Status::from_error(error.into()))?)
+        }))
     }
 
     fn is_end_stream(&self) -> bool {
         self.body.is_end_stream()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn find_message_ends_at_any_frame_size() {
+        let bytes = [
+            &[1, 0, 0, 1, 0][..],
+            &[7; 256],
+            &[0; 5],
+            &[0, 0, 0, 0, 9, 7],
+        ]
+        .concat();
+        for frame_size in 1..=bytes.len() {
+            let (mut framing, mut offset) = (MessageFraming::default(), 0);
+            for frame in bytes.chunks(frame_size) {
+                let range = offset + 1..=offset + frame.len();
+                offset += frame.len();
+                let end = [266, 261].into_iter().find(|end| range.contains(end));
+                assert_eq!(
+                    framing.find_last_message_end(frame),
+                    end.map(|end| offset - end)
+                );
+            }
+        }
     }
 }

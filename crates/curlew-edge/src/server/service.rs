@@ -19,6 +19,7 @@ use tonic::{Request, Response, Status};
 
 use super::feed::{Feed, ServedView};
 use super::subscriber::Subscriber;
+use crate::limits::Peer;
 
 /// Largest request. It fits [`MAX_REQUEST_UPDATE_COUNT`] IPv6 prefixes as text.
 const MAX_REQUEST_BYTES: usize = 512 << 10;
@@ -55,7 +56,7 @@ impl Views for ViewService {
     }
 
     async fn get_entries(&self, request: Request<GetEntriesRequest>) -> Reply<ProofResponse> {
-        let request = request.into_inner();
+        let (peer, request) = split_request(request)?;
         let prefix_count = request.prefixes.len();
         if prefix_count > MAX_REQUEST_UPDATE_COUNT {
             return Err(Status::invalid_argument(format!(
@@ -84,7 +85,7 @@ impl Views for ViewService {
         if prefix_count <= MAX_INLINE_PREFIX_COUNT {
             Ok(build_response())
         } else {
-            self.feed.run_bulk_work(build_response).await
+            self.feed.run_bulk_work(&peer, build_response).await
         }
     }
 
@@ -106,7 +107,8 @@ impl Views for ViewService {
     }
 
     async fn subscribe(&self, request: Request<SubscribeRequest>) -> Reply<Self::SubscribeStream> {
-        let subscriber = Subscriber::new(Arc::clone(&self.feed), request.into_inner())?;
+        let (peer, request) = split_request(request)?;
+        let subscriber = Subscriber::new(Arc::clone(&self.feed), peer, request)?;
         let messages = stream::try_unfold(subscriber, |mut subscriber| async {
             Ok(Some((subscriber.build_message().await?, subscriber)))
         });
@@ -137,7 +139,7 @@ impl Views for ViewService {
     }
 
     async fn get_chunk(&self, request: Request<GetChunkRequest>) -> Reply<GetChunkResponse> {
-        let request = request.into_inner();
+        let (peer, request) = split_request(request)?;
         self.feed
             .transfers
             .renew_transfer(request.transfer_id, Instant::now())?;
@@ -153,7 +155,7 @@ impl Views for ViewService {
                 chunk: chunk.into(),
             }))
         };
-        self.feed.run_bulk_work(build_response).await?
+        self.feed.run_bulk_work(&peer, build_response).await?
     }
 
     async fn end_transfer(
@@ -165,6 +167,12 @@ impl Views for ViewService {
             .end_transfer(request.into_inner().transfer_id);
         Ok(Response::new(EndTransferResponse {}))
     }
+}
+
+fn split_request<T>(mut request: Request<T>) -> Result<(Arc<Peer>, T), Status> {
+    let peer = request.extensions_mut().remove();
+    let peer = peer.ok_or_else(|| Status::internal("the request has no Peer extension"))?;
+    Ok((peer, request.into_inner()))
 }
 
 /// Equals [`encode_borsh`], without a reallocation.

@@ -10,10 +10,11 @@ use tonic::Status;
 
 use super::delta_cache::SharedDelta;
 use super::feed::{Feed, Release};
-use super::metrics::GaugePermit;
+use crate::limits::{Charge, Peer};
 
 pub(super) struct Subscriber {
     feed: Arc<Feed>,
+    peer: Arc<Peer>,
     releases: watch::Receiver<Option<Release>>,
     /// The height of the last complete update.
     height: Option<Height>,
@@ -22,24 +23,23 @@ pub(super) struct Subscriber {
     delta_offset: usize,
     skip_transfer: bool,
     transfer_id: Option<u64>,
-    _permit: GaugePermit,
+    _charge: Charge,
 }
 
 impl Subscriber {
-    pub fn new(feed: Arc<Feed>, request: SubscribeRequest) -> Result<Self, Status> {
+    pub fn new(feed: Arc<Feed>, peer: Arc<Peer>, request: SubscribeRequest) -> Result<Self, Status> {
         feed.get_view()?;
-        let limit = feed.options.max_subscriber_count;
-        let permit = GaugePermit::try_acquire(&feed.metrics.subscribers, limit)
-            .ok_or_else(|| feed.metrics.refuse_call("max_subscriber_count", limit))?;
+        let charge = feed.subscribers.charge_unit(&peer)?;
         Ok(Self {
             releases: feed.watch_releases(),
             feed,
+            peer,
             height: request.height.map(Height::from),
             delta: Weak::new(),
             delta_offset: 0,
             skip_transfer: request.skip_transfer,
             transfer_id: None,
-            _permit: permit,
+            _charge: charge,
         })
     }
 
@@ -50,7 +50,7 @@ impl Subscriber {
             }
             let release = self.wait_for_release().await?;
             let delta = match self.height {
-                Some(height) => self.feed.get_delta(height, &release).await?,
+                Some(height) => self.feed.get_delta(&self.peer, height, &release).await?,
                 None => None,
             };
             match delta {
@@ -89,7 +89,7 @@ impl Subscriber {
     fn start_transfer(&mut self, release: Release) -> Result<ViewUpdate, Status> {
         if !self.skip_transfer {
             self.end_transfer();
-            self.transfer_id = Some(self.feed.transfers.admit_transfer(Instant::now())?);
+            self.transfer_id = Some(self.feed.transfers.admit_transfer(&self.peer, Instant::now())?);
         }
         self.height = Some(release.height);
         Ok(ViewUpdate {

@@ -19,6 +19,7 @@ const NODE_COUNT: usize = 4;
 
 pub struct Fixture {
     pub connector: Connector,
+    pub authority: ClientAuthority,
     /// Subtracted from the timestamp of each new view.
     pub view_age_us: u64,
     node_keys: Vec<NodeKeys>,
@@ -68,6 +69,7 @@ impl Fixture {
         let credential = authority.issue_credential("relay").unwrap();
         Self {
             connector: Connector::new(Arc::new(generated.cluster), credential, None).unwrap(),
+            authority,
             view_age_us: 0,
             node_keys: generated.node_keys,
             ports,

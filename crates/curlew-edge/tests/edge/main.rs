@@ -4,6 +4,7 @@ mod faulty_server;
 mod fixture;
 mod follower;
 mod kernel;
+mod limits;
 mod namespace;
 mod relay;
 mod server;

@@ -8,7 +8,7 @@ use curlew_client::proto::{
 };
 use curlew_client::tls::ClientAuthority;
 use curlew_client::{Client, Connector};
-use curlew_edge::ServerOptions;
+use curlew_edge::{Relay, RelayConfig, ServerOptions};
 use curlew_table::Delta;
 use curlew_types::Height;
 use futures::StreamExt;
@@ -273,12 +273,9 @@ async fn enforce_transfer_subscriber_and_connection_limits() {
         "{status}"
     );
     let mut fifth_client = ViewsClient::new(fixture.connector.connect_node(0).unwrap());
-    assert!(
-        fifth_client
-            .get_certificate(GetCertificateRequest::default())
-            .await
-            .is_err()
-    );
+    let request = GetCertificateRequest::default();
+    fifth_client.get_certificate(request).await.unwrap();
+    assert_eq!((metrics.connections.get(), metrics.evictions.get()), (4, 1));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -397,8 +394,8 @@ async fn bound_responses_of_client_that_stops_reading() {
     let view = fixture.publish_view(&[&server], generate_routes(2, 0..20_000));
     follow_to_view(&mut follower, &view).await;
 
-    drop((unread_responses, stalled_client));
-    wait_until(async || client.get_entries(build_request(1000)).await.is_ok()).await;
+    // Another connection takes the memory from the one that holds it.
+    client.get_entries(build_request(1000)).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -433,9 +430,35 @@ async fn bound_memory_of_incomplete_requests() {
         .unwrap()
         .unwrap()
         .unwrap_err();
-    assert!(status.message().contains("incomplete requests"), "{status}");
+    assert!(status.message().contains("max_incomplete_request_bytes"), "{status}");
     client.get_entries(build_request(100)).await.unwrap();
 
-    drop((calls, channel));
-    wait_until(async || client.get_entries(build_request(10_000)).await.is_ok()).await;
+    client.get_entries(build_request(10_000)).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn follow_readiness_of_relay_in_grpc_health() {
+    let (mut fixture, server) = start_cluster();
+    let directory = tempfile::tempdir().unwrap();
+    let config = RelayConfig {
+        grpc_listen: Some(([127, 0, 0, 1], 0).into()),
+        max_age: std::time::Duration::from_secs(2),
+        ..fixture.build_relay_config(&directory)
+    };
+    let relay = Relay::start(config).await.unwrap();
+    let channel = (fixture.connector).connect_relay(relay.get_grpc_address().unwrap());
+    let mut client = HealthClient::new(channel.unwrap());
+    let response = client.watch(HealthCheckRequest::default()).await.unwrap();
+    let mut statuses = (response.into_inner()).map(|message| message.unwrap().status());
+    let mut receive_status = async || run_with_timeout(statuses.next()).await.unwrap();
+    assert_eq!(receive_status().await, ServingStatus::NotServing);
+    let publish_views = wait_until(async || {
+        fixture.publish_view(&[&server], Delta::default());
+        false
+    });
+    tokio::select! {
+        status = receive_status() => assert_eq!(status, ServingStatus::Serving),
+        () = publish_views => unreachable!(),
+    }
+    assert_eq!(receive_status().await, ServingStatus::NotServing);
 }

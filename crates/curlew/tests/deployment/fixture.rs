@@ -25,6 +25,8 @@ impl Drop for Process {
 
 /// Host `i` has the files `node-i.*`, and three ports.
 pub struct Deployment {
+    /// The soft and hard limit on open files of new processes, as `SOFT:HARD`.
+    pub descriptor_limits: Option<&'static str>,
     processes: BTreeMap<u16, Process>,
     directory: TempDir,
     ports: PortBlock,
@@ -34,6 +36,7 @@ impl Deployment {
     /// Generates all keys, and assembles the unsigned `cluster.toml` of hosts 0 to 3.
     pub fn assemble() -> Self {
         let deployment = Self {
+            descriptor_limits: None,
             processes: BTreeMap::new(),
             directory: tempfile::tempdir().unwrap(),
             ports: reserve_port_block().unwrap(),
@@ -138,6 +141,10 @@ impl Deployment {
 
     fn build_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(PROGRAM);
+        if let Some(limits) = self.descriptor_limits {
+            command = Command::new("prlimit");
+            command.args([&format!("--nofile={limits}"), PROGRAM]);
+        }
         command
             .args(shlex::split(arguments).unwrap())
             .current_dir(self.directory.path());

@@ -5,6 +5,7 @@ mod common;
 mod epochs;
 mod fixture;
 mod load;
+mod monitoring;
 mod recovery;
 mod setup;
 mod signing;

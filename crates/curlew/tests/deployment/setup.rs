@@ -199,20 +199,3 @@ fn print_no_secret_of_key_file_in_wrong_argument() {
         }
     }
 }
-
-#[test]
-fn exclude_lost_nodes_from_quorum_in_status() {
-    let mut deployment = Deployment::start();
-    (0..4).for_each(|host| deployment.kill_process(host));
-    for directory in ["data-0", "data-1"] {
-        std::fs::remove_dir_all(deployment.get_path(directory)).unwrap();
-    }
-    (0..4).for_each(|host| deployment.start_node(host));
-    let mut status = json!(null);
-    wait_until(|| {
-        status = deployment.run_json("status --config noc.toml");
-        (0..4).all(|node| status["nodes"][node]["has_quorum"] == true)
-    });
-    assert_eq!(status["nodes"][0]["state"], "lost", "{status}");
-    assert_eq!(status["has_quorum"], false, "{status}");
-}

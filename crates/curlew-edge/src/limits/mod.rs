@@ -1,0 +1,14 @@
+//! Shares a server's resources between its clients, so that none can lock out another.
+//! `docs/security.md` explains the rule and lists the limits.
+
+mod budget;
+mod descriptors;
+mod fair_queue;
+mod listener;
+mod peer;
+
+pub(crate) use self::budget::{Account, Budget, Charge, Overflow};
+pub use self::descriptors::{ConnectionLimits, raise_descriptor_limit};
+pub(crate) use self::fair_queue::FairQueue;
+pub(crate) use self::listener::Listener;
+pub(crate) use self::peer::Peer;

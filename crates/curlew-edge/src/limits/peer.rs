@@ -1,0 +1,55 @@
+//! The remote end of one connection, as the limits see it.
+
+use std::net::IpAddr;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, LazyLock};
+use std::time::Instant;
+
+use tokio_util::sync::CancellationToken;
+
+/// Identifies the nested groups of a connection: credential, network, address, and the connection itself.
+pub(super) type GroupPath = [u128; 4];
+
+pub(crate) struct Peer {
+    pub(super) path: GroupPath,
+    /// The connection's task ends when this is cancelled.
+    pub closure: CancellationToken,
+    /// Nanoseconds since an arbitrary instant.
+    active_at_ns: AtomicU64,
+}
+
+impl Peer {
+    /// `credential_id` is 0 before authentication. The connection closes at `shutdown` at the latest.
+    pub fn new(credential_id: u128, address: IpAddr, shutdown: &CancellationToken) -> Arc<Self> {
+        static CONNECTION_COUNT: AtomicU64 = AtomicU64::new(0);
+        // One site usually has a whole IPv4 /24 or IPv6 /48.
+        let (address, host_bit_count) = match address.to_canonical() {
+            IpAddr::V4(address) => (address.to_ipv6_mapped().to_bits(), 8),
+            IpAddr::V6(address) => (address.to_bits(), 80),
+        };
+        let network = address >> host_bit_count << host_bit_count;
+        let connection_id = CONNECTION_COUNT.fetch_add(1, Ordering::Relaxed);
+        let peer = Self {
+            path: [credential_id, network, address, connection_id.into()],
+            closure: shutdown.child_token(),
+            active_at_ns: AtomicU64::new(0),
+        };
+        peer.record_activity();
+        Arc::new(peer)
+    }
+
+    pub fn record_activity(&self) {
+        static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+        let now_ns = ORIGIN.elapsed().as_nanos() as u64;
+        self.active_at_ns.store(now_ns, Ordering::Relaxed);
+    }
+
+    pub(super) fn get_activity_time(&self) -> u64 {
+        self.active_at_ns.load(Ordering::Relaxed)
+    }
+
+    #[cfg(test)]
+    pub fn from_text(credential_id: u128, address: &str) -> Arc<Self> {
+        Self::new(credential_id, address.parse().unwrap(), &Default::default())
+    }
+}

@@ -24,6 +24,7 @@ struct State {
     server_queue: ArcSwapOption<mpsc::Sender<Adoption>>,
     metrics: ServerMetrics,
     is_view_requested: AtomicBool,
+    is_every_view_requested: AtomicBool,
 }
 
 impl ViewPublisher {
@@ -45,6 +46,10 @@ impl ViewPublisher {
             queue.try_send(adoption).ok();
         }
         self.0.view.store(Some(Arc::new(view)));
+        // The caller learns this at once, without a round trip through the reader threads.
+        if self.0.is_every_view_requested.load(Ordering::Relaxed) {
+            self.request_view();
+        }
     }
 
     pub fn get_view(&self) -> Option<View> {
@@ -58,6 +63,13 @@ impl ViewPublisher {
 
     pub(crate) fn request_view(&self) {
         self.0.is_view_requested.store(true, Ordering::Relaxed);
+    }
+
+    pub(crate) fn request_every_view(&self, is_requested: bool) {
+        let was_requested = (self.0.is_every_view_requested).swap(is_requested, Ordering::Relaxed);
+        if is_requested && !was_requested {
+            self.request_view();
+        }
     }
 
     /// The measurements of the server that serves this publisher.

@@ -9,10 +9,11 @@ use curlew_types::{Adoption, Change, Height, View, ViewHistory, encode_borsh, me
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 use tonic::Status;
 
 use super::delta_cache::{DeltaCache, IDLE_TIMEOUT, SharedDelta};
+use super::pacer::Pacer;
 use super::transfers::Transfers;
 use super::{ServerMetrics, ServerOptions};
 use crate::limits::{Budget, FairQueue, Peer};
@@ -22,10 +23,8 @@ use crate::publisher::{ViewPublisher, build_initial_adoption};
 const HEIGHT_TIMEOUT: Duration = Duration::from_millis(500);
 /// A delta of more records takes over a few milliseconds, and is encoded on a blocking thread.
 const MAX_INLINE_RECORD_COUNT: usize = 10_000;
-/// Each release costs the node and each relay a pairing and an fsync.
-const MIN_UPDATE_INTERVAL: Duration = Duration::from_millis(30);
-/// A release costs the server about 50 µs per subscriber, so this interval uses a fifth of a core.
-const INTERVAL_PER_SUBSCRIBER: Duration = Duration::from_micros(250);
+/// A node needs about this long to verify a certificate and to store its view.
+const ADOPTION_DURATION: Duration = Duration::from_millis(15);
 
 /// A view with its encoded certificate.
 #[derive(Clone)]
@@ -44,7 +43,6 @@ pub(super) struct Release {
 }
 
 pub(super) struct Feed {
-    options: ServerOptions,
     pub metrics: ServerMetrics,
     pub transfers: Transfers,
     pub subscribers: Arc<Budget>,
@@ -63,7 +61,6 @@ impl Feed {
         let metrics = publisher.get_metrics();
         let subscribers = Budget::new("max_subscriber_count", options.max_subscriber_count, metrics);
         let feed = Arc::new(Self {
-            options,
             metrics: metrics.clone(),
             transfers: Transfers::new(options.max_transfer_count, metrics),
             subscribers: Arc::new(subscribers.with_gauge(&metrics.subscribers)),
@@ -78,7 +75,7 @@ impl Feed {
         let mut queue = publisher.open_queue();
         feed.drain_queue(&mut queue);
         runtime.spawn(Arc::clone(&feed).receive_adoptions(queue));
-        runtime.spawn(Arc::clone(&feed).release_views());
+        runtime.spawn(Arc::clone(&feed).release_views(options.update_interval));
         feed
     }
 
@@ -116,7 +113,8 @@ impl Feed {
         }
     }
 
-    async fn release_views(self: Arc<Self>) {
+    async fn release_views(self: Arc<Self>, max_interval: Duration) {
+        let mut pacer = Pacer::new(max_interval, Instant::now());
         let mut newest = self.newest.subscribe();
         let mut previous_height = None;
         loop {
@@ -129,25 +127,27 @@ impl Feed {
             {
                 previous_height = Some(release.height);
                 self.release.send_replace(Some(release));
-                self.pause_releases().await;
+                self.pause_releases(&mut pacer).await;
             }
             self.evict_deltas();
             timeout(IDLE_TIMEOUT, newest.changed()).await.ok();
         }
     }
 
-    /// Waits for one update interval. A node verifies few certificates unless it is asked, so the
-    /// next view is requested just early enough to be ready at the end.
-    async fn pause_releases(&self) {
-        let subscriber_count = self.metrics.subscribers.get() as u32;
-        let interval = (INTERVAL_PER_SUBSCRIBER * subscriber_count)
-            .max(MIN_UPDATE_INTERVAL)
-            .min(self.options.update_interval);
-        sleep(interval * 3 / 4).await;
-        if subscriber_count > 0 {
-            self.publisher.request_view();
+    /// Waits until `pacer` allows a release. A node verifies few certificates unless it is asked, so
+    /// it is asked for every view, except those that a later one would replace within the pause.
+    async fn pause_releases(&self, pacer: &mut Pacer) {
+        let (subscriber_count, now) = (self.metrics.subscribers.get() as u32, Instant::now());
+        let pause = pacer.record_release(subscriber_count, now);
+        if pause > ADOPTION_DURATION {
+            self.publisher.request_every_view(false);
+            sleep_until(now + pause - ADOPTION_DURATION).await;
         }
-        sleep(interval / 4).await;
+        self.publisher.request_every_view(subscriber_count > 0);
+        // Even an elapsed timer waits for the next millisecond.
+        if !pause.is_zero() {
+            sleep_until(now + pause).await;
+        }
     }
 
     fn evict_deltas(&self) {

@@ -9,6 +9,7 @@ mod feed;
 mod handshake;
 mod health;
 mod metrics;
+mod pacer;
 mod request_body;
 mod response_body;
 mod service;

@@ -360,6 +360,11 @@ async fn request_views_only_for_subscribers_and_waiting_reads() {
     follow_to_view(&mut follower, &view).await;
     fixture.publish_view(&[&server], generate_routes(2, 0..10));
     wait_until(async || server.publisher.take_view_request()).await;
+    // No timer lies between one view and the request for the next.
+    for version in 3..10 {
+        fixture.publish_view(&[&server], generate_routes(version, 0..10));
+        assert!(server.publisher.take_view_request());
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

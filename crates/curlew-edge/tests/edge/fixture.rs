@@ -19,6 +19,7 @@ const NODE_COUNT: usize = 4;
 
 pub struct Fixture {
     pub connector: Connector,
+    #[allow(dead_code, reason = "the benchmarks share this file")]
     pub authority: ClientAuthority,
     /// Subtracted from the timestamp of each new view.
     pub view_age_us: u64,

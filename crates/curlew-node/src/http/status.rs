@@ -26,10 +26,6 @@ pub(super) async fn report_status(State(shared): State<Arc<Shared>>) -> Json<Val
     let status = build_node_status(&shared, protocol);
     let file = shared.cluster.get_file();
     let voters = Voters::from_status(&shared, protocol);
-    let state = match status.state() {
-        _ if status.is_sealed => "sealed",
-        state => state.as_str_name().trim_start_matches("STATE_"),
-    };
     let nodes = (0..).zip(&file.nodes).map(|(index, info)| {
         let peer = protocol.peers.iter().find(|peer| peer.node == index);
         let link = match peer {
@@ -45,7 +41,7 @@ pub(super) async fn report_status(State(shared): State<Arc<Shared>>) -> Json<Val
     Json(json!({
         "node": status.node,
         "version": status.version,
-        "state": state.to_lowercase(),
+        "state": status.state().as_str_name().trim_start_matches("STATE_").to_lowercase(),
         "is_sealed": status.is_sealed,
         "read_error": check_reads(&shared, None).err(),
         "write_error": check_writes(&shared, protocol).err(),

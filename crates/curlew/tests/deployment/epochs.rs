@@ -203,6 +203,10 @@ fn rerun_interrupted_replacement_of_all_nodes() {
     deployment.restart_nodes(0..8);
     (0..4).for_each(|host| deployment.wait_until_voting(host, 1));
     deployment.expect_exit_code(4, "route withdraw 192.0.2.2/32 --config noc.toml");
+    let status = deployment.run_json("status --config noc.toml");
+    let fields = json!([status["is_sealed"], status["has_quorum"]]);
+    assert_eq!(fields, json!([true, false]), "{status}");
+    assert!(status["problems"].to_string().contains("run it again"));
 
     // Interrupted after that. The starting table outlasts a restart of all nodes.
     deployment.expect_error(1, &change, "--signer");

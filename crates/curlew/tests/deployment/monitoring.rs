@@ -23,7 +23,7 @@ async fn is_serving(channel: Channel, service: &str) -> Result<bool, tonic::Code
 
 impl Deployment {
     fn load_connector(&self, name: &str) -> Connector {
-        Connector::from_config(&ClientConfig::load(self.get_path(name)).unwrap(), None).unwrap()
+        Connector::from_config(&ClientConfig::load(&self.get_path(name)).unwrap(), None).unwrap()
     }
 
     /// The gRPC health of node 0: as a whole, for writes, and for reads.

@@ -51,7 +51,8 @@ function renderHeader(status) {
   const { name, region } = status.nodes[status.node];
   document.title = `Curlew ${name}`;
   setText("name", name);
-  const facts = [`Node ${status.node} in ${status.regions[region]}`, status.state.replace("_", " "),
+  const facts = [`Node ${status.node} in ${status.regions[region]}`,
+    status.is_sealed ? "sealed" : status.state.replace("_", " "),
     `clock offset ${status.clock_offset_ms} ms`, `version ${status.version}`];
   setText("identity", facts.join(" · "));
   const setBanner = (text, className) => setText("banner", [text, ...status.problems].join("\n"), className);

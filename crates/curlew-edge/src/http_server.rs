@@ -72,7 +72,11 @@ async fn accept_connections(
         .max_buf_size(MAX_BUFFER_BYTES)
         .header_read_timeout(timeout);
     let mut listener = Listener::new(listener, max_connection_count)?;
-    let budget = Budget::new("max_connection_count", max_connection_count, &Default::default());
+    let budget = Budget::new(
+        "max_connection_count",
+        max_connection_count,
+        &Default::default(),
+    );
     let budget = Arc::new(budget.with_overflow(Overflow::EvictLeastRecentlyActive));
     let shutdown = CancellationToken::new();
     let _guard = shutdown.clone().drop_guard();
@@ -142,7 +146,8 @@ mod tests {
 
     /// Returns whether the server's socket is in state `ESTABLISHED`, without any I/O on `stream`.
     fn is_open_at_server(stream: &TcpStream, address: SocketAddr) -> bool {
-        let ports = [address, stream.local_addr().unwrap()].map(|end| format!(":{:04X}", end.port()));
+        let ports =
+            [address, stream.local_addr().unwrap()].map(|end| format!(":{:04X}", end.port()));
         let sockets = std::fs::read_to_string("/proc/net/tcp").unwrap();
         sockets.lines().any(|line| {
             let fields: Vec<_> = line.split_whitespace().collect();

@@ -111,7 +111,8 @@ impl<'a> Voters<'a> {
             (VoterState::Lost, "Nodes with a lost disk", lost_remedy),
         ];
         for (state, subject, remedy) in reasons {
-            let nodes = Vec::from_iter(self.filter_nodes(state).iter().map(|node| node.to_string()));
+            let nodes =
+                Vec::from_iter(self.filter_nodes(state).iter().map(|node| node.to_string()));
             if !nodes.is_empty() {
                 problems.push(format!("{subject}: {}.{remedy}", nodes.join(", ")));
             }

@@ -136,7 +136,9 @@ fn serve_metrics_and_lookups_over_http() {
     let rules = include_str!("../../../packaging/prometheus/alerts.yml");
     let words =
         rules.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
-    for name in words.filter(|word| word.starts_with("curlew_") && !word.starts_with("curlew_edge_")) {
+    for name in
+        words.filter(|word| word.starts_with("curlew_") && !word.starts_with("curlew_edge_"))
+    {
         assert!(
             metrics
                 .lines()
@@ -150,7 +152,10 @@ fn serve_metrics_and_lookups_over_http() {
     );
     assert_eq!(fixture.fetch_path("/v1/lookup/2001:db8::1").0, 404);
     let answer = fixture.fetch_json("/v1/lookup/2001:db8::1");
-    assert!(answer["age_ms"].is_u64() && answer["height"][0] == 1, "{answer}");
+    assert!(
+        answer["age_ms"].is_u64() && answer["height"][0] == 1,
+        "{answer}"
+    );
     assert_eq!(fixture.fetch_path("/v1/lookup/invalid").0, 400);
 }
 

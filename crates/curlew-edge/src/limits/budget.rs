@@ -45,8 +45,8 @@ impl Groups {
     fn add_amount(&mut self, path: &[u128], peer: &Arc<Peer>, amount: usize) {
         self.amount += amount;
         if let [key, rest @ ..] = path {
-            let (child, last_peer) = (self.children.entry(*key))
-                .or_insert_with(|| (Self::default(), Arc::clone(peer)));
+            let (child, last_peer) =
+                (self.children.entry(*key)).or_insert_with(|| (Self::default(), Arc::clone(peer)));
             last_peer.clone_from(peer);
             child.add_amount(rest, peer, amount);
         }
@@ -93,7 +93,10 @@ impl Budget {
     }
 
     pub fn with_granularity(self, granularity: usize) -> Self {
-        Self { granularity, ..self }
+        Self {
+            granularity,
+            ..self
+        }
     }
 
     pub fn with_overflow(self, overflow: Overflow) -> Self {
@@ -225,11 +228,15 @@ mod tests {
     #[test]
     fn share_equally_between_credentials_then_networks_then_addresses() {
         let budget = Arc::new(build_budget(64));
-        let first = fill_budget(&budget, |index| Peer::from_text(1, &format!("10.0.{index}.1")));
+        let first = fill_budget(&budget, |index| {
+            Peer::from_text(1, &format!("10.0.{index}.1"))
+        });
         assert_eq!(count_open(&first), 64);
         let groups = [
             first,
-            fill_budget(&budget, |index| Peer::from_text(2, &format!("2001:db8:0:{index}::1"))),
+            fill_budget(&budget, |index| {
+                Peer::from_text(2, &format!("2001:db8:0:{index}::1"))
+            }),
             fill_budget(&budget, |_| Peer::from_text(2, "192.0.2.1")),
             fill_budget(&budget, |_| Peer::from_text(2, "::ffff:192.0.2.2")),
         ];

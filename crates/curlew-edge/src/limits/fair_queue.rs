@@ -43,7 +43,11 @@ impl FairQueue {
             semaphores.reserve(used_count);
         }
         let create_semaphore = || Arc::new(Semaphore::new(self.permit_count));
-        Arc::clone(semaphores.entry(path.into()).or_insert_with(create_semaphore))
+        Arc::clone(
+            semaphores
+                .entry(path.into())
+                .or_insert_with(create_semaphore),
+        )
     }
 }
 

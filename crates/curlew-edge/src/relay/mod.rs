@@ -156,8 +156,7 @@ impl Relay {
             relay.tasks.spawn(synchronizer.await?);
         }
         if let Some((listener, address)) = grpc_listener {
-            let server =
-                grpc::start_server(listener.into_std()?, connector, Arc::clone(&state))?;
+            let server = grpc::start_server(listener.into_std()?, connector, Arc::clone(&state))?;
             relay.spawn_task(server);
             relay.grpc_address = Some(address);
         }

@@ -254,7 +254,14 @@ impl Executor {
         });
         Ok(self.dispatch_call(request).map_ok(move |response| {
             drop(decoded_request_charge);
-            response.map(|body| Body::new(ResponseBody { body, peer, call, unsent_bytes }))
+            response.map(|body| {
+                Body::new(ResponseBody {
+                    body,
+                    peer,
+                    call,
+                    unsent_bytes,
+                })
+            })
         }))
     }
 

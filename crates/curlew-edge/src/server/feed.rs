@@ -59,7 +59,11 @@ pub(super) struct Feed {
 impl Feed {
     pub fn start(publisher: &ViewPublisher, options: ServerOptions, runtime: &Handle) -> Arc<Self> {
         let metrics = publisher.get_metrics();
-        let subscribers = Budget::new("max_subscriber_count", options.max_subscriber_count, metrics);
+        let subscribers = Budget::new(
+            "max_subscriber_count",
+            options.max_subscriber_count,
+            metrics,
+        );
         let feed = Arc::new(Self {
             metrics: metrics.clone(),
             transfers: Transfers::new(options.max_transfer_count, metrics),

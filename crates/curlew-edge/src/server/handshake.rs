@@ -66,7 +66,8 @@ impl Handshaker {
         peer: Arc<Peer>,
     ) -> io::Result<(TlsStream<TcpStream>, u128)> {
         let started_at = Instant::now();
-        let charge_peer = |budget: &Arc<Budget>| budget.charge_unit(&peer).map_err(io::Error::other);
+        let charge_peer =
+            |budget: &Arc<Budget>| budget.charge_unit(&peer).map_err(io::Error::other);
         let handshake = async {
             let charge = charge_peer(&self.silent_connections)?;
             let start = LazyConfigAcceptor::new(Default::default(), stream).await?;
@@ -75,8 +76,12 @@ impl Handshaker {
             let is_low_priority = start.client_hello().alpn().is_some_and(|mut protocols| {
                 protocols.any(|protocol| protocol == LOW_PRIORITY_PROTOCOL)
             });
-            let handshake =
-                Arc::clone(self).answer_hello(start, Arc::clone(&peer), is_low_priority, started_at);
+            let handshake = Arc::clone(self).answer_hello(
+                start,
+                Arc::clone(&peer),
+                is_low_priority,
+                started_at,
+            );
             if is_low_priority {
                 AbortOnDropHandle::new(self.reader_runtime.spawn(handshake)).await?
             } else {

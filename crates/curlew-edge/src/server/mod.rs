@@ -118,7 +118,12 @@ impl GrpcServer {
         let runtimes = Arc::new(Runtimes(vec![reader_runtime, handshake_runtime]));
         let (metrics, shutdown) = (publisher.get_metrics(), CancellationToken::new());
         let acceptor = Acceptor {
-            handshaker: Handshaker::new(tls_config, reader_handle.clone(), limits.handshake_count, metrics),
+            handshaker: Handshaker::new(
+                tls_config,
+                reader_handle.clone(),
+                limits.handshake_count,
+                metrics,
+            ),
             budgets: Budgets::new(options.max_connection_count, metrics),
             routes: routes.prepare(),
             views: ViewService::build_server(Feed::start(publisher, options, &reader_handle)),

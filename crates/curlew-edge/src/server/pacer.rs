@@ -17,7 +17,10 @@ pub(super) struct Pacer {
 
 impl Pacer {
     pub fn new(max_interval: Duration, now: Instant) -> Self {
-        Self { max_interval, full_at: now }
+        Self {
+            max_interval,
+            full_at: now,
+        }
     }
 
     /// Returns the pause before the next release.

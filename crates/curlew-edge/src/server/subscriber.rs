@@ -27,7 +27,11 @@ pub(super) struct Subscriber {
 }
 
 impl Subscriber {
-    pub fn new(feed: Arc<Feed>, peer: Arc<Peer>, request: SubscribeRequest) -> Result<Self, Status> {
+    pub fn new(
+        feed: Arc<Feed>,
+        peer: Arc<Peer>,
+        request: SubscribeRequest,
+    ) -> Result<Self, Status> {
         feed.get_view()?;
         let charge = feed.subscribers.charge_unit(&peer)?;
         Ok(Self {
@@ -89,7 +93,11 @@ impl Subscriber {
     fn start_transfer(&mut self, release: Release) -> Result<ViewUpdate, Status> {
         if !self.skip_transfer {
             self.end_transfer();
-            self.transfer_id = Some(self.feed.transfers.admit_transfer(&self.peer, Instant::now())?);
+            self.transfer_id = Some(
+                self.feed
+                    .transfers
+                    .admit_transfer(&self.peer, Instant::now())?,
+            );
         }
         self.height = Some(release.height);
         Ok(ViewUpdate {

@@ -119,8 +119,7 @@ impl Fixture {
         let (listener, tls_config) = self.listen_as_node(node);
         let publisher = ViewPublisher::new();
         let routes = add_health_service(Routes::default(), |_| Some(true));
-        let server =
-            GrpcServer::start(listener, tls_config, &publisher, routes, options);
+        let server = GrpcServer::start(listener, tls_config, &publisher, routes, options);
         Server {
             publisher,
             _server: server.unwrap(),

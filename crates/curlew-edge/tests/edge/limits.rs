@@ -36,11 +36,20 @@ async fn start_server(options: ServerOptions) -> (Fixture, Server, Height) {
 
 fn build_other_connector(fixture: &Fixture) -> Connector {
     let credential = fixture.authority.issue_credential("other").unwrap();
-    Connector::new(Arc::clone(fixture.connector.get_cluster()), credential, None).unwrap()
+    Connector::new(
+        Arc::clone(fixture.connector.get_cluster()),
+        credential,
+        None,
+    )
+    .unwrap()
 }
 
 /// Opens `count` connections that send `bytes` and nothing more.
-async fn open_stalled_connections(address: SocketAddr, count: usize, bytes: &[u8]) -> Vec<TcpStream> {
+async fn open_stalled_connections(
+    address: SocketAddr,
+    count: usize,
+    bytes: &[u8],
+) -> Vec<TcpStream> {
     let mut streams = Vec::new();
     for _ in 0..count {
         let mut stream = TcpStream::connect(address).await.unwrap();
@@ -54,7 +63,8 @@ async fn open_stalled_connections(address: SocketAddr, count: usize, bytes: &[u8
 async fn serve_client_beside_idle_connections_and_stalled_handshakes() {
     let (fixture, _server, _) = start_server(build_options()).await;
     let (connector, cluster) = (&fixture.connector, fixture.connector.get_cluster());
-    let config = tls::build_client_config(cluster, connector.get_credential(), ServerIdentity::Relay);
+    let config =
+        tls::build_client_config(cluster, connector.get_credential(), ServerIdentity::Relay);
     let (name, mut client_hello) = (tls::SERVER_NAME.try_into().unwrap(), Vec::new());
     let mut session = rustls::ClientConnection::new(Arc::new(config.unwrap()), name).unwrap();
     session.write_tls(&mut client_hello).unwrap();
@@ -67,7 +77,10 @@ async fn serve_client_beside_idle_connections_and_stalled_handshakes() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn evict_connections_only_from_heaviest_credential() {
-    let options = ServerOptions { max_connection_count: 8, ..build_options() };
+    let options = ServerOptions {
+        max_connection_count: 8,
+        ..build_options()
+    };
     let (fixture, server, height) = start_server(options).await;
     let mut channels = Vec::new();
     let mut open_channels = async || {
@@ -78,17 +91,26 @@ async fn evict_connections_only_from_heaviest_credential() {
     };
     open_channels().await;
     let channel = build_other_connector(&fixture).connect_node(0).unwrap();
-    let _subscription = Subscription::open(channel, Some(height), true).await.unwrap();
+    let _subscription = Subscription::open(channel, Some(height), true)
+        .await
+        .unwrap();
     open_channels().await;
     let metrics = server.publisher.get_metrics();
-    assert_eq!((metrics.connections.get(), metrics.subscribers.get()), (8, 1));
+    assert_eq!(
+        (metrics.connections.get(), metrics.subscribers.get()),
+        (8, 1)
+    );
     assert_eq!(metrics.evictions.get(), 25 - 8);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn share_subscriptions_and_transfers_equally_between_credentials() {
     for (max_subscriber_count, max_transfer_count) in [(4, 100), (100, 4)] {
-        let options = ServerOptions { max_subscriber_count, max_transfer_count, ..build_options() };
+        let options = ServerOptions {
+            max_subscriber_count,
+            max_transfer_count,
+            ..build_options()
+        };
         let (fixture, _server, _) = start_server(options).await;
         let mut subscriptions = Vec::new();
         let other = build_other_connector(&fixture);

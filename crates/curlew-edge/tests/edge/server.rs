@@ -435,7 +435,10 @@ async fn bound_memory_of_incomplete_requests() {
         .unwrap()
         .unwrap()
         .unwrap_err();
-    assert!(status.message().contains("max_incomplete_request_bytes"), "{status}");
+    assert!(
+        status.message().contains("max_incomplete_request_bytes"),
+        "{status}"
+    );
     client.get_entries(build_request(100)).await.unwrap();
 
     client.get_entries(build_request(10_000)).await.unwrap();

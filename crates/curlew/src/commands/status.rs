@@ -144,7 +144,10 @@ impl ClusterReport<'_> {
     /// A node's own claim that it cannot vote is newer than the heartbeats that its peers have.
     fn find_voters(&self) -> Voters<'_> {
         Voters::new(self.cluster, |node| {
-            let report = self.nodes.get(&node).and_then(|report| report.as_ref().ok());
+            let report = self
+                .nodes
+                .get(&node)
+                .and_then(|report| report.as_ref().ok());
             report
                 .map(|report| get_voter_state(&report.status, node))
                 .filter(|state| *state != VoterState::Voting)

@@ -14,7 +14,9 @@ use crate::common::{fetch_http, wait_until};
 use crate::fixture::Deployment;
 
 async fn is_serving(channel: Channel, service: &str) -> Result<bool, tonic::Code> {
-    let request = HealthCheckRequest { service: service.into() };
+    let request = HealthCheckRequest {
+        service: service.into(),
+    };
     match HealthClient::new(channel).check(request).await {
         Ok(response) => Ok(response.get_ref().status() == ServingStatus::Serving),
         Err(status) => Err(status.code()),
@@ -30,7 +32,8 @@ impl Deployment {
     fn fetch_health(&self) -> [Result<bool, tonic::Code>; 3] {
         let (connector, runtime) = (self.load_connector("noc.toml"), Runtime::new().unwrap());
         ["", "curlew.v1.Updates", "curlew.v1.Views"].map(|service| {
-            runtime.block_on(async { is_serving(connector.connect_node(0).unwrap(), service).await })
+            runtime
+                .block_on(async { is_serving(connector.connect_node(0).unwrap(), service).await })
         })
     }
 
@@ -54,7 +57,10 @@ impl Deployment {
 fn count_only_voting_nodes_and_name_the_remedy() {
     let mut deployment = Deployment::start();
     let status = deployment.wait_for_states(["voting"; 4]);
-    assert_eq!(json!([status["quorum_margin"], status["problems"]]), json!([1, []]));
+    assert_eq!(
+        json!([status["quorum_margin"], status["problems"]]),
+        json!([1, []])
+    );
     wait_until(|| deployment.fetch_health() == [Ok(true); 3]);
 
     (2..4).for_each(|host| deployment.kill_process(host));
@@ -68,13 +74,19 @@ fn count_only_voting_nodes_and_name_the_remedy() {
     assert_eq!(status["problems"], expected);
     assert_eq!(status["quorum_margin"], -1);
     let (_, metrics) = fetch_http(&deployment.get_addresses(0)[2], "/metrics").unwrap();
-    assert!(metrics.contains("\ncurlew_quorum_margin -1.0\n"), "{metrics}");
+    assert!(
+        metrics.contains("\ncurlew_quorum_margin -1.0\n"),
+        "{metrics}"
+    );
     wait_until(|| deployment.fetch_health() == [false, false, true].map(Ok));
     wait_until(|| deployment.run_json("status --config noc.toml")["problems"] == expected);
 
     deployment.restart_with_empty_disk(3);
     let expected = &deployment.wait_for_states(["voting", "voting", "lost", "lost"])["problems"];
-    assert!(expected[0].to_string().contains("change-epoch --force"), "{expected}");
+    assert!(
+        expected[0].to_string().contains("change-epoch --force"),
+        "{expected}"
+    );
     wait_until(|| deployment.run_json("status --config noc.toml")["problems"] == *expected);
     let status = deployment.run_json("status --config noc.toml");
     assert_eq!(status["nodes"][2]["state"], "lost", "{status}");
@@ -88,13 +100,20 @@ fn revoke_credential_that_holds_all_connections_under_low_descriptor_limit() {
     let mut deployment = Deployment::start();
     (0..4).for_each(|host| deployment.kill_process(host));
     deployment.descriptor_limits = Some("100:100");
-    deployment.expect_error(1, "node --config node-0.toml", "open files is 100, expected at least 192");
+    deployment.expect_error(
+        1,
+        "node --config node-0.toml",
+        "open files is 100, expected at least 192",
+    );
     deployment.descriptor_limits = Some("32:384");
     (0..4).for_each(|host| deployment.start_node(host));
     deployment.descriptor_limits = None;
     (0..4).for_each(|host| deployment.wait_until_voting(host, 1));
 
-    let (connector, runtime) = (deployment.load_connector("lab.toml"), Runtime::new().unwrap());
+    let (connector, runtime) = (
+        deployment.load_connector("lab.toml"),
+        Runtime::new().unwrap(),
+    );
     let _context = runtime.enter();
     let (mut channels, mut streams) = (Vec::new(), Vec::new());
     curlew_edge::raise_descriptor_limit().unwrap();
@@ -109,7 +128,11 @@ fn revoke_credential_that_holds_all_connections_under_low_descriptor_limit() {
 
     let fingerprint = connector.get_credential().get_fingerprint();
     let revocation = format!("revoked_credentials = ['{fingerprint}']");
-    deployment.edit_file("specification.toml", "revoked_credentials = []", &revocation);
+    deployment.edit_file(
+        "specification.toml",
+        "revoked_credentials = []",
+        &revocation,
+    );
     deployment.change_epoch();
     (0..4).for_each(|host| deployment.wait_until_voting(host, 2));
     let channel = channels.pop().unwrap();

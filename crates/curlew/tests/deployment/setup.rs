@@ -4,7 +4,6 @@ use std::os::unix::fs::PermissionsExt;
 use curlew_types::ClusterFile;
 use serde_json::json;
 
-use crate::common::wait_until;
 use crate::fixture::Deployment;
 
 #[test]

@@ -135,8 +135,13 @@ impl Driver {
                 self.storage.publish(&adoption.view);
                 self.shared.publisher.publish(self.link_epochs(adoption));
             }
-            Action::Reply { request_id, result } => {
-                self.shared.pending_replies.send_reply(request_id, &result)
+            Action::Reply {
+                request_ids,
+                result,
+            } => {
+                for request_id in request_ids {
+                    self.shared.pending_replies.send_reply(request_id, &result)
+                }
             }
             Action::AnswerSeal(reply) => {
                 // Without a receiver, the call has timed out and will be repeated.

@@ -53,12 +53,9 @@ pub enum Event {
         from: NodeIndex,
         bytes: Bytes,
     },
-    /// A client's request. One [`Action::Reply`] answers all concurrent submissions of its id.
-    /// `escalate` says that the client has already tried another node.
-    Submit {
-        request: Request,
-        escalate: bool,
-    },
+    /// Clients' requests that this node has admitted. [`Action::Reply`] answers each id within
+    /// about 3 s, once for all its concurrent submissions.
+    Submit(Vec<Request>),
     /// The first `record_count` records of [`Action::Persist`] since the start are on stable storage.
     Synced {
         record_count: u64,
@@ -87,9 +84,9 @@ pub enum Action {
     Persist(LogRecord),
     /// The adoption is durable: serve reads from its view.
     Publish(Adoption),
-    /// On success, the view dominates the request.
+    /// On success, the view dominates the requests.
     Reply {
-        request_id: RequestId,
+        request_ids: Vec<RequestId>,
         result: Result<View, Refusal>,
     },
     /// Call [`Job::run`] in the background, then report [`Event::JobFinished`].

@@ -106,7 +106,7 @@ impl Context {
 
     pub fn send_receipt(&mut self, request_id: RequestId, view: View) {
         self.push_action(Action::Reply {
-            request_id,
+            request_ids: vec![request_id],
             result: Ok(view),
         });
     }

@@ -85,8 +85,10 @@ impl StateMachine for FaultyNode {
                     attack.receive_message(context, from, message);
                 }
             }
-            Event::Submit { request, escalate } => {
-                attack.receive_request(context, request, escalate)
+            Event::Submit(requests) => {
+                for request in requests {
+                    attack.receive_request(context, request);
+                }
             }
             event => context.deliver_event(event),
         }
@@ -132,9 +134,13 @@ fn intercept_action(attack: &mut dyn Attack, context: &mut Context, action: Acti
         }
         Action::Publish(adoption) => attack.publish_view(context, adoption),
         Action::Reply {
-            request_id,
+            request_ids,
             result: Ok(view),
-        } => attack.send_receipt(context, request_id, view),
+        } => {
+            for request_id in request_ids {
+                attack.send_receipt(context, request_id, view.clone());
+            }
+        }
         Action::Disconnect { .. } => {}
         action => context.push_action(action),
     }

@@ -69,8 +69,8 @@ trait Attack: Send {
         context.deliver_message(from, &message);
     }
 
-    fn receive_request(&mut self, context: &mut Context, request: Request, escalate: bool) {
-        context.deliver_event(Event::Submit { request, escalate });
+    fn receive_request(&mut self, context: &mut Context, request: Request) {
+        context.deliver_event(Event::Submit(vec![request]));
     }
 
     fn send_message(&mut self, context: &mut Context, to: NodeSet, message: Message) {

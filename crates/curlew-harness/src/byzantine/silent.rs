@@ -12,7 +12,7 @@ impl Attack for Silent {
         context.count_attack("ignored_messages", 1);
     }
 
-    fn receive_request(&mut self, context: &mut Context, _: Request, _: bool) {
+    fn receive_request(&mut self, context: &mut Context, _: Request) {
         context.count_attack("ignored_requests", 1);
     }
 

@@ -73,12 +73,9 @@ impl Attack for Slow {
             .push((from, message, context.now + delay));
     }
 
-    fn receive_request(&mut self, context: &mut Context, request: Request, _: bool) {
+    fn receive_request(&mut self, context: &mut Context, request: Request) {
         self.submission_times.insert(request.get_id(), context.now);
-        context.deliver_event(Event::Submit {
-            request,
-            escalate: false,
-        });
+        context.deliver_event(Event::Submit(vec![request]));
     }
 
     fn send_message(&mut self, context: &mut Context, to: NodeSet, mut message: Message) {

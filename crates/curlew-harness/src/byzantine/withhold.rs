@@ -36,14 +36,11 @@ impl Attack for Withhold {
         context.deliver_message(from, &message);
     }
 
-    fn receive_request(&mut self, context: &mut Context, request: Request, _: bool) {
+    fn receive_request(&mut self, context: &mut Context, request: Request) {
         if is_censored(&request) {
             context.count_attack("censored_requests", 1);
         } else {
-            context.deliver_event(Event::Submit {
-                request,
-                escalate: false,
-            });
+            context.deliver_event(Event::Submit(vec![request]));
         }
     }
 

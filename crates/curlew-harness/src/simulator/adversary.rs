@@ -117,15 +117,7 @@ fn build_forger(
             let request = forge_request(&keys, &config, &mut rng)
                 .expect("the forged updates are well-formed");
             let Message::Proposal(proposal) = message else {
-                let submit = |request| {
-                    replica.handle_event(
-                        now,
-                        Event::Submit {
-                            request,
-                            escalate: false,
-                        },
-                    )
-                };
+                let submit = |request| replica.handle_event(now, Event::Submit(vec![request]));
                 return verify_request(request, &config.cluster)
                     .map(submit)
                     .unwrap_or_default();

@@ -53,14 +53,11 @@ impl Simulator {
         Ok(request)
     }
 
-    pub fn submit_request(&mut self, ingress: ProcessIndex, request: &Request, escalate: bool) {
+    pub fn submit_request(&mut self, ingress: ProcessIndex, request: &Request, _escalate: bool) {
         if matches!(self.get_reply(request), Some(Err(_))) {
             self.replies.remove(&request.get_id());
         }
-        let event = Event::Submit {
-            request: request.clone(),
-            escalate,
-        };
+        let event = Event::Submit(vec![request.clone()]);
         self.schedule_task(ingress, Duration::ZERO, Task::Deliver(Box::new(event)));
     }
 

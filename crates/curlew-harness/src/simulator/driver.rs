@@ -147,11 +147,16 @@ impl Simulator {
                 }
                 Action::Persist(record) => running.unsynced_records.push(record),
                 Action::Publish(adoption) => running.published = Some(adoption.view),
-                Action::Reply { request_id, result } => {
-                    if (is_honest || self.awaited_reply == Some((index, request_id)))
-                        && !matches!(self.replies.get(&request_id), Some(Ok(_)))
-                    {
-                        self.replies.insert(request_id, result);
+                Action::Reply {
+                    request_ids,
+                    result,
+                } => {
+                    for request_id in request_ids {
+                        if (is_honest || self.awaited_reply == Some((index, request_id)))
+                            && !matches!(self.replies.get(&request_id), Some(Ok(_)))
+                        {
+                            self.replies.insert(request_id, result.clone());
+                        }
                     }
                 }
                 Action::AnswerSeal(reply) => {

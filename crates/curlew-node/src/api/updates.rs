@@ -143,8 +143,7 @@ impl UpdatesService {
             Some(view) => view,
             None => {
                 self.admit_request(&request)?;
-                self.decide_request(request.clone(), submission.escalate)
-                    .await?
+                self.decide_request(request.clone()).await?
             }
         };
         self.shared
@@ -201,12 +200,10 @@ impl UpdatesService {
         Ok(())
     }
 
-    async fn decide_request(&self, request: Request, escalate: bool) -> Result<View, Status> {
+    async fn decide_request(&self, request: Request) -> Result<View, Status> {
         let request_id = request.get_id();
         let reply = self.shared.pending_replies.add_waiter(request_id);
-        self.shared
-            .inbox
-            .push_event(Event::Submit { request, escalate });
+        self.shared.inbox.push_event(Event::Submit(vec![request]));
         if let Ok(Ok(result)) = tokio::time::timeout(REPLY_TIMEOUT, reply).await {
             return result.map_err(convert_refusal);
         }

@@ -173,7 +173,9 @@ impl Replica {
             Event::Connected(peer) => self.handle_connection(peer),
             Event::Disconnected(peer) => self.links.mark_down(peer),
             Event::Message { from, bytes } => self.receive_bytes(from, &bytes),
-            Event::Submit { request, escalate } => self.submit_request(request, escalate),
+            Event::Submit(requests) => requests
+                .into_iter()
+                .for_each(|request| self.submit_request(request)),
             Event::Synced { record_count } => self.outbox.release_synced(record_count),
             Event::ViewRequested => {
                 self.certificates.expedite_verification();

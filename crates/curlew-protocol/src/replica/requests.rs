@@ -11,28 +11,26 @@ use crate::message::{Message, count_request_bytes, take_bundle};
 use crate::outbox::Effect;
 
 impl Replica {
-    pub(super) fn submit_request(&mut self, request: Request, escalate: bool) {
+    pub(super) fn submit_request(&mut self, request: Request) {
         let request_id = request.get_id();
         if let Some(view) = self.acceptor.get_decided().get_view()
             && self.stream.is_decided(&request)
         {
-            self.send_receipt(request_id, view.clone());
+            self.send_receipts(vec![request_id], view.clone());
         } else if let Err(refusal) = self.check_admission(&request) {
             self.outbox.push_action(Action::Reply {
-                request_id,
+                request_ids: vec![request_id],
                 result: Err(refusal),
             });
         } else {
-            let is_proposed = self.stream.get_requests().contains_key(&request_id);
-            self.ingress
-                .insert(request, escalate && !is_proposed, self.now.monotonic);
+            self.ingress.insert(request, false, self.now.monotonic);
             self.forward_unsent_requests();
         }
     }
 
-    pub(super) fn send_receipt(&mut self, request_id: RequestId, view: View) {
+    fn send_receipts(&mut self, request_ids: Vec<RequestId>, view: View) {
         self.outbox.push_after_sync(Effect::Action(Action::Reply {
-            request_id,
+            request_ids,
             result: Ok(view),
         }));
     }
@@ -108,7 +106,7 @@ impl Replica {
                 "the request is undecided after the timeout of {REQUEST_TIMEOUT:?}"
             ));
             self.outbox.push_action(Action::Reply {
-                request_id,
+                request_ids: vec![request_id],
                 result: Err(refusal),
             });
         }
@@ -151,11 +149,9 @@ impl Replica {
     /// Answers the requests that `view` dominates. If it is from the stream, their heights are known.
     pub(super) fn complete_requests(&mut self, view: &View, is_from_stream: bool) {
         let height = is_from_stream.then(|| view.get_height());
-        for request_id in self
-            .ingress
-            .remove_decided(&self.stream, height, self.now.monotonic)
-        {
-            self.send_receipt(request_id, view.clone());
+        let request_ids = (self.ingress).remove_decided(&self.stream, height, self.now.monotonic);
+        if !request_ids.is_empty() {
+            self.send_receipts(request_ids, view.clone());
         }
     }
 

@@ -236,19 +236,21 @@ impl Oracle {
             Action::Send { bytes, .. } => self.check_message(node, bytes)?,
             Action::Publish(adoption) => self.check_publication(node, adoption)?,
             Action::Reply {
-                request_id,
+                request_ids,
                 result: Ok(view),
             } => {
                 let table = self.check_served_view(node, view)?;
-                let is_covered = self
-                    .authorized_requests
-                    .get(request_id)
-                    .is_some_and(|request| table.dominates(request));
-                ensure!(
-                    is_covered,
-                    "durability: the receipt at height {} does not dominate request_id {request_id}",
-                    view.get_height()
-                );
+                for request_id in request_ids {
+                    let is_covered = self
+                        .authorized_requests
+                        .get(request_id)
+                        .is_some_and(|request| table.dominates(request));
+                    ensure!(
+                        is_covered,
+                        "durability: the receipt at height {} does not dominate request_id {request_id}",
+                        view.get_height()
+                    );
+                }
                 self.ledger.receipt_height = self.ledger.receipt_height.max(view.get_height());
             }
             Action::Disconnect { peer, reason, .. } => ensure!(

@@ -13,6 +13,8 @@ enum Command {
     Generate(workload::GenerateOptions),
     /// Play a workload and its faults on a new testnet, and check the history against the promises.
     Replay(replay::ReplayOptions),
+    /// Replay fault scenarios, and print their figures beside their targets.
+    Matrix(Box<replay::MatrixOptions>),
     /// Replay on several machines, in separate steps.
     #[command(subcommand)]
     Distributed(replay::DistributedCommand),
@@ -26,6 +28,9 @@ enum Command {
     /// Run some of the lightweight subscribers of `replay`.
     #[command(hide = true)]
     Subscribers(replay::SubscriberProcessOptions),
+    /// Run the nodes and the proxy of `replay`.
+    #[command(hide = true)]
+    Supervisor { directory: PathBuf, launch: String },
     /// Run a node that `replay` can turn faulty.
     #[command(hide = true)]
     FaultyNode {
@@ -38,6 +43,10 @@ fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Generate(options) => workload::generate_workload(&options),
         Command::Replay(options) => replay::run_replay(&options),
+        Command::Matrix(options) => replay::run_matrix(&options),
+        Command::Supervisor { directory, launch } => {
+            replay::run_supervisor(&directory, serde_json::from_str(&launch)?, None)
+        }
         Command::Distributed(command) => replay::run_distributed(command),
         Command::Benchmark(command) => benchmark::run_benchmark(command),
         Command::Simulate(arguments) => simulator::run_simulate(arguments),

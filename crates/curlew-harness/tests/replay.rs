@@ -68,7 +68,7 @@ fn assert_positive(object: &Value, field: &str) {
 #[test]
 fn refuse_action_that_would_affect_too_few_nodes() {
     for (selector, expected) in [
-        (r#""node": [1]"#, "missing field nodes"),
+        (r#""node": [1]"#, "unknown field `node`"),
         (r#""nodes": ["random:5"]"#, "expected a count of at most 4"),
     ] {
         let directory = tempfile::tempdir().unwrap();
@@ -91,6 +91,51 @@ fn refuse_action_that_would_affect_too_few_nodes() {
             !output.status.success() && message.contains(expected),
             "{message}"
         );
+    }
+}
+
+#[test]
+fn run_matrix_in_both_client_modes_through_sigterm() {
+    let _guard = CLUSTER_LOCK.lock();
+    let directory = tempfile::tempdir().unwrap();
+    let actions = json!([
+        {"at_s": 1, "action": "terminate", "nodes": ["random:1"]},
+        {"at_s": 1, "action": "restart", "nodes": ["previous"]},
+    ]);
+    let arguments = "matrix custom --nodes 4 --prefixes 2000 --rate 30 --duration-s 3 --edge-relays 1 \
+                     --warm-up-s 0 --clients per-operator,per-region --actions";
+    let output = Command::new(env!("CARGO_BIN_EXE_curlew-harness"))
+        .args(arguments.split(' '))
+        .arg(actions.to_string())
+        .current_dir(&directory)
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+
+    let read_file =
+        |name: &str| fs::read_to_string(directory.path().join("reports").join(name)).unwrap();
+    for (name, client_counts) in [("custom-4-1", 60..120), ("custom-4-1-per-region", 4..5)] {
+        assert!(read_file("matrix.md").contains(&format!("\n| {name} |")));
+        let report: Value = read_file(&format!("{name}.json")).parse().unwrap();
+        let client_count = report["client_count"].as_u64().unwrap();
+        assert!(
+            client_counts.contains(&client_count),
+            "{name}: {client_count}"
+        );
+        assert_eq!(
+            report["windows"][0]["committed_count"],
+            report["submitted_count"]
+        );
+        assert_ne!(report["node_thread_cores"], json!({}));
+        let log = read_file(&format!(
+            "{name}-node-logs/{}.log",
+            report["faults"][0]["nodes"][0]
+        ));
+        let start_count = log
+            .lines()
+            .filter(|line| line.starts_with("listening "))
+            .count();
+        assert_eq!(start_count, 2, "{log}");
     }
 }
 

@@ -155,6 +155,11 @@ impl Testnet {
         self.send_request(&Request::ApplyFault(fault.clone()))?;
         match fault {
             Fault::Restart { nodes, .. } => self.wait_until_listening(nodes),
+            Fault::Terminate { nodes } => self.wait_for_nodes(
+                nodes,
+                |status| status.pid.is_some(),
+                "it has not exited after SIGTERM",
+            ),
             _ => Ok(()),
         }
     }
@@ -172,9 +177,19 @@ impl Testnet {
 
     /// Waits while any of `nodes` is starting, and fails if one has exited.
     pub(crate) fn wait_until_listening(&self, nodes: &[NodeIndex]) -> Result<()> {
+        let is_starting = |status: &NodeStatus| status.state == NodeState::Starting;
+        self.wait_for_nodes(nodes, is_starting, "it has not confirmed its ports")
+    }
+
+    fn wait_for_nodes(
+        &self,
+        nodes: &[NodeIndex],
+        is_pending: fn(&NodeStatus) -> bool,
+        reason: &str,
+    ) -> Result<()> {
         let deadline = Instant::now() + OPERATION_TIMEOUT;
         loop {
-            let mut starting_node = None;
+            let mut pending_node = None;
             for (node, status) in (0..)
                 .zip(self.get_status()?.nodes)
                 .filter(|(node, _)| nodes.contains(node))
@@ -182,17 +197,17 @@ impl Testnet {
                 if let Some(message) = status.exit_message {
                     return Err(Error::NodeExited { node, message });
                 }
-                if status.state == NodeState::Starting {
-                    starting_node = Some(node);
+                if is_pending(&status) {
+                    pending_node = Some(node);
                 }
             }
-            match starting_node {
+            match pending_node {
                 None => return Ok(()),
                 Some(node) if Instant::now() > deadline => {
                     return Err(Error::NotReady {
                         node,
                         timeout: OPERATION_TIMEOUT,
-                        reason: "it has not confirmed its ports".into(),
+                        reason: reason.into(),
                     });
                 }
                 Some(_) => std::thread::sleep(POLL_INTERVAL),

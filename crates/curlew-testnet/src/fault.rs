@@ -2,43 +2,106 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::RegionRef;
+use crate::{Error, RegionRef, Result};
 
+/// The type parameters let a caller name nodes and regions by selectors, which it resolves later.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "action", rename_all = "snake_case", deny_unknown_fields)]
-pub enum Fault {
+pub enum Fault<Nodes = Vec<u16>, Region = RegionRef> {
     /// Cuts the links between regions of different `sides`, in addition to earlier cuts.
     /// With `one_way`, drops only what a side sends to the sides after it.
     Partition {
-        sides: Vec<Vec<RegionRef>>,
+        sides: Vec<Vec<Region>>,
         #[serde(default)]
         one_way: bool,
     },
     /// Cuts both directions between two regions.
-    CutLink { regions: [RegionRef; 2] },
+    CutLink { regions: [Region; 2] },
     /// Ends every `Partition` and `CutLink`, but not `SetLink`.
     Heal,
     /// Replaces the settings of both directions. An absent field removes that impairment.
     SetLink {
-        regions: LinkSelector,
+        regions: LinkSelector<Region>,
         loss_percent: Option<f64>,
         extra_delay_ms: Option<f64>,
         mbit_s: Option<f64>,
     },
     /// Sends SIGKILL.
-    Kill { nodes: Vec<u16> },
+    Kill { nodes: Nodes },
+    /// Sends SIGTERM. The proxy forwards the traffic of each node until it exits.
+    Terminate { nodes: Nodes },
     /// Sends SIGSTOP.
-    Pause { nodes: Vec<u16> },
+    Pause { nodes: Nodes },
     /// Sends SIGCONT.
-    Resume { nodes: Vec<u16> },
+    Resume { nodes: Nodes },
     /// Copies the data directories for a later restart with `DiskState::Old`.
-    SaveDisk { nodes: Vec<u16> },
+    SaveDisk { nodes: Nodes },
     /// Kills the nodes that are running, then starts all of `nodes`.
     Restart {
-        nodes: Vec<u16>,
+        nodes: Nodes,
         #[serde(default)]
         disk: DiskState,
     },
+}
+
+impl<Nodes, Region> Fault<Nodes, Region> {
+    /// Returns `None` for a link fault.
+    pub fn get_nodes(&self) -> Option<&Nodes> {
+        match self {
+            Self::Kill { nodes }
+            | Self::Terminate { nodes }
+            | Self::Pause { nodes }
+            | Self::Resume { nodes }
+            | Self::SaveDisk { nodes }
+            | Self::Restart { nodes, .. } => Some(nodes),
+            Self::Partition { .. } | Self::CutLink { .. } | Self::Heal | Self::SetLink { .. } => {
+                None
+            }
+        }
+    }
+
+    /// Returns this fault for `nodes`, with each list of regions replaced by `resolve_regions`.
+    pub fn resolve_selectors(
+        &self,
+        nodes: Vec<u16>,
+        resolve_regions: impl Fn(&[Region]) -> Vec<RegionRef>,
+    ) -> Result<Fault> {
+        let resolve_pair = |pair: &[Region; 2]| {
+            resolve_regions(pair).try_into().map_err(|regions| {
+                Error::InvalidInput(format!("regions is {regions:?}, expected a pair"))
+            })
+        };
+        Ok(match *self {
+            Self::Partition { ref sides, one_way } => Fault::Partition {
+                sides: sides.iter().map(|side| resolve_regions(side)).collect(),
+                one_way,
+            },
+            Self::CutLink { ref regions } => Fault::CutLink {
+                regions: resolve_pair(regions)?,
+            },
+            Self::Heal => Fault::Heal,
+            Self::SetLink {
+                ref regions,
+                loss_percent,
+                extra_delay_ms,
+                mbit_s,
+            } => Fault::SetLink {
+                regions: match regions {
+                    LinkSelector::All => LinkSelector::All,
+                    LinkSelector::Pair(pair) => LinkSelector::Pair(resolve_pair(pair)?),
+                },
+                loss_percent,
+                extra_delay_ms,
+                mbit_s,
+            },
+            Self::Kill { .. } => Fault::Kill { nodes },
+            Self::Terminate { .. } => Fault::Terminate { nodes },
+            Self::Pause { .. } => Fault::Pause { nodes },
+            Self::Resume { .. } => Fault::Resume { nodes },
+            Self::SaveDisk { .. } => Fault::SaveDisk { nodes },
+            Self::Restart { disk, .. } => Fault::Restart { nodes, disk },
+        })
+    }
 }
 
 /// The data directory that a restarted node finds.
@@ -57,10 +120,10 @@ pub enum DiskState {
     rename_all = "snake_case",
     expecting = "expected regions to be a pair of regions or \"all\""
 )]
-pub enum LinkSelector {
+pub enum LinkSelector<Region = RegionRef> {
     /// Every link between two different regions.
     All,
     /// One link. The same region twice selects the traffic inside that region.
     #[serde(untagged)]
-    Pair([RegionRef; 2]),
+    Pair([Region; 2]),
 }

@@ -101,6 +101,7 @@ impl LinkTable {
                 }
             }
             Fault::Kill { .. }
+            | Fault::Terminate { .. }
             | Fault::Pause { .. }
             | Fault::Resume { .. }
             | Fault::SaveDisk { .. }

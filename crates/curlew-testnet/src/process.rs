@@ -68,7 +68,7 @@ pub enum NodeState {
     Starting,
     Running,
     Paused,
-    /// Ended by `Fault::Kill`.
+    /// Ended by `Fault::Kill` or `Fault::Terminate`.
     Killed,
     /// Ended without a request from the supervisor.
     Exited,
@@ -134,6 +134,7 @@ pub(crate) struct NodeProcess {
     ports: Arc<PortOwnership>,
     log_path: PathBuf,
     is_paused: bool,
+    is_exit_requested: bool,
 }
 
 impl NodeProcess {
@@ -171,6 +172,7 @@ impl NodeProcess {
             ports: ports.clone(),
             log_path,
             is_paused: false,
+            is_exit_requested: false,
         };
         std::thread::Builder::new()
             .name(format!("node-output-{node}"))
@@ -180,6 +182,13 @@ impl NodeProcess {
 
     pub fn get_status(&mut self) -> NodeStatus {
         if let Ok(Some(exit_status)) = self.child.try_wait() {
+            if self.is_exit_requested && exit_status.success() {
+                return NodeStatus {
+                    state: NodeState::Killed,
+                    pid: None,
+                    exit_message: None,
+                };
+            }
             let last_line = read_last_line(&self.log_path).unwrap_or_default();
             let exit_message = Some(format!(
                 "{last_line} ({exit_status}, log: {})",
@@ -230,7 +239,7 @@ impl NodeProcess {
     }
 
     pub fn request_exit(&mut self) {
-        self.ports.advance_phase(PortPhase::Released);
+        self.is_exit_requested = true;
         if let Some(pid) = self.get_live_pid() {
             // If a signal fails, the process is killed when it is dropped.
             let _ = kill(pid, Signal::SIGTERM).and(kill(pid, Signal::SIGCONT));

@@ -195,6 +195,13 @@ impl SupervisorState {
     fn apply_fault(&mut self, fault: &Fault) -> Result<()> {
         match fault {
             Fault::Kill { nodes } => self.kill_nodes(nodes),
+            Fault::Terminate { nodes } => {
+                self.testnet.check_nodes(nodes)?;
+                (self.processes.iter_mut())
+                    .filter(|(node, _)| nodes.contains(node))
+                    .for_each(|(_, process)| process.request_exit());
+                Ok(())
+            }
             Fault::Pause { nodes } => self.set_paused(nodes, true),
             Fault::Resume { nodes } => self.set_paused(nodes, false),
             Fault::SaveDisk { nodes } => self.save_disks(nodes),

@@ -24,7 +24,9 @@ use serde::{Deserialize, Serialize};
 use self::context::Context;
 pub use self::machine::{AttackConfig, Control, FaultyNode};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, clap::ValueEnum,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Behavior {
     Silent,

@@ -1,223 +1,183 @@
-//! Reads and checks the actions of `faults.json`, and resolves their selectors.
+//! The actions of a scenario or of `faults.json`.
 
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use curlew_testnet::{Fault, RegionRef, Testnet};
+use anyhow::{Context, Result, ensure};
+use curlew_testnet::{Fault, Testnet};
 use curlew_types::{Cluster, NodeIndex, NodeSet};
-use rand::SeedableRng;
-use rand::seq::IteratorRandom;
-use rand_chacha::ChaCha8Rng;
-use serde::{Deserialize, Serialize};
-use serde_json::{Map, Value, json};
+use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::Value;
 
-use super::epoch_change::EpochChange;
+use super::selectors::{NodeSelector, RegionSelector, Selection};
 use super::timeline::Timeline;
 use crate::byzantine::Behavior;
-use crate::workload::FAULTS_FILE;
 
-#[derive(Clone, Serialize, Deserialize)]
+pub type SelectorFault = Fault<Vec<NodeSelector>, RegionSelector>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(
-    untagged,
-    expecting = "expected a node index or a selector such as \"proposer\""
+    rename_all = "snake_case",
+    expecting = "expected a behavior that docs/replay.md lists"
 )]
-pub enum NodeSelector {
-    Index(NodeIndex),
-    Name(String),
+pub enum Attack {
+    /// The nodes get the behaviors of `Behavior::ALL` in rotation.
+    Mixed,
+    #[serde(untagged)]
+    Uniform(Behavior),
 }
 
-#[derive(Clone, Deserialize)]
+impl Attack {
+    pub fn assign_behaviors(self, nodes: NodeSet) -> BTreeMap<NodeIndex, Behavior> {
+        let behaviors = match self {
+            Self::Mixed => Behavior::ALL.to_vec(),
+            Self::Uniform(behavior) => vec![behavior],
+        };
+        nodes.iter().zip(behaviors.into_iter().cycle()).collect()
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "action", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Action {
+    Byzantine {
+        behavior: Attack,
+        #[serde(skip_serializing)]
+        nodes: Vec<NodeSelector>,
+    },
+    ChangeEpoch {
+        #[serde(default)]
+        replaced_node_count: usize,
+    },
+    /// Restricts the honest nodes to `percent` of their cores. The clients and the proxy get the
+    /// same cores, or with `nodes_only` the remaining ones.
+    SetCores {
+        percent: usize,
+        #[serde(default)]
+        nodes_only: bool,
+    },
+    #[serde(skip)]
+    Testnet(SelectorFault),
+}
+
+impl From<SelectorFault> for Action {
+    fn from(fault: SelectorFault) -> Self {
+        Self::Testnet(fault)
+    }
+}
+
+/// An untagged variant would replace the cause of every error by "no variant matches".
+fn deserialize_action<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Action, D::Error> {
+    let fields = Value::deserialize(deserializer)?;
+    match fields["action"].as_str() {
+        Some("byzantine" | "change_epoch" | "set_cores") => serde_json::from_value(fields),
+        _ => serde_json::from_value(fields).map(Action::Testnet),
+    }
+    .map_err(serde::de::Error::custom)
+}
+
+#[derive(Clone, Debug, Deserialize)]
 pub struct ScheduledAction {
     pub at_s: f64,
     /// For an action that another program applied: a time at which it had taken full effect.
     pub applied_s: Option<f64>,
-    pub nodes: Option<Vec<NodeSelector>>,
-    #[serde(flatten)]
-    pub fields: Map<String, Value>,
-}
-
-pub enum Action {
-    Testnet(Fault),
-    /// Each node with its behavior.
-    Byzantine(BTreeMap<NodeIndex, Behavior>),
-    ChangeEpoch,
-}
-
-/// What the selectors refer to when an action is applied.
-#[derive(Default)]
-pub struct Selection {
-    pub proposer: NodeIndex,
-    /// The nodes of the last action that had any.
-    pub previous: NodeSet,
-    /// Never chosen by `random:K`.
-    pub excluded: NodeSet,
+    /// Together with `at_s`, it determines the random nodes.
+    #[serde(default)]
+    pub seed: u64,
+    #[serde(flatten, deserialize_with = "deserialize_action")]
+    pub action: Action,
 }
 
 impl ScheduledAction {
-    pub fn is_byzantine(&self) -> bool {
-        self.fields
-            .get("action")
-            .is_some_and(|action| action == "byzantine")
+    pub fn get_selectors(&self) -> &[NodeSelector] {
+        match &self.action {
+            Action::Byzantine { nodes, .. } => nodes,
+            Action::Testnet(fault) => fault.get_nodes().map_or(&[], Vec::as_slice),
+            Action::ChangeEpoch { .. } | Action::SetCores { .. } => &[],
+        }
     }
 
-    fn parse_epoch_change(&self) -> Result<Option<EpochChange>> {
-        let mut fields = self.fields.clone();
-        let action = fields.remove("action");
-        let change = action.filter(|action| action == "change_epoch");
-        (change
-            .map(|_| serde_json::from_value(fields.into()))
-            .transpose())
-        .with_context(|| format!("{FAULTS_FILE}: change_epoch with at_s {}", self.at_s))
-    }
-
-    pub fn select_nodes(&self, selection: &Selection, testnet: &Testnet) -> Result<NodeSet> {
-        let cluster = testnet.get_cluster();
-        let mut nodes = NodeSet::default();
-        for selector in self.nodes.iter().flatten() {
-            nodes |= match selector {
-                NodeSelector::Index(node) => {
-                    ensure!(
-                        usize::from(*node) < cluster.get_node_count(),
-                        "node {node} is not below node_count {}",
-                        cluster.get_node_count()
-                    );
-                    NodeSet::from_node(*node)
-                }
-                NodeSelector::Name(name) => match name.split_once(':').unwrap_or((name, "")) {
-                    ("all", "") => cluster.get_all_nodes(),
-                    ("previous", "") => selection.previous,
-                    ("proposer", "") => NodeSet::from_node(selection.proposer),
-                    ("proposer_region", "") => {
-                        cluster.get_region_nodes(cluster.get_region(selection.proposer))
-                    }
-                    ("region", region) => {
-                        let region = region
-                            .parse()
-                            .map_or_else(|_| RegionRef::Name(region.to_owned()), RegionRef::Index);
-                        cluster.get_region_nodes(testnet.get_topology().resolve_region(&region)?)
-                    }
-                    ("random", count) => {
-                        let rng = &mut ChaCha8Rng::seed_from_u64(self.at_s.to_bits());
-                        let candidates = cluster.get_all_nodes() - nodes - selection.excluded;
-                        let count = count.parse()?;
-                        ensure!(
-                            count <= candidates.len(),
-                            "selector is {name:?}, expected a count of at most {}",
-                            candidates.len()
-                        );
-                        NodeSet::from_iter(candidates.iter().sample(rng, count))
-                    }
-                    _ => bail!("unknown node selector {name:?}"),
-                },
-            };
+    /// Also updates `selection` for the next action.
+    pub fn select_nodes(&self, selection: &mut Selection, testnet: &Testnet) -> Result<NodeSet> {
+        let seed = self.seed ^ self.at_s.to_bits();
+        let nodes = selection.select_nodes(self.get_selectors(), seed, testnet)?;
+        if !nodes.is_empty() {
+            selection.previous = nodes;
+        }
+        if let Action::Byzantine { .. } = self.action {
+            selection.faulty |= nodes;
         }
         Ok(nodes)
     }
-
-    pub fn build_action(
-        &self,
-        nodes: NodeSet,
-        selection: &Selection,
-        cluster: &Cluster,
-    ) -> Result<Action> {
-        if self.parse_epoch_change()?.is_some() {
-            return Ok(Action::ChangeEpoch);
-        }
-        let mut fields = self.fields.clone();
-        if self.is_byzantine() {
-            ensure!(self.nodes.is_some(), "missing field nodes");
-            let behaviors = match fields
-                .remove("behavior")
-                .context("missing field behavior")?
-            {
-                behavior if behavior == "mixed" => Behavior::ALL.to_vec(),
-                behavior => vec![serde_json::from_value(behavior)?],
-            };
-            return Ok(Action::Byzantine(
-                nodes.iter().zip(behaviors.into_iter().cycle()).collect(),
-            ));
-        }
-        for name in ["sides", "regions"] {
-            if let Some(value) = fields.get_mut(name) {
-                replace_region_selectors(
-                    value,
-                    cluster.get_region(selection.proposer),
-                    cluster.get_region_count(),
-                );
-            }
-        }
-        fields.extend(
-            self.nodes
-                .as_ref()
-                .map(|_| ("nodes".to_owned(), json!(nodes))),
-        );
-        Ok(Action::Testnet(serde_json::from_value(fields.into())?))
-    }
 }
 
-/// Replaces `"proposer_region"` and `"other_regions"` in nested lists by region indexes.
-fn replace_region_selectors(value: &mut Value, proposer_region: usize, region_count: usize) {
-    let Value::Array(items) = value else { return };
-    for mut item in std::mem::take(items) {
-        match item.as_str() {
-            Some("proposer_region") => items.push(proposer_region.into()),
-            Some("other_regions") => items.extend(
-                (0..region_count)
-                    .filter(|region| *region != proposer_region)
-                    .map(Value::from),
-            ),
-            _ => {
-                replace_region_selectors(&mut item, proposer_region, region_count);
-                items.push(item);
-            }
-        }
-    }
+pub fn resolve_fault(
+    fault: &SelectorFault,
+    nodes: NodeSet,
+    selection: &Selection,
+    cluster: &Cluster,
+) -> Result<Fault> {
+    let select_regions = |selectors: &[_]| selection.select_regions(selectors, cluster);
+    Ok(fault.resolve_selectors(nodes.iter().collect(), select_regions)?)
 }
 
 /// Returns the actions in order of time.
-pub fn read_faults(path: &Path) -> Result<Vec<ScheduledAction>> {
-    let text = curlew_client::files::read_text(path)?;
-    let mut actions: Vec<ScheduledAction> =
-        serde_json::from_str(&text).with_context(|| format!("invalid {}", path.display()))?;
+pub fn parse_faults(text: &str) -> Result<Vec<ScheduledAction>> {
+    let mut actions: Vec<ScheduledAction> = serde_json::from_str(text)?;
     actions.sort_by(|left, right| left.at_s.total_cmp(&right.at_s));
     Ok(actions)
 }
 
+pub fn read_faults(path: &Path) -> Result<Vec<ScheduledAction>> {
+    parse_faults(&curlew_client::files::read_text(path)?)
+        .with_context(|| format!("invalid {}", path.display()))
+}
+
 /// Returns the number of nodes that the `change_epoch` action replaces, or 0 without one.
 pub fn count_standby_hosts(actions: &[ScheduledAction]) -> Result<usize> {
-    let mut change = None;
+    let mut host_count = None;
     for scheduled in actions {
-        let next_change = scheduled.parse_epoch_change()?;
+        let next_count = match scheduled.action {
+            Action::ChangeEpoch {
+                replaced_node_count,
+            } => Some(replaced_node_count),
+            _ => None,
+        };
         // A replaced node's index no longer names its process.
         ensure!(
-            change.is_none() || (scheduled.nodes.is_none() && next_change.is_none()),
-            "{FAULTS_FILE}: the action with at_s {} follows change_epoch, expected only link faults",
+            host_count.is_none() || (scheduled.get_selectors().is_empty() && next_count.is_none()),
+            "the action with at_s {} follows change_epoch, expected only link faults",
             scheduled.at_s
         );
-        change = change.or(next_change);
+        host_count = host_count.or(next_count);
     }
-    Ok(change.map_or(0, |change| change.replaced_node_count))
+    Ok(host_count.unwrap_or(0))
 }
 
 pub fn check_faults(actions: &[ScheduledAction], testnet: &Testnet) -> Result<()> {
-    let mut timeline = Timeline::new(testnet);
+    let (mut timeline, mut selection) = (Timeline::new(testnet), Selection::default());
+    let cluster = testnet.get_cluster();
     for scheduled in actions {
         let mut check_action = || {
-            Duration::try_from_secs_f64(scheduled.at_s)
-                .with_context(|| format!("invalid at_s {}", scheduled.at_s))?;
-            match scheduled.build_action(
-                scheduled.select_nodes(&Selection::default(), testnet)?,
-                &Selection::default(),
-                testnet.get_cluster(),
-            )? {
-                Action::Testnet(fault) => timeline.begin_fault(&fault, testnet.get_cluster()),
-                Action::Byzantine(_) | Action::ChangeEpoch => Ok(()),
+            Duration::try_from_secs_f64(scheduled.at_s)?;
+            let nodes = scheduled.select_nodes(&mut selection, testnet)?;
+            match &scheduled.action {
+                Action::Testnet(fault) => {
+                    timeline
+                        .begin_fault(&resolve_fault(fault, nodes, &selection, cluster)?, cluster)?;
+                }
+                Action::SetCores { percent, .. } => {
+                    ensure!(
+                        (1..=100).contains(percent),
+                        "percent is {percent}, expected 1 to 100"
+                    );
+                }
+                Action::Byzantine { .. } | Action::ChangeEpoch { .. } => {}
             }
+            Ok(())
         };
-        check_action()
-            .with_context(|| format!("{FAULTS_FILE}: the action with at_s {}", scheduled.at_s))?;
+        check_action().with_context(|| format!("invalid action with at_s {}", scheduled.at_s))?;
     }
     Ok(())
 }

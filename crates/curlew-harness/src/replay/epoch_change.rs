@@ -6,20 +6,12 @@ use anyhow::{Context, Result, bail, ensure};
 use curlew_client::{ClientConfig, Error, files};
 use curlew_table::Route;
 use curlew_types::{NodeIndex, WireRequest};
-use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::writers::submit_with_retries;
+use super::writers::submit_until_committed;
 use super::{Run, SETUP_TIMEOUT};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
-
-#[derive(Clone, Copy, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct EpochChange {
-    #[serde(default)]
-    pub replaced_node_count: usize,
-}
 
 /// Replaces nodes with the standby hosts, and revokes the testnet's restricted operator. Fails
 /// unless that operator commits before the change and is refused after it. Returns the report's fields.
@@ -28,20 +20,20 @@ pub async fn change_epoch(run: &Run) -> Result<Value> {
     let key = ClientConfig::load(&directory.join("client-restricted.toml"))?.load_operator_key()?;
     let operator = (testnet.get_cluster().get_operator(key.get_operator_id()))
         .context("the cluster file lacks the restricted operator")?;
+    let client = run.writers.get_gateway(0);
     let sign_route = |metric| {
         let route = Route::new(&[[192, 0, 2, 1].into()], metric)?;
-        anyhow::Ok(run.writers[0].sign_changes(&key, &[(operator.scopes[0], Some(route))])?)
+        anyhow::Ok(client.sign_changes(&key, &[(operator.scopes[0], Some(route))])?)
     };
     let (early_request, late_request) = (sign_route(1)?, sign_route(2)?);
-    let deadline = Instant::now() + SETUP_TIMEOUT;
-    (submit_with_retries(run, 0, early_request, deadline, |_| false).await)
+    (submit_until_committed(run, client, early_request).await)
         .context("the operator cannot commit before its revocation")?;
 
     let replaced_nodes = select_replaced_nodes(run)?;
     let mut plan = tokio::task::block_in_place(|| testnet.build_replacement_plan(&replaced_nodes))?;
     plan.operators.retain(|other| other.id != operator.id);
     files::write_atomically(&directory.join("plan.toml"), plan.to_toml())?;
-    let output = tokio::process::Command::new(std::env::current_exe()?.with_file_name("curlew"))
+    let output = tokio::process::Command::new(&run.programs.curlew)
         .args(["admin", "change-epoch", "plan.toml"])
         .args([
             "--key",
@@ -85,7 +77,12 @@ fn select_replaced_nodes(run: &Run) -> Result<Vec<NodeIndex>> {
 async fn expect_unauthorized(run: &Run, request: WireRequest) -> Result<()> {
     let deadline = Instant::now() + SETUP_TIMEOUT;
     loop {
-        match run.writers[0].submit_request(request.clone()).await {
+        match run
+            .writers
+            .get_gateway(0)
+            .submit_request(request.clone())
+            .await
+        {
             Err(Error::Unauthorized(_)) => return Ok(()),
             Err(Error::Unavailable(_) | Error::Overloaded(_)) if Instant::now() < deadline => {
                 tokio::time::sleep(RETRY_INTERVAL).await;

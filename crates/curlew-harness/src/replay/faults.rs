@@ -9,12 +9,18 @@ use curlew_testnet::{Fault, Testnet};
 use curlew_types::{NodeIndex, NodeSet};
 use serde_json::{Value, json};
 
-use super::Run;
-use super::actions::{Action, ScheduledAction, Selection};
+use super::actions::{Action, ScheduledAction, resolve_fault};
 use super::epoch_change::change_epoch;
+use super::selectors::{NodeSelector, Selection};
 use super::timeline::Timeline;
+use super::{Run, affinity, sampler};
 use crate::byzantine::process::write_attack_config;
 use crate::byzantine::{AttackConfig, Behavior};
+
+/// Shorter than the delay between regions, so a new proposer is found before requests reach it.
+const PROPOSER_POLL_INTERVAL: Duration = Duration::from_millis(4);
+/// After this long, `next_proposer` selects the faulty proposer that has kept its term.
+const NEXT_PROPOSER_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct AppliedFaults {
@@ -22,19 +28,39 @@ pub struct AppliedFaults {
     pub actions: Vec<Value>,
     /// The `at_s` of each action.
     pub times_s: Vec<f64>,
-    pub behaviors: BTreeMap<NodeIndex, Behavior>,
+    pub attacks: Vec<AttackStart>,
 }
 
 impl AppliedFaults {
-    fn add_action(&mut self, action: ScheduledAction, nodes: NodeSet, applied_at: Duration) {
-        let mut fields = action.fields;
-        fields.insert("at_s".to_owned(), json!(action.at_s));
-        fields.insert("applied_s".to_owned(), json!(applied_at.as_secs_f64()));
+    fn add_action(&mut self, mut fields: Value, at_s: f64, nodes: NodeSet, applied_at: Duration) {
+        fields["at_s"] = json!(at_s);
+        fields["applied_s"] = json!(applied_at.as_secs_f64());
         if !nodes.is_empty() {
-            fields.insert("nodes".to_owned(), json!(nodes));
+            fields["nodes"] = json!(nodes);
         }
-        self.actions.push(fields.into());
-        self.times_s.push(action.at_s);
+        self.actions.push(fields);
+        self.times_s.push(at_s);
+    }
+}
+
+/// One `byzantine` action with its selectors resolved.
+pub struct AttackStart {
+    pub at_s: f64,
+    pub behaviors: BTreeMap<NodeIndex, Behavior>,
+    /// Includes the nodes of earlier actions.
+    pub faulty_nodes: NodeSet,
+}
+
+impl AttackStart {
+    pub fn write_configs(&self, testnet: &Testnet) -> Result<()> {
+        let faulty_nodes = self.faulty_nodes;
+        self.behaviors.iter().try_for_each(|(&node, &behavior)| {
+            let config = AttackConfig {
+                behavior,
+                faulty_nodes,
+            };
+            write_attack_config(&testnet.get_node_config_path(node), &config)
+        })
     }
 }
 
@@ -52,22 +78,40 @@ pub fn build_external_timeline(
             .with_context(|| {
                 format!("applied_s is {applied_s:?}, expected at least at_s {at_s}")
             })?;
-        ensure!(
-            !json!([scheduled.nodes, scheduled.fields])
-                .to_string()
-                .contains("\"proposer"),
-            "the action at_s {at_s} selects the proposer, expected explicit nodes and regions"
-        );
-        let nodes = scheduled.select_nodes(&selection, testnet)?;
-        let Action::Testnet(fault) = scheduled.build_action(nodes, &selection, cluster)? else {
-            bail!("the action at_s {at_s} is not a fault of a process or a link");
+        // A node of another region as the proposer must change nothing.
+        let mut alternative = Selection {
+            proposer: 1,
+            ..selection
         };
-        timeline.begin_fault(&fault, cluster)?;
+        let message = "selects the proposer, expected explicit nodes and regions";
+        let nodes = scheduled.select_nodes(&mut selection, testnet)?;
+        ensure!(
+            nodes == scheduled.select_nodes(&mut alternative, testnet)?,
+            "the action at_s {at_s} {message}"
+        );
+        let fields = match &scheduled.action {
+            Action::Testnet(fault) => {
+                let resolved = resolve_fault(fault, nodes, &selection, cluster)?;
+                ensure!(
+                    resolved == resolve_fault(fault, nodes, &alternative, cluster)?,
+                    "the action at_s {at_s} {message}"
+                );
+                timeline.begin_fault(&resolved, cluster)?;
+                json!(resolved)
+            }
+            Action::Byzantine { behavior, .. } => {
+                timeline.begin_attack(nodes, cluster);
+                applied.attacks.push(AttackStart {
+                    at_s,
+                    behaviors: behavior.assign_behaviors(nodes),
+                    faulty_nodes: selection.faulty,
+                });
+                json!(scheduled.action)
+            }
+            _ => bail!("the action at_s {at_s} is not a fault of a process or a link"),
+        };
         timeline.set_action_period(Duration::from_secs_f64(at_s), applied_at);
-        if !nodes.is_empty() {
-            selection.previous = nodes;
-        }
-        applied.add_action(scheduled, nodes, applied_at);
+        applied.add_action(fields, at_s, nodes, applied_at);
     }
     Ok((timeline, applied))
 }
@@ -78,51 +122,69 @@ pub async fn play_faults(
     start: Instant,
 ) -> Result<AppliedFaults> {
     let (mut applied, mut selection) = (AppliedFaults::default(), Selection::default());
-    for mut scheduled in actions {
-        tokio::time::sleep_until((start + Duration::from_secs_f64(scheduled.at_s)).into()).await;
-        selection.proposer = run.proposer.lock().1;
-        selection.excluded = {
-            let timeline = run.timeline.lock();
-            timeline.faulty | timeline.get_stopped_nodes() | NodeSet::from_node(selection.proposer)
+    let cluster = run.testnet.get_cluster();
+    for scheduled in actions {
+        let at_s = scheduled.at_s;
+        tokio::time::sleep_until((start + Duration::from_secs_f64(at_s)).into()).await;
+        if scheduled
+            .get_selectors()
+            .contains(&NodeSelector::NextProposer)
+        {
+            tokio::time::timeout(NEXT_PROPOSER_TIMEOUT, wait_for_honest_proposer(&run))
+                .await
+                .ok();
+        }
+        (selection.proposer, selection.is_proposer_known) = (run.proposer.lock().1, true);
+        selection.stopped = run.timeline.lock().get_stopped_nodes();
+        let nodes = scheduled.select_nodes(&mut selection, &run.testnet)?;
+        let fields = match scheduled.action {
+            Action::Testnet(ref fault) => {
+                let fault = resolve_fault(fault, nodes, &selection, cluster)?;
+                apply_fault(&run, fault.clone()).await?;
+                json!(fault)
+            }
+            Action::ChangeEpoch { .. } => {
+                let mut fields = json!(scheduled.action);
+                fields["result"] = change_epoch(&run).await?;
+                fields
+            }
+            Action::SetCores {
+                percent,
+                nodes_only,
+            } => {
+                tokio::task::block_in_place(|| affinity::set_cores(&run, percent, nodes_only))?;
+                json!(scheduled.action)
+            }
+            Action::Byzantine { behavior, .. } => {
+                let attack = AttackStart {
+                    at_s,
+                    behaviors: behavior.assign_behaviors(nodes),
+                    faulty_nodes: selection.faulty,
+                };
+                run.timeline.lock().begin_attack(nodes, cluster);
+                tokio::task::block_in_place(|| {
+                    affinity::move_nodes(&run, nodes, &run.cpus.faulty)?;
+                    attack.write_configs(&run.testnet)
+                })?;
+                run.timeline.lock().finish_action();
+                applied.attacks.push(attack);
+                json!(scheduled.action)
+            }
         };
-        let nodes = scheduled.select_nodes(&selection, &run.testnet)?;
-        match scheduled.build_action(nodes, &selection, run.testnet.get_cluster())? {
-            Action::Testnet(fault) => apply_fault(&run, fault).await?,
-            Action::ChangeEpoch => {
-                scheduled
-                    .fields
-                    .insert("result".to_owned(), change_epoch(&run).await?);
-            }
-            Action::Byzantine(behaviors) => {
-                let mut timeline = run.timeline.lock();
-                timeline.faulty |= nodes;
-                timeline.begin_state(run.testnet.get_cluster());
-                let processes = run.testnet.get_status()?.nodes;
-                for (&node, &behavior) in &behaviors {
-                    if let Some(pid) = processes[usize::from(node)]
-                        .pid
-                        .filter(|_| !run.faulty_cpus.is_empty())
-                    {
-                        super::affinity::move_process(pid, &run.faulty_cpus)?;
-                    }
-                    write_attack_config(
-                        &run.testnet.get_node_config_path(node),
-                        &AttackConfig {
-                            behavior,
-                            faulty_nodes: timeline.faulty,
-                        },
-                    )?;
-                }
-                timeline.finish_action();
-                applied.behaviors.extend(behaviors);
-            }
-        }
-        if !nodes.is_empty() {
-            selection.previous = nodes;
-        }
-        applied.add_action(scheduled, nodes, start.elapsed());
+        applied.add_action(fields, at_s, nodes, start.elapsed());
     }
     Ok(applied)
+}
+
+async fn wait_for_honest_proposer(run: &Run) {
+    let (nodes, cluster) = (run.get_measured_nodes(), run.testnet.get_cluster());
+    let polled_nodes = (run.regions.iter())
+        .filter_map(|region| (cluster.get_region_nodes(*region) & nodes).iter().next())
+        .collect();
+    while !nodes.contains(run.proposer.lock().1) {
+        tokio::time::sleep(PROPOSER_POLL_INTERVAL).await;
+        sampler::poll_statuses(run, polled_nodes).await;
+    }
 }
 
 pub async fn apply_fault(run: &Arc<Run>, fault: Fault) -> Result<()> {

@@ -2,9 +2,12 @@
 
 mod actions;
 mod affinity;
+mod clients;
+mod cpu;
 mod distributed;
 mod epoch_change;
 mod faults;
+mod matrix;
 mod outcomes;
 mod playback;
 mod readers;
@@ -12,28 +15,35 @@ mod recorder;
 mod report;
 mod run;
 mod sampler;
+mod selectors;
 mod subscribers;
+mod summary;
+mod supervisor;
 mod timeline;
 mod unauthorized;
 mod writers;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use curlew_node::storage::StorageOptions;
 use curlew_table::{KeyRange, Table};
-use curlew_testnet::{DiskState, Fault, StartOptions, Testnet, TestnetSpec, reserve_port_block};
+use curlew_testnet::{DiskState, Fault, Testnet, TestnetSpec, reserve_port_block};
 
-use self::actions::{ScheduledAction, check_faults, count_standby_hosts, read_faults};
+use self::actions::{Action, ScheduledAction, check_faults, count_standby_hosts, read_faults};
+use self::affinity::Cpus;
 pub use self::distributed::{DistributedCommand, run_distributed};
 use self::faults::apply_fault;
-use self::playback::{Playback, PlaybackOptions};
+pub use self::matrix::{MatrixOptions, run_matrix};
+use self::playback::{Playback, PlaybackOptions, TraceOptions};
 use self::recorder::{EventConsumer, Recorder};
 use self::report::{AttackReport, Details, Report, ReportOptions};
 use self::run::{Run, choose_watched_prefixes, fetch_view};
 pub use self::subscribers::{SubscriberProcessOptions, run_subscribers};
+pub use self::supervisor::run_supervisor;
+use self::supervisor::{Programs, SupervisorProcess};
 use crate::byzantine::process::read_counts;
 use crate::history::History;
 use crate::workload::FAULTS_FILE;
@@ -42,9 +52,9 @@ use crate::workload::FAULTS_FILE;
 const SETUP_TIMEOUT: Duration = Duration::from_secs(180);
 
 /// Settings of a new testnet.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct ClusterOptions {
-    #[arg(long)]
+    #[arg(long, default_value_t = 16)]
     nodes: usize,
     /// Each operator's rate limit at one node, in updates per second.
     #[arg(long)]
@@ -64,8 +74,9 @@ impl ClusterOptions {
     }
 }
 
-#[derive(clap::Args)]
-pub struct ReplayOptions {
+/// The options that `replay` and `matrix` share.
+#[derive(Clone, clap::Args)]
+pub struct ReplaySettings {
     #[command(flatten)]
     playback: PlaybackOptions,
     #[command(flatten)]
@@ -75,20 +86,48 @@ pub struct ReplayOptions {
     /// The first of 1,000 ports. The default is a free block.
     #[arg(long)]
     base_port: Option<u16>,
-    /// Keep the disks and logs in this new directory, instead of a temporary one.
+    /// Take the nodes' programs, curlew and curlew-harness, from this directory instead of this program's.
     #[arg(long)]
-    testnet_directory: Option<PathBuf>,
+    binary_directory: Option<PathBuf>,
     /// Reserve this many cores for the faulty nodes, which then share none with honest nodes.
     #[arg(long, default_value_t = 0)]
     faulty_cores: usize,
 }
 
+#[derive(clap::Args)]
+pub struct ReplayOptions {
+    #[command(flatten)]
+    trace: TraceOptions,
+    /// The JSON report to write.
+    #[arg(long)]
+    report: PathBuf,
+    /// Keep the disks and logs in this new directory, instead of a temporary one.
+    #[arg(long)]
+    testnet_directory: Option<PathBuf>,
+    #[command(flatten)]
+    settings: ReplaySettings,
+}
+
 /// Writes the report, and returns an error if the history violates P1 to P4.
 pub fn run_replay(options: &ReplayOptions) -> Result<()> {
-    let workload = &options.playback.workload_directory;
-    let watched = choose_watched_prefixes(workload)?;
-
+    let actions = read_faults(&options.trace.workload_directory.join(FAULTS_FILE))?;
     let temporary_directory = tempfile::tempdir()?;
+    let directory = options
+        .testnet_directory
+        .as_deref()
+        .unwrap_or(temporary_directory.path());
+    replay_workload(&options.trace, &options.settings, actions, directory)?
+        .publish_result(&options.report)
+}
+
+fn replay_workload(
+    trace: &TraceOptions,
+    options: &ReplaySettings,
+    actions: Vec<ScheduledAction>,
+    testnet_directory: &Path,
+) -> Result<Report> {
+    let workload = &trace.workload_directory;
+    let watched = choose_watched_prefixes(workload)?;
     let port_block = options
         .base_port
         .is_none()
@@ -99,56 +138,64 @@ pub fn run_replay(options: &ReplayOptions) -> Result<()> {
         .map(|block| block.get_base_port())
         .or(options.base_port)
         .expect("one of the two is set");
-    let actions = read_faults(&workload.join(FAULTS_FILE))?;
     let spec = TestnetSpec {
         standby_count: count_standby_hosts(&actions)?,
         ..TestnetSpec::new(options.cluster.nodes, base_port)
     };
-    let testnet = Testnet::create(
-        &options
-            .testnet_directory
-            .clone()
-            .unwrap_or(temporary_directory.path().join("testnet")),
-        &options.cluster.apply_limits(spec),
-    )?;
+    let testnet = Testnet::create(testnet_directory, &options.cluster.apply_limits(spec))?;
     check_faults(&actions, &testnet)?;
 
-    let harness_program = std::env::current_exe()?;
-    let mut start_options = StartOptions::new(harness_program.with_file_name("curlew"));
-    if actions.iter().any(ScheduledAction::is_byzantine) {
-        // A selector can pick any node, and a restart into another program would end a proposer's term.
-        (start_options.launch.program, start_options.launch.arguments) =
-            (harness_program, vec!["faulty-node".to_owned()]);
-    }
-    let (honest_cpus, faulty_cpus) = affinity::split_cpus(options.faulty_cores)?;
-    start_options.launch.cpus = Some(honest_cpus);
-    let _supervisor = testnet.start(&start_options)?;
-    testnet.wait_until_ready(SETUP_TIMEOUT)?;
+    let programs = Programs::new(options.binary_directory.as_deref())?;
+    let has_attack = actions
+        .iter()
+        .any(|scheduled| matches!(scheduled.action, Action::Byzantine { .. }));
+    let cpus = Cpus::new(options.faulty_cores)?;
+    // Every later thread and process inherits this.
+    affinity::move_thread(0, &cpus.honest)?;
+    let _supervisor = SupervisorProcess::start(&testnet, &programs.build_launch(has_attack)?)?;
 
     let (recorder, history) = Recorder::start(move |events| {
         let mut history = History::new(watched);
         events.for_each(|event| event.add_to_history(&mut history));
         history
     });
-    let run = Arc::new(Run {
-        drop_overloaded: options.playback.drop_overloaded,
-        faulty_cpus,
+    let mut run = Run {
+        programs,
+        cpus,
         ..Run::new(testnet, watched, recorder)?
-    });
-    let report = tokio::runtime::Runtime::new()?
-        .block_on(measure_workload(&run, options, actions, history))?;
-    report.publish_result(&options.report)
+    };
+    run.writers.add_operators(
+        workload,
+        trace.clients,
+        &options.playback.separate_operators,
+        &run.regions,
+    )?;
+    run.testnet.wait_until_ready(SETUP_TIMEOUT)?;
+    let runtime = tokio::runtime::Runtime::new()?;
+    runtime.block_on(measure_workload(
+        &Arc::new(run),
+        workload,
+        options,
+        actions,
+        history,
+    ))
 }
 
 async fn measure_workload(
     run: &Arc<Run>,
-    options: &ReplayOptions,
+    workload: &Path,
+    options: &ReplaySettings,
     actions: Vec<ScheduledAction>,
     history: EventConsumer<History>,
 ) -> Result<Report> {
-    let (loaded_height, table_load_s) =
-        writers::load_table(run, &options.playback.workload_directory).await?;
-    let mut playback = Playback::start_readers(run, &options.playback, loaded_height).await?;
+    let mut table_load_s = 0.0;
+    let load_table = async {
+        let height;
+        (height, table_load_s) = writers::load_table(run, workload).await?;
+        Ok(height)
+    };
+    let mut playback =
+        Playback::start_readers(run, workload, &options.playback, load_table).await?;
     let applied = playback.play_trace(Instant::now(), actions).await?;
     let (proxy, highest_height) = (run.testnet.get_status()?.proxy, *run.highest_height.lock());
 
@@ -159,6 +206,8 @@ async fn measure_workload(
     let final_view = fetch_view(&run.testnet, highest_height).await?;
     let mut measurements = playback.stop_readers(highest_height).await?;
 
+    let table = final_view.get_table().clone();
+    let compression = tokio::task::spawn_blocking(move || compute_compressed_bytes(&table));
     let mut history = history.finish_events();
     measurements.judge_replies(&run.timeline.lock(), &mut history);
     let final_entries = writers::filter_route_entries(final_view.get_table().iter());
@@ -172,11 +221,12 @@ async fn measure_workload(
     };
     let details = Details {
         table_load_s,
-        compressed_table_bytes: compute_compressed_bytes(final_view.get_table()),
+        compressed_table_bytes: compression.await?,
         faults: applied.actions,
         byzantine: applied
-            .behaviors
+            .attacks
             .into_iter()
+            .flat_map(|attack| attack.behaviors)
             .map(read_attack)
             .collect::<Result<_>>()?,
         proxy: Some(proxy),

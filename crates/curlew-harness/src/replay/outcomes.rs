@@ -12,13 +12,16 @@ use crate::history::{History, IsolatedReply};
 
 /// An update without a receipt after this long has failed, if its client could reach a quorum.
 pub const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
+/// The limit of P5.
+pub const PROMISED_LATENCY: Duration = Duration::from_secs(2);
 /// No honest node votes for a timestamp further ahead of its clock (`docs/protocol.md` section 4).
 const MAX_TIMESTAMP_LEAD: Duration = Duration::from_millis(500);
 
 /// The last reply to a request.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub enum Reply {
     Receipt(Height),
+    #[default]
     Unavailable,
     DroppedAsOverloaded,
     OtherRefusal(String),
@@ -35,8 +38,16 @@ pub enum Status {
     Failed,
 }
 
-/// The result of one request.
+/// An attempt that ended in another error than `unavailable` while no quorum was reachable.
 #[derive(Serialize, Deserialize)]
+pub struct Refusal {
+    pub started_at: Duration,
+    pub finished_at: Duration,
+    pub message: String,
+}
+
+/// The result of one request.
+#[derive(Default, Serialize, Deserialize)]
 pub struct Outcome {
     pub scheduled_at: Duration,
     pub finished_at: Duration,
@@ -46,12 +57,22 @@ pub struct Outcome {
     pub operator: OperatorId,
     pub update_count: u64,
     pub reply: Reply,
+    /// Only with `--retry-without-quorum`.
+    pub refusals: Vec<Refusal>,
     /// Set by `judge_reply`.
     #[serde(skip)]
     pub status: Status,
+    /// Whether P5 applies: a quorum was reachable until the reply, or for `PROMISED_LATENCY`.
+    #[serde(skip)]
+    pub is_latency_promised: bool,
 }
 
 impl Outcome {
+    /// Returns `None` unless the request has committed.
+    pub fn get_commit_latency(&self) -> Option<Duration> {
+        matches!(self.status, Status::Committed(_)).then(|| self.finished_at - self.scheduled_at)
+    }
+
     /// Sets `status`, and adds the reply to `history` if the client was isolated throughout.
     pub fn judge_reply(&mut self, timeline: &Timeline, history: &mut History) {
         let access = timeline.get_access_between(self.region, self.scheduled_at, self.finished_at);
@@ -63,6 +84,21 @@ impl Outcome {
             _ if access.has_quorum => Status::Failed,
             _ => Status::Unavailable,
         };
+        let promised_at = self.finished_at.min(self.scheduled_at + PROMISED_LATENCY);
+        self.is_latency_promised = timeline
+            .get_access_between(self.region, self.scheduled_at, promised_at)
+            .has_quorum;
+        for refusal in self.refusals.drain(..) {
+            if timeline
+                .get_access_between(self.region, refusal.started_at, refusal.finished_at)
+                .is_isolated
+            {
+                history.record_isolated_reply(
+                    self.region,
+                    &IsolatedReply::OtherRefusal(refusal.message),
+                );
+            }
+        }
         if access.is_isolated {
             let reply = match &self.reply {
                 Reply::Receipt(height) => IsolatedReply::Receipt(*height),
@@ -165,12 +201,10 @@ mod tests {
             let mut outcome = Outcome {
                 scheduled_at: Duration::from_secs(start_s),
                 finished_at: Duration::from_secs(end_s),
-                lateness: Duration::ZERO,
                 region,
-                operator: 0,
                 update_count: 1,
                 reply,
-                status: Status::default(),
+                ..Outcome::default()
             };
             let count = count_violations(|history| outcome.judge_reply(&timeline, history));
             assert_eq!(

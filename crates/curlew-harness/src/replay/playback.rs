@@ -1,6 +1,6 @@
 //! The three phases of a measurement: start the readers, play the trace, and stop the readers.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,35 +12,49 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use super::actions::ScheduledAction;
+use super::clients::ClientMode;
 use super::faults::{AppliedFaults, play_faults};
 use super::readers::{RelayLog, run_pinned_reader, run_regional_reader, watch_relay};
-use super::report::{Measurements, RelayInstalls};
+use super::report::Measurements;
 use super::subscribers::{SubscriberOptions, Subscribers};
+use super::summary::RelayInstalls;
+use super::writers::RetryOptions;
 use super::{Run, SETUP_TIMEOUT, sampler, unauthorized, writers};
 use crate::workload::{TraceRequest, read_trace};
 
 /// How long relays get after the trace to install its last view.
 const RELAY_DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
-const STABILITY_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const STABILITY_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
-pub struct PlaybackOptions {
+pub struct TraceOptions {
     /// The directory with table.csv, trace.csv and faults.json.
     pub workload_directory: PathBuf,
+    #[arg(long, default_value = "per-operator")]
+    pub clients: ClientMode,
+}
+
+#[derive(Clone, clap::Args)]
+pub struct PlaybackOptions {
     /// Full edge relays, assigned to the regions in rotation.
     #[arg(long, default_value_t = 8)]
-    edge_relays: usize,
+    pub edge_relays: usize,
     /// The trace starts once the table is loaded and the proposer has not changed for this long.
     #[arg(long, default_value_t = 5)]
     warm_up_s: u64,
-    /// Count an `overloaded` answer as final, instead of retrying.
-    #[arg(long)]
-    pub drop_overloaded: bool,
+    /// These operators have their own clients in either mode.
+    #[arg(long, value_delimiter = ',')]
+    pub separate_operators: Vec<u32>,
+    #[command(flatten)]
+    pub retries: RetryOptions,
+    /// Later rows of the trace are not played.
+    #[arg(skip)]
+    pub end_time: Option<Duration>,
     /// Parse this many requests before the trace starts. The parser reads about 1.2 million rows per second.
     #[arg(long, default_value_t = 0)]
-    read_ahead_requests: usize,
+    pub read_ahead_requests: usize,
     #[command(flatten)]
-    subscribers: SubscriberOptions,
+    pub subscribers: SubscriberOptions,
 }
 
 pub struct Playback<'a> {
@@ -54,13 +68,30 @@ pub struct Playback<'a> {
 }
 
 impl<'a> Playback<'a> {
-    /// Returns once the relays hold `loaded_height` and the proposer is stable.
+    /// Returns once the relays hold the height that `load_table` returns, and the proposer is stable.
     pub async fn start_readers(
         run: &'a Arc<Run>,
+        workload_directory: &Path,
         options: &'a PlaybackOptions,
-        loaded_height: Height,
+        load_table: impl Future<Output = Result<Height>>,
     ) -> Result<Self> {
-        let mut trace = read_trace(&options.workload_directory)?;
+        let mut term_start = Instant::now();
+        let watch_proposer = async {
+            loop {
+                poll_proposer(run, &mut term_start).await;
+                tokio::time::sleep(STABILITY_POLL_INTERVAL).await;
+            }
+        };
+        let loaded_height = tokio::select! {
+            height = load_table => height?,
+            never = watch_proposer => never,
+        };
+        let end_time = options.end_time.unwrap_or(Duration::MAX);
+        let mut trace = read_trace(workload_directory)?.take_while(move |request| {
+            !request
+                .as_ref()
+                .is_ok_and(|request| request.time >= end_time)
+        });
         let parsed: Vec<_> = trace.by_ref().take(options.read_ahead_requests).collect();
         let (mut readers, mut relays, relay_start) = (JoinSet::new(), Vec::new(), Instant::now());
         for (index, &region) in (0..options.edge_relays).zip(run.regions.iter().cycle()) {
@@ -68,7 +99,7 @@ impl<'a> Playback<'a> {
                 region,
                 installs: watch::Sender::default(),
             });
-            let connector = run.writers[region].get_connector().clone();
+            let connector = run.writers.get_gateway(region).get_connector().clone();
             let data_directory = run.directory.path().join(format!("relay-{index}"));
             let relay = Relay::start(RelayConfig::new(connector, data_directory)).await?;
             readers.spawn(watch_relay(
@@ -85,7 +116,8 @@ impl<'a> Playback<'a> {
         let measurements = Measurements {
             relay_load_s: relay_start.elapsed().as_secs_f64(),
             subscriber_count: options.subscribers.subscribers,
-            region_count: run.writers.len(),
+            region_count: run.testnet.get_cluster().get_region_count(),
+            client_count: run.writers.count_clients(&run.regions),
             ..Measurements::default()
         };
         for &region in &run.regions {
@@ -95,14 +127,14 @@ impl<'a> Playback<'a> {
         readers.spawn(unauthorized::run_unauthorized_writer(run.clone()));
         let subscribers =
             Subscribers::start(&run.testnet, &options.subscribers, &mut readers).await?;
-        wait_for_stable_proposer(run, Duration::from_secs(options.warm_up_s)).await?;
+        wait_for_stable_proposer(run, term_start, Duration::from_secs(options.warm_up_s)).await?;
         Ok(Self {
             run,
             options,
             readers,
             relays,
             subscribers,
-            trace: Box::new(parsed.into_iter().chain(trace)),
+            trace: Box::new(parsed.into_iter().chain(writers::parse_ahead(trace))),
             measurements,
         })
     }
@@ -126,7 +158,7 @@ impl<'a> Playback<'a> {
         let faults = tokio::spawn(play_faults(run.clone(), actions, start));
         let runtime = tokio::runtime::Handle::current();
         self.measurements.outcomes = tokio::task::block_in_place(|| {
-            writers::play_trace(run, &mut self.trace, start, &runtime)
+            writers::play_trace(run, &mut self.trace, start, self.options.retries, &runtime)
         })?;
         let applied = faults.await??;
         stop_sampler.cancel();
@@ -178,20 +210,31 @@ async fn wait_for_relays(
     Ok(())
 }
 
-async fn wait_for_stable_proposer(run: &Run, duration: Duration) -> Result<()> {
-    let (start, mut stable_since) = (Instant::now(), Instant::now());
+/// Sets `term_start` if the proposer has changed, and returns the number of stale nodes.
+async fn poll_proposer(run: &Run, term_start: &mut Instant) -> usize {
+    let previous = *run.proposer.lock();
+    let (stale_node_count, _) = sampler::poll_statuses(run, run.get_measured_nodes()).await;
+    if previous != *run.proposer.lock() {
+        *term_start = Instant::now();
+    }
+    stale_node_count
+}
+
+async fn wait_for_stable_proposer(
+    run: &Run,
+    mut term_start: Instant,
+    duration: Duration,
+) -> Result<()> {
+    let start = Instant::now();
     loop {
-        let previous = *run.proposer.lock();
-        let (stale_node_count, _) = sampler::poll_statuses(run).await;
-        if stale_node_count > 0 || previous != *run.proposer.lock() {
-            stable_since = Instant::now();
-        } else if stable_since.elapsed() >= duration {
+        let stale_node_count = poll_proposer(run, &mut term_start).await;
+        if stale_node_count == 0 && term_start.elapsed() >= duration {
             return Ok(());
         }
         ensure!(
             start.elapsed() < SETUP_TIMEOUT,
             "the idle cluster is not stable: term {}, stale_node_count {stale_node_count}",
-            previous.0
+            run.proposer.lock().0
         );
         tokio::time::sleep(STABILITY_POLL_INTERVAL).await;
     }

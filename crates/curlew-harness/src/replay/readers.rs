@@ -91,7 +91,7 @@ async fn read_recent_prefixes(
 
 /// Reads as a client in `region`, with failover, until the task is aborted.
 pub async fn run_regional_reader(run: Arc<Run>, region: usize) -> Result<()> {
-    let client = run.build_client(region, "reader")?;
+    let client = run.writers.build_client(region, "reader")?;
     let get_trace_time = || run.timeline.lock().get_trace_time();
     loop {
         let started_at = get_trace_time();

@@ -2,11 +2,16 @@
 
 use std::sync::mpsc;
 use std::thread::JoinHandle;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use curlew_table::{Entry, Hash, Height, Prefix};
 
+use super::cpu::spawn_thread;
 use crate::history::History;
+
+/// A consumer that blocked on the channel would cost each sender a system call.
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// A view is the height and root of a verified certificate.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -63,12 +68,17 @@ impl Recorder {
         consume_events: impl FnOnce(&mut dyn Iterator<Item = HistoryEvent>) -> T + Send + 'static,
     ) -> (Self, EventConsumer<T>) {
         let (sender, receiver) = mpsc::channel::<Option<EventBuilder>>();
-        let mut events = receiver
-            .into_iter()
-            .map_while(|build_event| Some(build_event?()));
+        let mut events = std::iter::from_fn(move || {
+            loop {
+                match receiver.try_recv() {
+                    Err(mpsc::TryRecvError::Empty) => std::thread::sleep(POLL_INTERVAL),
+                    result => return result.ok()?.map(|build_event| build_event()),
+                }
+            }
+        });
         let consumer = EventConsumer {
             recorder: Self(sender.clone()),
-            thread: std::thread::spawn(move || consume_events(&mut events)),
+            thread: spawn_thread("history", move || consume_events(&mut events)),
         };
         (Self(sender), consumer)
     }

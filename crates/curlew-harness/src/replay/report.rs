@@ -1,102 +1,62 @@
 //! Computes the JSON report from the outcomes, the relay logs and the samples.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::ops::Range;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use curlew_testnet::ProxyCounters;
-use curlew_types::{Height, NodeIndex, OperatorId};
-use hdrhistogram::Histogram;
+use curlew_types::{NodeIndex, OperatorId};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::outcomes::{Outcome, ReadOutcome, Status};
+use super::cpu::ThreadUsage;
+use super::outcomes::{Outcome, ReadOutcome, Reply, Status};
 use super::sampler::{Sample, set_bytes_per_update};
+use super::summary::{
+    Percentiles, RelayInstalls, Summary, WINDOW_S, compute_percentiles, count_trace_seconds,
+    find_first_commit_ms, select_period,
+};
 use super::timeline::Timeline;
 use crate::byzantine::Behavior;
 use crate::history::{History, Verdict};
 
-/// Recorded for an update that never arrived, and reported as `null`.
-const INFINITE_LATENCY: Duration = Duration::from_secs(1 << 20);
-/// The limit of P5.
-const PROMISED_LATENCY: Duration = Duration::from_secs(2);
+/// A run in which the host took more of the CPU time is marked.
+const MAX_CPU_STEAL_FRACTION: f64 = 0.02;
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct ReportOptions {
-    /// The JSON report to write.
-    #[arg(long)]
-    report: PathBuf,
     /// Report these operators' requests separately.
     #[arg(long, value_delimiter = ',')]
-    report_operators: Vec<OperatorId>,
+    pub report_operators: Vec<OperatorId>,
 }
 
-/// Each field is `None` if it is infinite or there are no values.
-#[derive(Serialize)]
-pub struct Percentiles {
-    pub p50: Option<f64>,
-    pub p99: Option<f64>,
-    pub max: Option<f64>,
-}
-
-/// Summarizes latencies, each with its number of updates.
-fn compute_percentiles(latencies: impl Iterator<Item = (Duration, u64)>) -> Percentiles {
-    let mut histogram = Histogram::<u64>::new(3).expect("3 significant digits are supported");
-    for (latency, count) in latencies {
-        histogram
-            .record_n(latency.as_micros() as u64, count)
-            .expect("the histogram resizes itself");
-    }
-    let get_quantile_ms = |quantile| {
-        let latency_us = histogram.value_at_quantile(quantile);
-        (!histogram.is_empty() && Duration::from_micros(latency_us) < INFINITE_LATENCY)
-            .then_some(latency_us as f64 / 1e3)
-    };
-    Percentiles {
-        p50: get_quantile_ms(0.5),
-        p99: get_quantile_ms(0.99),
-        max: get_quantile_ms(1.0),
-    }
-}
-
-/// Unlike the percentiles, this counts an update that was dropped as `overloaded` as late.
-fn check_latency_promise(outcomes: &[Outcome]) -> bool {
-    let (mut timely_count, mut late_count) = (0, 0);
-    for outcome in outcomes {
-        let is_timely = outcome.finished_at - outcome.scheduled_at <= PROMISED_LATENCY;
-        match outcome.status {
-            Status::Unavailable => {}
-            Status::Committed(_) if is_timely => timely_count += outcome.update_count,
-            _ => late_count += outcome.update_count,
-        }
-    }
-    timely_count > 0 && timely_count >= 99 * late_count
-}
-
-/// Counts of updates, and their latencies.
-#[derive(Serialize)]
-pub struct Summary {
-    pub submitted_count: u64,
-    pub committed_count: u64,
-    pub failed_count: u64,
-    pub unavailable_count: u64,
-    pub overloaded_count: u64,
-    pub commit_latency_ms: Percentiles,
-    pub edge_latency_ms: Percentiles,
-    /// From submission to the refusal, for the updates in `unavailable_count`.
-    pub unavailable_latency_ms: Percentiles,
-}
-
+/// The requests that were scheduled in one period.
 #[derive(Serialize)]
 pub struct Interval {
     start_s: f64,
     end_s: f64,
     /// From `start_s` to the first receipt after it.
     first_commit_ms: Option<f64>,
+    /// Whether P5 holds in each of `regions`.
+    meets_latency_promise: bool,
     #[serde(flatten)]
     summary: Summary,
     regions: Vec<Summary>,
+}
+
+/// The updates that were scheduled in one second, and the term at its end.
+#[derive(Serialize)]
+pub struct Second {
+    start_s: u32,
+    submitted_count: u64,
+    committed_count: u64,
+    /// Updates whose receipts arrived in this second, whenever they were scheduled.
+    pub receipt_count: u64,
+    commit_latency_ms: Percentiles,
+    term: u64,
+    pub proposer: NodeIndex,
 }
 
 #[derive(Serialize)]
@@ -112,14 +72,23 @@ pub struct Report {
     pub summary: Summary,
     #[serde(flatten)]
     pub verdict: Verdict,
-    /// P5: 99% of the updates whose clients could reach a quorum committed within 2 s.
+    /// P5: 99% of the updates whose clients could reach a quorum committed within 2 s, in each
+    /// window and region.
     pub meets_latency_promise: bool,
+    pub client_count: usize,
+    /// The fraction of the runnable CPU time that the host took.
+    pub cpu_steal_fraction: f64,
+    pub exceeds_cpu_steal_limit: bool,
+    pub cpu_idle_fraction: f64,
     /// `None` if it is infinite.
     pub worst_region_p99_ms: Option<f64>,
     pub longest_commit_gap_ms: f64,
     pub term_change_count: usize,
     pub node_cpu_cores: f64,
     pub harness_cpu_cores: f64,
+    /// By thread name.
+    pub node_thread_cores: BTreeMap<String, f64>,
+    pub harness_thread_cores: BTreeMap<String, f64>,
     pub max_node_rss_mib: f64,
     /// The mean over nodes and time.
     pub mean_node_rss_mib: f64,
@@ -133,14 +102,21 @@ pub struct Report {
     pub submission_lateness_ms: Percentiles,
     pub regions: Vec<Summary>,
     pub intervals: Vec<Interval>,
+    pub windows: Vec<Interval>,
+    pub seconds: Vec<Second>,
     pub operators: BTreeMap<OperatorId, Summary>,
     #[serde(flatten)]
     pub details: Details,
     pub samples: Vec<Sample>,
+    /// Sorted by `scheduled_at`.
+    #[serde(skip)]
+    pub outcomes: Vec<Outcome>,
+    #[serde(skip)]
+    pub relays: Vec<RelayInstalls>,
 }
 
 /// The parts of the report that need no computation.
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 pub struct Details {
     pub table_load_s: f64,
     pub compressed_table_bytes: usize,
@@ -149,16 +125,10 @@ pub struct Details {
     pub proxy: Option<ProxyCounters>,
 }
 
-/// The views that one relay installed, in order. Times count from the start of the trace.
-#[derive(Serialize, Deserialize)]
-pub struct RelayInstalls {
-    pub region: usize,
-    pub installs: Vec<(Duration, Height)>,
-}
-
 #[derive(Default, Serialize, Deserialize)]
 pub struct Measurements {
     pub region_count: usize,
+    pub client_count: usize,
     pub subscriber_count: usize,
     pub relay_load_s: f64,
     pub outcomes: Vec<Outcome>,
@@ -189,70 +159,9 @@ impl Measurements {
         self.samples.windows(2).map(integrate_pair).sum()
     }
 
-    /// Summarizes the requests that `filter` selects. With a `region`, commits are those of its
-    /// clients, and installs those of its relays.
-    fn summarize(&self, region: Option<usize>, filter: &dyn Fn(&Outcome) -> bool) -> Summary {
-        let is_in_region = |other| region.is_none_or(|region| region == other);
-        let iter_selected = || self.outcomes.iter().filter(|outcome| filter(outcome));
-        let iter_regional = || iter_selected().filter(|outcome| is_in_region(outcome.region));
-        let count_updates = |matches: fn(Status) -> bool| {
-            iter_regional()
-                .filter(|outcome| matches(outcome.status))
-                .map(|outcome| outcome.update_count)
-                .sum()
-        };
-        let commit_latencies = iter_regional().filter_map(|outcome| match outcome.status {
-            Status::Committed(_) => Some((
-                outcome.finished_at - outcome.scheduled_at,
-                outcome.update_count,
-            )),
-            Status::Failed => Some((INFINITE_LATENCY, outcome.update_count)),
-            Status::Unavailable | Status::Overloaded => None,
-        });
-        let edge_latencies = self
-            .relays
-            .iter()
-            .filter(|relay| is_in_region(relay.region))
-            .flat_map(|relay| {
-                let installs = &relay.installs;
-                iter_selected().filter_map(move |outcome| {
-                    let Status::Committed(height) = outcome.status else {
-                        return None;
-                    };
-                    let install = installs
-                        .get(installs.partition_point(|(_, installed)| *installed < height));
-                    Some((
-                        install.map_or(INFINITE_LATENCY, |(time, _)| {
-                            time.saturating_sub(outcome.scheduled_at)
-                        }),
-                        outcome.update_count,
-                    ))
-                })
-            });
-        Summary {
-            submitted_count: count_updates(|_| true),
-            committed_count: count_updates(|status| matches!(status, Status::Committed(_))),
-            failed_count: count_updates(|status| status == Status::Failed),
-            unavailable_count: count_updates(|status| status == Status::Unavailable),
-            overloaded_count: count_updates(|status| status == Status::Overloaded),
-            commit_latency_ms: compute_percentiles(commit_latencies),
-            edge_latency_ms: compute_percentiles(edge_latencies),
-            unavailable_latency_ms: compute_percentiles(
-                iter_regional()
-                    .filter(|outcome| outcome.status == Status::Unavailable)
-                    .map(|outcome| {
-                        (
-                            outcome.finished_at - outcome.scheduled_at,
-                            outcome.update_count,
-                        )
-                    }),
-            ),
-        }
-    }
-
-    fn summarize_regions(&self, filter: &dyn Fn(&Outcome) -> bool) -> Vec<Summary> {
+    fn summarize_regions(&self, outcomes: &[Outcome]) -> Vec<Summary> {
         (0..self.region_count)
-            .map(|region| self.summarize(Some(region), filter))
+            .map(|region| Summary::new(outcomes.iter(), &self.relays, Some(region)))
             .collect()
     }
 
@@ -282,23 +191,45 @@ impl Measurements {
         longest_gap
     }
 
-    fn summarize_interval(&self, start_s: f64, end_s: f64) -> Interval {
-        let filter =
-            |outcome: &Outcome| (start_s..end_s).contains(&outcome.scheduled_at.as_secs_f64());
-        let first_commit_ms = self
-            .outcomes
-            .iter()
-            .filter(|outcome| matches!(outcome.status, Status::Committed(_)))
-            .map(|outcome| (outcome.finished_at.as_secs_f64() - start_s) * 1e3)
-            .filter(|delay_ms| *delay_ms >= 0.0)
-            .reduce(f64::min);
+    fn summarize_interval(&self, period_s: Range<f64>) -> Interval {
+        let outcomes = select_period(&self.outcomes, &period_s);
+        let regions = self.summarize_regions(outcomes);
         Interval {
-            start_s,
-            end_s,
-            first_commit_ms,
-            summary: self.summarize(None, &filter),
-            regions: self.summarize_regions(&filter),
+            start_s: period_s.start,
+            end_s: period_s.end,
+            first_commit_ms: find_first_commit_ms(self.outcomes.iter(), period_s.start),
+            meets_latency_promise: regions.iter().all(Summary::meets_latency_promise),
+            summary: Summary::new(outcomes.iter(), &self.relays, None),
+            regions,
         }
+    }
+
+    fn summarize_seconds(&self, end_s: f64) -> Vec<Second> {
+        let summarize_second = |start_s: u32| {
+            let period_s = f64::from(start_s)..f64::from(start_s + 1);
+            let summary = Summary::new(select_period(&self.outcomes, &period_s).iter(), &[], None);
+            let index = self
+                .samples
+                .partition_point(|sample| sample.time_s < period_s.end);
+            let sample = &self.samples[index.min(self.samples.len() - 1)];
+            Second {
+                start_s,
+                submitted_count: summary.submitted_count,
+                committed_count: summary.committed_count,
+                receipt_count: 0,
+                commit_latency_ms: summary.commit_latency_ms,
+                term: sample.term,
+                proposer: sample.proposer,
+            }
+        };
+        let mut seconds: Vec<_> = (0..=end_s as u32).map(summarize_second).collect();
+        for outcome in &self.outcomes {
+            if let Reply::Receipt(_) = outcome.reply {
+                seconds[outcome.finished_at.as_secs() as usize].receipt_count +=
+                    outcome.update_count;
+            }
+        }
+        seconds
     }
 
     pub fn build_report(
@@ -308,6 +239,8 @@ impl Measurements {
         fault_times_s: &[f64],
         options: &ReportOptions,
     ) -> Report {
+        self.outcomes
+            .sort_by_cached_key(|outcome| outcome.scheduled_at);
         set_bytes_per_update(&mut self.samples, &self.outcomes, self.subscriber_count);
         let last_sample = self
             .samples
@@ -317,8 +250,23 @@ impl Measurements {
         let end_s = (last_sample.time_s).max(finish_times.max().unwrap_or_default().as_secs_f64());
         let mut boundaries_s = [&[0.0], fault_times_s, &[end_s]].concat();
         boundaries_s.dedup();
-        let summary = self.summarize(None, &|_| true);
-        let regions = self.summarize_regions(&|_| true);
+        let summary = Summary::new(self.outcomes.iter(), &self.relays, None);
+        let regions = self.summarize_regions(&self.outcomes);
+        let windows: Vec<_> = (0..count_trace_seconds(&self.outcomes))
+            .step_by(WINDOW_S as usize)
+            .map(|start_s| {
+                self.summarize_interval(f64::from(start_s)..f64::from(start_s + WINDOW_S))
+            })
+            .collect();
+        let (cpu_steal_fraction, cpu_idle_fraction) = last_sample
+            .machine
+            .compute_fractions(self.samples[0].machine);
+        let compute_cores = |threads: &BTreeMap<String, ThreadUsage>| {
+            threads
+                .iter()
+                .map(|(name, usage)| (name.clone(), usage.cpu_s / last_sample.time_s))
+                .collect()
+        };
         let node_time_s = self.integrate_samples(|_| 1.0);
         let wide_area_bytes = details.proxy.as_ref().map(|_| last_sample.wide_area_bytes);
         Report {
@@ -328,7 +276,16 @@ impl Measurements {
                 .try_fold(0.0, |worst: f64, region| {
                     Some(worst.max(region.commit_latency_ms.p99?))
                 }),
-            meets_latency_promise: check_latency_promise(&self.outcomes),
+            meets_latency_promise: summary.promised_count > 0
+                && windows.iter().all(|window| window.meets_latency_promise),
+            client_count: self.client_count,
+            cpu_steal_fraction,
+            exceeds_cpu_steal_limit: cpu_steal_fraction > MAX_CPU_STEAL_FRACTION,
+            cpu_idle_fraction,
+            node_thread_cores: compute_cores(&last_sample.node_threads),
+            harness_thread_cores: compute_cores(&last_sample.harness_threads),
+            windows,
+            seconds: self.summarize_seconds(end_s),
             longest_commit_gap_ms: self.find_longest_commit_gap().as_secs_f64() * 1e3,
             term_change_count: self
                 .samples
@@ -361,31 +318,38 @@ impl Measurements {
             regions,
             intervals: boundaries_s
                 .windows(2)
-                .map(|bounds| self.summarize_interval(bounds[0], bounds[1]))
+                .map(|bounds| self.summarize_interval(bounds[0]..bounds[1]))
                 .collect(),
             operators: options
                 .report_operators
                 .iter()
                 .map(|&operator| {
-                    (
-                        operator,
-                        self.summarize(None, &|outcome| outcome.operator == operator),
-                    )
+                    let outcomes = self
+                        .outcomes
+                        .iter()
+                        .filter(|outcome| outcome.operator == operator);
+                    (operator, Summary::new(outcomes, &self.relays, None))
                 })
                 .collect(),
             summary,
             verdict,
             details,
             samples: self.samples,
+            outcomes: self.outcomes,
+            relays: self.relays,
         }
     }
 }
 
 impl Report {
+    pub fn write_json(&self, path: &Path) -> Result<()> {
+        std::fs::write(path, serde_json::to_vec_pretty(self)?)
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
     /// Writes the report, prints its summary, and returns an error if it has a violation.
-    pub fn publish_result(&self, options: &ReportOptions) -> Result<()> {
-        std::fs::write(&options.report, serde_json::to_vec_pretty(self)?)
-            .with_context(|| format!("cannot write {}", options.report.display()))?;
+    pub fn publish_result(&self, path: &Path) -> Result<()> {
+        self.write_json(path)?;
         println!("{}", self.format_summary_line());
         ensure!(
             self.verdict.violation_count == 0,
@@ -396,14 +360,15 @@ impl Report {
         Ok(())
     }
 
-    fn format_summary_line(&self) -> String {
+    pub fn format_summary_line(&self) -> String {
         let format_optional =
             |value: Option<f64>| value.map_or("null".to_owned(), |value| format!("{value:.1}"));
         let summary = &self.summary;
         format!(
             "committed={} failed={} unavailable={} overloaded={} violations={} commit_p50_ms={} commit_p99_ms={} worst_region_ms={} edge_ms={} \
              gap_ms={:.0} term_changes={} node_cores={:.2} harness_cores={:.2} mean_rss_mib={:.0} rss_mib={:.0} wide_area_mb={} \
-             wide_area_bytes_per_update={} bls_per_node_s={:.1} ed25519_per_node_s={:.1} lateness_ms={}",
+             wide_area_bytes_per_update={} bls_per_node_s={:.1} ed25519_per_node_s={:.1} lateness_ms={} meets_latency_promise={} \
+             cpu_steal_fraction={:.3}{}",
             summary.committed_count,
             summary.failed_count,
             summary.unavailable_count,
@@ -424,46 +389,99 @@ impl Report {
             self.bls_verifications_per_node_s,
             self.ed25519_verifications_per_node_s,
             format_optional(self.submission_lateness_ms.p99),
+            self.meets_latency_promise,
+            self.cpu_steal_fraction,
+            if self.exceeds_cpu_steal_limit {
+                " exceeds_cpu_steal_limit=true"
+            } else {
+                ""
+            },
         )
     }
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
+    use curlew_types::Height;
+
     use super::*;
-    use crate::replay::outcomes::Reply;
+
+    pub const COMMITTED: Status = Status::Committed(Height::new(1, 1, 1));
+
+    /// Each request is (scheduled second, region, status, latency in ms, update count).
+    pub fn build_test_report(requests: &[(u64, usize, Status, u64, u64)]) -> Report {
+        let outcomes = requests.iter().map(
+            |&(start_s, region, status, latency_ms, update_count)| Outcome {
+                scheduled_at: Duration::from_secs(start_s),
+                finished_at: Duration::from_millis(start_s * 1000 + latency_ms),
+                region,
+                update_count,
+                reply: match status {
+                    Status::Committed(height) => Reply::Receipt(height),
+                    _ => Reply::Unavailable,
+                },
+                status,
+                is_latency_promised: status != Status::Unavailable,
+                ..Outcome::default()
+            },
+        );
+        let measurements = Measurements {
+            region_count: 2,
+            outcomes: outcomes.collect(),
+            samples: vec![Sample::default()],
+            ..Measurements::default()
+        };
+        let options = ReportOptions {
+            report_operators: Vec::new(),
+        };
+        measurements.build_report(Verdict::default(), Details::default(), &[], &options)
+    }
 
     #[test]
     fn count_every_miss_with_quorum_against_latency_promise() {
-        let build_outcome = |status, latency_ms, update_count| Outcome {
-            scheduled_at: Duration::ZERO,
-            finished_at: Duration::from_millis(latency_ms),
-            lateness: Duration::ZERO,
-            region: 0,
-            operator: 0,
-            update_count,
-            reply: Reply::Unavailable,
-            status,
-        };
-        let committed = Status::Committed(Height::default());
         for (status, latency_ms, update_count, expected) in [
-            (committed, 2000, 2, true),
-            (committed, 2001, 1, true),
-            (committed, 2001, 2, false),
+            (COMMITTED, 2000, 2, true),
+            (COMMITTED, 2001, 1, true),
+            (COMMITTED, 2001, 2, false),
             (Status::Failed, 1, 2, false),
             (Status::Overloaded, 1, 2, false),
             (Status::Unavailable, 3000, 2, true),
         ] {
-            let outcomes = [
-                build_outcome(committed, 1, 99),
-                build_outcome(status, latency_ms, update_count),
-            ];
+            let report = build_test_report(&[
+                (0, 0, COMMITTED, 1, 99),
+                (0, 0, status, latency_ms, update_count),
+            ]);
             assert_eq!(
-                check_latency_promise(&outcomes),
-                expected,
+                report.meets_latency_promise, expected,
                 "{update_count} updates {status:?} after {latency_ms} ms"
             );
         }
-        assert!(!check_latency_promise(&[]));
+        assert!(!build_test_report(&[]).meets_latency_promise);
+    }
+
+    #[test]
+    fn judge_latency_promise_in_each_window_and_region() {
+        let report = build_test_report(&[
+            (12, 1, COMMITTED, 3000, 2),
+            (9, 1, COMMITTED, 1500, 1000),
+            (10, 0, COMMITTED, 1, 1000),
+            (19, 1, COMMITTED, 1, 98),
+        ]);
+        assert!(report.regions.iter().all(Summary::meets_latency_promise));
+        assert!(report.windows[1].summary.meets_latency_promise());
+        let windows = report.windows.iter().map(|window| {
+            (
+                window.start_s,
+                window.summary.submitted_count,
+                window.meets_latency_promise,
+            )
+        });
+        assert_eq!(
+            windows.collect::<Vec<_>>(),
+            [(0.0, 1000, true), (10.0, 1100, false)]
+        );
+        assert!(!report.meets_latency_promise);
+        let second = &report.seconds[10];
+        assert_eq!((second.submitted_count, second.receipt_count), (1000, 2000));
     }
 }

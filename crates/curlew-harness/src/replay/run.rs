@@ -5,16 +5,19 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use curlew_client::follower::{Follower, FollowerConfig};
-use curlew_client::{Client, ClientConfig, Connector};
+use curlew_client::{Client, Connector};
 use curlew_testnet::Testnet;
 use curlew_types::{Certificate, Hash, Height, NodeIndex, NodeSet, OperatorKey, View};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 
 use super::SETUP_TIMEOUT;
+use super::affinity::Cpus;
+use super::clients::Writers;
 use super::outcomes::ReadOutcome;
 use super::readers::RecentPrefixes;
 use super::recorder::Recorder;
+use super::supervisor::Programs;
 use super::timeline::Timeline;
 use crate::history::WatchedPrefixes;
 use crate::workload::{TABLE_FILE, TRACE_FILE};
@@ -24,18 +27,16 @@ const WATCHED_WORKLOAD_BYTES: u64 = 32 << 20;
 
 pub struct Run {
     pub testnet: Testnet,
-    /// Holds the state of the clients and relays.
+    /// Holds the state of the relays and of the restarting reader.
     pub directory: TempDir,
     /// The regions whose clients run in this process, and whose nodes it measures. Not empty.
     pub regions: Vec<usize>,
-    /// One submitting client per region. That region's other clients and its relays share its
-    /// connector, and so its certificate cache.
-    pub writers: Vec<Client>,
+    pub writers: Writers,
     /// Asks for statuses, without the proxy.
     pub monitor: Client,
     pub operator_keys: Vec<OperatorKey>,
-    pub drop_overloaded: bool,
-    pub faulty_cpus: Vec<usize>,
+    pub programs: Programs,
+    pub cpus: Cpus,
     pub timeline: Mutex<Timeline>,
     /// The highest term that an honest node has reported, and its proposer.
     pub proposer: Mutex<(u64, NodeIndex)>,
@@ -63,26 +64,15 @@ pub fn choose_watched_prefixes(workload_directory: &Path) -> Result<WatchedPrefi
 impl Run {
     /// Returns a run for all regions.
     pub fn new(testnet: Testnet, watched: WatchedPrefixes, recorder: Recorder) -> Result<Self> {
+        curlew_edge::raise_descriptor_limit()?;
         let directory = tempfile::tempdir()?;
         let regions = 0..testnet.get_cluster().get_region_count();
-        let build_writer = |region| {
-            let state_directory = directory.path().join(format!("writer-{region}"));
-            let config = ClientConfig {
-                state_directory,
-                ..testnet.get_client_config(region)
-            };
-            Client::from_config(&config, None)
-        };
-        let writers: Vec<_> = regions
-            .clone()
-            .map(build_writer)
-            .collect::<Result<_, _>>()?;
         Ok(Self {
-            writers,
+            writers: Writers::new(&testnet)?,
             monitor: Client::from_config(&testnet.get_direct_client_config(0), None)?,
             operator_keys: testnet.load_operator_keys()?,
-            drop_overloaded: false,
-            faulty_cpus: Vec::new(),
+            programs: Programs::new(None)?,
+            cpus: Cpus::new(0)?,
             timeline: Mutex::new(Timeline::new(&testnet)),
             proposer: Mutex::default(),
             highest_height: Mutex::default(),
@@ -94,15 +84,6 @@ impl Run {
             directory,
             testnet,
         })
-    }
-
-    /// Returns a client in `region` with its own connections and height file.
-    pub fn build_client(&self, region: usize, name: &str) -> Result<Client> {
-        let state_directory = self.directory.path().join(format!("{name}-{region}"));
-        Ok(Client::new(
-            self.writers[region].get_connector().clone(),
-            &state_directory,
-        )?)
     }
 
     /// Returns the honest nodes of `regions` that no fault has stopped.

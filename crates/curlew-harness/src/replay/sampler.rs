@@ -7,12 +7,13 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use curlew_client::proto::NodeStatus;
 use curlew_node::read_process_usage;
-use curlew_types::NodeIndex;
+use curlew_types::{NodeIndex, NodeSet};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 
 use super::Run;
+use super::cpu::{MachineTime, ThreadSampler, ThreadUsage};
 use super::outcomes::{Outcome, Status};
 use super::subscribers::{SubscriberTotals, Subscribers};
 
@@ -29,8 +30,13 @@ pub struct Sample {
     pub measured_node_count: usize,
     /// CPU time since the first sample.
     pub node_cpu_s: f64,
-    /// The same for the harness process: clients, relays and the proxy.
+    /// The same for the harness: clients, relays and the proxy.
     pub harness_cpu_s: f64,
+    /// By thread name. Empty for nodes on other machines.
+    pub node_threads: BTreeMap<String, ThreadUsage>,
+    pub harness_threads: BTreeMap<String, ThreadUsage>,
+    /// The CPUs that the harness and the honest nodes on its machine may use.
+    pub machine: MachineTime,
     pub max_node_rss_mib: f64,
     pub mean_node_rss_mib: f64,
     pub max_node_disk_mib: f64,
@@ -61,7 +67,20 @@ pub fn merge_samples(parts: &[&Sample]) -> Sample {
     let terms = parts.iter().map(|part| (part.term, part.proposer));
     let (term, proposer) = terms.max().unwrap_or_default();
     let total_rss_mib = sum_values(|part| part.mean_node_rss_mib * part.measured_node_count as f64);
+    let mut harness_threads = BTreeMap::<_, ThreadUsage>::new();
+    for (name, usage) in parts.iter().flat_map(|part| &part.harness_threads) {
+        let sum = harness_threads.entry(name.clone()).or_default();
+        sum.cpu_s += usage.cpu_s;
+        sum.max_thread_cpu_s = sum.max_thread_cpu_s.max(usage.max_thread_cpu_s);
+    }
     Sample {
+        node_threads: BTreeMap::new(),
+        harness_threads,
+        machine: MachineTime {
+            busy_s: sum_values(|part| part.machine.busy_s),
+            idle_s: sum_values(|part| part.machine.idle_s),
+            steal_s: sum_values(|part| part.machine.steal_s),
+        },
         time_s: find_max(|part| part.time_s),
         measured_node_count,
         node_cpu_s: sum_values(|part| part.node_cpu_s),
@@ -82,14 +101,13 @@ pub fn merge_samples(parts: &[&Sample]) -> Sample {
     }
 }
 
-pub fn read_own_cpu_s() -> f64 {
-    read_process_usage(std::process::id()).map_or(0.0, |(cpu_time, _)| cpu_time.as_secs_f64())
+pub fn read_cpu_s(pid: u32) -> f64 {
+    read_process_usage(pid).map_or(0.0, |(cpu_time, _)| cpu_time.as_secs_f64())
 }
 
-/// Asks the measured nodes for their status, and updates `run.proposer`. Returns the number of
-/// stale nodes, and the answers.
-pub async fn poll_statuses(run: &Run) -> (usize, Vec<(NodeIndex, NodeStatus)>) {
-    let nodes = run.get_measured_nodes();
+/// Asks `nodes` for their status, and updates `run.proposer`. Returns the number of stale nodes,
+/// and the answers.
+pub async fn poll_statuses(run: &Run, nodes: NodeSet) -> (usize, Vec<(NodeIndex, NodeStatus)>) {
     let fetch_status = |node| async move {
         let result = tokio::time::timeout(STATUS_TIMEOUT, run.monitor.get_status(node)).await;
         Some((node, result.ok()?.ok()?))
@@ -142,6 +160,8 @@ struct Sampler {
     sample: Sample,
     last_values: HashMap<(NodeIndex, Counter), u64>,
     catch_up_bytes: BTreeMap<NodeIndex, u64>,
+    node_threads: ThreadSampler,
+    harness_threads: ThreadSampler,
 }
 
 impl Sampler {
@@ -152,7 +172,7 @@ impl Sampler {
             max_node_rss_mib: 0.0,
             mean_node_rss_mib: 0.0,
             max_node_disk_mib: 0.0,
-            ..self.sample
+            ..std::mem::take(&mut self.sample)
         };
     }
 
@@ -179,9 +199,14 @@ impl Sampler {
     fn add_local_nodes(&mut self, run: &Run) -> Result<()> {
         let status = run.testnet.get_status()?;
         self.sample.wide_area_bytes = status.proxy.wide_area_bytes;
-        for node in run.get_measured_nodes().iter() {
-            let pid = status.nodes[usize::from(node)].pid;
-            let Some((cpu_time, resident_bytes)) = pid.and_then(read_process_usage) else {
+        let (nodes, get_pid) = (run.get_measured_nodes(), |node| {
+            status.nodes[usize::from(node)].pid
+        });
+        let pids: Vec<_> = nodes.iter().filter_map(get_pid).collect();
+        self.sample.node_threads = self.node_threads.sample_threads(&pids);
+        for node in nodes.iter() {
+            let Some((cpu_time, resident_bytes)) = get_pid(node).and_then(read_process_usage)
+            else {
                 continue;
             };
             self.add_process(node, cpu_time.as_micros() as u64, resident_bytes);
@@ -233,17 +258,24 @@ pub async fn collect_samples(
         ..Sampler::default()
     };
     let (mut samples, mut first_wide_area_bytes) = (Vec::new(), None);
-    let first_cpu_s = read_own_cpu_s();
+    let mut harness_pids = vec![std::process::id()];
+    if !is_remote {
+        harness_pids.push(run.testnet.get_status()?.supervisor_pid);
+    }
+    let read_harness_cpu_s = || harness_pids.iter().copied().map(read_cpu_s).sum::<f64>();
+    let first_cpu_s = read_harness_cpu_s();
     let mut ticks = tokio::time::interval_at(start.into(), SAMPLE_INTERVAL);
     loop {
         let is_last = stop.run_until_cancelled(ticks.tick()).await.is_none();
         sampler.begin_sample(start.elapsed());
         let (harness_cpu_s, subscribers) =
-            (read_own_cpu_s() - first_cpu_s, subscribers.get_totals());
+            (read_harness_cpu_s() - first_cpu_s, subscribers.get_totals());
+        sampler.sample.machine = MachineTime::read(&run.cpus.honest)?;
+        sampler.sample.harness_threads = sampler.harness_threads.sample_threads(&harness_pids);
         if !is_remote {
             tokio::task::block_in_place(|| sampler.add_local_nodes(&run))?;
         }
-        let (stale_node_count, statuses) = poll_statuses(&run).await;
+        let (stale_node_count, statuses) = poll_statuses(&run, run.get_measured_nodes()).await;
         for (node, status) in &statuses {
             sampler.add_status(*node, status, is_remote);
         }
@@ -256,7 +288,7 @@ pub async fn collect_samples(
             term,
             proposer,
             subscribers,
-            ..sampler.sample
+            ..sampler.sample.clone()
         });
         if is_last {
             return Ok(samples);

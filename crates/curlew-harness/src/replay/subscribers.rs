@@ -25,7 +25,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::SETUP_TIMEOUT;
-use super::sampler::{STALE_AGE_MS, read_own_cpu_s};
+use super::sampler::{STALE_AGE_MS, read_cpu_s};
 
 /// Subscribers of one process and its single runtime thread. Each may open 16 connections while it
 /// searches for a source, so a process needs up to 16,000 descriptors.
@@ -34,7 +34,7 @@ const MAX_PROCESS_SUBSCRIBER_COUNT: usize = 1000;
 const RAMP_RATE: usize = 2000;
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct SubscriberOptions {
     /// Lightweight subscribers, spread over the regions. They connect without the proxy.
     #[arg(long, default_value_t = 0)]
@@ -206,7 +206,7 @@ pub async fn run_subscribers(process: &SubscriberProcessOptions) -> Result<()> {
             subscribers.push(Subscriber::start(config));
         }
         let mut totals = SubscriberTotals {
-            cpu_s: read_own_cpu_s(),
+            cpu_s: read_cpu_s(std::process::id()),
             ..SubscriberTotals::default()
         };
         let now_us = get_unix_time_us();

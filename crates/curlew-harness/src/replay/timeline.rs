@@ -58,7 +58,9 @@ impl Timeline {
     pub fn begin_fault(&mut self, fault: &Fault, cluster: &Cluster) -> Result<()> {
         let collect_nodes = |nodes: &[u16]| nodes.iter().copied().collect::<NodeSet>();
         match fault {
-            Fault::Kill { nodes } => self.killed |= collect_nodes(nodes),
+            Fault::Kill { nodes } | Fault::Terminate { nodes } => {
+                self.killed |= collect_nodes(nodes)
+            }
             Fault::Pause { nodes } => self.stopped |= collect_nodes(nodes),
             Fault::Resume { nodes } => self.stopped -= collect_nodes(nodes),
             Fault::Restart { nodes, .. } => {
@@ -75,7 +77,13 @@ impl Timeline {
         Ok(())
     }
 
-    pub fn begin_state(&mut self, cluster: &Cluster) {
+    /// Like `begin_fault`, for `nodes` that turn faulty.
+    pub fn begin_attack(&mut self, nodes: NodeSet, cluster: &Cluster) {
+        self.faulty |= nodes;
+        self.begin_state(cluster);
+    }
+
+    fn begin_state(&mut self, cluster: &Cluster) {
         let regions = 0..cluster.get_region_count();
         let is_linked = |left, right| {
             left == right || !(self.links.is_cut(left, right) || self.links.is_cut(right, left))

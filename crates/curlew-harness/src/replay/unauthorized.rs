@@ -15,7 +15,9 @@ const SUBMIT_INTERVAL: Duration = Duration::from_secs(2);
 /// Submits withdrawals that name operator 0 but are signed by another key, until the task is
 /// aborted. The history never lists them as signed, so one in the final table violates P3.
 pub async fn run_unauthorized_writer(run: Arc<Run>) -> Result<()> {
-    let client = run.build_client(run.regions[0], "unauthorized-writer")?;
+    let client = run
+        .writers
+        .build_client(run.regions[0], "unauthorized-writer")?;
     let key = OperatorKey::generate(0, &mut rand::rng());
     let changes = [("192.0.2.255/32".parse()?, None)];
     loop {

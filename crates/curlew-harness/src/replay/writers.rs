@@ -2,19 +2,21 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use curlew_client::Error;
+use curlew_client::{Client, Error};
 use curlew_table::{Entry, Prefix, Record};
 use curlew_types::{Height, OperatorId, WireRequest};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
-use super::Run;
-use super::outcomes::{Outcome, RETRY_TIMEOUT, Reply, Status};
+use super::cpu::spawn_thread;
+use super::outcomes::{Outcome, RETRY_TIMEOUT, Refusal, Reply, Status};
 use super::recorder::HistoryEvent;
+use super::{Run, SETUP_TIMEOUT};
 use crate::workload::{OPERATOR_COUNT, RouteChange, TraceRequest, read_table};
 
 /// Where faults are applied from outside, a region without a receipt for this long stops retrying.
@@ -25,17 +27,40 @@ const MIN_DISPATCH_INTERVAL: Duration = Duration::from_micros(500);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 const LOAD_REQUEST_UPDATE_COUNT: usize = 2000;
-const LOAD_CONCURRENCY: usize = 32;
-const LOAD_REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+const LOAD_CONCURRENCY: usize = 64;
+/// An attempt that fails sooner has not reached a node, so its immediate retry would only spin.
+const MIN_ROUND_TRIP: Duration = Duration::from_millis(1);
+/// A larger request is signed on a blocking thread, so that it delays no other client.
+const MAX_INLINE_UPDATE_COUNT: usize = 1000;
+/// The parser passes on requests in chunks of at least this many rows, and runs this many chunks ahead.
+const PARSER_CHUNK_ROW_COUNT: usize = 1024;
+const PARSER_CHUNK_COUNT: usize = 128;
+
+/// By default, a refused request is retried with backoff while its client can reach a quorum.
+#[derive(Clone, Copy, clap::Args)]
+pub struct RetryOptions {
+    /// Count an `overloaded` answer as final, instead of retrying.
+    #[arg(long)]
+    pub drop_overloaded: bool,
+    /// Retry without backoff.
+    #[arg(long)]
+    pub retry_at_once: bool,
+    /// Also retry while no quorum is reachable.
+    #[arg(long)]
+    pub retry_without_quorum: bool,
+}
 
 fn sign_changes(
     run: &Run,
-    region: usize,
+    client: &Client,
     operator: OperatorId,
-    changes: &[RouteChange],
+    changes: Vec<RouteChange>,
 ) -> Result<WireRequest> {
-    let request =
-        run.writers[region].sign_changes(&run.operator_keys[operator as usize], changes)?;
+    let sign = || client.sign_changes(&run.operator_keys[operator as usize], &changes);
+    let request = match changes.len() {
+        ..=MAX_INLINE_UPDATE_COUNT => sign(),
+        _ => tokio::task::block_in_place(sign),
+    }?;
     let signed_changes = request
         .iter_updates()
         .map(|update| (update.prefix, update.route));
@@ -47,21 +72,25 @@ fn sign_changes(
     Ok(request)
 }
 
-/// Submits `request` until it has a receipt, `deadline` passes or `is_final` accepts an error.
-/// Records the result in the history.
-pub async fn submit_with_retries(
+/// Submits `request` until it has a receipt, `deadline` passes or `is_final` accepts an error and
+/// the start of its attempt. Records the result in the history.
+async fn submit_with_retries(
     run: &Run,
-    region: usize,
+    client: &Client,
     request: WireRequest,
     deadline: Instant,
-    is_final: impl Fn(&Error) -> bool,
+    retry_at_once: bool,
+    mut is_final: impl FnMut(&Error, Instant) -> bool,
 ) -> Result<Height, Error> {
     let mut delay = MIN_RETRY_DELAY;
     let result = loop {
-        match run.writers[region].submit_request(request.clone()).await {
-            Err(error) if !is_final(&error) && Instant::now() + delay < deadline => {
-                tokio::time::sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
-                delay = MAX_RETRY_DELAY.min(delay * 2);
+        let started_at = Instant::now();
+        match client.submit_request(request.clone()).await {
+            Err(error) if !is_final(&error, started_at) && Instant::now() + delay < deadline => {
+                if !retry_at_once || started_at.elapsed() < MIN_ROUND_TRIP {
+                    tokio::time::sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
+                    delay = MAX_RETRY_DELAY.min(delay * 2);
+                }
             }
             result => break result.map(|commit| run.observe_view(&commit.certificate)),
         }
@@ -73,6 +102,16 @@ pub async fn submit_with_retries(
         view,
     });
     result.map(|(height, _)| height)
+}
+
+/// Submits a request that is not part of the trace.
+pub async fn submit_until_committed(
+    run: &Run,
+    client: &Client,
+    request: WireRequest,
+) -> Result<Height, Error> {
+    let deadline = Instant::now() + SETUP_TIMEOUT;
+    submit_with_retries(run, client, request, deadline, false, |_, _| false).await
 }
 
 pub fn filter_route_entries(
@@ -90,17 +129,15 @@ pub async fn load_table(run: &Arc<Run>, directory: &Path) -> Result<(Height, f64
     let submit_rows = |(index, rows): (usize, Vec<Result<RouteChange>>)| {
         let run = run.clone();
         tokio::spawn(async move {
-            let region = run.regions[index % run.regions.len()];
+            let client = run
+                .writers
+                .get_gateway(run.regions[index % run.regions.len()]);
             let changes = rows.into_iter().collect::<Result<Vec<_>>>()?;
-            let request = sign_changes(&run, 0, index as OperatorId % OPERATOR_COUNT, &changes)?;
-            let result = submit_with_retries(
-                &run,
-                region,
-                request,
-                Instant::now() + LOAD_REQUEST_TIMEOUT,
-                |_| false,
-            )
-            .await;
+            // One client chooses all versions, so that they ascend.
+            let signer = run.writers.get_gateway(0);
+            let request =
+                sign_changes(&run, signer, index as OperatorId % OPERATOR_COUNT, changes)?;
+            let result = submit_until_committed(&run, client, request).await;
             result.context("cannot load the table")
         })
     };
@@ -119,12 +156,35 @@ pub async fn load_table(run: &Arc<Run>, directory: &Path) -> Result<(Height, f64
     Ok((height, table_load_s))
 }
 
+/// Parses `trace` on another thread, so that a large request does not delay the dispatch of others.
+pub fn parse_ahead(
+    mut trace: impl Iterator<Item = Result<TraceRequest>> + Send + 'static,
+) -> impl Iterator<Item = Result<TraceRequest>> {
+    let (sender, receiver) = mpsc::sync_channel(PARSER_CHUNK_COUNT);
+    spawn_thread("trace-parser", move || {
+        loop {
+            let (mut chunk, mut row_count) = (Vec::new(), 0);
+            while row_count < PARSER_CHUNK_ROW_COUNT
+                && let Some(request) = trace.next()
+            {
+                row_count += request.as_ref().map_or(1, |request| request.changes.len());
+                chunk.push(request);
+            }
+            if chunk.is_empty() || sender.send(chunk).is_err() {
+                return;
+            }
+        }
+    });
+    receiver.into_iter().flatten()
+}
+
 /// Starts each request of `run.regions` at its time, whatever became of earlier ones. Blocks until
 /// all have ended.
 pub fn play_trace(
     run: &Arc<Run>,
     trace: impl Iterator<Item = Result<TraceRequest>>,
     start: Instant,
+    retries: RetryOptions,
     runtime: &Handle,
 ) -> Result<Vec<Outcome>> {
     let (mut tasks, mut outcomes) = (JoinSet::new(), Vec::new());
@@ -132,7 +192,7 @@ pub fn play_trace(
     for request in trace {
         let mut request = request?;
         // A cluster of fewer than 8 nodes has fewer regions than the trace.
-        request.region %= run.writers.len();
+        request.region %= run.testnet.get_cluster().get_region_count();
         if !run.regions.contains(&request.region) {
             continue;
         }
@@ -142,7 +202,7 @@ pub fn play_trace(
             std::thread::sleep(dispatch_at - now);
             next_dispatch_at = dispatch_at + MIN_DISPATCH_INTERVAL;
         }
-        tasks.spawn_on(play_request(run.clone(), request, start), runtime);
+        tasks.spawn_on(play_request(run.clone(), request, start, retries), runtime);
         while let Some(outcome) = tasks.try_join_next() {
             outcomes.push(outcome??);
         }
@@ -164,7 +224,12 @@ fn is_quorum_reachable(run: &Run, region: usize) -> bool {
     }
 }
 
-async fn play_request(run: Arc<Run>, request: TraceRequest, start: Instant) -> Result<Outcome> {
+async fn play_request(
+    run: Arc<Run>,
+    request: TraceRequest,
+    start: Instant,
+    retries: RetryOptions,
+) -> Result<Outcome> {
     let TraceRequest {
         time,
         region,
@@ -173,16 +238,32 @@ async fn play_request(run: Arc<Run>, request: TraceRequest, start: Instant) -> R
     } = request;
     let (scheduled_at, update_count) = (start + time, changes.len() as u64);
     let lateness = scheduled_at.elapsed();
-    let request = sign_changes(&run, region, operator, &changes)?;
-    drop(changes);
+    let client = run.writers.get_client(region, operator);
+    let request = sign_changes(&run, client, operator, changes)?;
 
-    let is_dropped = |error: &Error| run.drop_overloaded && matches!(error, Error::Overloaded(_));
-    let is_final = |error: &Error| is_dropped(error) || !is_quorum_reachable(&run, region);
+    let is_dropped =
+        |error: &Error| retries.drop_overloaded && matches!(error, Error::Overloaded(_));
+    let mut refusals = Vec::new();
+    let is_final = |error: &Error, started_at: Instant| {
+        if is_dropped(error) || is_quorum_reachable(&run, region) {
+            return is_dropped(error);
+        }
+        if retries.retry_without_quorum && !matches!(error, Error::Unavailable(_)) {
+            refusals.push(Refusal {
+                started_at: started_at - start,
+                finished_at: start.elapsed(),
+                message: error.to_string(),
+            });
+        }
+        !retries.retry_without_quorum
+    };
+    let deadline = scheduled_at + RETRY_TIMEOUT;
     let result = submit_with_retries(
         &run,
-        region,
+        client,
         request,
-        scheduled_at + RETRY_TIMEOUT,
+        deadline,
+        retries.retry_at_once,
         is_final,
     )
     .await;
@@ -204,6 +285,8 @@ async fn play_request(run: Arc<Run>, request: TraceRequest, start: Instant) -> R
         operator,
         update_count,
         reply,
+        refusals,
         status: Status::default(),
+        is_latency_promised: false,
     })
 }

@@ -7,69 +7,46 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use curlew_table::Prefix;
-use curlew_types::MAX_REQUEST_UPDATE_COUNT;
 use indexmap::IndexSet;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Exp, Zipf};
 
-use super::rewrite::RewriteOptions;
-use super::{FAULTS_FILE, OPERATOR_COUNT, REGION_COUNT, TABLE_FILE, TRACE_FILE};
+use super::{FAULTS_FILE, TABLE_FILE, TRACE_FILE, WorkloadSpec, get_operator_region};
 
 const NEXT_HOP_LIST_COUNT: u32 = 4096;
 const MAX_METRIC: u32 = 255;
 const IPV6_PROBABILITY: f64 = 0.15;
 const WITHDRAWAL_PROBABILITY: f64 = 0.05;
-/// The busy region sends this fraction of the requests in addition to its even share of the rest.
-const BUSY_REGION_PROBABILITY: f64 = 0.35;
 
 #[derive(clap::Args)]
 pub struct GenerateOptions {
     #[arg(long)]
-    output_directory: PathBuf,
-    /// Rows of table.csv.
-    #[arg(long, default_value_t = 100_000, value_parser = clap::value_parser!(u32).range(1..=50_000_000))]
-    prefixes: u32,
-    /// Updates per second. Several values each get an equal part of the duration, in order.
-    #[arg(long, default_value = "2000", value_delimiter = ',', value_parser = clap::value_parser!(u32).range(1..))]
-    rate: Vec<u32>,
-    /// Updates per request.
-    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..=MAX_REQUEST_UPDATE_COUNT as i64))]
-    batch_size: u32,
-    #[arg(long, default_value_t = 30)]
-    duration_s: u32,
-    /// Selects the prefixes, the trace and the busy region.
+    pub output_directory: PathBuf,
+    /// Selects the prefixes and the trace. The busiest region is the seed modulo 8.
     #[arg(long, default_value_t = 1)]
-    seed: u64,
-    /// Skew of the updated prefixes, from 0 (uniform) to 1.2.
-    #[arg(long, default_value_t = 0.9)]
-    zipf_exponent: f64,
-    /// A gzip file with one prefix per line, used before any synthetic prefix.
-    #[arg(long)]
-    prefix_file: Option<PathBuf>,
-    /// Update only this many prefixes, scattered over the table. The default is all.
-    #[arg(long)]
-    updated_prefixes: Option<u32>,
+    pub seed: u64,
     #[command(flatten)]
-    rewrite: RewriteOptions,
+    pub spec: WorkloadSpec,
 }
 
 pub fn generate_workload(options: &GenerateOptions) -> Result<()> {
     let GenerateOptions {
         output_directory,
-        prefixes,
-        batch_size,
-        zipf_exponent,
-        ..
+        seed,
+        spec,
     } = options;
-    let updated_prefixes = options.updated_prefixes.unwrap_or(*prefixes);
+    let (prefix_count, batch_size) = (spec.get_prefix_count(), spec.get_batch_size());
+    let (rates, zipf_exponent) = (spec.get_rates(), &spec.zipf_exponent);
+    let duration_us = f64::from(spec.get_duration_s()) * 1e6;
+    let updated_prefixes = spec.updated_prefixes.unwrap_or(prefix_count);
     ensure!(
-        updated_prefixes <= *prefixes,
-        "updated_prefixes {updated_prefixes} exceeds the prefix count {prefixes}"
+        updated_prefixes <= prefix_count,
+        "updated_prefixes {updated_prefixes} exceeds the prefix count {prefix_count}"
     );
     ensure!(
-        *batch_size <= updated_prefixes,
+        batch_size <= updated_prefixes,
         "batch_size {batch_size} exceeds the prefix count {updated_prefixes}"
     );
     ensure!(
@@ -79,8 +56,8 @@ pub fn generate_workload(options: &GenerateOptions) -> Result<()> {
     fs::create_dir_all(output_directory)
         .with_context(|| format!("cannot create {}", output_directory.display()))?;
 
-    let rng = &mut ChaCha8Rng::seed_from_u64(options.seed);
-    let prefixes = choose_prefixes(*prefixes as usize, options.prefix_file.as_deref(), rng)?;
+    let rng = &mut ChaCha8Rng::seed_from_u64(*seed);
+    let prefixes = choose_prefixes(prefix_count as usize, spec.prefix_file.as_deref(), rng)?;
     let next_hop_lists: Vec<String> = (0..NEXT_HOP_LIST_COUNT)
         .map(|index| format_next_hops(index, rng))
         .collect();
@@ -105,7 +82,8 @@ pub fn generate_workload(options: &GenerateOptions) -> Result<()> {
     for prefix in &sorted_prefixes {
         writeln!(table, "{prefix},{}", choose_route(prefix, rng))?;
     }
-    table.flush()?;
+    // A later writeback would delay the fsync calls of the nodes that are being measured.
+    table.into_inner()?.sync_all()?;
 
     let mut trace = BufWriter::new(File::create(output_directory.join(TRACE_FILE))?);
     writeln!(
@@ -114,24 +92,26 @@ pub fn generate_workload(options: &GenerateOptions) -> Result<()> {
     )?;
     let ranks = Zipf::new(f64::from(updated_prefixes), *zipf_exponent)?;
     let build_gaps_us = |time_us: f64| {
-        let step_us = f64::from(options.duration_s) * 1e6 / options.rate.len() as f64;
-        let rate = options.rate[((time_us / step_us) as usize).min(options.rate.len() - 1)];
-        Exp::new(f64::from(rate) / f64::from(*batch_size) / 1e6)
+        let step_index = (time_us / duration_us * rates.len() as f64) as usize;
+        Exp::new(f64::from(rates[step_index.min(rates.len() - 1)]) / f64::from(batch_size) / 1e6)
     };
-    let busy_region = rng.random_range(0..REGION_COUNT);
-    let rewrite_period_us = options.rewrite.get_period_us();
-    let mut rewrites = options.rewrite.iter_requests(prefixes.len()).peekable();
+    let rewrite = spec.get_rewrite();
+    let suspension_us = rewrite.get_suspension_us();
+    let mut rewrites = rewrite.iter_requests(prefixes.len(), *seed).peekable();
+    let format_request = |time_us: u64, operator| {
+        format!(
+            "{time_us},{},{operator}",
+            get_operator_region(operator, *seed)
+        )
+    };
     let mut time_us = 0.0;
     loop {
         time_us += rng.sample(build_gaps_us(time_us)?);
-        let has_ended = time_us >= f64::from(options.duration_s) * 1e6;
+        let has_ended = time_us >= duration_us;
         while let Some(request) =
             rewrites.next_if(|request| has_ended || request.time_us <= time_us as u64)
         {
-            let request_fields = format!(
-                "{},{},{}",
-                request.time_us, request.region, request.operator
-            );
+            let request_fields = format_request(request.time_us, request.operator);
             for prefix in request.rows.into_iter().map(|row| &sorted_prefixes[row]) {
                 let route = choose_route(prefix, rng);
                 writeln!(trace, "{request_fields},announce,{prefix},{route}")?;
@@ -140,21 +120,12 @@ pub fn generate_workload(options: &GenerateOptions) -> Result<()> {
         if has_ended {
             break;
         }
-        if rewrite_period_us.contains(&(time_us as u64)) {
+        if suspension_us.contains(&(time_us as u64)) {
             continue;
         }
-        let region = if rng.random_bool(BUSY_REGION_PROBABILITY) {
-            busy_region
-        } else {
-            rng.random_range(0..REGION_COUNT)
-        };
-        let request_fields = format!(
-            "{},{region},{}",
-            time_us as u64,
-            rng.random_range(0..OPERATOR_COUNT)
-        );
+        let request_fields = format_request(time_us as u64, spec.choose_operator(rng));
         let mut batch = IndexSet::new();
-        while batch.len() < *batch_size as usize {
+        while batch.len() < batch_size as usize {
             batch.insert(rng.sample(ranks) as usize - 1);
         }
         for prefix in batch.into_iter().map(|index| &prefixes[index]) {
@@ -169,7 +140,7 @@ pub fn generate_workload(options: &GenerateOptions) -> Result<()> {
             }
         }
     }
-    trace.flush()?;
+    trace.into_inner()?.sync_all()?;
     Ok(fs::write(output_directory.join(FAULTS_FILE), "[]\n")?)
 }
 

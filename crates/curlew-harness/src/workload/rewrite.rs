@@ -2,30 +2,33 @@
 
 use std::ops::Range;
 
-use super::{OPERATOR_COUNT, REGION_COUNT};
+use super::{BULK_OPERATOR, BUSIEST_REGION_OPERATOR_COUNT, OPERATOR_COUNT, get_operator_region};
 
 const REQUEST_UPDATE_COUNT: usize = 2500;
+const BULK_REQUEST_UPDATE_COUNT: usize = 10_000;
 
-#[derive(clap::Args)]
-pub(super) struct RewriteOptions {
+#[derive(Clone, Copy, Default, PartialEq, clap::Args)]
+pub struct RewriteOptions {
     /// Updates of a bulk change. Fewer than --prefixes are spread evenly over the table, and more
     /// make several passes.
     #[arg(long, default_value_t = 0)]
-    rewrite_count: u32,
+    pub rewrite_count: u32,
     #[arg(long, default_value_t = 0)]
-    rewrite_start_s: u32,
+    pub rewrite_start_s: u32,
     /// Updates per second of the bulk change, which suspends all other requests. The default is
     /// one burst.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
-    rewrite_rate: Option<u32>,
+    pub rewrite_rate: Option<u32>,
     /// A region that submits no part of the bulk change.
     #[arg(long)]
-    rewrite_excluded_region: Option<usize>,
+    pub rewrite_excluded_region: Option<usize>,
+    /// `BULK_OPERATOR` submits the whole change, and other requests continue.
+    #[arg(skip)]
+    pub has_bulk_operator: bool,
 }
 
 pub(super) struct RewriteRequest {
     pub time_us: u64,
-    pub region: usize,
     pub operator: u32,
     /// Indexes into the sorted table, all distinct.
     pub rows: Vec<usize>,
@@ -37,28 +40,43 @@ impl RewriteOptions {
         u64::from(self.rewrite_start_s) * 1_000_000 + self.rewrite_rate.map_or(0, get_offset_us)
     }
 
-    pub fn get_period_us(&self) -> Range<u64> {
-        self.get_time_us(0)..self.get_time_us(self.rewrite_count as usize)
+    /// Returns the period in which the trace has no other requests.
+    pub(super) fn get_suspension_us(&self) -> Range<u64> {
+        match self.has_bulk_operator {
+            true => 0..0,
+            false => self.get_time_us(0)..self.get_time_us(self.rewrite_count as usize),
+        }
     }
 
     /// Returns the requests in order of time, for a table of `row_count` rows.
-    pub fn iter_requests(&self, row_count: usize) -> impl Iterator<Item = RewriteRequest> {
+    pub(super) fn iter_requests(
+        &self,
+        row_count: usize,
+        seed: u64,
+    ) -> impl Iterator<Item = RewriteRequest> {
         let update_count = self.rewrite_count as usize;
         let pass_size = update_count.min(row_count);
-        let request_size = REQUEST_UPDATE_COUNT.min(row_count);
-        let regions =
-            (0..REGION_COUNT).filter(|region| Some(*region) != self.rewrite_excluded_region);
-        let authors = regions.cycle().zip((0..OPERATOR_COUNT).cycle());
-        (0..update_count).step_by(request_size).zip(authors).map(
-            move |(start, (region, operator))| RewriteRequest {
+        let (request_size, operators) = match self.has_bulk_operator {
+            true => (BULK_REQUEST_UPDATE_COUNT, BULK_OPERATOR..OPERATOR_COUNT),
+            false => (
+                REQUEST_UPDATE_COUNT,
+                BUSIEST_REGION_OPERATOR_COUNT..OPERATOR_COUNT,
+            ),
+        };
+        let request_size = request_size.min(row_count);
+        let operators = operators.filter(move |operator| {
+            Some(get_operator_region(*operator, seed)) != self.rewrite_excluded_region
+        });
+        (0..update_count)
+            .step_by(request_size)
+            .zip(operators.cycle())
+            .map(move |(start, operator)| RewriteRequest {
                 time_us: self.get_time_us(start),
-                region,
                 operator,
                 rows: (start..update_count.min(start + request_size))
                     .map(|index| index % pass_size * row_count / pass_size)
                     .collect(),
-            },
-        )
+            })
     }
 }
 
@@ -72,17 +90,17 @@ mod tests {
             rewrite_start_s: 3,
             rewrite_rate,
             rewrite_excluded_region: Some(1),
+            has_bulk_operator: false,
         };
-        options.iter_requests(12_000).collect()
+        options.iter_requests(12_000, 0).collect()
     }
 
     #[test]
     fn spread_burst_over_table() {
         let requests = list_requests(6000, None);
         assert!(
-            requests
-                .iter()
-                .all(|request| request.time_us == 3_000_000 && request.region != 1)
+            requests.iter().all(|request| request.time_us == 3_000_000
+                && get_operator_region(request.operator, 0) != 1)
         );
         let rows = requests.into_iter().flat_map(|request| request.rows);
         assert!(rows.eq((0..12_000).step_by(2)));

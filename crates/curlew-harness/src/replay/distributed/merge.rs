@@ -24,8 +24,11 @@ pub struct MergeOptions {
     /// The faults that occurred, in the format of faults.json. Each took effect between its `at_s` and `applied_s`.
     #[arg(long)]
     faults: Option<PathBuf>,
+    /// The JSON report to write.
+    #[arg(long)]
+    report: PathBuf,
     #[command(flatten)]
-    report: ReportOptions,
+    contents: ReportOptions,
 }
 
 /// The contents of the recordings, apart from the history.
@@ -165,7 +168,7 @@ pub fn merge_recordings(options: &MergeOptions) -> Result<()> {
         byzantine: Vec::new(),
         proxy: None,
     };
-    let report = measurements.build_report(verdict, details, &applied.times_s, &options.report);
+    let report = measurements.build_report(verdict, details, &applied.times_s, &options.contents);
     let result = report.publish_result(&options.report);
     ensure!(
         final_height == highest_height,

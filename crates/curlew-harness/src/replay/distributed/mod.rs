@@ -16,9 +16,12 @@ use curlew_types::Height;
 use futures::future::join_all;
 
 use self::recording::{Item, Preamble, RecordingWriter, Trailer};
-use super::playback::{Playback, PlaybackOptions};
+use super::actions::{check_faults, read_faults};
+use super::faults::build_external_timeline;
+use super::playback::{Playback, PlaybackOptions, TraceOptions};
 use super::recorder::{EventConsumer, Recorder};
 use super::run::{Run, choose_watched_prefixes, fetch_view};
+use super::supervisor::{Programs, run_supervisor};
 use super::{ClusterOptions, SETUP_TIMEOUT, compute_compressed_bytes, writers};
 
 /// Longest wait for `start_time`. A later one is probably in the wrong unit.
@@ -42,6 +45,24 @@ pub enum DistributedCommand {
         #[arg(required = true, value_name = "IP_ADDRESS=REGION")]
         hosts: Vec<Host>,
     },
+    /// Like `curlew testnet up --host INDEX`, with nodes that `attack` can turn faulty.
+    Up {
+        #[arg(long)]
+        directory: PathBuf,
+        #[arg(long)]
+        host: usize,
+    },
+    /// On a host that runs `up`, start each `byzantine` action of a faults file at its time.
+    Attack {
+        #[arg(long)]
+        directory: PathBuf,
+        /// The file that `merge` gets too.
+        #[arg(long)]
+        faults: PathBuf,
+        /// The same as that of `play`.
+        #[arg(long)]
+        start_time: u64,
+    },
     /// Commit table.csv to the running testnet.
     Load {
         workload_directory: PathBuf,
@@ -50,6 +71,8 @@ pub enum DistributedCommand {
     },
     /// Play the rows of trace.csv that belong to some regions, and measure those regions' nodes.
     Play {
+        #[command(flatten)]
+        trace: TraceOptions,
         #[command(flatten)]
         playback: PlaybackOptions,
         #[command(flatten)]
@@ -115,22 +138,44 @@ pub async fn run_distributed(command: DistributedCommand) -> Result<()> {
             Testnet::create(&directory, &cluster.apply_limits(spec))?;
             Ok(())
         }
+        DistributedCommand::Up { directory, host } => run_supervisor(
+            &directory,
+            Programs::new(None)?.build_launch(true)?,
+            Some(host),
+        ),
+        DistributedCommand::Attack {
+            directory,
+            faults,
+            start_time,
+        } => start_attacks(&Testnet::open(&directory)?, &faults, start_time).await,
         DistributedCommand::Load {
             workload_directory,
             step,
         } => load_table(&workload_directory, &step).await,
         DistributedCommand::Play {
+            trace,
             playback,
             step,
             regions,
             start_time,
-        } => play_regions(&playback, &step, &regions, start_time).await,
+        } => play_regions(&trace, &playback, &step, &regions, start_time).await,
         DistributedCommand::SaveTable {
             workload_directory,
             step,
         } => save_table(&workload_directory, &step).await,
         DistributedCommand::Merge(options) => merge::merge_recordings(&options),
     }
+}
+
+async fn start_attacks(testnet: &Testnet, faults: &Path, start_time: u64) -> Result<()> {
+    let (actions, start) = (read_faults(faults)?, convert_start_time(start_time)?);
+    check_faults(&actions, testnet)?;
+    for attack in build_external_timeline(actions, testnet)?.1.attacks {
+        tokio::time::sleep_until((start + Duration::from_secs_f64(attack.at_s)).into()).await;
+        attack.write_configs(testnet)?;
+        println!("at_s {}: {:?}", attack.at_s, attack.behaviors);
+    }
+    Ok(())
 }
 
 async fn load_table(workload: &Path, step: &StepOptions) -> Result<()> {
@@ -142,26 +187,31 @@ async fn load_table(workload: &Path, step: &StepOptions) -> Result<()> {
 }
 
 async fn play_regions(
+    trace: &TraceOptions,
     options: &PlaybackOptions,
     step: &StepOptions,
     regions: &[RegionRef],
     start_time: u64,
 ) -> Result<()> {
     convert_start_time(start_time)?;
-    let (run, consumer) = step.attach_run(&options.workload_directory)?;
+    let workload = &trace.workload_directory;
+    let (mut run, consumer) = step.attach_run(workload)?;
     let resolve_region = |region| run.testnet.get_topology().resolve_region(region);
-    let run = Arc::new(Run {
-        regions: regions
-            .iter()
-            .map(resolve_region)
-            .collect::<Result<_, _>>()?,
-        drop_overloaded: options.drop_overloaded,
-        ..run
-    });
-    let client = run.build_client(run.regions[0], "heights")?;
-    let loaded_height = wait_for_new_certificate(&client).await?;
-    let mut playback = Playback::start_readers(&run, options, loaded_height).await?;
-    connect_writers(&run).await;
+    run.regions = regions
+        .iter()
+        .map(resolve_region)
+        .collect::<Result<_, _>>()?;
+    run.writers.add_operators(
+        workload,
+        trace.clients,
+        &options.separate_operators,
+        &run.regions,
+    )?;
+    let run = Arc::new(run);
+    let client = run.writers.build_client(run.regions[0], "heights")?;
+    let mut playback =
+        Playback::start_readers(&run, workload, options, wait_for_new_certificate(&client)).await?;
+    connect_gateways(&run).await;
 
     let start = convert_start_time(start_time)?;
     tokio::time::sleep_until(start.into()).await;
@@ -176,14 +226,14 @@ async fn play_regions(
     Ok(consumer.finish_events()?.write_trailer(&trailer)?)
 }
 
-/// Opens each writer's connections to its region, as loading the table does in a local replay.
-async fn connect_writers(run: &Run) {
+/// Opens each gateway's connections to its region, as loading the table does in a local replay.
+async fn connect_gateways(run: &Run) {
     for &region in &run.regions {
         let nodes = run.testnet.get_cluster().get_region_nodes(region);
         join_all(
             nodes
                 .iter()
-                .map(|node| run.writers[region].get_status(node)),
+                .map(|node| run.writers.get_gateway(region).get_status(node)),
         )
         .await;
     }

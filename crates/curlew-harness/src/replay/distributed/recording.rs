@@ -18,7 +18,7 @@ use crate::replay::report::Measurements;
 const FILE_FORMAT: FileFormat = FileFormat {
     name: "recording",
     magic: *b"CURLEWRC",
-    version: 1,
+    version: 2,
 };
 
 /// Equal in all recordings of one replay.

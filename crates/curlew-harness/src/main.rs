@@ -23,6 +23,8 @@ enum Command {
     Benchmark(benchmark::BenchmarkCommand),
     /// Run seeds of the deterministic simulator.
     Simulate(simulator::SimulateArguments),
+    /// Simulate an open-loop load on nodes with limited cores and links, under a named fault.
+    SimulateLoad(simulator::LoadOptions),
     /// Check the safety rules exhaustively on a small cluster.
     ModelCheck(model::ModelCheckOptions),
     /// Run some of the lightweight subscribers of `replay`.
@@ -50,6 +52,9 @@ fn main() -> anyhow::Result<()> {
         Command::Distributed(command) => replay::run_distributed(command),
         Command::Benchmark(command) => benchmark::run_benchmark(command),
         Command::Simulate(arguments) => simulator::run_simulate(arguments),
+        Command::SimulateLoad(options) => {
+            simulator::run_load(options).map(|report| println!("{report}"))
+        }
         Command::ModelCheck(options) => model::run_model_check(&options),
         Command::Subscribers(options) => replay::run_subscribers(&options),
         Command::FaultyNode { config } => byzantine::process::run_faulty_node(config),

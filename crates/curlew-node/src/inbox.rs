@@ -46,10 +46,10 @@ struct State {
 
 /// Returned by [`Inbox::pop_event`] after [`Inbox::close`].
 #[derive(Debug)]
-pub(crate) struct Closed;
+pub struct Closed;
 
 /// Multi-producer, single-consumer event queue. The mesh bounds the memory of queued messages.
-pub(crate) struct Inbox {
+pub struct Inbox {
     state: Mutex<State>,
     event_ready: Condvar,
 }
@@ -144,6 +144,12 @@ impl Inbox {
                 return Ok(event);
             }
         }
+    }
+
+    /// Like [`Self::pop_event`], but never waits.
+    pub fn try_pop_event(&self) -> Option<Event> {
+        let mut state = self.state.lock();
+        (state.local_events.pop_front()).or_else(|| state.pop_message())
     }
 
     /// Charges `peer` for the processing time of one of its messages.

@@ -26,6 +26,7 @@ mod voters;
 
 pub use config::NodeConfig;
 pub use error::Error;
+pub use inbox::Inbox;
 pub use membership::Membership;
 pub use mesh::probe::Probe;
 pub use metrics::read_process_usage;

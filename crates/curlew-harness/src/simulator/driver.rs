@@ -10,6 +10,7 @@ use curlew_protocol::{Action, Event, LogRecord, LoggedChange, Role};
 
 use super::engine::Task;
 use super::oracle::Admission;
+use super::resources::{Pool, costs};
 use super::{ProcessIndex, Simulator};
 
 /// A timer fires this long after its deadline, so that simulated time always advances.
@@ -18,6 +19,12 @@ const TIMER_LATENCY: Duration = Duration::from_micros(50);
 const MAX_IMMEDIATE_TIMER_COUNT: u32 = 2_000;
 const MAX_JOB_DELAY: Duration = Duration::from_millis(20);
 const MAX_SNAPSHOT_CHUNK_DELAY: Duration = Duration::from_millis(200);
+
+/// The result of an event, which takes effect once the event's cost is spent.
+pub(super) struct EventOutput {
+    pub actions: Vec<Action>,
+    has_left_fence: bool,
+}
 
 impl Simulator {
     pub(super) fn run_task(&mut self, index: ProcessIndex, task: Task) -> Result<()> {
@@ -30,6 +37,33 @@ impl Simulator {
         }
         match task {
             Task::Deliver(event) => self.deliver_event(index, *event)?,
+            Task::ReceiveMessage(from, priority, bytes) => {
+                let cost = costs::compute_transport_cost(bytes.len());
+                let task = Task::DeliverMessage(from, priority, bytes);
+                self.run_after_work(index, Pool::Mesh, cost, task)?;
+            }
+            Task::DeliverMessage(from, priority, bytes) => {
+                self.deliver_message(index, from, priority, bytes)?
+            }
+            Task::SendMessage(to, priority, bytes) => self.send_bytes(index, to, priority, &bytes),
+            Task::FinishEvent(output) => {
+                if output.has_left_fence {
+                    self.admit_voter(index, output.actions)?;
+                } else {
+                    self.execute_actions(index, output.actions)?;
+                }
+                self.release_protocol_thread(index)?;
+            }
+            Task::ReceiveCalls(calls) => self.receive_calls(index, calls)?,
+            Task::SubmitCalls(calls) => self.submit_calls(index, calls)?,
+            Task::Respond(sent) => {
+                if let Some(responses) = &mut self.responses {
+                    responses.extend(sent);
+                }
+            }
+            Task::PollProcessor => self.poll_processor(index)?,
+            Task::PollSendQueue(peer) => self.poll_send_queue(index, peer),
+            Task::FinishWork => {}
             Task::Timer { deadline } => {
                 if running
                     .timer_deadline
@@ -41,7 +75,11 @@ impl Simulator {
             }
             Task::SyncLog => self.sync_log(index)?,
             Task::WriteSnapshotChunk => self.write_snapshot_chunk(index)?,
-            Task::RunJob(job) => self.deliver_event(index, Event::JobFinished(job.run()))?,
+            Task::RunJob(job) => {
+                let (output, cost) = costs::measure_cost(|| job.run());
+                let task = Task::Deliver(Box::new(Event::JobFinished(output)));
+                self.run_after_work(index, Pool::Jobs, cost, task)?;
+            }
             Task::ReportLink { peer, generation } => self.report_link(index, peer, generation)?,
             Task::FetchStartingTable => self.fetch_starting_table(index),
             Task::EndBan(peer) => self.set_ban(index, peer, false),
@@ -49,7 +87,12 @@ impl Simulator {
         Ok(())
     }
 
-    pub(super) fn deliver_event(&mut self, index: ProcessIndex, event: Event) -> Result<()> {
+    /// Returns `None` if the process is not running.
+    pub(super) fn handle_event(
+        &mut self,
+        index: ProcessIndex,
+        event: Event,
+    ) -> Result<Option<EventOutput>> {
         self.print_trace(|| match &event {
             Event::Message { from, bytes } => {
                 format!("{index} <- {from} {:?}", Message::decode(bytes))
@@ -60,10 +103,13 @@ impl Simulator {
         let process = &mut self.processes[usize::from(index)];
         let (node, now) = (process.node, process.read_clocks(self.now));
         let Some(running) = &mut process.running else {
-            return Ok(());
+            return Ok(None);
         };
+        costs::charge_event(&event);
         let is_timer = matches!(event, Event::Timer);
         let actions = running.machine.handle_event(now, event);
+        actions.iter().for_each(costs::charge_action);
+        let mut has_left_fence = false;
 
         if !self.oracle.get_faulty_nodes().contains(node) {
             let is_due = running.machine.get_deadline() <= now.monotonic;
@@ -78,10 +124,13 @@ impl Simulator {
             );
             if is_timer && !running.is_voting && running.machine.get_status().role == Role::Voting {
                 running.is_voting = true;
-                return self.admit_voter(index, actions);
+                has_left_fence = true;
             }
         }
-        self.execute_actions(index, actions)
+        Ok(Some(EventOutput {
+            actions,
+            has_left_fence,
+        }))
     }
 
     /// Handles the event in which an honest node leaves the fence.
@@ -124,6 +173,7 @@ impl Simulator {
         let process = &self.processes[usize::from(index)];
         let (node, now) = (process.node, process.read_clocks(self.now));
         let is_honest = !self.oracle.get_faulty_nodes().contains(node);
+        let is_under_load = self.responses.is_some();
         for action in actions {
             self.print_trace(|| match &action {
                 Action::Send { to, bytes, .. } => {
@@ -137,16 +187,29 @@ impl Simulator {
                     .into_iter()
                     .for_each(|name| self.increment_count(name));
             }
+            if let Some(cost) = costs::compute_catch_up_cost(&action) {
+                self.run_after_work(index, Pool::Jobs, cost, Task::FinishWork)?;
+            }
             let Some(running) = self.get_running(index) else {
                 break;
             };
             match action {
-                Action::Send { to, bytes, .. } => {
+                Action::Send {
+                    to,
+                    priority,
+                    bytes,
+                } => {
                     bytes.hash(&mut self.event_hasher);
-                    self.send_bytes(index, to, &bytes);
+                    let cost = costs::compute_transport_cost(bytes.len()) * to.len() as u32;
+                    let task = Task::SendMessage(to, priority, bytes);
+                    self.run_after_work(index, Pool::Mesh, cost, task)?;
                 }
                 Action::Persist(record) => running.unsynced_records.push(record),
                 Action::Publish(adoption) => running.published = Some(adoption.view),
+                Action::Reply {
+                    request_ids,
+                    result,
+                } if is_under_load => self.send_responses(index, request_ids, result)?,
                 Action::Reply {
                     request_ids,
                     result,
@@ -164,11 +227,13 @@ impl Simulator {
                     self.seal_replies.insert(node, (*reply, view));
                 }
                 Action::RunJob(job) => {
-                    let delay = self.draw_delay(MAX_JOB_DELAY);
+                    let delay = match self.config.resources {
+                        Some(_) => Duration::ZERO,
+                        None => self.draw_delay(MAX_JOB_DELAY),
+                    };
                     self.schedule_task(index, delay, Task::RunJob(Box::new(job)));
                 }
-                // The simulated network has no flow control.
-                Action::GrantWindow(_) => {}
+                Action::GrantWindow(peer) => self.grant_window(index, peer),
                 Action::Disconnect { peer, duration, .. } => self.ban_node(index, peer, duration),
             }
         }

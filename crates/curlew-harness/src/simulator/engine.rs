@@ -8,19 +8,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use curlew_node::storage::Storage;
+use bytes::Bytes;
+use curlew_node::storage::{Storage, StorageOptions};
 use curlew_protocol::catch_up::Job;
 use curlew_protocol::{
-    DurableState, Event, Now, Refusal, ReplicaConfig, Role, StateMachine, Status,
+    DurableState, Event, Now, Priority, Refusal, ReplicaConfig, Role, StateMachine, Status,
 };
-use curlew_types::{Height, NodeIndex, NodeSet, RequestId, SealReply, View};
+use curlew_testnet::Topology;
+use curlew_types::{Height, NodeIndex, NodeSet, OperatorId, Request, RequestId, SealReply, View};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::api::Response;
+use super::driver::EventOutput;
+use super::keys::OPERATOR_COUNT;
 use super::network::Network;
 use super::oracle::Oracle;
 use super::process::{Process, Running};
-use super::{Keys, ProcessIndex, SimulatedDisk};
+use super::{Keys, ProcessIndex, Resources, SimulatedDisk};
 
 /// Builds the state machine of a faulty node at each start, usually a wrapper around `Replica::new`.
 pub type MachineFactory =
@@ -33,6 +38,14 @@ pub struct Config {
     pub has_real_signatures: bool,
     /// The range of the round trips between regions, by default 60 to 180 ms.
     pub round_trips_ms: Option<RangeInclusive<u64>>,
+    /// Replaces the random round trips.
+    pub topology: Option<Topology>,
+    /// By default 4.
+    pub operator_count: Option<OperatorId>,
+    /// `None` makes processor time and bandwidth free.
+    pub resources: Option<Resources>,
+    /// Uses the production storage sizes, and only the checks that copy no table.
+    pub has_large_tables: bool,
     /// Faulty nodes that run twice. The twins' process indexes follow the nodes', in this order.
     pub twins: NodeSet,
     /// Faulty nodes that run another state machine.
@@ -49,6 +62,14 @@ impl Config {
             ..Self::default()
         }
     }
+
+    pub(super) fn build_storage_options(&self, seed: u64) -> StorageOptions {
+        if self.has_large_tables {
+            StorageOptions::new(seed)
+        } else {
+            SimulatedDisk::build_storage_options(seed)
+        }
+    }
 }
 
 /// What a run has exercised.
@@ -62,11 +83,28 @@ pub struct Statistics {
 /// Work for one run of one process. It is dropped if the process has stopped since.
 pub(super) enum Task {
     Deliver(Box<Event>),
-    Timer { deadline: Duration },
+    /// A message has reached the mesh thread.
+    ReceiveMessage(NodeIndex, Priority, Bytes),
+    DeliverMessage(NodeIndex, Priority, Bytes),
+    SendMessage(NodeSet, Priority, Bytes),
+    FinishEvent(EventOutput),
+    ReceiveCalls(Vec<Request>),
+    SubmitCalls(Vec<Request>),
+    Respond(Vec<Response>),
+    PollProcessor,
+    PollSendQueue(ProcessIndex),
+    /// The end of work that only occupies a thread.
+    FinishWork,
+    Timer {
+        deadline: Duration,
+    },
     SyncLog,
     WriteSnapshotChunk,
     RunJob(Box<Job>),
-    ReportLink { peer: ProcessIndex, generation: u64 },
+    ReportLink {
+        peer: ProcessIndex,
+        generation: u64,
+    },
     EndBan(ProcessIndex),
     FetchStartingTable,
 }
@@ -84,6 +122,8 @@ pub struct Simulator {
     /// The reply that `commit_request` waits for. It is recorded even if its node has since become
     /// faulty, by a cold start from an old disk.
     pub(super) awaited_reply: Option<(ProcessIndex, RequestId)>,
+    /// `None` unless a load collects them.
+    pub(super) responses: Option<Vec<Response>>,
     /// Each node's latest seal reply, and the view that it had decided then.
     pub(super) seal_replies: BTreeMap<NodeIndex, (SealReply, Option<View>)>,
     pub(super) event_hasher: DefaultHasher,
@@ -96,7 +136,12 @@ pub struct Simulator {
 impl Simulator {
     /// Starts every process from a genesis data directory.
     pub fn new(config: Config) -> Result<Self> {
-        let keys = Keys::new(config.node_count, config.seed, config.has_real_signatures)?;
+        let keys = Keys::with_operators(
+            config.node_count,
+            config.operator_count.unwrap_or(OPERATOR_COUNT),
+            config.seed,
+            config.has_real_signatures,
+        )?;
         let mut rng = ChaCha8Rng::seed_from_u64(config.seed);
         let mut processes = Vec::new();
         for node in keys
@@ -109,11 +154,11 @@ impl Simulator {
             Storage::create_genesis(
                 disk.clone(),
                 &keys.cluster,
-                SimulatedDisk::build_storage_options(rng.random()),
+                config.build_storage_options(rng.random()),
             )?;
             processes.push(Process::new(node, disk));
         }
-        let mut oracle = Oracle::new(&keys.cluster);
+        let mut oracle = Oracle::new(&keys.cluster, !config.has_large_tables);
         for node in config.twins.iter().chain(config.behaviors.keys().copied()) {
             oracle.mark_faulty(node)?;
         }
@@ -122,11 +167,7 @@ impl Simulator {
             .map(|process| keys.cluster.get_region(process.node))
             .collect();
         let mut simulator = Self {
-            network: Network::new(
-                &regions,
-                config.round_trips_ms.clone().unwrap_or(60..=180),
-                &mut rng,
-            ),
+            network: Network::new(&regions, &config, &mut rng),
             config,
             keys,
             rng,
@@ -135,6 +176,7 @@ impl Simulator {
             oracle,
             replies: HashMap::new(),
             awaited_reply: None,
+            responses: None,
             seal_replies: BTreeMap::new(),
             event_hasher: DefaultHasher::new(),
             tasks: BTreeMap::new(),

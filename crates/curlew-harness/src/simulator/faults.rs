@@ -9,6 +9,7 @@ use rand::RngExt;
 
 use super::process::DEFAULT_MAX_SYNC_DELAY;
 use super::{LinkQuality, ProcessIndex, SimulatedDisk, Simulator};
+use crate::byzantine::{AttackConfig, Behavior};
 
 /// A fault, or the end of one, that [`Simulator::apply_fault`] applies to a set of processes.
 #[derive(Clone, Copy, Debug)]
@@ -60,6 +61,21 @@ impl Simulator {
         processes
             .iter()
             .try_for_each(|index| self.apply_process_fault(index, processes, fault))
+    }
+
+    /// Turns honest nodes faulty, for good.
+    pub fn start_attack(&mut self, faulty_nodes: NodeSet, behavior: Behavior) -> Result<()> {
+        self.print_trace(|| format!("attack {behavior:?} by {faulty_nodes:?}"));
+        faulty_nodes.iter().try_for_each(|node| {
+            let attack_config = AttackConfig {
+                behavior,
+                faulty_nodes,
+            };
+            self.get_process(node)
+                .attack_control
+                .start_attack(attack_config);
+            self.mark_faulty(node)
+        })
     }
 
     pub fn set_link_quality(&mut self, quality: LinkQuality) {

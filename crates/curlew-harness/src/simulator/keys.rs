@@ -16,6 +16,8 @@ use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use super::resources::costs::{self, charge_time};
+
 pub(super) const OPERATOR_COUNT: OperatorId = 4;
 /// In the checksum scheme, lower author numbers are nodes.
 const FIRST_OPERATOR_AUTHOR: u32 = 1 << 16;
@@ -31,7 +33,16 @@ pub struct Keys {
 impl Keys {
     /// Operators may update every IPv4 prefix and no IPv6 prefix. With checksums, `seed` selects the proposer order.
     pub fn new(node_count: usize, seed: u64, has_real_signatures: bool) -> Result<Self> {
-        let generated = generate_cached_cluster(node_count)?;
+        Self::with_operators(node_count, OPERATOR_COUNT, seed, has_real_signatures)
+    }
+
+    pub(super) fn with_operators(
+        node_count: usize,
+        operator_count: OperatorId,
+        seed: u64,
+        has_real_signatures: bool,
+    ) -> Result<Self> {
+        let generated = generate_cached_cluster(node_count, operator_count)?;
         let quorum = generated.cluster.get_quorum();
         let scheme = (!has_real_signatures).then_some(ChecksumScheme {
             seed,
@@ -115,14 +126,18 @@ impl Keys {
 }
 
 /// Key generation costs more than a simulation, so all seeds of one `node_count` share their keys.
-fn generate_cached_cluster(node_count: usize) -> Result<Arc<Generated>> {
-    static CLUSTERS: Mutex<BTreeMap<usize, Arc<Generated>>> = Mutex::new(BTreeMap::new());
+fn generate_cached_cluster(
+    node_count: usize,
+    operator_count: OperatorId,
+) -> Result<Arc<Generated>> {
+    static CLUSTERS: Mutex<BTreeMap<(usize, OperatorId), Arc<Generated>>> =
+        Mutex::new(BTreeMap::new());
     let mut clusters = CLUSTERS.lock();
-    if let Some(generated) = clusters.get(&node_count) {
+    if let Some(generated) = clusters.get(&(node_count, operator_count)) {
         return Ok(generated.clone());
     }
     let spec = Spec {
-        operator_count: OPERATOR_COUNT as usize,
+        operator_count: operator_count as usize,
         operator_scopes: vec!["0.0.0.0/0".parse()?],
         ..Spec::new(node_count)
     };
@@ -130,7 +145,7 @@ fn generate_cached_cluster(node_count: usize) -> Result<Arc<Generated>> {
         &spec,
         &mut ChaCha8Rng::seed_from_u64(node_count as u64),
     )?);
-    clusters.insert(node_count, generated.clone());
+    clusters.insert((node_count, operator_count), generated.clone());
     Ok(generated)
 }
 
@@ -209,10 +224,12 @@ impl Verifier for ChecksumScheme {
         message: &[u8],
         signature: &Signature,
     ) -> bool {
+        charge_time(costs::ED25519_VERIFICATION);
         *signature == self.sign_message(node.into(), domain, message)
     }
 
     fn verify_operator_signatures(&self, signatures: &[OperatorSignature]) -> bool {
+        costs::charge_operator_signatures(signatures.len());
         !self.checks_operators
             || signatures.iter().all(|signed| {
                 signed.signature
@@ -225,6 +242,7 @@ impl Verifier for ChecksumScheme {
     }
 
     fn aggregate_votes(&self, signatures: &[BlsSignature]) -> Option<BlsSignature> {
+        charge_time(costs::BLS_ADDITION * signatures.len() as u32);
         let sum = signatures.iter().try_fold(0, |sum: u64, signature| {
             let checksum = u64::from_le_bytes(*signature.0.first_chunk()?);
             (signature.0 == encode_checksum(checksum)).then_some(sum.wrapping_add(checksum))
@@ -233,6 +251,7 @@ impl Verifier for ChecksumScheme {
     }
 
     fn verify_votes(&self, signers: NodeSet, message: &[u8], signature: &BlsSignature) -> bool {
+        charge_time(costs::BLS_VERIFICATION);
         !signers.is_empty()
             && signature.0
                 == encode_checksum(self.compute_checksum(
@@ -243,10 +262,12 @@ impl Verifier for ChecksumScheme {
     }
 
     fn verify_term_share(&self, node: NodeIndex, message: &[u8], share: &BlsSignature) -> bool {
+        charge_time(costs::BLS_VERIFICATION);
         self.are_shares_valid(compute_hash(message), &[(node, *share)])
     }
 
     fn combine_term_shares(&self, shares: &[(NodeIndex, BlsSignature)]) -> Option<BlsSignature> {
+        charge_time(costs::BLS_INTERPOLATION * shares.len() as u32);
         let message_hash = u64::from_le_bytes(*shares.first()?.1.0[8..].first_chunk()?);
         let signers: NodeSet = shares.iter().map(|(node, _)| *node).collect();
         (signers.len() >= self.quorum && self.are_shares_valid(message_hash, shares))
@@ -254,6 +275,7 @@ impl Verifier for ChecksumScheme {
     }
 
     fn verify_term_signature(&self, message: &[u8], signature: &BlsSignature) -> bool {
+        charge_time(costs::BLS_VERIFICATION);
         *signature == self.sign_as_beacon(compute_hash(message))
     }
 }
@@ -265,15 +287,18 @@ struct ChecksumSigner {
 
 impl Signer for ChecksumSigner {
     fn sign_message(&self, domain: Domain, message: &[u8]) -> Signature {
+        charge_time(costs::ED25519_SIGNING);
         self.scheme.sign_message(self.node.into(), domain, message)
     }
 
     fn sign_vote(&self, message: &[u8]) -> BlsSignature {
+        charge_time(costs::BLS_SIGNING);
         self.scheme
             .sign_bls(self.node.into(), Domain::Vote, message)
     }
 
     fn sign_term(&self, message: &[u8]) -> BlsSignature {
+        charge_time(costs::BLS_SIGNING);
         self.scheme.sign_share(self.node, compute_hash(message))
     }
 }

@@ -4,6 +4,7 @@
 //! disks, and checks safety after every event. Every `Err` is a violation or a timeout.
 
 pub mod adversary;
+mod api;
 mod clients;
 mod command;
 mod disk;
@@ -12,9 +13,11 @@ mod engine;
 mod epoch_change;
 mod faults;
 mod keys;
+mod load;
 mod network;
 mod oracle;
 mod process;
+mod resources;
 mod schedule;
 mod sealing;
 
@@ -25,7 +28,9 @@ pub use engine::{Config, MachineFactory, Simulator, Statistics};
 pub use epoch_change::EpochChange;
 pub use faults::{DiskFault, Fault};
 pub use keys::Keys;
+pub use load::{LoadOptions, LoadReport, Scenario, Window, run_load};
 pub use network::LinkQuality;
+pub use resources::{Resources, Usage};
 pub use schedule::{SeedOptions, run_seed};
 
 /// Process `i < node_count` is node `i`. Higher indexes are twins, which share a node's keys.

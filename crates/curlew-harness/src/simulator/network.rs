@@ -2,18 +2,17 @@
 //!
 //! A short cut only delays messages. A longer one ends in `Disconnected` and loses them.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
-use curlew_protocol::Event;
 use curlew_protocol::message::Message;
+use curlew_protocol::{Event, Priority};
 use curlew_types::{NodeIndex, NodeSet, RegionIndex};
 use rand::{Rng, RngExt};
 
 use super::engine::Task;
-use super::{ProcessIndex, Simulator};
+use super::{Config, ProcessIndex, Simulator};
 
 /// A link is reported as disconnected after this long without an acknowledgment.
 const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -47,7 +46,7 @@ struct Link {
     has_peer_restarted: bool,
     /// Incremented when `is_usable` changes, which cancels the pending report.
     generation: u64,
-    unacknowledged: Vec<Bytes>,
+    unacknowledged: Vec<(Priority, Bytes)>,
 }
 
 pub(super) struct Network {
@@ -58,21 +57,20 @@ pub(super) struct Network {
 
 impl Network {
     /// Draws the round trips between regions. `regions` is indexed by process.
-    pub fn new(
-        regions: &[RegionIndex],
-        round_trips_ms: RangeInclusive<u64>,
-        rng: &mut impl Rng,
-    ) -> Self {
+    pub fn new(regions: &[RegionIndex], config: &Config, rng: &mut impl Rng) -> Self {
+        let round_trips_ms = config.round_trips_ms.clone().unwrap_or(60..=180);
         let region_count = regions.iter().max().map_or(0, |region| region + 1);
         let delays_ms: Vec<u64> = (0..region_count * region_count)
             .map(|_| rng.random_range(round_trips_ms.start() / 2..=round_trips_ms.end() / 2))
             .collect();
         let build_link = |from: RegionIndex, to: RegionIndex| Link {
-            delay: Duration::from_millis(if from == to {
-                1
-            } else {
-                delays_ms[from.min(to) * region_count + from.max(to)]
-            }),
+            delay: match &config.topology {
+                Some(topology) => Duration::from_secs_f64(topology.round_trip_ms[from][to] / 2e3),
+                None if from == to => Duration::from_millis(1),
+                None => {
+                    Duration::from_millis(delays_ms[from.min(to) * region_count + from.max(to)])
+                }
+            },
             ..Link::default()
         };
         let links = regions
@@ -88,6 +86,16 @@ impl Network {
 
     fn get_link(&mut self, from: ProcessIndex, to: ProcessIndex) -> &mut Link {
         &mut self.links[usize::from(from)][usize::from(to)]
+    }
+
+    pub fn get_delay(&self, from: ProcessIndex, to: ProcessIndex) -> Duration {
+        self.links[usize::from(from)][usize::from(to)].delay
+    }
+
+    /// Returns the delay between the machines of two processes, unless that direction is cut.
+    pub fn find_path(&self, from: ProcessIndex, to: ProcessIndex) -> Option<Duration> {
+        let link = &self.links[usize::from(from)][usize::from(to)];
+        (!link.is_cut).then_some(link.delay)
     }
 
     pub fn is_blocked(&mut self, from: ProcessIndex, to: ProcessIndex) -> bool {
@@ -115,7 +123,7 @@ impl Simulator {
         message: &Message,
     ) -> Result<()> {
         self.mark_faulty(from)?;
-        self.send_bytes(from, to, &message.encode());
+        self.send_bytes(from, to, message.get_priority(), &message.encode());
         Ok(())
     }
 
@@ -134,7 +142,13 @@ impl Simulator {
             - self.add_twins(NodeSet::from_node(self.processes[usize::from(index)].node))
     }
 
-    pub(super) fn send_bytes(&mut self, from: ProcessIndex, nodes: NodeSet, bytes: &Bytes) {
+    pub(super) fn send_bytes(
+        &mut self,
+        from: ProcessIndex,
+        nodes: NodeSet,
+        priority: Priority,
+        bytes: &Bytes,
+    ) {
         let nodes = (nodes & self.keys.cluster.get_all_nodes())
             - NodeSet::from_node(self.get_process(from).node);
         for to in self.add_twins(nodes).iter() {
@@ -142,15 +156,23 @@ impl Simulator {
                 !self.network.is_blocked(from, to) && self.get_process(to).is_responsive();
             let link = self.network.get_link(from, to);
             if link.is_usable || (link.is_reported_up && is_deliverable) {
-                self.transmit_bytes(from, to, bytes);
+                self.enqueue_bytes(from, to, priority, bytes);
             } else if link.is_reported_up {
-                link.unacknowledged.push(bytes.clone());
+                link.unacknowledged.push((priority, bytes.clone()));
             }
         }
     }
 
-    fn transmit_bytes(&mut self, from: ProcessIndex, to: ProcessIndex, bytes: &Bytes) {
-        let mut base_delay = self.network.get_link(from, to).delay;
+    /// The last byte leaves `from` after `send_delay`.
+    pub(super) fn transmit_bytes(
+        &mut self,
+        from: ProcessIndex,
+        to: ProcessIndex,
+        priority: Priority,
+        bytes: &Bytes,
+        send_delay: Duration,
+    ) {
+        let mut base_delay = send_delay + self.network.get_delay(from, to);
         if let Some(filter) = &mut self.network.filter
             && let Ok(message) = Message::decode(bytes)
         {
@@ -170,11 +192,8 @@ impl Simulator {
                 } else {
                     Duration::from_millis(1)
                 });
-            let event = Event::Message {
-                from: self.get_process(from).node,
-                bytes: bytes.clone(),
-            };
-            self.schedule_task(to, delay, Task::Deliver(Box::new(event)));
+            let task = Task::ReceiveMessage(self.get_process(from).node, priority, bytes.clone());
+            self.schedule_task(to, delay, task);
         }
     }
 
@@ -248,7 +267,7 @@ impl Simulator {
             self.schedule_task(from, delay, task);
             retransmissions
                 .iter()
-                .for_each(|bytes| self.transmit_bytes(from, to, bytes));
+                .for_each(|(priority, bytes)| self.enqueue_bytes(from, to, *priority, bytes));
         }
     }
 

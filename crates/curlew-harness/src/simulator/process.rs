@@ -11,7 +11,9 @@ use curlew_types::{Cluster, NodeIndex, View};
 use rand::RngExt;
 
 use super::engine::Task;
-use super::{ProcessIndex, SimulatedDisk, Simulator};
+use super::resources::Queues;
+use super::{ProcessIndex, SimulatedDisk, Simulator, Usage};
+use crate::byzantine::{Control, FaultyNode};
 
 /// The wall clock at simulated time 0.
 const START_UNIX_US: u64 = 1_800_000_000_000_000;
@@ -32,11 +34,15 @@ pub(super) struct Process {
     pub boot_nonce: Option<BootNonce>,
     pub started_at: Duration,
     pub running: Option<Running>,
+    pub attack_control: Arc<Control>,
+    pub usage: Usage,
 }
 
 /// What a process loses when it stops.
 pub(super) struct Running {
     pub machine: Box<dyn StateMachine>,
+    /// `None` if resources are free.
+    pub queues: Option<Queues>,
     pub storage: Storage,
     pub snapshot_writer: Option<SnapshotWriter>,
     pub unsynced_records: Vec<LogRecord>,
@@ -64,6 +70,8 @@ impl Process {
             boot_nonce: None,
             started_at: Duration::ZERO,
             running: None,
+            attack_control: Arc::default(),
+            usage: Usage::default(),
         }
     }
 
@@ -105,7 +113,7 @@ impl Simulator {
             return Ok(());
         }
         let (node, cluster) = (process.node, self.keys.cluster.clone());
-        let options = SimulatedDisk::build_storage_options(self.rng.random());
+        let options = self.config.build_storage_options(self.rng.random());
         let is_named = (process.boot_nonce.take())
             .is_some_and(|nonce| cluster.get_node(node).boot_nonce == Some(nonce));
         let (storage, state) = match process.open_storage(&cluster, options) {
@@ -132,15 +140,23 @@ impl Simulator {
         let machine = match self.config.behaviors.get(&node) {
             Some(build_machine) => build_machine(&self.keys, config, state, now),
             None => {
-                let mut replica = Replica::new(config, state, now);
+                let mut replica = Replica::new(config.clone(), state, now);
                 if is_named && !is_lost {
                     replica.skip_fence();
                 }
-                Box::new(replica)
+                Box::new(FaultyNode::new(
+                    replica,
+                    config,
+                    process.attack_control.clone(),
+                ))
             }
         };
         process.running = Some(Running {
             machine,
+            queues: self
+                .config
+                .resources
+                .map(|_| Queues::new(self.config.node_count)),
             storage,
             snapshot_writer: None,
             unsynced_records: Vec::new(),

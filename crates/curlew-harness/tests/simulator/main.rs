@@ -5,6 +5,7 @@ mod attacks;
 mod failures;
 mod forwarding;
 mod fuzz;
+mod load;
 mod sealing;
 mod seeds;
 mod storage;

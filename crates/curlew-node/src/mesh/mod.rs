@@ -43,7 +43,7 @@ pub(crate) const CLASS_COUNT: usize = 3;
 
 /// The wire form of a [`Priority`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Class {
+pub enum Class {
     Control = 0,
     Stream = 1,
     Bulk = 2,

@@ -75,10 +75,12 @@ pub(super) struct Oracle {
     authorized_requests: HashMap<RequestId, ModelTable>,
     starting_height: Height,
     starting_table: ModelTable,
+    /// Otherwise only bans are checked.
+    checks_tables: bool,
 }
 
 impl Oracle {
-    pub fn new(cluster: &Cluster) -> Self {
+    pub fn new(cluster: &Cluster, checks_tables: bool) -> Self {
         let nodes = cluster.get_all_nodes().iter().map(|node| NodeState {
             key: cluster.get_node(node).identity_key,
             run: RunState::default(),
@@ -91,6 +93,7 @@ impl Oracle {
             authorized_requests: HashMap::new(),
             starting_height: cluster.get_starting_height(),
             starting_table: ModelTable::default(),
+            checks_tables,
         }
     }
 
@@ -142,6 +145,9 @@ impl Oracle {
     }
 
     pub fn authorize_request(&mut self, request: &WireRequest) {
+        if !self.checks_tables {
+            return;
+        }
         self.authorized_requests
             .entry(request.get_id())
             .or_default()
@@ -166,7 +172,7 @@ impl Oracle {
         state: &DurableState,
         is_named: bool,
     ) -> Result<()> {
-        if self.ledger.faulty_nodes.contains(node) {
+        if self.ledger.faulty_nodes.contains(node) || !self.checks_tables {
             return Ok(());
         }
         let NodeState { run, disk, .. } = &mut self.nodes[usize::from(node)];
@@ -219,7 +225,7 @@ impl Oracle {
             is_named,
             ..
         } = self.nodes[usize::from(node)].run;
-        if fence_pass_count >= 2 || is_named {
+        if fence_pass_count >= 2 || is_named || !self.checks_tables {
             return Ok(Admission::Fence);
         }
         ensure!(
@@ -232,6 +238,11 @@ impl Oracle {
 
     pub fn check_action(&mut self, node: NodeIndex, action: &Action, now: Now) -> Result<()> {
         match action {
+            Action::Disconnect { peer, reason, .. } => ensure!(
+                self.ledger.faulty_nodes.contains(*peer),
+                "blame: honest node {peer} is banned: {reason}"
+            ),
+            _ if !self.checks_tables => {}
             Action::Persist(record) => self.check_record(node, record, now)?,
             Action::Send { bytes, .. } => self.check_message(node, bytes)?,
             Action::Publish(adoption) => self.check_publication(node, adoption)?,
@@ -253,10 +264,6 @@ impl Oracle {
                 }
                 self.ledger.receipt_height = self.ledger.receipt_height.max(view.get_height());
             }
-            Action::Disconnect { peer, reason, .. } => ensure!(
-                self.ledger.faulty_nodes.contains(*peer),
-                "blame: honest node {peer} is banned: {reason}"
-            ),
             _ => {}
         }
         Ok(())

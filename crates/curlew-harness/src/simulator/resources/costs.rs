@@ -1,0 +1,130 @@
+//! The processor time of each operation that is visible from outside a state machine.
+//!
+//! The values were measured on AMD EPYC vCPUs without AVX-512 (`docs/simulator.md`).
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use curlew_protocol::{Action, Event, LogRecord, LoggedChange};
+use curlew_types::WireRequest;
+
+pub const ED25519_SIGNING: Duration = Duration::from_micros(20);
+pub const ED25519_VERIFICATION: Duration = Duration::from_micros(55);
+pub const BLS_SIGNING: Duration = Duration::from_micros(200);
+pub const BLS_VERIFICATION: Duration = Duration::from_micros(850);
+pub const BLS_ADDITION: Duration = Duration::from_nanos(600);
+/// For each share of a term certificate.
+pub const BLS_INTERPOLATION: Duration = Duration::from_micros(50);
+/// For each signature of a batch after the first.
+const BATCHED_VERIFICATION: Duration = Duration::from_micros(23);
+/// A batch is verified on one thread per this many signatures.
+const THREAD_SIGNATURE_COUNT: u32 = 160;
+const MAX_VERIFICATION_THREAD_COUNT: u32 = 4;
+
+const EVENT: Duration = Duration::from_micros(5);
+/// Decoding, hashing and deduplication.
+const RECEIVED_BYTE: Duration = Duration::from_nanos(20);
+const REQUEST_BOOKKEEPING: Duration = Duration::from_micros(4);
+const UPDATE_JOIN: Duration = Duration::from_nanos(4_500);
+/// At the sender and again at the receiver.
+const TRANSPORT_MESSAGE: Duration = Duration::from_micros(35);
+const TRANSPORT_BYTE: Duration = Duration::from_nanos(10);
+/// For receiving a client's request, and again for answering it.
+pub const API_MESSAGE: Duration = Duration::from_micros(64);
+
+#[derive(Clone, Copy, Default)]
+pub struct Cost {
+    /// The sum over all threads.
+    pub processor_time: Duration,
+    /// The duration on an idle machine.
+    pub elapsed_time: Duration,
+    pub operator_signature_count: u64,
+}
+
+impl From<Duration> for Cost {
+    fn from(duration: Duration) -> Self {
+        Self {
+            processor_time: duration,
+            elapsed_time: duration,
+            operator_signature_count: 0,
+        }
+    }
+}
+
+thread_local! {
+    /// A simulation runs on one thread, and all its nodes share one verifier.
+    static METER: Cell<Cost> = Cell::default();
+}
+
+/// Returns the result of `operation`, and the sum of the charges that it made.
+pub fn measure_cost<T>(operation: impl FnOnce() -> T) -> (T, Cost) {
+    METER.set(EVENT.into());
+    (operation(), METER.take())
+}
+
+fn charge_threads(duration: Duration, thread_count: u32, operator_signature_count: u32) {
+    METER.with(|meter| {
+        meter.update(|cost| Cost {
+            processor_time: cost.processor_time + duration,
+            elapsed_time: cost.elapsed_time + duration / thread_count,
+            operator_signature_count: cost.operator_signature_count
+                + u64::from(operator_signature_count),
+        })
+    });
+}
+
+pub fn charge_time(duration: Duration) {
+    charge_threads(duration, 1, 0);
+}
+
+pub fn charge_operator_signatures(signature_count: usize) {
+    let count = signature_count as u32;
+    if count > 0 {
+        charge_threads(
+            ED25519_VERIFICATION + BATCHED_VERIFICATION * (count - 1),
+            (count / THREAD_SIGNATURE_COUNT).clamp(1, MAX_VERIFICATION_THREAD_COUNT),
+            count,
+        );
+    }
+}
+
+pub fn charge_event(event: &Event) {
+    match event {
+        Event::Message { bytes, .. } => charge_time(RECEIVED_BYTE * bytes.len() as u32),
+        Event::Submit(requests) => charge_time(REQUEST_BOOKKEEPING * requests.len() as u32),
+        _ => {}
+    }
+}
+
+/// A node logs each update that it joins.
+pub fn charge_action(action: &Action) {
+    let charge_request = |request: &WireRequest| {
+        charge_time(REQUEST_BOOKKEEPING + UPDATE_JOIN * request.get_update_count() as u32)
+    };
+    if let Action::Persist(
+        LogRecord::Vote { requests, .. }
+        | LogRecord::Adoption {
+            change: LoggedChange::Requests { requests, .. },
+            ..
+        },
+    ) = action
+    {
+        requests.iter().for_each(charge_request);
+    }
+}
+
+/// Returns the time that background jobs have spent on joining a view from catch-up.
+pub fn compute_catch_up_cost(action: &Action) -> Option<Duration> {
+    match action {
+        Action::Publish(adoption)
+            if !matches!(adoption.change, curlew_types::Change::Requests(_)) =>
+        {
+            Some(UPDATE_JOIN * adoption.change.get_record_count() as u32)
+        }
+        _ => None,
+    }
+}
+
+pub fn compute_transport_cost(byte_count: usize) -> Duration {
+    TRANSPORT_MESSAGE + TRANSPORT_BYTE * byte_count as u32
+}

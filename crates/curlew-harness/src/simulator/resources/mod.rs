@@ -1,0 +1,286 @@
+//! Charges processor time, bandwidth and flow control. Without [`Resources`], all three are free.
+
+pub(super) mod costs;
+mod processor;
+mod send_queue;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::Result;
+use bytes::Bytes;
+use curlew_node::Inbox;
+use curlew_protocol::{Action, Event, Priority};
+use curlew_types::NodeIndex;
+
+use self::costs::Cost;
+pub(super) use self::processor::Pool;
+use self::processor::Processor;
+use self::send_queue::{LinkLimits, POLL_INTERVAL, SendQueue};
+use super::engine::Task;
+use super::{ProcessIndex, Simulator};
+
+/// The receive window of the proposer, and of a peer after `Action::GrantWindow`.
+const FULL_WINDOW_BYTES: usize = 3 << 20;
+/// Divided by the node count, the receive window of any other peer.
+const SHARED_WINDOW_BYTES: usize = 16 << 20;
+const GRANT_DURATION: Duration = Duration::from_secs(5);
+/// The interval at which the driver tells the inbox who the proposer is.
+const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What each node has.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Resources {
+    /// Processor cores of each node
+    #[arg(long = "cores", value_name = "N", default_value_t = 2.0, value_parser = parse_capacity)]
+    pub core_count: f64,
+    /// Bandwidth of each direction between two nodes
+    #[arg(long, value_name = "N", default_value_t = 1000.0, value_parser = parse_capacity)]
+    pub link_mbit_s: f64,
+}
+
+fn parse_capacity(text: &str) -> Result<f64> {
+    let capacity: f64 = text.parse()?;
+    anyhow::ensure!((0.01..=1e6).contains(&capacity), "expected 0.01 to 1000000");
+    Ok(capacity)
+}
+
+/// The queues of one running process.
+pub(super) struct Queues {
+    processor: Processor<Task>,
+    /// The time of the earliest scheduled `Task::PollProcessor`.
+    poll_at: Option<Duration>,
+    inbox: Inbox,
+    is_protocol_busy: bool,
+    /// Timer events alternate with queued ones.
+    was_timer_last: bool,
+    next_status_at: Duration,
+    granted_until: BTreeMap<NodeIndex, Duration>,
+    send_queues: BTreeMap<ProcessIndex, SendQueue>,
+}
+
+impl Queues {
+    pub fn new(node_count: usize) -> Self {
+        Self {
+            processor: Processor::new(),
+            poll_at: None,
+            inbox: Inbox::new(node_count),
+            is_protocol_busy: false,
+            was_timer_last: false,
+            next_status_at: Duration::ZERO,
+            granted_until: BTreeMap::new(),
+            send_queues: BTreeMap::new(),
+        }
+    }
+}
+
+impl Simulator {
+    /// Changes the core count of every node. Has no effect without `Config::resources`.
+    pub fn set_core_count(&mut self, core_count: f64) {
+        if let Some(resources) = &mut self.config.resources {
+            resources.core_count = core_count;
+        }
+    }
+
+    fn get_queues(&mut self, index: ProcessIndex) -> Option<&mut Queues> {
+        self.get_running(index)?.queues.as_mut()
+    }
+
+    /// Runs `task` once a thread of `pool` has spent `cost`.
+    pub(super) fn run_after_work(
+        &mut self,
+        index: ProcessIndex,
+        pool: Pool,
+        cost: impl Into<Cost>,
+        task: Task,
+    ) -> Result<()> {
+        let Some(queues) = self.get_queues(index) else {
+            return self.run_task(index, task);
+        };
+        let cost = cost.into();
+        queues.processor.push_work(pool, cost, task);
+        let usage = &mut self.get_process(index).usage;
+        usage.processor_time += cost.processor_time;
+        usage.operator_signature_count += cost.operator_signature_count;
+        if matches!(pool, Pool::Protocol) {
+            usage.protocol_thread_time += cost.elapsed_time;
+        }
+        self.schedule_processor_poll(index);
+        Ok(())
+    }
+
+    fn schedule_processor_poll(&mut self, index: ProcessIndex) {
+        let now = self.now;
+        if let Some((resources, queues)) = self.config.resources.zip(self.get_queues(index))
+            && let Some(time) = queues.processor.assign_cores(resources.core_count, now)
+            && queues.poll_at.is_none_or(|scheduled| time < scheduled)
+        {
+            queues.poll_at = Some(time);
+            self.schedule_task(index, time - now, Task::PollProcessor);
+        }
+    }
+
+    pub(super) fn poll_processor(&mut self, index: ProcessIndex) -> Result<()> {
+        let now = self.now;
+        while let Some(queues) = self.get_queues(index) {
+            let Some(task) = queues.processor.pop_finished(now) else {
+                queues.poll_at.take_if(|time| *time <= now);
+                break;
+            };
+            self.run_task(index, task)?;
+        }
+        self.schedule_processor_poll(index);
+        Ok(())
+    }
+
+    /// Passes a local event to the protocol thread.
+    pub(super) fn deliver_event(&mut self, index: ProcessIndex, event: Event) -> Result<()> {
+        match (self.get_queues(index), event) {
+            (None, event) => return self.process_event(index, event),
+            (Some(_), Event::Timer) => {}
+            (Some(queues), event) => queues.inbox.push_event(event),
+        }
+        self.wake_protocol_thread(index)
+    }
+
+    pub(super) fn deliver_message(
+        &mut self,
+        index: ProcessIndex,
+        from: NodeIndex,
+        priority: Priority,
+        bytes: Bytes,
+    ) -> Result<()> {
+        self.get_process(index).usage.received_bytes += bytes.len() as u64;
+        let Some(queues) = self.get_queues(index) else {
+            return self.process_event(index, Event::Message { from, bytes });
+        };
+        queues.inbox.push_message(from, priority.into(), bytes);
+        self.wake_protocol_thread(index)
+    }
+
+    fn wake_protocol_thread(&mut self, index: ProcessIndex) -> Result<()> {
+        let (now, process) = (self.now, self.get_process(index));
+        let Some(running) = &mut process.running else {
+            return Ok(());
+        };
+        let Some(queues) = (running.queues.as_mut()).filter(|queues| !queues.is_protocol_busy)
+        else {
+            return Ok(());
+        };
+        if now >= queues.next_status_at {
+            queues.next_status_at = now + STATUS_INTERVAL;
+            (queues.inbox).set_proposer(running.machine.get_status().proposer);
+        }
+        let is_timer_due = running.machine.get_deadline() <= now - process.started_at;
+        queues.was_timer_last = is_timer_due && (!queues.was_timer_last || queues.inbox.is_empty());
+        let event = if queues.was_timer_last {
+            Some(Event::Timer)
+        } else {
+            queues.inbox.try_pop_event()
+        };
+        queues.is_protocol_busy = event.is_some();
+        event.map_or(Ok(()), |event| self.process_event(index, event))
+    }
+
+    /// Runs the state machine now, and executes its actions once their cost is spent.
+    fn process_event(&mut self, index: ProcessIndex, event: Event) -> Result<()> {
+        let sender = match event {
+            Event::Message { from, .. } => Some(from),
+            _ => None,
+        };
+        let (result, cost) = costs::measure_cost(|| self.handle_event(index, event));
+        let Some(output) = result? else {
+            return Ok(());
+        };
+        if let Some((peer, queues)) = sender.zip(self.get_queues(index))
+            && !(output.actions.iter()).any(|action| matches!(action, Action::Persist(_)))
+        {
+            queues.inbox.charge_peer(peer, cost.elapsed_time);
+        }
+        self.run_after_work(index, Pool::Protocol, cost, Task::FinishEvent(output))
+    }
+
+    pub(super) fn release_protocol_thread(&mut self, index: ProcessIndex) -> Result<()> {
+        if let Some(queues) = self.get_queues(index) {
+            queues.is_protocol_busy = false;
+        }
+        self.wake_protocol_thread(index)
+    }
+
+    pub(super) fn grant_window(&mut self, index: ProcessIndex, peer: NodeIndex) {
+        let expires_at = self.now + GRANT_DURATION;
+        if let Some(queues) = self.get_queues(index) {
+            queues.granted_until.insert(peer, expires_at);
+        }
+    }
+
+    /// Returns the receive window of `to` for `from`, less the bytes that wait in its inbox.
+    fn get_window_bytes(&mut self, from: ProcessIndex, to: ProcessIndex) -> usize {
+        let (now, sender) = (self.now, self.get_process(from).node);
+        let shared_bytes = FULL_WINDOW_BYTES.min(SHARED_WINDOW_BYTES / self.config.node_count);
+        self.get_queues(to).map_or(shared_bytes, |queues| {
+            let is_full = queues.inbox.get_proposer() == Some(sender)
+                || queues.granted_until.get(&sender) > Some(&now);
+            let window_bytes = if is_full {
+                FULL_WINDOW_BYTES
+            } else {
+                shared_bytes
+            };
+            window_bytes.saturating_sub(queues.inbox.get_queued_bytes(sender))
+        })
+    }
+
+    pub(super) fn enqueue_bytes(
+        &mut self,
+        from: ProcessIndex,
+        to: ProcessIndex,
+        priority: Priority,
+        bytes: &Bytes,
+    ) {
+        let Some(queues) = self.get_queues(from) else {
+            return self.transmit_bytes(from, to, priority, bytes, Duration::ZERO);
+        };
+        let queue = queues.send_queues.entry(to).or_default();
+        queue.push_message(priority, bytes);
+        if !queue.is_poll_scheduled {
+            self.poll_send_queue(from, to);
+        }
+    }
+
+    pub(super) fn poll_send_queue(&mut self, from: ProcessIndex, to: ProcessIndex) {
+        let (now, Some(resources)) = (self.now, self.config.resources) else {
+            return;
+        };
+        let limits = LinkLimits {
+            mbit_s: resources.link_mbit_s,
+            window_bytes: self.get_window_bytes(from, to),
+            round_trip: 2 * self.network.get_delay(from, to),
+        };
+        while let Some(queues) = self.get_queues(from) {
+            let queue = queues.send_queues.entry(to).or_default();
+            let Some((priority, bytes, delay)) = queue.pop_message(limits, now) else {
+                queue.is_poll_scheduled = !queue.is_empty();
+                if queue.is_poll_scheduled {
+                    self.schedule_task(from, POLL_INTERVAL, Task::PollSendQueue(to));
+                }
+                return;
+            };
+            if !self.network.is_blocked(from, to) {
+                self.transmit_bytes(from, to, priority, &bytes, delay);
+            }
+        }
+    }
+
+    pub fn get_usage(&self, process: ProcessIndex) -> Usage {
+        self.processes[usize::from(process)].usage
+    }
+}
+
+/// What a process has consumed in all its runs. Only `received_bytes` counts without [`Resources`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    pub processor_time: Duration,
+    pub protocol_thread_time: Duration,
+    pub operator_signature_count: u64,
+    pub received_bytes: u64,
+}

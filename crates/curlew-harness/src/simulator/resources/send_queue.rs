@@ -1,0 +1,118 @@
+//! The messages that wait for one link's bandwidth or flow-control window.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use curlew_protocol::Priority;
+
+/// In order of transmission, each with the backlog above which the mesh drops new messages.
+const CLASSES: [(Priority, usize); 3] = [
+    (Priority::Control, 1 << 20),
+    (Priority::Stream, 6 << 20),
+    (Priority::Bulk, 2 << 20),
+];
+/// A message of a higher priority overtakes a partly sent one after this many bytes.
+const SEGMENT_BYTES: usize = 4 << 10;
+/// A queue that is not empty is polled at this interval.
+pub const POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+#[derive(Clone, Copy)]
+pub struct LinkLimits {
+    pub mbit_s: f64,
+    /// The most unacknowledged bytes.
+    pub window_bytes: usize,
+    pub round_trip: Duration,
+}
+
+#[derive(Default)]
+struct ClassQueue {
+    messages: VecDeque<Bytes>,
+    backlog_bytes: usize,
+    /// Of the first message.
+    sent_bytes: usize,
+}
+
+#[derive(Default)]
+pub struct SendQueue {
+    classes: [ClassQueue; CLASSES.len()],
+    /// The acknowledgment time and the size of each segment in flight.
+    segments: VecDeque<(Duration, usize)>,
+    in_flight_bytes: usize,
+    busy_until: Duration,
+    pub is_poll_scheduled: bool,
+}
+
+impl SendQueue {
+    pub fn push_message(&mut self, priority: Priority, bytes: &Bytes) {
+        for (queue, (class, max_backlog_bytes)) in self.classes.iter_mut().zip(CLASSES) {
+            if class == priority && queue.backlog_bytes < max_backlog_bytes {
+                queue.backlog_bytes += bytes.len();
+                queue.messages.push_back(bytes.clone());
+            }
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.classes.iter().all(|queue| queue.messages.is_empty())
+    }
+
+    /// Returns the next message whose last byte is sent before the next poll, and the time until then.
+    pub fn pop_message(
+        &mut self,
+        limits: LinkLimits,
+        now: Duration,
+    ) -> Option<(Priority, Bytes, Duration)> {
+        while let Some((_, size)) = self.segments.pop_front_if(|(time, _)| *time <= now) {
+            self.in_flight_bytes -= size;
+        }
+        while self.busy_until < now + POLL_INTERVAL && self.in_flight_bytes < limits.window_bytes {
+            let (queue, (priority, _)) = (self.classes.iter_mut().zip(CLASSES))
+                .find(|(queue, _)| !queue.messages.is_empty())?;
+            let size = SEGMENT_BYTES.min(queue.messages[0].len() - queue.sent_bytes);
+            self.busy_until = self.busy_until.max(now)
+                + Duration::from_secs_f64(size as f64 * 8e-6 / limits.mbit_s);
+            (self.segments).push_back((self.busy_until + limits.round_trip, size));
+            self.in_flight_bytes += size;
+            queue.sent_bytes += size;
+            if queue.sent_bytes == queue.messages[0].len() {
+                queue.backlog_bytes -= std::mem::take(&mut queue.sent_bytes);
+                return Some((priority, queue.messages.pop_front()?, self.busy_until - now));
+            }
+        }
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the time at which each message is sent, in milliseconds. A vote is queued after 10 ms.
+    fn send_megabyte(mbit_s: f64, window_bytes: usize) -> Vec<(Priority, u128)> {
+        let limits = LinkLimits {
+            mbit_s,
+            window_bytes,
+            round_trip: Duration::from_millis(100),
+        };
+        let (mut queue, mut sent) = (SendQueue::default(), Vec::new());
+        queue.push_message(Priority::Bulk, &vec![0; 1 << 20].into());
+        for now in (0..1_000).map(|index| POLL_INTERVAL * index) {
+            if now == Duration::from_millis(10) {
+                queue.push_message(Priority::Control, &Bytes::from_static(b"vote"));
+            }
+            while let Some((priority, _, delay)) = queue.pop_message(limits, now) {
+                sent.push((priority, (now + delay).as_millis()));
+            }
+        }
+        sent
+    }
+
+    #[test]
+    fn limit_messages_by_bandwidth_and_window() {
+        let expected = [(Priority::Control, 11), (Priority::Bulk, 83)];
+        assert_eq!(send_megabyte(100.0, usize::MAX), expected);
+        let expected = [(Priority::Control, 101), (Priority::Bulk, 303)];
+        assert_eq!(send_megabyte(1e6, 300 << 10), expected);
+    }
+}

@@ -193,6 +193,11 @@ impl Connector {
         self.nodes
     }
 
+    /// The address at which this client reaches each node.
+    pub fn get_node_addresses(&self) -> &[SocketAddr] {
+        &self.addresses
+    }
+
     /// The region whose nodes this client tries first.
     pub fn get_region(&self) -> RegionIndex {
         self.region

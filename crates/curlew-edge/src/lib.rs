@@ -13,5 +13,8 @@ pub use error::{Error, Result};
 pub use http_server::serve_http;
 pub use limits::{ConnectionLimits, raise_descriptor_limit};
 pub use publisher::ViewPublisher;
-pub use relay::{ForwardingTable, KernelConfig, Relay, RelayConfig, RouteMatch, Store, run_edge};
+pub use relay::{
+    ForwardingPath, ForwardingTable, KernelConfig, KernelStatus, Relay, RelayConfig, Resolution,
+    RouteMatch, Store, run_edge,
+};
 pub use server::{GrpcServer, ServerMetrics, ServerOptions, add_health_service};

@@ -3,6 +3,7 @@
 mod fan_out;
 #[path = "../../tests/edge/fixture.rs"]
 mod fixture;
+mod kernel;
 mod relay;
 mod storm;
 mod workload;
@@ -37,11 +38,14 @@ enum Command {
     },
     /// One relay: load, lookups, a burst and a restart
     Relay,
-    /// Kernel routes: install and fail over. Run it under `unshare --map-root-user --net`
+    /// Kernel routes: load, beside a bare netlink loop, then failover and failback. Run it under `unshare --map-root-user --net`
     Kernel {
         /// Distinct next-hop lists, which all start with the next hop that fails
         #[arg(long, default_value_t = 4096, value_parser = clap::value_parser!(u16).range(1..=16_000))]
         lists: u16,
+        /// Give each list its own second next hop, instead of its own third
+        #[arg(long)]
+        distinct_backups: bool,
     },
     /// The subscriber process of `fan-out`
     #[command(hide = true)]
@@ -64,7 +68,10 @@ async fn main() -> anyhow::Result<()> {
             .await
         }
         Command::Relay => relay::measure_relay(prefixes).await,
-        Command::Kernel { lists } => relay::measure_kernel(prefixes, lists).await,
+        Command::Kernel {
+            lists,
+            distinct_backups,
+        } => kernel::measure_kernel(prefixes, lists, distinct_backups).await,
         Command::Storm { subscribers } => storm::measure_storm(prefixes, subscribers).await,
         Command::Subscribe { directory, count } => {
             fan_out::run_subscribers(&directory, count).await

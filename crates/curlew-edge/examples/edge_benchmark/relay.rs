@@ -1,13 +1,12 @@
 //! One full relay and its server, in this process.
 
 use std::net::IpAddr;
-use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use curlew_client::get_unix_time_us;
-use curlew_edge::{KernelConfig, Relay, RelayConfig, RouteMatch, ServerOptions};
-use curlew_table::{Route, Table};
+use curlew_edge::{Relay, RelayConfig, RouteMatch, ServerOptions};
+use curlew_table::Table;
 
 use crate::fixture::Fixture;
 use crate::workload::{Workload, format_delays, get_prefix, list_delays_us};
@@ -117,94 +116,5 @@ fn time_lookups<'a>(
         "{name} lookups: {:.2} million/s",
         LOOKUP_COUNT as f64 / start.elapsed().as_secs_f64() / 1e6
     );
-    Ok(())
-}
-
-fn run_ip(arguments: &str) -> Result<String> {
-    let output = Command::new("ip").args(arguments.split(' ')).output()?;
-    ensure!(output.status.success(), "ip {arguments}: {output:?}");
-    Ok(String::from_utf8(output.stdout)?)
-}
-
-/// Every route has the same primary next hop, so one report moves the whole table.
-pub async fn measure_kernel(prefix_count: usize, list_count: u16) -> Result<()> {
-    ensure!(
-        run_ip("link show up")?.is_empty(),
-        "a link is up, expected a new network namespace"
-    );
-    for arguments in [
-        "link set lo up",
-        "link add v0 up type veth peer name v1",
-        "link set v1 up",
-        "address add fd00::100/64 dev v0 nodad",
-    ] {
-        run_ip(arguments)?;
-    }
-    let get_next_hop = |index| IpAddr::from([0xfd00, 0, 0, 0, 0, 0, 1, index]);
-    let next_hops = [get_next_hop(0), get_next_hop(1)];
-    // The worst case: every route of every list moves.
-    let build_route = |index| Route::new(&[next_hops[0], next_hops[1], get_next_hop(index)], 0);
-    let workload = Workload {
-        prefix_count,
-        routes: (2..2 + list_count)
-            .map(build_route)
-            .collect::<Result<_, _>>()?,
-    };
-    let (mut fixture, directory) = (Fixture::new(), tempfile::tempdir()?);
-    let server = fixture.start_server(0, ServerOptions::default());
-    server
-        .publisher
-        .publish(fixture.certify_view(workload.generate_delta(0..prefix_count)));
-    let mut config = RelayConfig::new(fixture.connector.clone(), directory.path());
-    config.kernel = Some(KernelConfig::new(254));
-    let relay = Relay::start(config).await?;
-    let table = wait_for_table(&relay, |_| true).await?;
-    // One prefix of each list and family, and in key order the last, which is written last.
-    let samples: std::collections::HashMap<_, _> = table
-        .iter_routes()
-        .map(|(prefix, route)| (prefix.get_address(), route))
-        .filter(|(address, _)| !address.is_loopback())
-        .map(|(address, route)| ((route, address.is_ipv6()), address))
-        .collect();
-    let mut checks = Vec::new();
-    for (family, is_ipv6) in [("IPv4", false), ("IPv6", true)] {
-        let mut addresses = Vec::from_iter(
-            samples
-                .values()
-                .filter(|address| address.is_ipv6() == is_ipv6),
-        );
-        // `ip` stops at the first address without a route.
-        addresses.sort_by_key(|address| std::cmp::Reverse(*address));
-        let commands: String = addresses
-            .iter()
-            .map(|address| format!("route get {address}\n"))
-            .collect();
-        let path = directory.path().join(family);
-        std::fs::write(&path, commands)?;
-        checks.push((
-            family,
-            format!("-batch {}", path.display()),
-            addresses.len(),
-        ));
-    }
-
-    for (name, is_healthy) in [("install", true), ("fail over", false), ("fail back", true)] {
-        let start = Instant::now();
-        relay.report_next_hop(next_hops[0], is_healthy)?;
-        let expected = format!(" {} ", next_hops[usize::from(!is_healthy)]);
-        for (family, arguments, expected_count) in &checks {
-            while !run_ip(arguments)
-                .is_ok_and(|routes| routes.matches(&expected).count() == *expected_count)
-            {
-                tokio::time::sleep(Duration::from_millis(20)).await;
-            }
-            println!(
-                "{name} the {family} part of {prefix_count} kernel routes: {:.2?}",
-                start.elapsed()
-            );
-        }
-        tokio::time::sleep(Duration::from_secs(1)).await;
-    }
-    relay.stop().await;
     Ok(())
 }

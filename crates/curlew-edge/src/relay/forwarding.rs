@@ -1,21 +1,22 @@
-//! Lookups that apply local next-hop health to a certified view.
+//! Lookups that apply the next-hop resolver to a certified view.
 
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use curlew_table::{Entry, LookupIndex, Prefix, Route};
 use curlew_types::View;
 
 use super::State;
-use super::health::DownNextHops;
+use super::resolver::{Resolution, Resolver};
 
 /// A data plane's own index of a relay's view. Lookups take no lock and allocate nothing, and all
-/// lookups between two calls of [`Self::apply_changes`] see one view and one state of health.
+/// lookups between two calls of [`Self::apply_changes`] see one view and one state of the next hops.
 pub struct ForwardingTable {
     state: Arc<State>,
     view: Option<View>,
     index: LookupIndex,
-    down_next_hops: DownNextHops,
+    resolver: Resolver,
 }
 
 impl ForwardingTable {
@@ -24,25 +25,30 @@ impl ForwardingTable {
             state,
             view: None,
             index: LookupIndex::default(),
-            down_next_hops: DownNextHops::default(),
+            resolver: Resolver::default(),
         };
         table.apply_changes();
         table
     }
 
-    /// Moves to the relay's current view and next-hop health, in time proportional to the changes.
+    /// Moves to the relay's current view and next-hop state, in time proportional to the changes.
     /// Call it between batches of lookups.
     pub fn apply_changes(&mut self) {
         self.view = self.state.publisher.get_view();
         if let Some(view) = &self.view {
             self.index.set_table(view.get_table());
         }
-        self.down_next_hops = self.state.health.get_down_next_hops();
+        self.resolver = self.state.resolver.borrow().clone();
     }
 
-    /// Its certificate gives the height and age of every answer. `None` before the relay's first view.
+    /// Its certificate gives the height of every answer. `None` before the relay's first view.
     pub fn get_view(&self) -> Option<&View> {
         self.view.as_ref()
+    }
+
+    /// The age of [`Self::get_view`]. It also grows if the system clock is slow.
+    pub fn get_age(&self) -> Option<Duration> {
+        Some(self.state.freshness.get_age(self.view.as_ref()?))
     }
 
     /// Finds the longest prefix that contains `address` and has a route.
@@ -50,7 +56,7 @@ impl ForwardingTable {
     #[inline(always)]
     pub fn lookup_address(&self, address: IpAddr) -> Option<RouteMatch<'_>> {
         let (prefix, entry) = self.index.find_longest_match(address)?;
-        RouteMatch::from_entry(prefix, entry, &self.down_next_hops)
+        RouteMatch::from_entry(prefix, entry, &self.resolver)
     }
 
     /// Like [`Self::lookup_address`] for each address, but faster: their memory reads overlap.
@@ -60,7 +66,7 @@ impl ForwardingTable {
     ) -> impl Iterator<Item = Option<RouteMatch<'_>>> {
         self.index.find_longest_matches(addresses).map(|found| {
             let (prefix, entry) = found?;
-            RouteMatch::from_entry(prefix, entry, &self.down_next_hops)
+            RouteMatch::from_entry(prefix, entry, &self.resolver)
         })
     }
 }
@@ -70,9 +76,11 @@ pub struct RouteMatch<'a> {
     pub prefix: Prefix,
     /// The certified route.
     pub route: &'a Route,
-    /// The route's first healthy next hop, or its first if all are down.
+    /// The route's first healthy next hop, or else the first that resolves, or else the first.
     pub next_hop: IpAddr,
+    /// Whether `next_hop` resolves and is not reported as down.
     pub is_healthy: bool,
+    pub resolution: Resolution,
 }
 
 impl<'a> RouteMatch<'a> {
@@ -80,15 +88,16 @@ impl<'a> RouteMatch<'a> {
     pub(super) fn from_entry(
         prefix: Prefix,
         entry: &'a Entry,
-        down_next_hops: &DownNextHops,
+        resolver: &Resolver,
     ) -> Option<Self> {
         let route = entry.route.as_ref()?;
-        let healthy_next_hop = down_next_hops.find_healthy_next_hop(route);
+        let selection = resolver.select_for_prefix(prefix, route.get_next_hops())?;
         Some(Self {
             prefix,
             route,
-            next_hop: *healthy_next_hop.or(route.get_next_hops().first())?,
-            is_healthy: healthy_next_hop.is_some(),
+            next_hop: selection.next_hop,
+            is_healthy: selection.is_healthy,
+            resolution: selection.resolution,
         })
     }
 }

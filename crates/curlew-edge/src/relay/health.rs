@@ -3,17 +3,16 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use curlew_table::Route;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, watch};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
+use super::resolver::Resolver;
 use crate::{Error, Result};
 
 /// Most next hops that external checkers may hold down.
@@ -31,76 +30,41 @@ pub(super) enum Checker {
     Probe(u16),
 }
 
-/// The next hops that at least one checker reports as down.
-#[derive(Clone, Default)]
-pub(super) struct DownNextHops(Arc<BTreeSet<IpAddr>>);
-
-impl DownNextHops {
-    #[inline(always)]
-    pub fn find_healthy_next_hop<'a>(&self, route: &'a Route) -> Option<&'a IpAddr> {
-        let mut next_hops = route.get_next_hops().iter();
-        if self.is_empty() {
-            return next_hops.next();
-        }
-        next_hops.find(|next_hop| !self.contains(next_hop))
-    }
-
-    /// Lists the healthy next hops of `route` in their order, then the others.
-    pub fn order_next_hops(&self, route: &Route) -> impl Iterator<Item = IpAddr> {
-        let select = move |is_down| {
-            route
-                .get_next_hops()
-                .iter()
-                .copied()
-                .filter(move |next_hop| self.contains(next_hop) == is_down)
-        };
-        select(false).chain(select(true))
-    }
-}
-
-impl Deref for DownNextHops {
-    type Target = BTreeSet<IpAddr>;
-
-    fn deref(&self) -> &Self::Target {
-        &self.0
-    }
-}
-
 pub(super) type DownReports = BTreeSet<(IpAddr, Checker)>;
 
 pub(super) struct Health {
     down_reports: Mutex<DownReports>,
     pub report_changes: Notify,
-    down_next_hops: watch::Sender<DownNextHops>,
+    resolver: watch::Sender<Resolver>,
 }
 
 impl Health {
     /// Starts from the `reports` of an earlier run, except those of probes that no longer exist.
-    pub fn new(mut reports: DownReports, probes: &[SocketAddr]) -> Self {
+    pub fn new(
+        reports: DownReports,
+        probes: &[SocketAddr],
+        resolver: watch::Sender<Resolver>,
+    ) -> Self {
+        let mut reports: DownReports = (reports.into_iter())
+            .map(|(next_hop, checker)| (next_hop.to_canonical(), checker))
+            .collect();
         reports.retain(|&(next_hop, checker)| match checker {
             Checker::External => true,
             Checker::Probe(port) => probes
                 .iter()
-                .any(|probe| (probe.ip(), probe.port()) == (next_hop, port)),
+                .any(|probe| (probe.ip().to_canonical(), probe.port()) == (next_hop, port)),
         });
         let next_hops = reports.iter().map(|(next_hop, _)| *next_hop).collect();
+        resolver.send_modify(|resolver| resolver.down_next_hops = Arc::new(next_hops));
         Self {
             down_reports: Mutex::new(reports),
             report_changes: Notify::new(),
-            down_next_hops: watch::Sender::new(DownNextHops(Arc::new(next_hops))),
+            resolver,
         }
     }
 
     pub fn get_down_reports(&self) -> DownReports {
         self.down_reports.lock().clone()
-    }
-
-    pub fn get_down_next_hops(&self) -> DownNextHops {
-        self.down_next_hops.borrow().clone()
-    }
-
-    pub fn watch_down_next_hops(&self) -> watch::Receiver<DownNextHops> {
-        self.down_next_hops.subscribe()
     }
 
     pub fn report_next_hop(
@@ -109,7 +73,7 @@ impl Health {
         checker: Checker,
         is_healthy: bool,
     ) -> Result<()> {
-        let mut reports = self.down_reports.lock();
+        let (next_hop, mut reports) = (next_hop.to_canonical(), self.down_reports.lock());
         let report = (next_hop, checker);
         if reports.contains(&report) != is_healthy {
             return Ok(());
@@ -130,16 +94,14 @@ impl Health {
             .range((next_hop, Checker::External)..)
             .next()
             .is_some_and(|(address, _)| *address == next_hop);
-        let has_changed = self
-            .down_next_hops
-            .send_if_modified(|DownNextHops(next_hops)| {
-                let next_hops = Arc::make_mut(next_hops);
-                if is_down {
-                    next_hops.insert(next_hop)
-                } else {
-                    next_hops.remove(&next_hop)
-                }
-            });
+        let has_changed = self.resolver.send_if_modified(|resolver| {
+            let next_hops = Arc::make_mut(&mut resolver.down_next_hops);
+            if is_down {
+                next_hops.insert(next_hop)
+            } else {
+                next_hops.remove(&next_hop)
+            }
+        });
         if has_changed {
             tracing::info!(%next_hop, is_healthy, "next-hop health changed");
         }
@@ -150,7 +112,7 @@ impl Health {
     pub async fn probe_next_hop(&self, target: SocketAddr) -> io::Result<()> {
         let mut ticks = interval(PROBE_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (next_hop, checker) = (target.ip(), Checker::Probe(target.port()));
+        let (next_hop, checker) = (target.ip().to_canonical(), Checker::Probe(target.port()));
         let mut is_healthy = !self.down_reports.lock().contains(&(next_hop, checker));
         let mut contrary_result_count = 0;
         loop {

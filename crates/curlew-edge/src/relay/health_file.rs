@@ -51,11 +51,7 @@ pub(super) async fn store_reports(
             let frame = Framing::PACKED.encode(&encode_borsh(&reports));
             let (path, bytes) = (path.clone(), [FORMAT.encode_header(), frame].concat());
             let result = spawn_blocking(move || write_atomically(&path, bytes)).await?;
-            if let Err(error) = &result {
-                tracing::error!(%error, "cannot store the down next hops");
-                state.metrics.storage_errors.inc();
-            }
-            stored = result.is_ok().then_some(reports);
+            stored = (state.record_write("the down next hops", result)).then_some(reports);
         }
         if is_last {
             return Ok(());

@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 
 use super::health::Checker;
 use super::metrics::encode_metrics;
-use super::{RouteMatch, State, get_view_age};
+use super::{Resolution, RouteMatch, State};
 
 const MAX_BODY_BYTES: usize = 1024;
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -42,9 +42,9 @@ fn build_error(status: StatusCode, name: &str, message: impl ToString) -> Reply 
 }
 
 /// Adds `height`, `age_ms` and `certificate`, which are null without a view.
-fn add_view((status, Json(mut fields)): Reply, view: Option<&View>) -> Reply {
+fn add_view((status, Json(mut fields)): Reply, view: Option<&View>, state: &State) -> Reply {
     fields["height"] = json!(view.map(View::get_height));
-    fields["age_ms"] = json!(view.map(|view| get_view_age(view).as_millis() as u64));
+    fields["age_ms"] = json!(view.map(|view| state.freshness.get_age(view).as_millis() as u64));
     fields["certificate"] = json!(view.map(|view| view.get_certificate().as_wire()));
     (status, Json(fields))
 }
@@ -68,21 +68,30 @@ async fn lookup_address(state: SharedState, Path(text): Path<String>) -> Result<
             "the relay holds no view yet",
         )
     })?;
-    let (entry, down_next_hops) = (
+    let (entry, resolver) = (
         view.get_table().find_longest_match(address),
-        state.health.get_down_next_hops(),
+        state.resolver.borrow().clone(),
     );
     let found = entry
         .as_ref()
-        .and_then(|(prefix, entry)| RouteMatch::from_entry(*prefix, entry, &down_next_hops));
+        .and_then(|(prefix, entry)| RouteMatch::from_entry(*prefix, entry, &resolver));
     let reply = match found {
         Some(found) => {
+            let (gateway, unresolved_reason) = match found.resolution {
+                Resolution::Forward(path) => (path.gateway, None),
+                Resolution::Unresolved(reason) => (None, Some(reason)),
+                Resolution::Discard { .. } | Resolution::Delegated => (None, None),
+            };
             let fields = json!({
                 "prefix": found.prefix,
                 "next_hops": found.route.get_next_hops(),
                 "metric": found.route.get_metric(),
                 "next_hop": found.next_hop,
                 "healthy": found.is_healthy,
+                "gateway": gateway,
+                "discard": matches!(found.resolution, Resolution::Discard { .. }),
+                "resolved": unresolved_reason.is_none(),
+                "unresolved_reason": unresolved_reason,
             });
             (StatusCode::OK, Json(fields))
         }
@@ -92,7 +101,7 @@ async fn lookup_address(state: SharedState, Path(text): Path<String>) -> Result<
             format!("no route matches address {address}"),
         ),
     };
-    Ok(add_view(reply, Some(&view)))
+    Ok(add_view(reply, Some(&view), &state))
 }
 
 async fn get_status(state: SharedState) -> Reply {
@@ -100,17 +109,22 @@ async fn get_status(state: SharedState) -> Reply {
         state.publisher.get_view(),
         state.follower_status.borrow().clone(),
     );
+    let kernel = state.kernel_status.lock().clone();
+    let down_next_hops = Arc::clone(&state.resolver.borrow().down_next_hops);
     let fields = json!({
         "ready": state.check_readiness().is_ok(),
         "route_count": view.as_ref().map(|view| view.get_table().get_route_count()),
         "source": follower.source.map(|source| source.to_string()),
-        "last_error": follower.last_error,
-        "down_next_hops": *state.health.get_down_next_hops(),
+        "last_error": state.get_last_error(),
+        "down_next_hops": *down_next_hops,
         "subscriber_count": state.publisher.get_metrics().subscribers.get(),
-        "kernel_route_count": state.metrics.kernel_routes.get(),
-        "kernel_pending_count": state.metrics.kernel_pending_routes.get(),
+        "kernel_route_count": kernel.route_count,
+        "kernel_pending_count": kernel.pending_count,
+        "unresolved_route_count": kernel.unresolved_route_count,
+        "unresolved_next_hops": kernel.unresolved_next_hops,
+        "pinned_addresses": kernel.pinned_addresses,
     });
-    add_view((StatusCode::OK, Json(fields)), view.as_ref())
+    add_view((StatusCode::OK, Json(fields)), view.as_ref(), &state)
 }
 
 async fn check_readiness(state: SharedState) -> Reply {
@@ -118,7 +132,7 @@ async fn check_readiness(state: SharedState) -> Reply {
         Ok(()) => (StatusCode::OK, Json(json!({}))),
         Err(message) => build_error(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message),
     };
-    add_view(reply, state.publisher.get_view().as_ref())
+    add_view(reply, state.publisher.get_view().as_ref(), &state)
 }
 
 async fn get_metrics(state: SharedState) -> impl IntoResponse {
@@ -156,7 +170,6 @@ async fn report_next_hop(
         .health
         .report_next_hop(next_hop, Checker::External, report.healthy)
         .map_err(|error| build_error(StatusCode::TOO_MANY_REQUESTS, "overloaded", error))?;
-    Ok(Json(
-        json!({ "next_hop": next_hop, "healthy": !state.health.get_down_next_hops().contains(&next_hop) }),
-    ))
+    let is_down = (state.resolver.borrow().down_next_hops).contains(&next_hop.to_canonical());
+    Ok(Json(json!({ "next_hop": next_hop, "healthy": !is_down })))
 }

@@ -5,25 +5,26 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_client::follower::Follower;
-use curlew_client::get_unix_time_us;
 use curlew_types::Adoption;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
+use super::State;
 use super::store::Store;
-use super::{State, get_view_age};
 use crate::publisher::build_initial_adoption;
 
 /// Pause after a failed write. The retry of a view writes a whole snapshot.
 pub(super) const RETRY_DELAY: Duration = Duration::from_secs(1);
 
+/// The key of the view's files in [`State::storage_errors`].
+const SUBJECT: &str = "the view";
+
 pub(super) struct Installer {
     state: Arc<State>,
     store: Store,
-    /// With a damaged store, the last served height is unknown. A view proposed after this process
-    /// started is above it.
-    minimum_timestamp_us: u64,
+    /// With a damaged store, the last served height is unknown.
+    needs_new_view: bool,
     /// The newest view whose write failed, and the time of the next attempt.
     unstored: Option<(Adoption, Instant)>,
 }
@@ -31,21 +32,24 @@ pub(super) struct Installer {
 impl Installer {
     /// Serves the view of `store`.
     pub async fn new(state: Arc<State>, store: Store) -> io::Result<Self> {
-        let minimum_timestamp_us = if store.is_damaged() {
-            get_unix_time_us()
-        } else {
-            0
-        };
+        if let Some(damage) = store.get_damage() {
+            let message =
+                format!("the stored view is damaged: {damage}; waiting for a newly certified view");
+            tracing::error!("{message}");
+            state.storage_errors.lock().insert(SUBJECT, message);
+        }
         let installer = Self {
             state,
+            needs_new_view: store.get_damage().is_some(),
             store,
-            minimum_timestamp_us,
             unstored: None,
         };
         installer
             .run_blocking(|installer| {
-                if let Some(view) = installer.store.get_view() {
-                    installer.serve_view(build_initial_adoption(view.clone()));
+                if let Some(view) = installer.store.get_view()
+                    && !installer.needs_new_view
+                {
+                    installer.serve_view(build_initial_adoption(view.clone()), false);
                 }
             })
             .await
@@ -92,34 +96,33 @@ impl Installer {
     }
 
     fn install_view(&mut self, adoption: Adoption) {
-        if adoption.view.get_certificate().get_header().timestamp_us < self.minimum_timestamp_us {
+        if self.needs_new_view && !self.state.freshness.is_after_start(&adoption.view) {
             return;
         }
-        self.minimum_timestamp_us = 0;
-        if let Err(error) = self.store.write_view(&adoption) {
-            tracing::error!(%error, height = %adoption.view.get_height(), "cannot store the view; serving the previous one");
-            self.state.metrics.storage_errors.inc();
+        self.needs_new_view = false;
+        if !(self.state).record_write(SUBJECT, self.store.write_view(&adoption)) {
             self.unstored = Some((adoption, Instant::now() + RETRY_DELAY));
             return;
         }
         let view = adoption.view.clone();
-        self.serve_view(adoption);
-        self.state
-            .metrics
-            .install_age
-            .observe(get_view_age(&view).as_secs_f64());
+        self.serve_view(adoption, true);
+        let age = self.state.freshness.get_age(&view);
+        self.state.metrics.install_age.observe(age.as_secs_f64());
     }
 
-    fn serve_view(&self, adoption: Adoption) {
+    fn serve_view(&self, adoption: Adoption, is_from_source: bool) {
         let view = adoption.view.clone();
         if adoption.base == view.get_height() {
             let (route_count, age_ms) = (
                 view.get_table().get_route_count(),
-                get_view_age(&view).as_millis(),
+                self.state.freshness.get_age(&view).as_millis(),
             );
             tracing::info!(height = %view.get_height(), route_count, age_ms, "table loaded");
         }
         self.state.publisher.publish(adoption);
+        if is_from_source {
+            self.state.freshness.record_view(&view);
+        }
         self.state.views.send_replace(Some(view));
     }
 }

@@ -1,6 +1,7 @@
 //! Starts and stops an edge relay.
 
 mod forwarding;
+mod freshness;
 mod grpc;
 mod health;
 mod health_file;
@@ -8,28 +9,38 @@ mod http;
 mod installer;
 mod kernel;
 mod metrics;
+mod netlink;
+mod resolver;
+mod served_height;
 mod store;
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use curlew_client::Connector;
 use curlew_client::follower::{Follower, FollowerConfig, FollowerStatus};
-use curlew_client::{Connector, get_unix_time_us};
 use curlew_types::View;
+use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio_util::sync::CancellationToken;
 
 pub use self::forwarding::{ForwardingTable, RouteMatch};
+use self::freshness::Freshness;
 use self::health::{Checker, Health};
 use self::installer::Installer;
 pub use self::kernel::KernelConfig;
+pub use self::kernel::KernelStatus;
 use self::metrics::RelayMetrics;
+pub use self::netlink::route::ForwardingPath;
+pub use self::resolver::Resolution;
+use self::resolver::{HostMonitor, KernelWriter, Resolver};
 pub use self::store::Store;
 use crate::{Error, Result, ViewPublisher, serve_http};
 
@@ -72,7 +83,12 @@ impl RelayConfig {
 struct State {
     views: watch::Sender<Option<View>>,
     publisher: ViewPublisher,
+    freshness: Freshness,
     health: Health,
+    resolver: watch::Sender<Resolver>,
+    kernel_status: Mutex<KernelStatus>,
+    /// The error of each kind of file whose last write failed.
+    storage_errors: Mutex<BTreeMap<&'static str, String>>,
     follower_status: watch::Receiver<FollowerStatus>,
     metrics: RelayMetrics,
     max_age: Duration,
@@ -80,12 +96,10 @@ struct State {
 
 impl State {
     fn check_readiness(&self) -> Result<(), String> {
-        let age = get_view_age(
-            &self
-                .publisher
-                .get_view()
-                .ok_or("the relay holds no view yet")?,
-        );
+        let view = self.publisher.get_view();
+        let age = self
+            .freshness
+            .get_age(&view.ok_or("the relay holds no view yet")?);
         if age > self.max_age {
             return Err(format!(
                 "view age is {} ms, expected at most max_age {} ms",
@@ -93,12 +107,36 @@ impl State {
                 self.max_age.as_millis()
             ));
         }
-        Ok(())
+        if self.kernel_status.lock().is_loading {
+            return Err("the kernel table does not hold the first view yet".into());
+        }
+        Ok(self.freshness.check_confirmed()?)
     }
-}
 
-fn get_view_age(view: &View) -> Duration {
-    view.get_certificate().get_age(get_unix_time_us())
+    /// Records the outcome of a write of `subject`, and returns whether it succeeded.
+    fn record_write(&self, subject: &'static str, result: io::Result<()>) -> bool {
+        let mut errors = self.storage_errors.lock();
+        let Err(error) = result else {
+            errors.remove(subject);
+            return true;
+        };
+        let message = format!("cannot store {subject}: {error}");
+        tracing::error!("{message}");
+        self.metrics.storage_errors.inc();
+        errors.insert(subject, message);
+        false
+    }
+
+    /// Errors that persist take precedence over the reason for the last change of source.
+    fn get_last_error(&self) -> Option<String> {
+        let storage_error = self.storage_errors.lock().values().next_back().cloned();
+        let follower = self.follower_status.borrow().clone();
+        let kernel_error = self.kernel_status.lock().last_error.clone();
+        storage_error.or(match follower.source {
+            Some(_) => kernel_error.or(follower.last_error),
+            None => follower.last_error.or(kernel_error),
+        })
+    }
 }
 
 /// A running relay. Dropping it stops its tasks without waiting for them. Kernel routes stay.
@@ -127,11 +165,18 @@ impl Relay {
             .await
             .map_err(io::Error::from)??;
 
-        let follower = Follower::start(config.follower, store.get_view().cloned());
+        let minimum_height = &mut config.follower.minimum_height;
+        *minimum_height = store.get_served_height().max(*minimum_height);
+        let follower = Follower::start(config.follower.clone(), store.get_view().cloned());
+        let resolver = watch::Sender::new(Resolver::default());
         let state = Arc::new(State {
             views: watch::Sender::new(None),
             publisher: ViewPublisher::new(),
-            health: Health::new(reports.clone(), &config.probes),
+            freshness: Freshness::new(store.estimate_cluster_time_us()),
+            health: Health::new(reports.clone(), &config.probes, resolver.clone()),
+            resolver,
+            kernel_status: Mutex::default(),
+            storage_errors: Mutex::default(),
             follower_status: follower.watch_status(),
             metrics: RelayMetrics::default(),
             max_age: config.max_age,
@@ -151,9 +196,9 @@ impl Relay {
             relay.shutdown.clone(),
         ));
         if let Some(kernel) = config.kernel {
-            let synchronizer =
-                kernel::start_synchronizer(kernel, Arc::clone(&state), relay.shutdown.clone());
-            relay.tasks.spawn(synchronizer.await?);
+            kernel::start_synchronizer(&mut relay, kernel, &config.follower).await?;
+        } else if let Err(error) = relay.start_host_monitor(None).await {
+            tracing::warn!(%error, "cannot follow the host's links; lookups ignore a carrier loss");
         }
         if let Some((listener, address)) = grpc_listener {
             let server = grpc::start_server(listener.into_std()?, connector, Arc::clone(&state))?;
@@ -202,6 +247,11 @@ impl Relay {
         self.state.follower_status.borrow().clone()
     }
 
+    /// All zero without a kernel table.
+    pub fn get_kernel_status(&self) -> KernelStatus {
+        self.state.kernel_status.lock().clone()
+    }
+
     pub fn get_http_address(&self) -> Option<SocketAddr> {
         self.http_address
     }
@@ -214,6 +264,26 @@ impl Relay {
     pub async fn stop(mut self) {
         self.shutdown.cancel();
         while self.tasks.join_next().await.is_some() {}
+    }
+
+    /// Returns once the resolver has the host's state.
+    async fn start_host_monitor(&mut self, writer: Option<KernelWriter>) -> io::Result<()> {
+        let resolver = self.state.resolver.clone();
+        let monitor = spawn_blocking(|| HostMonitor::open(resolver, writer)).await??;
+        self.spawn_thread_task("resolver", async || monitor.follow_notifications().await)
+    }
+
+    fn spawn_thread_task(
+        &mut self,
+        name: &str,
+        task: impl AsyncFnOnce() -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        let shutdown = self.shutdown.clone();
+        let thread = spawn_thread(name, async move || {
+            (shutdown.run_until_cancelled(task()).await).unwrap_or(Ok(()))
+        })?;
+        (self.tasks).spawn(async { thread.await.map_err(io::Error::other)? });
+        Ok(())
     }
 
     fn spawn_task(&mut self, task: impl Future<Output = io::Result<()>> + Send + 'static) {
@@ -253,6 +323,25 @@ pub async fn run_edge(config: RelayConfig) -> Result<()> {
     }
     relay.stop().await;
     Ok(())
+}
+
+/// Runs `body` on its own thread and runtime, since netlink calls block.
+fn spawn_thread<T: Send + 'static>(
+    name: &str,
+    body: impl AsyncFnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<oneshot::Receiver<io::Result<T>>> {
+    let (sender, receiver) = oneshot::channel();
+    std::thread::Builder::new()
+        .name(name.into())
+        .spawn(move || {
+            let runtime = tokio::runtime::Builder::new_current_thread()
+                .enable_all()
+                .build();
+            sender
+                .send(runtime.and_then(|runtime| runtime.block_on(body())))
+                .ok();
+        })?;
+    Ok(receiver)
 }
 
 async fn bind_listener(

@@ -7,6 +7,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use curlew_client::chunk_file::ChunkFile;
@@ -14,9 +15,12 @@ use curlew_client::files::{add_path, lock_data_directory, read_durable, sync_dir
 use curlew_table::{Delta, KeyRange, Table};
 use curlew_types::frame::{FileFormat, Framing, HeaderError, Tail};
 use curlew_types::{
-    Adoption, Change, Cluster, Hash, View, WireCertificate, encode_borsh, verify_certificate,
+    Adoption, Change, Cluster, Hash, Height, View, WireCertificate, encode_borsh,
+    verify_certificate,
 };
 
+use super::freshness::get_timestamp_us;
+use super::served_height::ServedHeightFile;
 use crate::{Error, Result};
 
 const FORMAT: FileFormat = FileFormat {
@@ -56,7 +60,10 @@ impl LoadError {
 pub struct Store {
     directory: Directory,
     view: Option<View>,
-    is_damaged: bool,
+    damage: Option<String>,
+    served_height_file: ServedHeightFile,
+    /// The last height that an earlier run has recorded, and how long before [`Self::open`].
+    served: Option<(Height, Duration)>,
     /// Numbers of the segments that the newest snapshot does not replace.
     segments: Vec<u64>,
     next_segment: u64,
@@ -82,13 +89,17 @@ impl Store {
             cluster_id: cluster.get_file().cluster_id,
         };
         let segments = directory.list_segments()?;
-        let (view, is_damaged) = match directory.load_view(&segments, cluster) {
-            Ok(view) => (view, false),
-            Err(LoadError::Refused(reason)) => return Err(build_error(reason)),
-            Err(LoadError::Damaged(reason)) => {
-                tracing::error!(directory = %path.display(), reason, "the stored view is damaged; waiting for a newly certified view");
-                (None, true)
+        let served_height_file = ServedHeightFile::new(path);
+        let served = served_height_file.read_height();
+        let (view, damage) = match directory.load_view(&segments, cluster) {
+            Ok(view) => {
+                let height = view.as_ref().map(View::get_height).unwrap_or_default();
+                let damage = (served.filter(|(served_height, _)| *served_height > height))
+                    .map(|(served_height, _)| format!("its height is {height}, expected at least the served height {served_height}"));
+                (view, damage)
             }
+            Err(LoadError::Refused(reason)) => return Err(build_error(reason)),
+            Err(LoadError::Damaged(reason)) => (None, Some(reason)),
         };
         let get_size = |path: PathBuf| fs::metadata(path).map(|metadata| metadata.len());
         Ok(Self {
@@ -105,7 +116,9 @@ impl Store {
                 .map_or(0, |segment| segment.saturating_add(1)),
             directory,
             view,
-            is_damaged,
+            damage,
+            served_height_file,
+            served,
             segments,
             open_segment: None,
             snapshot_thread: None,
@@ -117,14 +130,29 @@ impl Store {
         self.view.as_ref()
     }
 
-    /// Whether [`Self::open`] found files but no valid view.
-    pub fn is_damaged(&self) -> bool {
-        self.is_damaged
+    /// Why the files that [`Self::open`] found do not hold the last served view.
+    pub(super) fn get_damage(&self) -> Option<&str> {
+        self.damage.as_deref()
+    }
+
+    /// An earlier run has served at least this height.
+    pub(super) fn get_served_height(&self) -> Height {
+        self.served.unwrap_or_default().0
+    }
+
+    /// Returns the stored view's timestamp plus the time since it was stored, or `None` for a new directory.
+    pub(super) fn estimate_cluster_time_us(&self) -> Option<u64> {
+        let elapsed_us = self.served.unwrap_or_default().1.as_micros() as u64;
+        let stored_us = self.view.as_ref().map(get_timestamp_us);
+        Some(stored_us.or(self.damage.is_some().then_some(0))? + elapsed_us)
     }
 
     /// Makes the view of `adoption`, which must be above the stored one, durable.
     pub fn write_view(&mut self, adoption: &Adoption) -> io::Result<()> {
-        let result = self.write_delta_or_snapshot(adoption);
+        let result = (self.write_delta_or_snapshot(adoption)).and_then(|()| {
+            self.served_height_file
+                .write_height(adoption.view.get_height())
+        });
         if result.is_ok() {
             self.view = Some(adoption.view.clone());
             let is_transfer = adoption.base == adoption.view.get_height();

@@ -9,7 +9,8 @@ use curlew_edge::{GrpcServer, ServerOptions, ViewPublisher, add_health_service};
 use curlew_table::{Delta, Table};
 use curlew_types::genesis::{Spec, generate_cluster};
 use curlew_types::{
-    Adoption, Change, Header, Height, NodeKeys, PartialCertificate, View, Vote, verify_certificate,
+    AdministratorKey, Adoption, Change, Header, Height, NodeKeys, PartialCertificate, View, Vote,
+    verify_certificate,
 };
 use socket2::{Domain, Socket, Type};
 use tonic::service::Routes;
@@ -22,7 +23,9 @@ pub struct Fixture {
     #[allow(dead_code, reason = "the benchmarks share this file")]
     pub authority: ClientAuthority,
     /// Subtracted from the timestamp of each new view.
-    pub view_age_us: u64,
+    pub view_age_us: i64,
+    #[allow(dead_code, reason = "the benchmark changes no epoch")]
+    pub administrator_keys: Vec<AdministratorKey>,
     node_keys: Vec<NodeKeys>,
     /// Bound and not listening: each holds a node's port, and refuses connections while it is stopped.
     ports: Vec<Socket>,
@@ -72,6 +75,7 @@ impl Fixture {
             connector: Connector::new(Arc::new(generated.cluster), credential, None).unwrap(),
             authority,
             view_age_us: 0,
+            administrator_keys: generated.administrator_keys,
             node_keys: generated.node_keys,
             ports,
             table: Table::default(),
@@ -88,7 +92,7 @@ impl Fixture {
         let header = Header {
             cluster_hash: cluster.get_hash(),
             height: Height::new(1, 0, self.sequence),
-            timestamp_us: get_unix_time_us() - self.view_age_us,
+            timestamp_us: get_unix_time_us().saturating_sub_signed(self.view_age_us),
             root: self.table.get_root(),
         };
         let signers = (0..).zip(&self.node_keys[..cluster.get_quorum()]);

@@ -11,7 +11,7 @@ use crate::fixture::Fixture;
 use crate::namespace::{enter_namespace, run_ip, set_up_link};
 use crate::support::*;
 
-fn build_kernel_config(fixture: &Fixture) -> (RelayConfig, TempDir) {
+pub fn build_kernel_config(fixture: &Fixture) -> (RelayConfig, TempDir) {
     let directory = tempfile::tempdir().unwrap();
     let mut config = fixture.build_relay_config(&directory);
     config.kernel = Some(KernelConfig::new(254));
@@ -19,7 +19,7 @@ fn build_kernel_config(fixture: &Fixture) -> (RelayConfig, TempDir) {
 }
 
 /// Of a group, returns the first member.
-fn get_gateway(route: &Value) -> String {
+pub fn get_gateway(route: &Value) -> String {
     let next_hop = route["nexthops"].get(0).unwrap_or(route);
     let gateway = next_hop["gateway"]
         .as_str()
@@ -43,6 +43,7 @@ fn wait_for_routes(expected: &[&str]) -> impl Future<Output = ()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
 async fn synchronize_only_own_routes() {
     if !enter_namespace() {
         return;
@@ -142,10 +143,8 @@ async fn synchronize_only_own_routes() {
     wait_for_routes(&["192.0.2.0/24 10.0.0.4", "2001:db8::/32 fd00::1"]).await;
     assert_eq!(list_routes("static"), foreign_routes);
 
-    // An address change starts an audit, which deletes unused objects. The foreign object, one
-    // group and two objects for each of its gateways remain.
-    run_ip("address add 10.0.1.100/24 dev v0");
-    wait_until(async || run_ip("nexthop show").len() == 6).await;
+    // The foreign object, one group and its three members remain.
+    wait_until(async || run_ip("nexthop show").len() == 5).await;
     assert_eq!(
         get_gateway(&run_ip("nexthop show id 4000000000")[0]),
         "10.0.0.9"
@@ -181,6 +180,7 @@ fn report_gateways(relay: &Relay, host: u8, is_healthy: bool) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
 async fn fail_over_through_eight_gateways_without_rewriting_routes() {
     if !enter_namespace() {
         return;
@@ -241,6 +241,7 @@ async fn fail_over_through_eight_gateways_without_rewriting_routes() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
 async fn fail_over_and_back_with_many_lists() {
     if !enter_namespace() {
         return;
@@ -262,18 +263,18 @@ async fn fail_over_and_back_with_many_lists() {
             BTreeSet::from_iter((3..99).map(|host| format!("100.64.{host}.0/24 10.0.0.{gateway}")));
         wait_until(async || list_routes("203") == expected).await;
     }
-    run_ip("address add 10.0.1.100/24 dev v0");
     wait_until(async || run_ip("nexthop show groups").len() == routes.len()).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
 async fn skip_nexthop_ids_of_other_protocol() {
     if !enter_namespace() {
         return;
     }
     set_up_link();
     let first_id: u32 = 1 << 31 | (KernelConfig::DEFAULT_PRIORITY * 257 + 254) << 16;
-    for id in first_id + 0xfff0..=first_id + 0xffff {
+    for id in first_id..first_id + 16 {
         run_ip(&format!(
             "nexthop add id {id} via 10.0.0.9 dev v0 proto static"
         ));
@@ -290,11 +291,11 @@ async fn skip_nexthop_ids_of_other_protocol() {
 
     fixture.publish_view(&[&server], parse_routes(2, &["192.0.2.0/24"]));
     wait_for_routes(&[]).await;
-    run_ip("address add 10.0.1.100/24 dev v0");
     wait_until(async || run_ip("nexthop show") == foreign_objects).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
 async fn refuse_second_relay_with_same_nexthop_ids() {
     if !enter_namespace() {
         return;
@@ -321,21 +322,12 @@ async fn refuse_second_relay_with_same_nexthop_ids() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
 async fn change_and_delete_own_routes_that_audit_has_not_listed() {
     if !enter_namespace() {
         return;
     }
     set_up_link();
-    // Duplicate address detection ends with an address change, which would start an audit.
-    wait_until(async || {
-        let links = run_ip("-6 address show scope link -tentative");
-        links
-            .iter()
-            .filter(|link| link.to_string().contains("fe80"))
-            .count()
-            == 2
-    })
-    .await;
     let (mut fixture, server) = start_cluster();
     let (config, _directory) = build_kernel_config(&fixture);
     let _relay = Relay::start(config).await.unwrap();
@@ -347,7 +339,7 @@ async fn change_and_delete_own_routes_that_audit_has_not_listed() {
         ));
     }
 
-    // The kernel rejects the second next hop. The last view is written after the others.
+    // The second next hop does not resolve. The last view is written after the others.
     let routes = [
         "2001:db8:1::/48 fd00::2",
         "2001:db8:2::/48 fd01::2",
@@ -361,6 +353,7 @@ async fn change_and_delete_own_routes_that_audit_has_not_listed() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
 async fn install_routes_in_table_that_does_not_exist_yet() {
     if !enter_namespace() {
         return;

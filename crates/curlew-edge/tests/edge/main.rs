@@ -7,6 +7,7 @@ mod kernel;
 mod limits;
 mod namespace;
 mod relay;
+mod resolver;
 mod server;
 mod storage;
 mod support;

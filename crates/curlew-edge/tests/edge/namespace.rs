@@ -11,39 +11,38 @@ pub fn enter_namespace() -> bool {
     if std::env::var_os(NAMESPACE_VARIABLE).is_some() {
         return true;
     }
-    let build_command = || {
-        let mut command = Command::new("unshare");
-        command
-            .args(["--map-root-user", "--net"])
-            .env(NAMESPACE_VARIABLE, "1");
-        command
-    };
-    let trial = build_command()
-        .args("ip link add v0 type veth peer name v1".split(' '))
-        .output();
-    if !trial.as_ref().is_ok_and(|output| output.status.success()) {
-        eprintln!("skipped: cannot create a network namespace with a veth pair: {trial:?}");
-        return false;
-    }
     let test_name = std::thread::current().name().unwrap().to_owned();
-    let output = build_command()
+    let output = Command::new("unshare")
+        .args(["--map-root-user", "--net"])
+        .env(NAMESPACE_VARIABLE, "1")
         .arg(std::env::current_exe().unwrap())
         .args(["--exact", &test_name])
         .output()
         .unwrap();
-    let text = String::from_utf8_lossy(&output.stdout);
-    assert!(text.contains("ok. 1 passed"), "{text}");
+    let [text, errors] =
+        [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    assert!(
+        !text.is_empty(),
+        "{errors}to skip this test, enable the feature ignore-kernel-tests"
+    );
+    assert!(text.contains("ok. 1 passed"), "{text}{errors}");
     false
 }
 
 pub fn run_ip(arguments: &str) -> Vec<Value> {
+    try_ip(arguments).unwrap()
+}
+
+pub fn try_ip(arguments: &str) -> Result<Vec<Value>, String> {
     let output = Command::new("ip")
         .arg("-json")
         .args(arguments.split(' '))
         .output()
         .unwrap();
-    assert!(output.status.success(), "ip {arguments}: {output:?}");
-    serde_json::from_slice(&output.stdout).unwrap_or_default()
+    if !output.status.success() {
+        return Err(format!("ip {arguments}: {output:?}"));
+    }
+    Ok(serde_json::from_slice(&output.stdout).unwrap_or_default())
 }
 
 /// Creates the link `v0` in 10.0.0.0/24 and fd00::/64. Call it only inside the namespace.

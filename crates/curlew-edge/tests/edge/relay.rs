@@ -89,6 +89,34 @@ async fn answer_with_age_and_keep_answering_while_not_ready() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn report_growing_age_with_slow_clock() {
+    let ((mut fixture, server), directory) = (start_cluster(), tempdir().unwrap());
+    fixture.view_age_us = -3_600_000_000;
+    let mut config = fixture.build_relay_config(&directory);
+    config.max_age = Duration::from_millis(500);
+    let relay = Relay::start(config.clone()).await.unwrap();
+    wait_for_install(&relay, &fixture.publish_view(&[&server], Delta::default())).await;
+    assert_eq!(get_path(&relay, "/ready").await.0, 503);
+    let mut view = None;
+    wait_until(async || {
+        view = Some(fixture.publish_view(&[&server], Delta::default()));
+        get_path(&relay, "/ready").await.0 == 200
+    })
+    .await;
+    wait_for_install(&relay, &view.unwrap()).await;
+
+    tokio::time::sleep(Duration::from_millis(600)).await;
+    let check_age = async |relay: Relay| {
+        let (status, body) = get_path(&relay, "/ready").await;
+        assert_eq!(status, 503);
+        assert!(body["age_ms"].as_u64().unwrap() >= 600, "{body}");
+        relay.stop().await;
+    };
+    check_age(relay).await;
+    check_age(Relay::start(config).await.unwrap()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn select_first_healthy_next_hop() {
     let (mut fixture, server) = start_cluster();
     let directory = tempdir().unwrap();

@@ -5,7 +5,7 @@ use std::path::Path;
 use curlew_edge::Relay;
 use curlew_table::Delta;
 use curlew_types::View;
-use curlew_types::frame::FileFormat;
+use curlew_types::frame::{FileFormat, Framing};
 use tempfile::{TempDir, tempdir};
 
 use crate::faulty_server::{Fault, start_faulty_server};
@@ -39,6 +39,10 @@ async fn check_stored_view(fixture: &Fixture, directory: &TempDir, expected: &Vi
     relay.stop().await;
 }
 
+async fn get_last_error(relay: &Relay) -> String {
+    get_path(relay, "/v1/status").await.1["last_error"].to_string()
+}
+
 fn edit_file(path: &Path, edit: impl FnOnce(&mut Vec<u8>)) {
     let mut bytes = fs::read(path).unwrap();
     edit(&mut bytes);
@@ -50,9 +54,10 @@ async fn serve_stored_view_without_nodes_and_drop_torn_frame() {
     let (mut fixture, directory, views) = create_data_directory().await;
     check_stored_view(&fixture, &directory, &views[3]).await;
     edit_file(&directory.path().join("log-0"), |bytes| {
-        bytes.truncate(bytes.len() - 10)
+        // The start of a frame whose view was never served.
+        bytes.extend(&Framing::PACKED.encode(&[1; 100])[..50])
     });
-    check_stored_view(&fixture, &directory, &views[2]).await;
+    check_stored_view(&fixture, &directory, &views[3]).await;
 
     let (relay, server) = (
         fixture.start_relay(&directory).await,
@@ -67,9 +72,18 @@ async fn serve_stored_view_without_nodes_and_drop_torn_frame() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn serve_only_new_view_after_damage() {
-    for name in ["snapshot", "log-0"] {
+    let flip_bit: fn(&Path) = |path| edit_file(path, |bytes| bytes[200] ^= 1);
+    for (name, damage_file) in [
+        ("snapshot", flip_bit),
+        ("log-0", flip_bit),
+        ("log-0", |path| {
+            edit_file(path, |bytes| bytes.truncate(bytes.len() - 10))
+        }),
+        ("log-0", |path| edit_file(path, Vec::clear)),
+        ("log-0", |path| fs::remove_file(path).unwrap()),
+    ] {
         let (mut fixture, directory, _) = create_data_directory().await;
-        edit_file(&directory.path().join(name), |bytes| bytes[200] ^= 1);
+        damage_file(&directory.path().join(name));
         let server = fixture.start_server(1, build_options());
         fixture.view_age_us = 3_600_000_000;
         let relay = fixture.start_relay(&directory).await;
@@ -84,6 +98,7 @@ async fn serve_only_new_view_after_damage() {
             .await;
         }
         assert!(relay.get_view().is_none(), "{name}");
+        assert!(get_last_error(&relay).await.contains("damaged"));
 
         fixture.view_age_us = 0;
         let view = fixture.publish_view(&[&server], Delta::default());
@@ -91,6 +106,25 @@ async fn serve_only_new_view_after_damage() {
         relay.stop().await;
         check_stored_view(&fixture, &directory, &view).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn report_ready_after_restart_only_with_new_view() {
+    let (mut fixture, directory, _) = create_data_directory().await;
+    // The directory may be a copy from before this view, and the relay may have served later ones.
+    let older = fixture.certify_view(Delta::default());
+    let mut config = fixture.build_relay_config(&directory);
+    config.max_age = std::time::Duration::MAX;
+    let relay = Relay::start(config).await.unwrap();
+    assert_eq!(get_path(&relay, "/v1/lookup/10.0.0.1").await.0, 200);
+    assert_eq!(get_path(&relay, "/ready").await.0, 503);
+
+    let server = fixture.start_server(0, build_options());
+    server.publisher.publish(older.clone());
+    wait_for_install(&relay, &older.view).await;
+    assert_eq!(get_path(&relay, "/ready").await.0, 503);
+    wait_for_install(&relay, &fixture.publish_view(&[&server], Delta::default())).await;
+    assert_eq!(get_path(&relay, "/ready").await.0, 200);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -178,11 +212,13 @@ async fn withhold_view_until_write_succeeds() {
         relay.get_view().unwrap().get_height(),
         views[3].get_height()
     );
+    assert!(get_last_error(&relay).await.contains("cannot store"));
 
     blocked_paths
         .iter()
         .for_each(|path| fs::remove_dir(path).unwrap());
     wait_for_install(&relay, &view).await;
+    assert!(!get_last_error(&relay).await.contains("cannot store"));
     relay.stop().await;
     check_stored_view(&fixture, &directory, &view).await;
 }

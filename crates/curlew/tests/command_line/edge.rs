@@ -39,6 +39,7 @@ fn check_agreement(cluster: &TestCluster, expected: [&str; 5]) {
 }
 
 #[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
 fn agree_with_kernel_after_announcements_withdrawals_and_restart() {
     if !enter_namespace() {
         return;

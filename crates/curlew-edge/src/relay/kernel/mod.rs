@@ -1,24 +1,32 @@
 //! Keeps a Linux routing table equal to the view, with each route's first usable next hop.
 
-mod netlink;
-mod nexthop_messages;
-mod nexthops;
+mod compatibility_mode;
+mod groups;
+mod lists;
+mod pins;
+mod routes;
+mod source_addresses;
+mod status;
 mod synchronizer;
-mod target;
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr};
+use std::ops::RangeInclusive;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::sync::Arc;
 
+use curlew_client::follower::FollowerConfig;
 use curlew_table::Prefix;
-use tokio::sync::oneshot;
-use tokio_util::sync::CancellationToken;
+use tokio::sync::mpsc;
 
-use self::netlink::Netlink;
+use self::routes::delete_route;
+use self::source_addresses::watch_source_addresses;
+pub use self::status::KernelStatus;
 use self::synchronizer::Synchronizer;
-use super::State;
+use super::Relay;
+use super::netlink::Netlink;
+use super::resolver::KernelWriter;
 use crate::{Error, Result};
 
 /// Lower protocol numbers mark the routes of the kernel and of administrators.
@@ -48,6 +56,14 @@ impl KernelConfig {
         }
     }
 
+    /// An object has no table or metric, so they select a block of ids. Ids from 2^31 are far above
+    /// those that the kernel assigns.
+    fn get_nexthop_id_range(&self) -> RangeInclusive<u32> {
+        let block = self.priority.wrapping_mul(257).wrapping_add(self.table_id);
+        let first_id = 1 << 31 | block << 16;
+        first_id..=first_id | 0xffff
+    }
+
     /// The kernel reads 0 as a default or a wildcard.
     fn check_values(&self) -> Result<()> {
         for (parameter, value, minimum) in [
@@ -67,12 +83,16 @@ impl KernelConfig {
     }
 }
 
+/// The lock is an abstract socket name, whose scope is the network namespace.
+fn lock_name(name: &str) -> io::Result<UnixDatagram> {
+    UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(name)?)
+}
+
 /// Two relays with one protocol and one block of ids would delete each other's objects, and with
-/// them the routes. The lock is an abstract socket name, whose scope is the network namespace.
-fn lock_nexthop_ids(netlink: &Netlink) -> Result<UnixDatagram> {
-    let (protocol, ids) = (netlink.config.protocol, netlink.get_nexthop_id_range());
-    let name = format!("curlew-nexthops-{protocol}-{}", ids.start());
-    match UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(name)?) {
+/// them the routes.
+fn lock_nexthop_ids(config: &KernelConfig) -> Result<UnixDatagram> {
+    let (protocol, ids) = (config.protocol, config.get_nexthop_id_range());
+    match lock_name(&format!("curlew-nexthops-{protocol}-{}", ids.start())) {
         Err(error) if error.kind() == io::ErrorKind::AddrInUse => Err(Error::from_invalid_value(
             "kernel protocol",
             protocol,
@@ -82,47 +102,36 @@ fn lock_nexthop_ids(netlink: &Netlink) -> Result<UnixDatagram> {
     }
 }
 
-/// Checks the permission to change routes, and returns the completion of the synchronizing thread.
+/// Checks the permission to change routes, and starts the resolver and the synchronizer.
 pub(super) async fn start_synchronizer(
+    relay: &mut Relay,
     config: KernelConfig,
-    state: Arc<State>,
-    shutdown: CancellationToken,
-) -> Result<impl Future<Output = io::Result<()>>> {
+    follower: &FollowerConfig,
+) -> Result<()> {
     config.check_values()?;
     let unroutable_prefix = Prefix::from(IpAddr::V4(Ipv4Addr::UNSPECIFIED));
-    let netlink = Netlink::open(config)?;
-    let permission = netlink.delete_route(unroutable_prefix).await;
-    permission.map_err(|cause| Error::Kernel {
+    let netlink = Netlink::open()?;
+    delete_route(&netlink, &config, unroutable_prefix).map_err(|cause| Error::Kernel {
         table_id: config.table_id,
         cause,
     })?;
-    let id_lock = lock_nexthop_ids(&netlink)?;
-    let thread = spawn_thread("kernel", async move || {
+    let id_lock = lock_nexthop_ids(&config)?;
+    let (changes, foreign_changes) = mpsc::unbounded_channel();
+    let writer = KernelWriter {
+        config,
+        port: netlink.port,
+        changes,
+    };
+    relay.start_host_monitor(Some(writer)).await?;
+    let (sources, source_task) = watch_source_addresses(follower);
+    relay.spawn_task(source_task);
+    let state = Arc::clone(&relay.state);
+    state.kernel_status.lock().is_loading = true;
+    Ok(relay.spawn_thread_task("kernel", async move || {
         let _id_lock = id_lock;
-        let synchronizer = Synchronizer::new(config, state)?;
-        shutdown
-            .run_until_cancelled(synchronizer.synchronize_routes())
+        let synchronizer = Synchronizer::load(config, netlink, state)?;
+        synchronizer
+            .synchronize_routes(foreign_changes, sources)
             .await
-            .unwrap_or(Ok(()))
-    })?;
-    Ok(async { thread.await.map_err(io::Error::other)? })
-}
-
-/// Runs `body` on its own thread and runtime: the kernel does a request's work inside `sendmsg`.
-fn spawn_thread<T: Send + 'static>(
-    name: &str,
-    body: impl AsyncFnOnce() -> io::Result<T> + Send + 'static,
-) -> io::Result<oneshot::Receiver<io::Result<T>>> {
-    let (sender, receiver) = oneshot::channel();
-    std::thread::Builder::new()
-        .name(name.into())
-        .spawn(move || {
-            let runtime = tokio::runtime::Builder::new_current_thread()
-                .enable_all()
-                .build();
-            sender
-                .send(runtime.and_then(|runtime| runtime.block_on(body())))
-                .ok();
-        })?;
-    Ok(receiver)
+    })?)
 }

@@ -1,353 +1,322 @@
-//! Writes changed routes to the kernel, the most urgent first, and audits the result.
+//! Applies each change of the view, the resolver or the kernel, the most urgent work first.
 
 use std::collections::BTreeSet;
 use std::io;
-use std::pin::pin;
+use std::net::IpAddr;
+use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_table::{Prefix, Table};
-use futures::StreamExt;
-use futures::future::{OptionFuture, join_all};
-use tokio::sync::oneshot;
+use curlew_table::{KeyRange, Prefix, Record, Route, Table};
+use futures::future::OptionFuture;
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
-use super::netlink::{KernelNextHop, KernelRoutes, Netlink, watch_interfaces};
-use super::nexthops::NexthopObjects;
-use super::target::Target;
-use super::{KernelConfig, spawn_thread};
-use crate::relay::State;
-use crate::relay::health::DownNextHops;
+use super::KernelConfig;
+use super::groups::Groups;
+use super::lists::Lists;
+use super::pins::{PinInputs, Pins};
+use super::routes::{RouteMap, Routes, list_routes};
+use super::source_addresses::SourceAddresses;
+use super::status::ErrorReporter;
+use crate::relay::netlink::Netlink;
+use crate::relay::resolver::{ForeignChange, Resolver};
+use crate::relay::{State, spawn_thread};
 
-/// Most netlink requests in flight. Their acknowledgements must fit the socket's receive buffer.
-const BATCH_SIZE: usize = 64;
-/// Interval of audits, which retry rejected routes and undo other programs' changes to the relay's.
+/// Most routes written before the inputs are read again: about 10 ms.
+const BATCH_SIZE: usize = 4096;
+/// Interval of audits, which retry rejected routes and find changes that had no notification.
 const AUDIT_INTERVAL: Duration = Duration::from_secs(60);
-/// Delay of an audit after an interface change, which comes as a burst, or after a failed audit.
-const AUDIT_DELAY: Duration = Duration::from_millis(100);
-/// Shortest time between two logged netlink errors.
-const ERROR_LOG_INTERVAL: Duration = Duration::from_secs(10);
+const AUDIT_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Time without a view after which the pins try other paths. It exceeds the follower's longest backoff.
+const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// The relay's routes as the kernel lists them, and the prefixes in which they differ from a target.
-type Audit = (KernelRoutes, BTreeSet<Prefix>);
-
-/// Why a prefix waits, in order of urgency.
-enum Reason {
-    NextHopDown,
-    ViewChanged,
-    Repair,
+/// A pass over the whole table, in key order, that writes each route that differs from the kernel's.
+struct Sweep {
+    remainder: KeyRange,
+    /// The lower bound of the prefixes in `remainder`.
+    start: Bound<Prefix>,
+    /// About how many routes it has yet to write.
+    changed_route_count: usize,
 }
 
 pub(super) struct Synchronizer {
     config: KernelConfig,
     state: Arc<State>,
-    netlink: Netlink,
-    target: Target,
-    /// `None` until the first audit has ended.
-    installed: Option<KernelRoutes>,
-    /// Routes that were installed, but that the last audit did not list. It may have skipped them.
-    unlisted: KernelRoutes,
-    /// By [`Reason`]. A set holds a prefix once however often it changes.
-    pending: [BTreeSet<Prefix>; 3],
-    audit: Option<oneshot::Receiver<io::Result<Audit>>>,
-    /// Prefixes written since the running audit started. Its result is outdated for them.
-    written_during_audit: BTreeSet<Prefix>,
+    errors: ErrorReporter,
+    /// Until the first view, the routes of the previous run keep forwarding.
+    table: Option<Table>,
+    resolver: Resolver,
+    sources: BTreeSet<IpAddr>,
+    lists: Lists,
+    routes: Routes,
+    pins: Pins,
+    /// They take precedence over the view's routes.
+    pinned_routes: RouteMap,
+    /// Prefixes that a view or another program has changed.
+    pending: BTreeSet<Prefix>,
+    sweep: Option<Sweep>,
+    /// The `changed_route_count` of the next sweep, if one is needed. Restarting the running one
+    /// instead would starve the end of the table while a link flaps.
+    next_sweep: Option<usize>,
+    has_swept: bool,
+    audit: Option<oneshot::Receiver<io::Result<RouteMap>>>,
     audit_at: Instant,
-    next_group_at: Instant,
-    error_log_at: Instant,
 }
 
 impl Synchronizer {
-    pub fn new(config: KernelConfig, state: Arc<State>) -> io::Result<Self> {
+    pub fn load(config: KernelConfig, netlink: Netlink, state: Arc<State>) -> io::Result<Self> {
+        let (netlink, errors) = (Arc::new(netlink), ErrorReporter(Arc::clone(&state)));
         Ok(Self {
             config,
             state,
-            netlink: Netlink::open(config)?,
-            target: Target {
-                objects: NexthopObjects::default(),
-                table: Table::default(),
-                down_next_hops: DownNextHops::default(),
-            },
-            installed: None,
-            unlisted: KernelRoutes::new(),
-            pending: Default::default(),
+            table: None,
+            resolver: Resolver::default(),
+            sources: BTreeSet::new(),
+            routes: Routes::load(Arc::clone(&netlink), config, errors.clone())?,
+            lists: Lists::new(Groups::load(netlink, config)?, errors.clone()),
+            errors,
+            pins: Pins::new(config.table_id),
+            pinned_routes: RouteMap::new(),
+            pending: BTreeSet::new(),
+            sweep: None,
+            next_sweep: None,
+            has_swept: false,
             audit: None,
-            written_during_audit: BTreeSet::new(),
-            audit_at: Instant::now(),
-            next_group_at: Instant::now(),
-            error_log_at: Instant::now(),
+            audit_at: Instant::now() + AUDIT_INTERVAL,
         })
     }
 
-    pub async fn synchronize_routes(mut self) -> io::Result<()> {
-        // Without a view, the routes of the previous run keep forwarding.
+    pub async fn synchronize_routes(
+        mut self,
+        mut foreign_changes: mpsc::UnboundedReceiver<ForeignChange>,
+        mut sources: watch::Receiver<SourceAddresses>,
+    ) -> io::Result<()> {
         let mut views = self.state.views.subscribe();
-        let first_view = views
-            .wait_for(Option::is_some)
-            .await
-            .map_err(io::Error::other)?
-            .clone();
-        let mut health = self.state.health.watch_down_next_hops();
-        self.target.table = first_view
-            .map(|view| view.get_table().clone())
-            .unwrap_or_default();
-        self.target.down_next_hops = health.borrow_and_update().clone();
-        let mut interface_changes = pin!(watch_interfaces()?);
+        let mut resolvers = self.state.resolver.subscribe();
+        views.mark_changed();
+        self.resolver = resolvers.borrow_and_update().clone();
+        self.sources = sources.borrow_and_update().to_set();
+        let (mut changes, mut stalled_at) = (Vec::new(), Instant::now() + STALL_TIMEOUT);
         loop {
-            let group_count = self.target.objects.get_outdated_count();
-            let pending_count = group_count + self.pending.iter().map(BTreeSet::len).sum::<usize>();
-            self.state
-                .metrics
-                .kernel_pending_routes
-                .set(pending_count as i64);
-            self.state
-                .metrics
-                .kernel_routes
-                .set(self.installed.as_ref().map_or(0, KernelRoutes::len) as i64);
+            let mut is_input = true;
             tokio::select! {
                 biased;
-                Ok(()) = health.changed() => {
-                    let down_next_hops = health.borrow_and_update().clone();
-                    self.change_health(down_next_hops).await;
+                1.. = foreign_changes.recv_many(&mut changes, usize::MAX) => {
+                    if self.handle_foreign_changes(changes.drain(..)) {
+                        self.change_resolver(&mut resolvers);
+                    }
                 }
+                Ok(()) = resolvers.changed() => self.change_resolver(&mut resolvers),
+                Ok(()) = sources.changed() => self.sources = sources.borrow_and_update().to_set(),
+                Some(result) = OptionFuture::from(self.audit.as_mut()) => self.finish_audit(result.map_err(io::Error::other)?),
+                () = sleep_until(self.audit_at), if self.audit.is_none() => self.start_audit()?,
                 Ok(()) = views.changed() => {
+                    stalled_at = Instant::now() + STALL_TIMEOUT;
                     let view = views.borrow_and_update().clone();
-                    view.into_iter().for_each(|view| self.change_table(view.get_table()));
+                    view.iter().for_each(|view| self.change_table(view.get_table()));
                 }
-                Some(result) = OptionFuture::from(self.audit.as_mut()) => self.finish_audit(result.map_err(io::Error::other)?).await,
-                () = sleep_until(self.audit_at), if self.audit.is_none() => self.start_audit().await?,
-                Some(()) = interface_changes.next() => self.schedule_audit(),
-                () = async {}, if pending_count > 0 && self.installed.is_some() => self.write_next_change().await,
+                () = sleep_until(stalled_at) => {
+                    stalled_at = Instant::now() + STALL_TIMEOUT;
+                    self.pins.rotate_paths();
+                }
+                () = tokio::task::yield_now(), if self.has_work() => is_input = false,
+            }
+            if is_input {
+                self.write_pins()?;
+            }
+            if self.has_work() {
+                self.write_next_batch()?;
+                if !self.has_work() {
+                    self.write_pins()?;
+                }
+            }
+            self.publish_status();
+        }
+    }
+
+    /// Returns whether the lists need an update.
+    fn handle_foreign_changes(&mut self, changes: impl Iterator<Item = ForeignChange>) -> bool {
+        let mut has_changed_objects = false;
+        for change in changes {
+            match change {
+                ForeignChange::Route(prefix) => {
+                    self.routes.forget_route(prefix);
+                    self.pending.insert(prefix);
+                }
+                ForeignChange::Objects => has_changed_objects = true,
+                ForeignChange::AnyRoute => self.audit_at = Instant::now(),
             }
         }
+        if has_changed_objects {
+            self.load_objects();
+        }
+        has_changed_objects
     }
 
-    async fn change_health(&mut self, down_next_hops: DownNextHops) {
-        let previous = std::mem::replace(&mut self.target.down_next_hops, down_next_hops.clone());
-        self.update_gateways().await;
-        if !down_next_hops.is_subset(&previous) {
-            let routes = self
-                .installed
-                .iter()
-                .flatten()
-                .filter(|(_, next_hop)| match next_hop {
-                    KernelNextHop::Gateway(gateway) => down_next_hops.contains(gateway),
-                    KernelNextHop::Object(_) => false,
-                });
-            self.pending[Reason::NextHopDown as usize]
-                .append(&mut routes.map(|(prefix, _)| *prefix).collect());
-        }
-        // Only a scan of the view finds the routes that prefer a recovered next hop.
-        if !previous.is_subset(&down_next_hops) || self.installed.is_none() {
-            self.schedule_audit();
+    fn load_objects(&mut self) {
+        let result = self.lists.groups.load_objects();
+        if (self.errors.check_result("list the nexthop objects", result)).is_none() {
+            self.audit_at = self.audit_at.min(Instant::now() + AUDIT_RETRY_DELAY);
         }
     }
 
-    async fn update_gateways(&mut self) {
-        let target = &mut self.target;
-        match target
-            .objects
-            .apply_health(&self.netlink, &target.down_next_hops)
-            .await
-        {
-            Ok(false) => return,
-            Ok(true) => {}
-            Err(error) => self.report_error(format!("cannot delete a nexthop object: {error}")),
-        }
-        self.schedule_audit();
+    fn change_resolver(&mut self, resolvers: &mut watch::Receiver<Resolver>) {
+        self.resolver = resolvers.borrow_and_update().clone();
+        self.lists.update_lists(&self.resolver);
     }
 
     fn change_table(&mut self, table: &Table) {
-        self.pending[Reason::ViewChanged as usize]
-            .extend(table.list_changed_prefixes(&self.target.table));
-        self.target.table = table.clone();
-    }
-
-    fn schedule_audit(&mut self) {
-        self.audit_at = self.audit_at.min(Instant::now() + AUDIT_DELAY);
-    }
-
-    async fn start_audit(&mut self) -> io::Result<()> {
-        if let Err(error) = self.target.objects.load_objects(&self.netlink).await {
-            self.report_error(format!(
-                "cannot list the addresses and nexthop objects: {error}"
-            ));
+        let Some(previous) = self.table.replace(table.clone()) else {
+            let installed = self.routes.get_installed();
+            self.lists.add_table(table, installed, &self.resolver);
+            return self.request_sweep(table.get_route_count().abs_diff(installed.len()));
+        };
+        for prefix in table.list_changed_prefixes(&previous) {
+            if let Some(route) = get_route(table, prefix) {
+                self.lists.add_route(prefix, &route, &self.resolver);
+            }
+            if let Some(route) = get_route(&previous, prefix) {
+                self.lists.remove_route(prefix, &route);
+            }
+            self.pending.insert(prefix);
         }
-        self.update_gateways().await;
-        let (config, target) = (self.config, self.target.clone());
+    }
+
+    fn request_sweep(&mut self, changed_route_count: usize) {
+        *self.next_sweep.get_or_insert(0) += changed_route_count;
+    }
+
+    fn start_audit(&mut self) -> io::Result<()> {
+        let config = self.config;
         self.audit_at = Instant::now() + AUDIT_INTERVAL;
+        self.routes.start_audit();
         self.audit = Some(spawn_thread("kernel-audit", async move || {
-            let routes = Netlink::open(config)?.list_routes().await?;
-            let differences = target.find_differences(&routes);
-            Ok((routes, differences))
+            list_routes(config)
         })?);
         Ok(())
     }
 
-    async fn finish_audit(&mut self, result: io::Result<Audit>) {
-        self.audit = None;
-        let written_prefixes = std::mem::take(&mut self.written_during_audit);
-        match result {
-            Ok((mut routes, differences)) => {
-                for prefix in written_prefixes {
-                    set_next_hop(&mut routes, prefix, self.get_next_hop(prefix));
-                }
-                if let Err(error) = self
-                    .target
-                    .objects
-                    .delete_unused(&self.netlink, &routes)
-                    .await
-                {
-                    self.report_error(format!("cannot delete a nexthop object: {error}"));
-                }
-                self.unlisted = (differences
-                    .iter()
-                    .filter(|prefix| !routes.contains_key(prefix)))
-                .filter_map(|prefix| {
-                    let next_hop = self
-                        .get_next_hop(*prefix)
-                        .or(self.unlisted.get(prefix).copied());
-                    Some((*prefix, next_hop?))
-                })
-                .collect();
-                self.installed = Some(routes);
-                self.pending[Reason::Repair as usize] = differences;
-            }
-            Err(error) => {
-                self.report_error(format!("cannot list the routes: {error}"));
-                self.schedule_audit();
-            }
+    fn finish_audit(&mut self, result: io::Result<RouteMap>) {
+        (self.audit, self.state.kernel_status.lock().last_error) = (None, None);
+        match self.errors.check_result("list the routes", result) {
+            Some(listed) => self.routes.finish_audit(listed),
+            None => self.audit_at = Instant::now() + AUDIT_RETRY_DELAY,
         }
+        self.load_objects();
+        self.lists.update_lists(&self.resolver);
+        self.request_sweep(0);
     }
 
-    /// A group takes as long as thousands of routes. While both wait, each gets half of the time.
-    async fn write_next_change(&mut self) {
-        let (started_at, target) = (Instant::now(), &mut self.target);
-        let has_routes = self.pending.iter().any(|prefixes| !prefixes.is_empty());
-        if target.objects.get_outdated_count() == 0
-            || (has_routes && started_at < self.next_group_at)
-        {
-            return self.write_batch().await;
-        }
-        if let Err(error) = target
-            .objects
-            .update_group(&self.netlink, &target.down_next_hops)
-            .await
-        {
-            self.report_error(format!("cannot replace a nexthop group: {error}"));
-        }
-        self.next_group_at = Instant::now() + started_at.elapsed();
+    fn write_pins(&mut self) -> io::Result<()> {
+        let pinned_routes = self.pins.compute_routes(&PinInputs {
+            sources: &self.sources,
+            table: self.table.as_ref(),
+            installed: self.routes.get_installed(),
+            resolver: &self.resolver,
+        });
+        let previous = std::mem::replace(&mut self.pinned_routes, pinned_routes.clone());
+        (self.pending).extend((previous.keys()).filter(|pin| !pinned_routes.contains_key(pin)));
+        let routes = (pinned_routes.into_iter()).map(|(prefix, action)| (prefix, Some(action)));
+        self.routes.write_routes(routes).map(drop)
     }
 
-    async fn write_batch(&mut self) {
-        let prefixes: BTreeSet<Prefix> =
-            std::iter::from_fn(|| self.pending.iter_mut().find_map(BTreeSet::pop_first))
-                .take(BATCH_SIZE)
-                .collect();
-        for &prefix in &prefixes {
-            let target = &mut self.target;
-            if let Some(route) = target.get_route(prefix)
-                && target.objects.needs_group(prefix, &route)
-                && let Err(error) = target
-                    .objects
-                    .create_group(&self.netlink, prefix, &route, &target.down_next_hops)
-                    .await
-            {
-                self.report_error(format!(
-                    "cannot create the nexthop group of {prefix}: {error}"
-                ));
-            }
-        }
-        let results = join_all(prefixes.iter().map(|prefix| self.write_prefix(*prefix))).await;
-        for (prefix, (next_hop, error)) in prefixes.into_iter().zip(results) {
-            if set_next_hop(self.installed.get_or_insert_default(), prefix, next_hop) != next_hop
-                && self.audit.is_some()
-            {
-                self.written_during_audit.insert(prefix);
-            }
-            if let Some(error) = error {
-                self.report_error(error);
-            }
-        }
+    fn has_work(&self) -> bool {
+        self.table.is_some() && (self.has_changes() || self.lists.has_garbage())
     }
 
-    /// Installs the first next hop that the kernel accepts, or else deletes the route: an outdated
-    /// one misdelivers traffic. Returns the next hop that `prefix` has afterward, and the last error.
-    async fn write_prefix(&self, prefix: Prefix) -> (Option<KernelNextHop>, Option<String>) {
-        let (installed, route) = (self.get_next_hop(prefix), self.target.get_route(prefix));
-        let mut last_error = None;
-        for next_hop in route
-            .iter()
-            .flat_map(|route| self.target.list_next_hops(prefix, route))
-        {
-            if installed == Some(next_hop) {
-                return (installed, last_error);
-            }
-            match self.write_route(prefix, next_hop).await {
-                Ok(installed) => return (installed, last_error),
-                Err(error) => {
-                    last_error = Some(format!("cannot route {prefix} via {next_hop:?}: {error}"))
-                }
-            }
-        }
-        // Also without `installed`, which lacks any route that the last dump has skipped.
-        if let Err(error) = self.netlink.delete_route(prefix).await {
-            return (installed, Some(format!("cannot delete {prefix}: {error}")));
-        }
-        (None, last_error)
+    fn has_changes(&self) -> bool {
+        !self.pending.is_empty()
+            || self.sweep.is_some()
+            || self.next_sweep.is_some()
+            || self.lists.get_incomplete_count() > 0
     }
 
-    /// Returns `None` if it keeps an existing route, which has `next_hop` unless another program owns it.
-    async fn write_route(
-        &self,
-        prefix: Prefix,
-        next_hop: KernelNextHop,
-    ) -> io::Result<Option<KernelNextHop>> {
-        let is_installed = self.get_next_hop(prefix).is_some();
-        match self
-            .netlink
-            .write_route(prefix, next_hop, is_installed)
-            .await
-        {
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
-                if self.unlisted.get(&prefix) == Some(&next_hop) {
-                    return Ok(None);
-                }
-                // Unlike a replacement, a deletion matches only the relay's own route.
-                self.netlink.delete_route(prefix).await?;
-                self.netlink.write_route(prefix, next_hop, false).await?;
-            }
-            result => result?,
+    /// Advances each kind of work, so that none starves another.
+    fn write_next_batch(&mut self) -> io::Result<()> {
+        let table = self.table.clone().unwrap_or_default();
+        self.lists.replace_next_group(&self.resolver);
+        if let route_count @ 1.. = self.lists.take_changed_route_count() {
+            self.request_sweep(route_count);
         }
-        Ok(Some(next_hop))
+        let routes = std::iter::from_fn(|| self.pending.pop_first())
+            .take(BATCH_SIZE)
+            .filter(|prefix| !self.pinned_routes.contains_key(prefix))
+            .map(|prefix| {
+                let route = get_route(&table, prefix);
+                (
+                    prefix,
+                    route.and_then(|route| self.lists.get_action(prefix, &route)),
+                )
+            });
+        self.routes.write_routes(routes)?;
+        self.advance_sweep(&table)?;
+        if !self.has_changes() && self.lists.has_garbage() {
+            self.lists.collect_garbage();
+        }
+        Ok(())
     }
 
-    fn get_next_hop(&self, prefix: Prefix) -> Option<KernelNextHop> {
-        self.installed.as_ref()?.get(&prefix).copied()
+    fn advance_sweep(&mut self, table: &Table) -> io::Result<()> {
+        let start_sweep = || {
+            Some(Sweep {
+                remainder: KeyRange::FULL,
+                start: Bound::Unbounded,
+                changed_route_count: self.next_sweep.take()?,
+            })
+        };
+        let Some(sweep) = self.sweep.take().or_else(start_sweep) else {
+            return Ok(());
+        };
+        let (records, remainder) = table.read_range(sweep.remainder, BATCH_SIZE);
+        let (mut expected, mut last_prefix) = (Vec::new(), None);
+        let routes = records.iter().filter_map(|record| {
+            let Record::Route(prefix, entry) = record else {
+                return None;
+            };
+            last_prefix = Some(prefix);
+            let action = self.lists.get_action(prefix, &entry.route?)?;
+            expected.push(prefix);
+            (!self.pinned_routes.contains_key(&prefix)).then_some((prefix, Some(action)))
+        });
+        let mut written_count = self.routes.write_routes(routes)?;
+
+        let end = remainder.map_or(Some(Bound::Unbounded), |_| last_prefix.map(Bound::Included));
+        let installed = end.map(|end| self.routes.get_installed().range((sweep.start, end)));
+        let mut expected = expected.iter().peekable();
+        let deletions = installed.into_iter().flatten().filter(|(prefix, _)| {
+            while expected.next_if(|other| other < prefix).is_some() {}
+            expected.peek() != Some(prefix) && !self.pinned_routes.contains_key(prefix)
+        });
+        let deletions = Vec::from_iter(deletions.map(|(prefix, _)| (*prefix, None)));
+        written_count += self.routes.write_routes(deletions)?;
+
+        self.has_swept |= remainder.is_none();
+        self.sweep = remainder.map(|remainder| Sweep {
+            remainder,
+            start: last_prefix.map_or(sweep.start, Bound::Excluded),
+            changed_route_count: sweep.changed_route_count.saturating_sub(written_count),
+        });
+        Ok(())
     }
 
-    fn report_error(&mut self, error: String) {
-        let error_count = self.state.metrics.kernel_errors.inc() + 1;
-        if Instant::now() >= self.error_log_at {
-            self.error_log_at = Instant::now() + ERROR_LOG_INTERVAL;
-            tracing::warn!(
-                table_id = self.config.table_id,
-                error,
-                error_count,
-                "a netlink request failed"
-            );
-        }
+    fn publish_status(&self) {
+        let sweep_count = self.sweep.as_ref().map(|sweep| sweep.changed_route_count);
+        let unresolved_route_count = self.lists.count_unresolved_routes();
+        let unresolved_next_hops = self.lists.list_unresolved_next_hops();
+        let mut status = self.state.kernel_status.lock();
+        status.is_loading &= !self.has_swept;
+        status.route_count = self.routes.get_installed().len();
+        status.pending_count = self.pending.len()
+            + self.lists.get_incomplete_count()
+            + sweep_count.unwrap_or(0)
+            + self.next_sweep.unwrap_or(0);
+        status.unresolved_route_count = unresolved_route_count;
+        status.unresolved_next_hops = unresolved_next_hops;
+        status.pinned_addresses = (self.pinned_routes.keys().map(Prefix::get_address)).collect();
     }
 }
 
-/// Returns the previous next hop.
-fn set_next_hop(
-    routes: &mut KernelRoutes,
-    prefix: Prefix,
-    next_hop: Option<KernelNextHop>,
-) -> Option<KernelNextHop> {
-    match next_hop {
-        Some(next_hop) => routes.insert(prefix, next_hop),
-        None => routes.remove(&prefix),
-    }
+fn get_route(table: &Table, prefix: Prefix) -> Option<Route> {
+    table.get_entry(&prefix)?.route
 }

@@ -1,0 +1,89 @@
+//! The age of a view, and whether the relay knows that its view is recent.
+//!
+//! A slow system clock would make every view look new. So the relay also derives the cluster's time
+//! from the timestamps that it has received and from its monotonic clock, and uses the later time.
+
+use std::time::{Duration, Instant};
+
+use curlew_client::get_unix_time_us;
+use curlew_types::View;
+use parking_lot::Mutex;
+
+/// Nodes certify no timestamp that is further ahead of their clocks.
+const MAX_TIMESTAMP_LEAD_US: u64 = 500_000;
+/// At each view, the derived time loses this fraction of the time since the previous one. That
+/// exceeds the drift of a clock, and undoes a timestamp that was ahead.
+const DECAY_DIVISOR: u64 = 1000;
+
+pub(super) struct Freshness {
+    started_at_us: u64,
+    state: Mutex<State>,
+}
+
+struct State {
+    /// A lower bound of the cluster's time at `observed_at`.
+    cluster_time_us: u64,
+    observed_at: Instant,
+    has_received_view: bool,
+    /// An earlier run may have served a later view than any that this one has seen.
+    may_be_rolled_back: bool,
+    /// One view that is ahead of the clock may be the last one of a source that is cut off.
+    is_age_unknown: bool,
+}
+
+impl Freshness {
+    /// `stored_time_us` is the cluster's time as far as the data directory shows, or `None` if that is new.
+    pub fn new(stored_time_us: Option<u64>) -> Self {
+        Self {
+            started_at_us: get_unix_time_us(),
+            state: Mutex::new(State {
+                cluster_time_us: stored_time_us.unwrap_or(0),
+                observed_at: Instant::now(),
+                has_received_view: false,
+                may_be_rolled_back: stored_time_us.is_some(),
+                is_age_unknown: false,
+            }),
+        }
+    }
+
+    /// A view that was proposed after this process started is above every view of an earlier run.
+    pub fn is_after_start(&self, view: &View) -> bool {
+        get_timestamp_us(view) >= self.started_at_us
+    }
+
+    /// Call it once a view from a source is served.
+    pub fn record_view(&self, view: &View) {
+        let (timestamp_us, mut state) = (get_timestamp_us(view), self.state.lock());
+        let elapsed_us = state.observed_at.elapsed().as_micros() as u64;
+        let derived_us = state.cluster_time_us + elapsed_us - elapsed_us / DECAY_DIVISOR;
+        let is_first = !state.has_received_view;
+        *state = State {
+            cluster_time_us: timestamp_us.max(if is_first { 0 } else { derived_us }),
+            observed_at: Instant::now(),
+            has_received_view: true,
+            may_be_rolled_back: state.may_be_rolled_back && !self.is_after_start(view),
+            is_age_unknown: is_first && timestamp_us > get_unix_time_us() + MAX_TIMESTAMP_LEAD_US,
+        };
+    }
+
+    pub fn get_age(&self, view: &View) -> Duration {
+        let state = self.state.lock();
+        let derived_us = state.cluster_time_us + state.observed_at.elapsed().as_micros() as u64;
+        (view.get_certificate()).get_age(derived_us.max(get_unix_time_us()))
+    }
+
+    pub fn check_confirmed(&self) -> Result<(), &'static str> {
+        let state = self.state.lock();
+        if state.may_be_rolled_back {
+            Err("no view that was proposed after the relay started has arrived yet")
+        } else if state.is_age_unknown {
+            Err("the clock is behind the view's timestamp, and no second view has arrived yet")
+        } else {
+            Ok(())
+        }
+    }
+}
+
+pub(super) fn get_timestamp_us(view: &View) -> u64 {
+    view.get_certificate().get_header().timestamp_us
+}

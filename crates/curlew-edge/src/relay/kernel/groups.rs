@@ -1,0 +1,297 @@
+//! Kernel nexthop groups, one per next-hop list, so that failover and failback rewrite no route.
+//!
+//! Only a group's first member carries traffic. Each member stands for a leading part of the list,
+//! and all lists that start alike share it. The list `A B` has the members `[A]`, `[A B]` and a tail:
+//!
+//! | Event | Operation | Members and their gateways |
+//! | --- | --- | --- |
+//! | | | `[A]`: A, `[A B]`: B, tail: B |
+//! | A fails | Delete `[A]`, as the kernel does at a carrier loss | `[A B]`: B, tail: B |
+//! | A recovers | Redirect `[A B]` | `[A B]`: A, tail: B |
+//!
+//! The tail keeps the group, and so its routes, in existence. Neither operation walks a routing
+//! table. Adding a member does (`journal/301-failback-by-redirection.md`), so that comes last.
+
+use std::collections::{HashMap, HashSet};
+use std::io;
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use curlew_table::MAX_NEXT_HOP_COUNT;
+
+use super::KernelConfig;
+use super::compatibility_mode::SuspendedCompatibilityMode;
+use crate::relay::netlink::Netlink;
+use crate::relay::netlink::nexthop::{Nexthop, dump_nexthops};
+use crate::relay::netlink::route::ForwardingPath;
+use crate::relay::resolver::Resolver;
+
+// A member's weight has 8 bits, and doubles with each later member.
+const _: () = assert!(MAX_NEXT_HOP_COUNT <= 8);
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(super) struct Member {
+    /// The leading part of a list that it stands for. Empty for a tail, which never changes.
+    next_hops: Box<[IpAddr]>,
+    path: ForwardingPath,
+}
+
+/// Lists the members that the group of `next_hops` should have, given the selected `path`.
+pub(super) fn list_members(
+    next_hops: &[IpAddr],
+    path: ForwardingPath,
+    resolver: &Resolver,
+) -> Vec<Member> {
+    let (mut members, mut tail_path, mut has_usable) = (Vec::new(), path, false);
+    for (index, next_hop) in next_hops.iter().enumerate() {
+        let selection = resolver.resolve_next_hop(*next_hop);
+        let Some(path) = selection.get_path() else {
+            // A group cannot discard.
+            if selection.is_usable() {
+                break;
+            }
+            continue;
+        };
+        has_usable |= selection.is_usable();
+        if has_usable {
+            tail_path = path;
+        }
+        // The kernel deletes a link's objects one by one, so the last of several backups has only the tail.
+        if selection.is_usable() && index < (next_hops.len() - 1).max(2) {
+            let next_hops = next_hops[..=index].into();
+            members.push(Member { next_hops, path });
+        }
+    }
+    members.push(Member::new_tail(tail_path));
+    members
+}
+
+impl Member {
+    fn new_tail(path: ForwardingPath) -> Self {
+        let next_hops = Box::default();
+        Self { next_hops, path }
+    }
+
+    /// A group's first member has the best of its next hops, and a later one the last.
+    fn find_expected_path(&self, is_first: bool, resolver: &Resolver) -> Option<ForwardingPath> {
+        let start = if is_first {
+            0
+        } else {
+            self.next_hops.len() - 1
+        };
+        (resolver.select_next_hop(&self.next_hops[start..])?).get_usable_path()
+    }
+
+    fn has_usable_path(&self, resolver: &Resolver) -> bool {
+        (self.next_hops.iter())
+            .any(|other| resolver.resolve_next_hop(*other).get_usable_path() == Some(self.path))
+    }
+}
+
+/// The relay's objects, as the kernel holds them.
+pub(super) struct Groups {
+    netlink: Arc<Netlink>,
+    config: KernelConfig,
+    /// By id. Those of an earlier run count as tails until a list adopts them.
+    members: HashMap<u32, Member>,
+    /// The members that new groups share.
+    member_ids: HashMap<Member, u32>,
+    /// The ids of each group's members.
+    groups: HashMap<u32, Vec<u32>>,
+    /// Other programs' ids in the relay's range.
+    foreign_ids: HashSet<u32>,
+    /// Ids are assigned in rotation, so that a new group differs from the one that it replaces.
+    last_id: u32,
+    /// A kernel without resilient groups is asked once per [`Self::load_objects`].
+    is_rejecting_groups: bool,
+}
+
+impl Groups {
+    pub fn load(netlink: Arc<Netlink>, config: KernelConfig) -> io::Result<Self> {
+        let mut groups = Self {
+            netlink,
+            config,
+            members: HashMap::new(),
+            member_ids: HashMap::new(),
+            groups: HashMap::new(),
+            foreign_ids: HashSet::new(),
+            last_id: *config.get_nexthop_id_range().end(),
+            is_rejecting_groups: false,
+        };
+        groups.load_objects()?;
+        Ok(groups)
+    }
+
+    /// Reads the objects, which a link change or another program may have altered.
+    pub fn load_objects(&mut self) -> io::Result<()> {
+        let (objects, ids) = (dump_nexthops()?, self.config.get_nexthop_id_range());
+        let mut previous = std::mem::take(&mut self.members);
+        (self.groups, self.foreign_ids, self.is_rejecting_groups) = Default::default();
+        for (id, protocol, object) in objects.into_iter().filter(|(id, ..)| ids.contains(id)) {
+            match object.filter(|_| protocol == self.config.protocol) {
+                Some(Nexthop::Path(path)) => {
+                    let member = previous.remove(&id).unwrap_or(Member::new_tail(path));
+                    self.members.insert(id, Member { path, ..member });
+                }
+                Some(Nexthop::Group(member_ids)) => drop(self.groups.insert(id, member_ids)),
+                None => drop(self.foreign_ids.insert(id)),
+            }
+        }
+        (self.member_ids).retain(|member, id| self.members.get(id) == Some(member));
+        Ok(())
+    }
+
+    /// Moves the traffic of all groups to the next hops that `resolver` selects, as far as deleting
+    /// and redirecting members can.
+    pub fn update_members(&mut self, resolver: &Resolver) -> io::Result<()> {
+        let mut suspension = None;
+        loop {
+            let first_ids: HashSet<u32> = self.groups.values().map(|ids| ids[0]).collect();
+            // Deleting one of these would delete routes.
+            let last_ids: HashSet<u32> = (self.groups.values())
+                .map(|ids| ids[ids.len() - 1])
+                .collect();
+            let changes = (self.members.iter())
+                .filter(|(_, member)| !member.next_hops.is_empty())
+                .filter_map(|(&id, member)| {
+                    let path = member.find_expected_path(first_ids.contains(&id), resolver);
+                    (path != Some(member.path)).then(|| (id, member.clone(), path))
+                });
+            let mut deleted_ids = HashSet::new();
+            for (id, member, path) in Vec::from_iter(changes) {
+                let is_redirected = path.is_some_and(|path| {
+                    (suspension.get_or_insert_with(SuspendedCompatibilityMode::acquire)).is_some()
+                        && self.redirect_member(id, path).is_ok()
+                });
+                if !is_redirected && !member.has_usable_path(resolver) && !last_ids.contains(&id) {
+                    self.delete_object(id)?;
+                    deleted_ids.insert(id);
+                }
+            }
+            if deleted_ids.is_empty() {
+                return Ok(());
+            }
+            for member_ids in self.groups.values_mut() {
+                member_ids.retain(|id| !deleted_ids.contains(id));
+            }
+        }
+    }
+
+    fn redirect_member(&mut self, id: u32, path: ForwardingPath) -> io::Result<()> {
+        self.write_object(id, &Nexthop::Path(path), true)?;
+        if let Some(member) = self.forget_member(id) {
+            self.record_member(id, Member { path, ..member });
+        }
+        Ok(())
+    }
+
+    /// Returns whether group `id` has the first and all of the `expected` members, or `None` if it does not exist.
+    pub fn compare_group(&self, id: u32, expected: &[Member]) -> Option<(bool, bool)> {
+        let actual = Vec::from_iter(self.groups.get(&id)?.iter().map(|id| self.members.get(id)));
+        let has_first = actual[0].is_some_and(|member| member.path == expected[0].path);
+        Some((has_first, expected.iter().map(Some).eq(actual)))
+    }
+
+    /// Returns `None` without enough free ids, or if the kernel has no such groups.
+    pub fn create_group(&mut self, members: &[Member]) -> io::Result<Option<u32>> {
+        let used_count = self.members.len() + self.groups.len() + self.foreign_ids.len();
+        let id_count = self.config.get_nexthop_id_range().count();
+        if self.is_rejecting_groups || used_count + members.len() >= id_count {
+            return Ok(None);
+        }
+        let (member_ids, id) = (self.create_members(members)?, self.allocate_id()?);
+        let result = self.write_object(id, &Nexthop::Group(member_ids.clone()), false);
+        result.inspect_err(|_| self.is_rejecting_groups = true)?;
+        self.groups.insert(id, member_ids);
+        Ok(Some(id))
+    }
+
+    /// The kernel walks its routing tables for this.
+    pub fn replace_group(&mut self, id: u32, members: &[Member]) -> io::Result<()> {
+        let member_ids = self.create_members(members)?;
+        let _suspension = SuspendedCompatibilityMode::acquire();
+        self.write_object(id, &Nexthop::Group(member_ids.clone()), true)?;
+        self.groups.insert(id, member_ids);
+        Ok(())
+    }
+
+    /// Infers what the members of an earlier run's group stand for. Returns whether the group exists.
+    pub fn adopt_group(&mut self, id: u32, next_hops: &[IpAddr], resolver: &Resolver) -> bool {
+        let Some((_, member_ids)) = self.groups.get(&id).and_then(|ids| ids.split_last()) else {
+            return false;
+        };
+        let get_path = |next_hop: &IpAddr| resolver.resolve_next_hop(*next_hop).get_path();
+        for member_id in Vec::from(member_ids) {
+            if let Some(&Member {
+                next_hops: ref known,
+                path,
+            }) = self.members.get(&member_id)
+                && known.is_empty()
+                && let Some(index) = next_hops
+                    .iter()
+                    .position(|other| get_path(other) == Some(path))
+            {
+                let next_hops = next_hops[..=index].into();
+                self.record_member(member_id, Member { next_hops, path });
+            }
+        }
+        true
+    }
+
+    fn create_members(&mut self, members: &[Member]) -> io::Result<Vec<u32>> {
+        let create_member = |member: &Member| {
+            if let Some(id) = self.member_ids.get(member) {
+                return Ok(*id);
+            }
+            let id = self.allocate_id()?;
+            self.write_object(id, &Nexthop::Path(member.path), false)?;
+            self.record_member(id, member.clone());
+            Ok(id)
+        };
+        members.iter().map(create_member).collect()
+    }
+
+    /// Lists the objects that the groups `used_ids` do not need, members first.
+    pub fn list_unused_ids(&self, mut used_ids: HashSet<u32>) -> Vec<u32> {
+        let member_ids = used_ids.iter().filter_map(|id| self.groups.get(id));
+        used_ids.extend(Vec::from_iter(member_ids.flatten().copied()));
+        let ids = self.members.keys().chain(self.groups.keys());
+        ids.copied().filter(|id| !used_ids.contains(id)).collect()
+    }
+
+    pub fn delete_object(&mut self, id: u32) -> io::Result<()> {
+        self.netlink.delete_nexthop(id)?;
+        self.groups.remove(&id);
+        self.forget_member(id);
+        Ok(())
+    }
+
+    fn record_member(&mut self, id: u32, member: Member) {
+        self.member_ids.insert(member.clone(), id);
+        self.members.insert(id, member);
+    }
+
+    fn forget_member(&mut self, id: u32) -> Option<Member> {
+        let member = self.members.remove(&id)?;
+        if self.member_ids.get(&member) == Some(&id) {
+            self.member_ids.remove(&member);
+        }
+        Some(member)
+    }
+
+    fn allocate_id(&mut self) -> io::Result<u32> {
+        let ids = self.config.get_nexthop_id_range();
+        let is_free = |id: &u32| {
+            !(self.members.contains_key(id)
+                || self.groups.contains_key(id)
+                || self.foreign_ids.contains(id))
+        };
+        let id = (self.last_id..=*ids.end()).skip(1).chain(ids).find(is_free);
+        self.last_id = id.ok_or(io::ErrorKind::QuotaExceeded)?;
+        Ok(self.last_id)
+    }
+
+    fn write_object(&self, id: u32, object: &Nexthop, is_replacement: bool) -> io::Result<()> {
+        (self.netlink).write_nexthop(id, self.config.protocol, object, is_replacement)
+    }
+}

@@ -1,0 +1,210 @@
+//! Writes the relay's own routes, those with its table, protocol and priority, and records which exist.
+
+use std::collections::{BTreeMap, HashSet};
+use std::io;
+use std::sync::{Arc, mpsc};
+
+use curlew_table::Prefix;
+use netlink_packet_core::{NLM_F_CREATE, NLM_F_EXCL, NLM_F_REPLACE};
+
+use super::KernelConfig;
+use super::status::ErrorReporter;
+use crate::relay::netlink::route::{
+    Action, build_route_request, dump_routes, has_protocol, parse_route,
+};
+use crate::relay::netlink::{MAX_REQUEST_COUNT, Netlink, append_request};
+
+/// A replacement ignores the protocol, so a route that the relay does not hold is created exclusively.
+const CREATE_FLAGS: u16 = NLM_F_CREATE | NLM_F_EXCL;
+const REPLACE_FLAGS: u16 = NLM_F_CREATE | NLM_F_REPLACE;
+
+pub(super) type RouteMap = BTreeMap<Prefix, Action>;
+
+pub(super) struct Routes {
+    netlink: Arc<Netlink>,
+    config: KernelConfig,
+    installed: RouteMap,
+    /// Routes that were installed, but that the last audit did not list. It may have skipped them.
+    unlisted: RouteMap,
+    /// Prefixes changed since the running audit started. Its result is outdated for them.
+    changed_during_audit: Option<Vec<Prefix>>,
+    errors: ErrorReporter,
+}
+
+pub(super) fn list_routes(config: KernelConfig) -> io::Result<RouteMap> {
+    // Routes with equal paths share one allocation.
+    let mut actions = HashSet::<Action>::new();
+    let routes = dump_routes(config.table_id, config.protocol, |message| {
+        let route = parse_route(message).filter(|route| {
+            route.priority == config.priority && has_protocol(message, config.protocol)
+        })?;
+        let [action] = route.actions.try_into().unwrap_or([Action::Unusable]);
+        actions.insert(action.clone());
+        Some((route.prefix, actions.get(&action)?.clone()))
+    })?;
+    Ok(routes.into_iter().collect())
+}
+
+/// Succeeds if the relay has no route to `prefix`.
+pub(super) fn delete_route(
+    netlink: &Netlink,
+    config: &KernelConfig,
+    prefix: Prefix,
+) -> io::Result<()> {
+    let result = netlink.send_request(build_route_request(config, prefix, None), 0);
+    result.or_else(|error| is_missing(&error).then_some(()).ok_or(error))
+}
+
+fn is_missing(error: &io::Error) -> bool {
+    error.raw_os_error() == Some(libc::ESRCH)
+}
+
+impl Routes {
+    pub fn load(
+        netlink: Arc<Netlink>,
+        config: KernelConfig,
+        errors: ErrorReporter,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            netlink,
+            config,
+            installed: list_routes(config)?,
+            unlisted: RouteMap::new(),
+            changed_during_audit: None,
+            errors,
+        })
+    }
+
+    pub fn get_installed(&self) -> &RouteMap {
+        &self.installed
+    }
+
+    /// Records that another program has changed the route to `prefix`.
+    pub fn forget_route(&mut self, prefix: Prefix) {
+        self.unlisted.remove(&prefix);
+        self.set_action(prefix, None);
+    }
+
+    pub fn start_audit(&mut self) {
+        self.changed_during_audit = Some(Vec::new());
+    }
+
+    pub fn finish_audit(&mut self, mut listed: RouteMap) {
+        for prefix in self.changed_during_audit.take().unwrap_or_default() {
+            set_action(&mut listed, prefix, self.installed.get(&prefix).cloned());
+        }
+        self.unlisted = std::mem::replace(&mut self.installed, listed);
+        let mut listed = self.installed.keys().peekable();
+        self.unlisted.retain(|prefix, _| {
+            while listed.next_if(|other| *other < prefix).is_some() {}
+            listed.peek() != Some(&prefix)
+        });
+    }
+
+    /// Gives each prefix its action, or deletes its route. No prefix may occur twice.
+    ///
+    /// A second thread waits for the kernel, while this one computes the next requests.
+    pub fn write_routes(
+        &mut self,
+        routes: impl IntoIterator<Item = (Prefix, Option<Action>)>,
+    ) -> io::Result<usize> {
+        let (mut routes, mut requests) = (routes.into_iter(), Vec::new());
+        let first = self.encode_datagram(&mut routes, &mut requests)?;
+        let netlink = Arc::clone(&self.netlink);
+        let failures = match requests.len() {
+            0 => Vec::new(),
+            1..MAX_REQUEST_COUNT => netlink.send_datagram(&first)?,
+            _ => std::thread::scope(|scope| {
+                let (sender, datagrams) = mpsc::channel();
+                let thread = std::thread::Builder::new().spawn_scoped(scope, move || {
+                    let mut failures = Vec::new();
+                    for datagram in [first].into_iter().chain(datagrams) {
+                        failures.extend(netlink.send_datagram(&datagram)?);
+                    }
+                    io::Result::Ok(failures)
+                })?;
+                loop {
+                    let datagram = self.encode_datagram(&mut routes, &mut requests)?;
+                    if datagram.is_empty() || sender.send(datagram).is_err() {
+                        break;
+                    }
+                }
+                drop(sender);
+                (thread.join()).map_err(|_| io::Error::other("the netlink thread panicked"))?
+            })?,
+        };
+        for (index, error) in failures {
+            let (prefix, action) = &requests[index as usize];
+            let result = self.recover_request(*prefix, action.as_ref(), error);
+            if result.is_err() {
+                self.set_action(*prefix, None);
+            }
+            (self.errors).check_result(format_args!("write the route to {prefix}"), result);
+        }
+        Ok(requests.len())
+    }
+
+    /// Records each request as successful. Its sequence number is its index in `requests`.
+    fn encode_datagram(
+        &mut self,
+        routes: &mut impl Iterator<Item = (Prefix, Option<Action>)>,
+        requests: &mut Vec<(Prefix, Option<Action>)>,
+    ) -> io::Result<Vec<u8>> {
+        let (mut datagram, end) = (Vec::new(), requests.len() + MAX_REQUEST_COUNT);
+        while requests.len() < end
+            && let Some((prefix, action)) = routes.next()
+        {
+            let flags = match (self.set_action(prefix, action.clone()), &action) {
+                // Also without a previous action, since the last dump may have skipped the route.
+                (_, None) => 0,
+                (previous, _) if previous == action => continue,
+                (Some(_), _) => REPLACE_FLAGS,
+                (None, _) => CREATE_FLAGS,
+            };
+            let request = build_route_request(&self.config, prefix, action.as_ref());
+            append_request(&mut datagram, request, flags, requests.len() as u32)?;
+            requests.push((prefix, action));
+        }
+        Ok(datagram)
+    }
+
+    /// Leaves no route if the kernel rejects `action`: an outdated one misdelivers traffic.
+    fn recover_request(
+        &mut self,
+        prefix: Prefix,
+        action: Option<&Action>,
+        error: io::Error,
+    ) -> io::Result<()> {
+        let exists = error.kind() == io::ErrorKind::AlreadyExists;
+        if action.is_none() && is_missing(&error)
+            || exists && self.unlisted.remove(&prefix).as_ref() == action
+        {
+            return Ok(());
+        }
+        // Unlike a replacement, a deletion matches only the relay's own route.
+        delete_route(&self.netlink, &self.config, prefix)?;
+        if !exists {
+            return Err(error);
+        }
+        let request = build_route_request(&self.config, prefix, action);
+        self.netlink.send_request(request, CREATE_FLAGS)
+    }
+
+    /// Returns the previous action.
+    fn set_action(&mut self, prefix: Prefix, action: Option<Action>) -> Option<Action> {
+        let previous = set_action(&mut self.installed, prefix, action.clone());
+        if let Some(prefixes) = &mut self.changed_during_audit
+            && (previous != action || action.is_none())
+        {
+            prefixes.push(prefix);
+        }
+        previous
+    }
+}
+
+fn set_action(routes: &mut RouteMap, prefix: Prefix, action: Option<Action>) -> Option<Action> {
+    match action {
+        Some(action) => routes.insert(prefix, action),
+        None => routes.remove(&prefix),
+    }
+}

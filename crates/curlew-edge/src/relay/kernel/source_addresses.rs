@@ -1,0 +1,102 @@
+//! The addresses that a relay needs in order to receive views.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use curlew_client::Connector;
+use curlew_client::follower::FollowerConfig;
+use tokio::net::lookup_host;
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+/// Interval at which the names of upstream relays are resolved.
+const NAME_LOOKUP_INTERVAL: Duration = Duration::from_secs(30);
+/// The second file has the servers behind systemd-resolved.
+const NAME_SERVER_FILES: [&str; 2] = ["/etc/resolv.conf", "/run/systemd/resolve/resolv.conf"];
+
+#[derive(Clone, Default)]
+pub(super) struct SourceAddresses {
+    nodes: Vec<SocketAddr>,
+    /// By `HOST:PORT`.
+    upstream_relays: BTreeMap<String, Vec<SocketAddr>>,
+    /// Empty unless an upstream relay has a host name.
+    name_servers: Vec<IpAddr>,
+}
+
+impl SourceAddresses {
+    pub fn to_set(&self) -> BTreeSet<IpAddr> {
+        let servers = self.upstream_relays.values().flatten().chain(&self.nodes);
+        (servers.map(SocketAddr::ip))
+            .chain(self.name_servers.iter().copied())
+            .map(|address| address.to_canonical())
+            .collect()
+    }
+}
+
+/// Returns the addresses, and the task that updates them.
+pub(super) fn watch_source_addresses(
+    config: &FollowerConfig,
+) -> (
+    watch::Receiver<SourceAddresses>,
+    impl Future<Output = io::Result<()>> + use<>,
+) {
+    let (connector, mut names) = (config.get_connector().clone(), Vec::new());
+    let mut addresses = SourceAddresses {
+        nodes: connector.get_node_addresses().to_vec(),
+        ..SourceAddresses::default()
+    };
+    for relay in config.upstream_relays.iter().cloned() {
+        match relay.parse() {
+            Ok(address) => drop(addresses.upstream_relays.insert(relay, vec![address])),
+            Err(_) => names.push(relay),
+        }
+    }
+    let (sender, receiver) = watch::channel(addresses);
+    let task = async move {
+        tokio::join!(
+            follow_epochs(connector, &sender),
+            follow_names(&names, &sender)
+        );
+        Ok(())
+    };
+    (receiver, task)
+}
+
+async fn follow_epochs(mut connector: Connector, addresses: &watch::Sender<SourceAddresses>) {
+    loop {
+        connector.wait_until_outdated().await;
+        connector = connector.to_newest_epoch();
+        let nodes = connector.get_node_addresses().to_vec();
+        addresses.send_modify(|addresses| addresses.nodes = nodes);
+    }
+}
+
+/// A name that fails to resolve keeps its previous addresses.
+async fn follow_names(names: &[String], addresses: &watch::Sender<SourceAddresses>) {
+    while !names.is_empty() {
+        let name_servers = read_name_servers().await;
+        addresses.send_modify(|addresses| addresses.name_servers = name_servers);
+        for name in names {
+            if let Ok(found) = lookup_host(name).await {
+                addresses.send_modify(|addresses| {
+                    (addresses.upstream_relays).insert(name.clone(), found.collect());
+                });
+            }
+        }
+        sleep(NAME_LOOKUP_INTERVAL).await;
+    }
+}
+
+async fn read_name_servers() -> Vec<IpAddr> {
+    let mut servers = Vec::new();
+    for path in NAME_SERVER_FILES {
+        let text = tokio::fs::read_to_string(path).await.unwrap_or_default();
+        servers.extend(text.lines().filter_map(|line| {
+            let address = line.strip_prefix("nameserver")?.split_whitespace().next()?;
+            address.parse::<IpAddr>().ok()
+        }));
+    }
+    servers
+}

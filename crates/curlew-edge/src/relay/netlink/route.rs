@@ -1,0 +1,226 @@
+//! Route messages.
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::sync::Arc;
+
+use curlew_table::Prefix;
+use netlink_packet_route::route::{
+    RouteAddress, RouteAttribute, RouteFlags, RouteMessage, RouteNextHopAttribute,
+    RouteNextHopFlags, RouteScope, RouteType, RouteVia,
+};
+use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
+
+use super::{RawMessage, dump_objects, parse_message};
+use crate::KernelConfig;
+
+pub const MAIN_TABLE_ID: u32 = 254;
+pub const LOCAL_TABLE_ID: u32 = 255;
+/// The offset of `rtm_protocol` in a `struct rtmsg`.
+const PROTOCOL_OFFSET: usize = 5;
+
+/// Where the kernel sends a packet.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct ForwardingPath {
+    /// `None` if the destination is on the link.
+    pub gateway: Option<IpAddr>,
+    pub interface_index: u32,
+    /// The kernel does not look for a route to the gateway.
+    pub(crate) is_onlink: bool,
+    /// The source address of the host's own packets.
+    pub(crate) source: Option<IpAddr>,
+}
+
+/// What a kernel route does with a packet.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Action {
+    Forward(Arc<ForwardingPath>),
+    /// Uses the nexthop object with this id.
+    Object(u32),
+    Discard,
+    /// Continues with the next routing table.
+    Throw,
+    /// Delivers to this host.
+    Local,
+    /// Refuses the packet, or needs an encapsulation that the relay does not reproduce.
+    Unusable,
+}
+
+pub struct KernelRoute {
+    pub prefix: Prefix,
+    pub table_id: u32,
+    pub priority: u32,
+    /// Several for a multipath route.
+    pub actions: Vec<Action>,
+}
+
+/// Reads only the header, so that millions of routes are skipped quickly.
+pub fn has_protocol(message: &RawMessage, protocol: u8) -> bool {
+    message.payload().get(PROTOCOL_OFFSET) == Some(&protocol)
+}
+
+/// Lists a table. A `protocol` of 0 matches all. While IPv6 routes change, the kernel skips some
+/// unchanged ones and reports no interruption.
+pub fn dump_routes<T>(
+    table_id: u32,
+    protocol: u8,
+    mut parse: impl FnMut(&RawMessage) -> Option<T>,
+) -> io::Result<Vec<T>> {
+    let mut routes = Vec::new();
+    for family in [AddressFamily::Inet, AddressFamily::Inet6] {
+        let mut request = RouteMessage::default();
+        request.header.address_family = family;
+        request.header.protocol = protocol.into();
+        request.attributes.push(RouteAttribute::Table(table_id));
+        match dump_objects(RouteNetlinkMessage::GetRoute(request), &mut parse) {
+            // A table exists from its first route on.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            result => routes.append(&mut result?),
+        }
+    }
+    Ok(routes)
+}
+
+/// Returns `None` for a route that also matches on a packet's source or type of service.
+pub fn parse_route(message: &RawMessage) -> Option<KernelRoute> {
+    let (RouteNetlinkMessage::NewRoute(message) | RouteNetlinkMessage::DelRoute(message)) =
+        parse_message(message)?
+    else {
+        return None;
+    };
+    let header = &message.header;
+    let mut destination = match (
+        header.address_family,
+        header.source_prefix_length,
+        header.tos,
+    ) {
+        (AddressFamily::Inet, 0, 0) => IpAddr::V4(Ipv4Addr::UNSPECIFIED),
+        (AddressFamily::Inet6, 0, 0) => IpAddr::V6(Ipv6Addr::UNSPECIFIED),
+        _ => return None,
+    };
+    let (mut table_id, mut priority) = (header.table.into(), 0);
+    let (mut object_id, mut next_hops) = (None, None);
+    for attribute in &message.attributes {
+        match attribute {
+            RouteAttribute::Destination(address) => destination = parse_address(address)?,
+            RouteAttribute::Table(value) => table_id = *value,
+            RouteAttribute::Priority(value) => priority = *value,
+            RouteAttribute::NhId(id) => object_id = Some(*id),
+            RouteAttribute::MultiPath(list) => next_hops = Some(list),
+            _ => {}
+        }
+    }
+    let actions = match (header.kind, object_id, next_hops) {
+        (RouteType::Unicast, Some(id), _) => vec![Action::Object(id)],
+        (RouteType::Unicast, _, Some(next_hops)) => (next_hops.iter())
+            .map(|next_hop| {
+                let is_onlink = next_hop.flags.contains(RouteNextHopFlags::OnLink);
+                let mut attributes = vec![RouteAttribute::Oif(next_hop.interface_index)];
+                attributes
+                    .extend((next_hop.attributes.iter().cloned()).filter_map(convert_attribute));
+                parse_path(message.attributes.iter().chain(&attributes), is_onlink)
+            })
+            .collect(),
+        (RouteType::Unicast, ..) => {
+            let is_onlink = header.flags.contains(RouteFlags::OnLink);
+            vec![parse_path(&message.attributes, is_onlink)]
+        }
+        (RouteType::BlackHole, ..) => vec![Action::Discard],
+        (RouteType::Throw, ..) => vec![Action::Throw],
+        (RouteType::Local | RouteType::Broadcast | RouteType::Anycast, ..) => vec![Action::Local],
+        _ => vec![Action::Unusable],
+    };
+    Some(KernelRoute {
+        prefix: Prefix::new(destination, header.destination_prefix_length).ok()?,
+        table_id,
+        priority,
+        actions,
+    })
+}
+
+fn convert_attribute(attribute: RouteNextHopAttribute) -> Option<RouteAttribute> {
+    match attribute {
+        RouteNextHopAttribute::Gateway(address) => Some(RouteAttribute::Gateway(address)),
+        RouteNextHopAttribute::Via(address) => Some(RouteAttribute::Via(address)),
+        RouteNextHopAttribute::Encap(tunnel) => Some(RouteAttribute::Encap(tunnel)),
+        _ => None,
+    }
+}
+
+fn parse_path<'a>(
+    attributes: impl IntoIterator<Item = &'a RouteAttribute>,
+    is_onlink: bool,
+) -> Action {
+    let mut path = ForwardingPath {
+        is_onlink,
+        ..ForwardingPath::default()
+    };
+    for attribute in attributes {
+        match attribute {
+            RouteAttribute::Gateway(address) => path.gateway = parse_address(address),
+            RouteAttribute::Via(RouteVia::Inet6(address)) => path.gateway = Some((*address).into()),
+            RouteAttribute::Oif(index) => path.interface_index = *index,
+            RouteAttribute::PrefSource(address) => path.source = parse_address(address),
+            RouteAttribute::Encap(_) => return Action::Unusable,
+            _ => {}
+        }
+    }
+    Action::Forward(Arc::new(path))
+}
+
+fn parse_address(address: &RouteAddress) -> Option<IpAddr> {
+    match *address {
+        RouteAddress::Inet(address) => Some(address.into()),
+        RouteAddress::Inet6(address) => Some(address.into()),
+        _ => None,
+    }
+}
+
+/// Without an `action`, builds a deletion that matches only the relay's own route.
+pub fn build_route_request(
+    config: &KernelConfig,
+    prefix: Prefix,
+    action: Option<&Action>,
+) -> RouteNetlinkMessage {
+    let (mut message, destination) = (RouteMessage::default(), prefix.get_address());
+    let (header, attributes) = (&mut message.header, &mut message.attributes);
+    header.address_family = get_family(destination);
+    header.destination_prefix_length = prefix.get_length();
+    header.protocol = config.protocol.into();
+    attributes.extend([
+        RouteAttribute::Destination(destination.into()),
+        RouteAttribute::Table(config.table_id),
+        RouteAttribute::Priority(config.priority),
+    ]);
+    let Some(action) = action else {
+        header.scope = RouteScope::Nowhere;
+        return RouteNetlinkMessage::DelRoute(message);
+    };
+    header.kind = RouteType::Unicast;
+    match action {
+        Action::Forward(path) => {
+            header.flags.set(RouteFlags::OnLink, path.is_onlink);
+            attributes.push(RouteAttribute::Oif(path.interface_index));
+            attributes.extend(path.source.map(Into::into).map(RouteAttribute::PrefSource));
+            match path.gateway {
+                Some(gateway) if gateway.is_ipv4() == destination.is_ipv4() => {
+                    attributes.push(RouteAttribute::Gateway(gateway.into()))
+                }
+                Some(gateway) => attributes.push(RouteAttribute::Via(gateway.into())),
+                None => header.scope = RouteScope::Link,
+            }
+        }
+        Action::Object(id) => attributes.push(RouteAttribute::NhId(*id)),
+        Action::Discard => header.kind = RouteType::BlackHole,
+        Action::Throw => header.kind = RouteType::Throw,
+        Action::Local | Action::Unusable => header.kind = RouteType::Unreachable,
+    }
+    RouteNetlinkMessage::NewRoute(message)
+}
+
+pub fn get_family(address: IpAddr) -> AddressFamily {
+    match address {
+        IpAddr::V4(_) => AddressFamily::Inet,
+        IpAddr::V6(_) => AddressFamily::Inet6,
+    }
+}

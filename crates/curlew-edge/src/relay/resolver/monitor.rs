@@ -1,0 +1,249 @@
+//! Follows the kernel's notifications, and publishes a new [`Host`] after each burst.
+
+use std::io;
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_table::Prefix;
+use netlink_packet_core::NLM_F_REPLACE;
+use netlink_sys::{AsyncSocket, AsyncSocketExt, TokioSocket};
+use socket2::{SockFilter, SockRef};
+use tokio::sync::{mpsc, watch};
+use tokio::time::sleep;
+
+use super::interfaces::{
+    Interfaces, LinkState, get_link_local_gateway, parse_link, parse_neighbor, parse_subnet,
+};
+use super::{Host, Resolver};
+use crate::KernelConfig;
+use crate::relay::netlink::nexthop::{RTM_DELNEXTHOP, RTM_NEWNEXTHOP, RTNLGRP_NEXTHOP};
+use crate::relay::netlink::route::{dump_routes, has_protocol, parse_route};
+use crate::relay::netlink::{DATAGRAM_BYTES, Netlink, RawMessage, split_messages};
+
+/// The kernel lowers this to `net.core.rmem_max`. After an overflow, everything is read again.
+const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
+/// Most datagrams between two snapshots.
+const MAX_BURST_DATAGRAM_COUNT: usize = 4096;
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// The offset of `nlmsg_pid` in a `struct nlmsghdr`.
+const PORT_OFFSET: u32 = 12;
+
+/// What the kernel or another program may have changed among the relay's own routes and objects.
+pub enum ForeignChange {
+    Route(Prefix),
+    Objects,
+    AnyRoute,
+}
+
+/// The part of the relay that writes kernel routes.
+pub struct KernelWriter {
+    pub config: KernelConfig,
+    /// The port of its socket.
+    pub port: u32,
+    pub changes: mpsc::UnboundedSender<ForeignChange>,
+}
+
+/// How much must be read again. Each level includes the previous ones.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Update {
+    Nothing,
+    /// The notification itself has updated the host.
+    Snapshot,
+    Interfaces,
+    Routes,
+}
+
+pub struct HostMonitor {
+    netlink: Netlink,
+    writer: Option<KernelWriter>,
+    resolver: watch::Sender<Resolver>,
+    host: Host,
+    update: Update,
+}
+
+impl HostMonitor {
+    /// Subscribes, and publishes the first snapshot. Without a `writer`, routes are not followed.
+    pub fn open(
+        resolver: watch::Sender<Resolver>,
+        writer: Option<KernelWriter>,
+    ) -> io::Result<Self> {
+        let netlink = Netlink::open()?;
+        netlink.socket.set_rx_buf_sz(RECEIVE_BUFFER_BYTES)?;
+        let mut groups = vec![
+            libc::RTNLGRP_LINK,
+            libc::RTNLGRP_IPV4_IFADDR,
+            libc::RTNLGRP_IPV6_IFADDR,
+        ];
+        if let Some(writer) = &writer {
+            ignore_port(&netlink, writer.port)?;
+            groups.extend([
+                libc::RTNLGRP_NEIGH,
+                libc::RTNLGRP_IPV4_ROUTE,
+                libc::RTNLGRP_IPV6_ROUTE,
+            ]);
+            // Linux has this group, and nexthop objects, from 5.3 on.
+            netlink.socket.add_membership(RTNLGRP_NEXTHOP).ok();
+        }
+        for group in groups {
+            netlink.socket.add_membership(group)?;
+        }
+        let mut monitor = Self {
+            netlink,
+            writer,
+            resolver,
+            host: Host::default(),
+            update: Update::Nothing,
+        };
+        monitor.load_routes()?;
+        Ok(monitor)
+    }
+
+    pub async fn follow_notifications(mut self) -> io::Result<()> {
+        let descriptor = self.netlink.socket.as_fd().try_clone_to_owned()?;
+        let socket = TokioSocket::from_socket(descriptor.into())?;
+        let mut buffer = vec![0; DATAGRAM_BYTES];
+        loop {
+            for index in 0..MAX_BURST_DATAGRAM_COUNT {
+                let result = match index {
+                    0 => socket.recv(&mut buffer).await,
+                    _ => self.netlink.socket.recv(&mut buffer, libc::MSG_DONTWAIT),
+                };
+                match result {
+                    Ok(length) => split_messages(&buffer[..length]).for_each(|message| {
+                        let update = self.handle_message(&message);
+                        self.update = self.update.max(update.unwrap_or(Update::Nothing));
+                    }),
+                    Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
+                    Err(error) if error.raw_os_error() == Some(libc::ENOBUFS) => {
+                        // The queued notifications precede the lost ones, and would undo the dump.
+                        let socket = &self.netlink.socket;
+                        while socket.recv(&mut buffer, libc::MSG_DONTWAIT).is_ok() {}
+                        self.update = Update::Routes;
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+            while let Err(error) = self.apply_update() {
+                tracing::warn!(%error, "cannot read the host's links, addresses or routes");
+                sleep(RETRY_DELAY).await;
+            }
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Linux deletes the IPv4 routes of a disabled link or a deleted address without a notification.
+    fn handle_message(&mut self, message: &RawMessage) -> Option<Update> {
+        let select_update = |has_lost_routes| match has_lost_routes {
+            true => Update::Routes,
+            false => Update::Interfaces,
+        };
+        let interfaces = &self.host.interfaces;
+        match message.message_type() {
+            libc::RTM_NEWLINK | libc::RTM_DELLINK => {
+                let (index, state) = parse_link(message)?;
+                Some(select_update(
+                    state == LinkState::Disabled && interfaces.is_enabled(index),
+                ))
+            }
+            libc::RTM_DELADDR => Some(select_update(
+                parse_subnet(message).is_none_or(|(subnet, _)| subnet.get_address().is_ipv4()),
+            )),
+            libc::RTM_NEWADDR | RTM_NEWNEXTHOP | RTM_DELNEXTHOP => Some(Update::Interfaces),
+            libc::RTM_NEWNEIGH | libc::RTM_DELNEIGH => {
+                let (neighbor, is_valid) = parse_neighbor(message)?;
+                (interfaces.is_affected_by(neighbor, is_valid)).then_some(Update::Interfaces)
+            }
+            libc::RTM_NEWROUTE | libc::RTM_DELROUTE => self.handle_route(message),
+            _ => None,
+        }
+    }
+
+    fn handle_route(&mut self, message: &RawMessage) -> Option<Update> {
+        let (config, route) = (self.writer.as_ref()?.config, parse_route(message)?);
+        if (route.table_id, route.priority) == (config.table_id, config.priority) {
+            self.report_change(ForeignChange::Route(route.prefix));
+        }
+        if has_protocol(message, config.protocol) || !self.host.table_ids.contains(&route.table_id)
+        {
+            return None;
+        }
+        if message.message_type() == libc::RTM_DELROUTE {
+            self.host.remove_route(&route);
+            return Some(Update::Snapshot);
+        }
+        let mut gateways = route.actions.iter().filter_map(get_link_local_gateway);
+        let update = match gateways.any(|other| self.host.interfaces.is_affected_by(other, true)) {
+            true => Update::Interfaces,
+            false => Update::Snapshot,
+        };
+        (self.host).add_route(route, message.flags() & NLM_F_REPLACE != 0);
+        Some(update)
+    }
+
+    /// Publishes the links first: listing the routes takes seconds beside millions of the relay's own.
+    fn apply_update(&mut self) -> io::Result<()> {
+        match self.update {
+            Update::Nothing => {}
+            Update::Snapshot => self.publish_host(),
+            Update::Interfaces | Update::Routes => self.load_interfaces()?,
+        }
+        while self.update == Update::Routes {
+            self.update = Update::Nothing;
+            (self.load_routes()).inspect_err(|_| self.update = Update::Routes)?;
+            self.report_change(ForeignChange::AnyRoute);
+        }
+        self.update = Update::Nothing;
+        Ok(())
+    }
+
+    fn load_routes(&mut self) -> io::Result<()> {
+        if let Some(KernelWriter { config, .. }) = self.writer {
+            let mut host = Host::new(config.table_id, Arc::clone(&self.host.interfaces));
+            for table_id in host.table_ids.clone() {
+                let routes = dump_routes(table_id, 0, |message| {
+                    (!has_protocol(message, config.protocol)).then(|| parse_route(message))?
+                })?;
+                (routes.into_iter()).for_each(|route| host.add_route(route, false));
+            }
+            self.host = host;
+        }
+        self.load_interfaces()
+    }
+
+    fn load_interfaces(&mut self) -> io::Result<()> {
+        let own_protocol = self.writer.as_ref().map(|writer| writer.config.protocol);
+        let interfaces = Arc::new(Interfaces::load(&self.host, own_protocol)?);
+        let previous = std::mem::replace(&mut self.host.interfaces, interfaces);
+        self.publish_host();
+        if self.host.has_lost_routes(&previous) {
+            self.update = Update::Routes;
+        }
+        // A carrier loss deletes the link's objects without a notification, however short it was.
+        self.report_change(ForeignChange::Objects);
+        Ok(())
+    }
+
+    fn publish_host(&self) {
+        let host = Arc::new(self.host.clone());
+        self.resolver.send_modify(|resolver| resolver.host = host);
+    }
+
+    fn report_change(&self, change: ForeignChange) {
+        if let Some(writer) = &self.writer {
+            writer.changes.send(change).ok();
+        }
+    }
+}
+
+/// Makes the kernel drop the notifications of the relay's own writes, which would overflow the socket.
+fn ignore_port(netlink: &Netlink, port: u32) -> io::Result<()> {
+    use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W};
+    SockRef::from(&netlink.socket).attach_filter(&[
+        SockFilter::new((BPF_LD | BPF_W | BPF_ABS) as u16, 0, 0, PORT_OFFSET),
+        // The filter loads words in network byte order.
+        SockFilter::new((BPF_JMP | BPF_JEQ) as u16, 0, 1, port.to_be()),
+        SockFilter::new(BPF_RET as u16, 0, 0, 0),
+        SockFilter::new(BPF_RET as u16, 0, 0, u32::MAX),
+    ])
+}

@@ -1,4 +1,4 @@
-//! Measures one view server and its relays, without consensus. `docs/edge-relay.md` has the results.
+//! Measures one view server and its relays, without consensus. `docs/performance.md` has the results.
 
 mod fan_out;
 #[path = "../../tests/edge/fixture.rs"]

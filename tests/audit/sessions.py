@@ -144,7 +144,8 @@ class Sessions:
     ) -> bool:
         """Runs `curlew route` as the client `session`. Returns whether it got a view."""
         config_path = self._deployment.get_config_path(session, region)
-        path, prefix = config_path.with_suffix(".data"), self._random.choice(CONTENDED_PREFIXES)
+        path = config_path.with_suffix(".csv" if name == "import" else ".receipt")
+        prefix = self._random.choice(CONTENDED_PREFIXES)
         queries: dict[str, list[object]] = {"get": [prefix], "lookup": [prefix[1]], "export": []}
         arguments, routes = (
             (queries[name], {}) if name in queries else self._prepare_write(name, path)

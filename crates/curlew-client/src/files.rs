@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileTypeExt, PermissionsExt};
 use std::path::Path;
 
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
@@ -23,6 +23,37 @@ pub fn write_new(path: &Path, contents: impl AsRef<[u8]>) -> io::Result<()> {
 /// Like [`write_new`], but the file has mode 0600 from its creation on.
 pub fn write_secret(path: &Path, contents: impl AsRef<[u8]>) -> io::Result<()> {
     create_file(path, contents.as_ref(), 0o600).map_err(|error| add_path(error, "create", path))
+}
+
+/// Checks that output to `path`, the value of `parameter`, destroys nothing but earlier output,
+/// which `is_earlier_output` recognizes by its text. A pipe, a terminal or an empty file passes.
+pub fn check_output_path(
+    parameter: &'static str,
+    path: &Path,
+    is_earlier_output: impl FnOnce(&str) -> bool,
+) -> crate::Result<()> {
+    /// A larger file is refused without being read.
+    const MAX_OUTPUT_BYTES: u64 = 256 << 20;
+    let is_writable = match fs::metadata(path) {
+        Ok(metadata) if metadata.is_file() => match metadata.len() {
+            0 => true,
+            1..=MAX_OUTPUT_BYTES => read_text(path).is_ok_and(|text| is_earlier_output(&text)),
+            _ => false,
+        },
+        Ok(metadata) => {
+            let file_type = metadata.file_type();
+            file_type.is_fifo() || file_type.is_char_device()
+        }
+        Err(error) => {
+            error.kind() == io::ErrorKind::NotFound && get_parent_directory(path).is_dir()
+        }
+    };
+    is_writable.then_some(()).ok_or_else(|| {
+        let reason = format!(
+            "{path:?}, expected a new file in an existing directory, or an earlier output of {parameter}"
+        );
+        crate::Error::InvalidConfig { parameter, reason }
+    })
 }
 
 /// Syncs `path`, then returns the contents that would survive a power loss.

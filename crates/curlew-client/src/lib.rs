@@ -12,6 +12,7 @@ pub mod height_file;
 pub mod proto;
 pub mod tls;
 pub mod transport;
+mod writer;
 
 pub use client::failure::sanitize_message;
 pub use client::{
@@ -21,3 +22,4 @@ pub use client::{
 pub use config::ClientConfig;
 pub use connection::Connector;
 pub use error::{Error, Result};
+pub use writer::{PlannedChange, SignedWrite, VersionPolicy, Writer};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use arc_swap::ArcSwapOption;
-use curlew_types::{Adoption, Change, View};
+use curlew_types::{Adoption, Change, Height, View};
 use tokio::sync::mpsc;
 
 use crate::ServerMetrics;
@@ -21,6 +21,7 @@ pub struct ViewPublisher(Arc<State>);
 #[derive(Default)]
 struct State {
     view: ArcSwapOption<View>,
+    signed_height: ArcSwapOption<Height>,
     server_queue: ArcSwapOption<mpsc::Sender<Adoption>>,
     metrics: ServerMetrics,
     is_view_requested: AtomicBool,
@@ -54,6 +55,16 @@ impl ViewPublisher {
 
     pub fn get_view(&self) -> Option<View> {
         self.0.view.load().as_deref().cloned()
+    }
+
+    /// Sets the highest height that the node has signed or decided, or `None` while it may not
+    /// vote. Fresh reads require the call before a vote or a seal reply leaves the node.
+    pub fn set_signed_height(&self, height: Option<Height>) {
+        self.0.signed_height.store(height.map(Arc::new));
+    }
+
+    pub(crate) fn get_signed_height(&self) -> Option<Height> {
+        self.0.signed_height.load().as_deref().copied()
     }
 
     /// Returns `true` once each time that subscribers are due a new view, or a read waits for one.

@@ -12,6 +12,7 @@ use crate::handover::Handover;
 use crate::jobs::JobThreads;
 use crate::mesh::Mesh;
 use crate::shared::{Shared, StatusSnapshot};
+use crate::signed_height;
 use crate::status_log::log_status_changes;
 use crate::storage::{Storage, StorageThread};
 
@@ -126,7 +127,10 @@ impl Driver {
                 priority,
                 bytes,
             } => self.mesh.send_message(to, priority, bytes),
-            Action::Persist(record) => self.storage.persist(record),
+            Action::Persist(record) => {
+                signed_height::publish_record(&self.shared.publisher, &record);
+                self.storage.persist(record);
+            }
             Action::Publish(adoption) => {
                 self.shared
                     .metrics
@@ -162,6 +166,7 @@ impl Driver {
 
     fn publish_status(&mut self) {
         let protocol = self.machine.get_status();
+        signed_height::publish_status(&self.shared.publisher, &protocol);
         self.shared.inbox.set_proposer(protocol.proposer);
         log_status_changes(&self.shared, &self.shared.get_status().protocol, &protocol);
         let storage = self.storage.get_statistics();

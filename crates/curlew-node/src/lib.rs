@@ -17,6 +17,7 @@ mod mesh;
 mod metrics;
 mod node;
 mod shared;
+mod signed_height;
 mod standby;
 mod starting_table;
 mod status_log;

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use curlew_table::Table;
 use curlew_types::{
     Adoption, Cluster, Evidence, Height, NodeIndex, NodeSet, Request, RequestId, SealReply, Signer,
-    View,
+    TABLE_FULL_REMEDY, View,
 };
 
 use crate::catch_up::{Job, JobOutput, Progress};
@@ -119,7 +119,7 @@ pub enum Refusal {
     #[error("{0}")]
     Overloaded(String),
     #[error(
-        "the request would raise the table's entry_count to {entry_count}, above max_entry_count {max_entry_count}"
+        "the request would raise the table's entry_count to {entry_count}, above max_entry_count {max_entry_count}; {TABLE_FULL_REMEDY}"
     )]
     TableFull {
         entry_count: u64,

@@ -73,3 +73,7 @@ pub const MAX_NODE_COUNT: usize = 256;
 pub fn encode_borsh(value: &impl borsh::BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("writing to a Vec cannot fail")
 }
+
+/// Ends every error about `max_entry_count`.
+pub const TABLE_FULL_REMEDY: &str = "withdrawn prefixes count too: remove them with \
+    `curlew admin assemble --next-epoch --collect-tombstones`, or raise max_entry_count in a new epoch";

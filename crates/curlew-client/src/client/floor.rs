@@ -2,6 +2,7 @@
 //!
 //! The file is one checksummed record inside one disk sector, overwritten under `flock`. The lock
 //! is never held during an fsync, and concurrent callers share one write.
+//! The file has a record from its creation on, so an empty or zeroed one has lost it.
 
 use std::fs::{File, OpenOptions};
 use std::io;
@@ -13,7 +14,7 @@ use curlew_types::{Hash, Height};
 use parking_lot::Mutex;
 
 use crate::files;
-use crate::height_file::{decode_height, encode_height};
+use crate::height_file::HeightRecord;
 
 /// The record fits in this many bytes, which a disk writes atomically.
 const SECTOR_BYTES: usize = 512;
@@ -47,13 +48,19 @@ impl HeightFloor {
     pub fn open(state_directory: &Path, cluster_id: Hash) -> io::Result<Arc<Self>> {
         files::create_directory(state_directory)?;
         let path = state_directory.join(format!("{cluster_id}.height"));
-        let file = (OpenOptions::new()
-            .read(true)
-            .write(true)
-            .create(true)
-            .truncate(false))
-        .open(&path)
-        .map_err(|error| files::add_path(error, "open", &path))?;
+        if !path.exists() {
+            let record = HeightRecord {
+                height: Height::default(),
+                is_complete: true,
+            };
+            match files::write_new(&path, record.encode()) {
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+                result => result?,
+            }
+        }
+        let file = (OpenOptions::new().read(true).write(true))
+            .open(&path)
+            .map_err(|error| files::add_path(error, "open", &path))?;
         let floor = Self {
             path,
             file,
@@ -66,10 +73,16 @@ impl HeightFloor {
     }
 
     pub fn get_height(&self) -> io::Result<Height> {
+        Ok(self.get_record()?.height)
+    }
+
+    pub fn get_record(&self) -> io::Result<HeightRecord> {
         // A read that overlaps a write fails its checksum, and is repeated under the lock.
-        self.read_record()
+        let mut record = (self.read_record())
             .or_else(|_| self.lock_file().and_then(|_lock| self.read_record()))
-            .map_err(|error| files::add_path(error, "read", &self.path))
+            .map_err(|error| files::add_path(error, "read", &self.path))?;
+        record.height = record.height.max(self.progress.lock().written);
+        Ok(record)
     }
 
     /// Makes the floor at least `height`.
@@ -98,6 +111,12 @@ impl HeightFloor {
         Ok(())
     }
 
+    /// Raises the floor to the height of a fresh read, which also covers every lost record.
+    pub async fn record_fresh_height(self: &Arc<Self>, height: Height) -> io::Result<()> {
+        self.raise_height(height, Durability::Synced).await?;
+        self.run_blocking(|floor| floor.rewrite_record(true)).await
+    }
+
     async fn run_blocking(
         self: &Arc<Self>,
         operation: fn(&Self) -> io::Result<()>,
@@ -117,17 +136,21 @@ impl HeightFloor {
     fn write_record(&self) -> io::Result<()> {
         let _lock = self.lock_file()?;
         let height = self.progress.lock().requested;
-        if self.read_record()? < height {
-            self.file.write_all_at(&encode_height(height), 0)?;
+        let record = self.read_record()?;
+        if record.height < height {
+            let record = HeightRecord { height, ..record };
+            self.file.write_all_at(&record.encode(), 0)?;
         }
         self.progress.lock().written = height;
         Ok(())
     }
 
-    fn rewrite_record(&self) -> io::Result<()> {
+    fn rewrite_record(&self, is_fresh: bool) -> io::Result<()> {
         let _lock = self.lock_file()?;
-        let height = self.read_record()?.max(self.progress.lock().written);
-        self.file.write_all_at(&encode_height(height), 0)
+        let mut record = self.read_record()?;
+        record.height = record.height.max(self.progress.lock().written);
+        record.is_complete |= is_fresh;
+        self.file.write_all_at(&record.encode(), 0)
     }
 
     fn sync_record(&self) -> io::Result<()> {
@@ -135,7 +158,7 @@ impl HeightFloor {
             written, synced, ..
         } = *self.progress.lock();
         // After a failed fsync, in any process, Linux marks the page clean without writing it.
-        self.rewrite_record()?;
+        self.rewrite_record(false)?;
         self.file.sync_data()?;
         if synced == Height::default() {
             files::sync_directory(files::get_parent_directory(&self.path))?;
@@ -145,10 +168,10 @@ impl HeightFloor {
         Ok(())
     }
 
-    fn read_record(&self) -> io::Result<Height> {
+    fn read_record(&self) -> io::Result<HeightRecord> {
         let mut sector = [0; SECTOR_BYTES];
         let length = self.file.read_at(&mut sector, 0)?;
-        decode_height(&sector[..length])
+        HeightRecord::decode(&sector[..length])
     }
 }
 

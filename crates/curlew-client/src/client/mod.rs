@@ -5,11 +5,12 @@ pub(crate) mod certificates;
 mod epochs;
 pub(crate) mod failure;
 mod floor;
+mod fresh;
 mod pool;
 mod read;
 mod selector;
 mod submit;
-mod versions;
+pub(crate) mod versions;
 mod watch;
 
 use std::path::Path;

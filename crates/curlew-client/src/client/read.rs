@@ -188,7 +188,20 @@ impl Client {
         T: Send + 'static,
         F: Future<Output = Result<Read<T>, NodeFailure>> + Send + 'static,
     {
-        let minimum_height = self.get_minimum_height()?;
+        let record = self.0.floor.get_record()?;
+        let minimum_height = if record.is_complete {
+            record.height
+        } else {
+            // Every read that the file has lost is at or below a fresh one.
+            let read = Box::pin(self.read_fresh_certificate()).await;
+            let read = read.map_err(|error| match error {
+                Error::Unavailable(reason) => Error::Unavailable(format!(
+                    "the height file in state_directory has lost its contents, and {reason}"
+                )),
+                _ => error,
+            })?;
+            read.certificate.get_height()
+        };
         let read = loop {
             let client = self.get_newest();
             let search = Search {
@@ -218,7 +231,7 @@ impl Client {
     }
 }
 
-fn build_views_client(channel: Channel) -> ViewsClient<Channel> {
+pub(super) fn build_views_client(channel: Channel) -> ViewsClient<Channel> {
     ViewsClient::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES)
 }
 

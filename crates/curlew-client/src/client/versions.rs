@@ -37,6 +37,18 @@ impl VersionTracker {
 
     /// Of several `changes` to one prefix, the last gets the highest version.
     pub fn build_updates(&mut self, changes: &[RouteChange], now_us: u64) -> Vec<Update> {
+        let build_update = |(prefix, route): &RouteChange| Update {
+            prefix: *prefix,
+            version: 0,
+            route: route.clone(),
+        };
+        let mut updates: Vec<_> = changes.iter().map(build_update).collect();
+        self.raise_versions(&mut updates, now_us);
+        updates
+    }
+
+    /// Raises the version of each update to the clock, and above those seen for its prefix.
+    pub fn raise_versions(&mut self, updates: &mut [Update], now_us: u64) {
         self.clock_us = now_us.max(self.clock_us + 1);
         let clock_us = self.clock_us;
         if clock_us - self.pruned_at_us > PRUNE_INTERVAL_US {
@@ -44,19 +56,17 @@ impl VersionTracker {
                 .retain(|_, version| *version >= clock_us);
             self.pruned_at_us = clock_us;
         }
-        let mut prefixes = std::collections::HashSet::with_capacity(changes.len());
-        let build_update = |(prefix, route): &RouteChange| {
-            let minimum = clock_us + u64::from(!prefixes.insert(*prefix));
-            let seen = self.versions_ahead.get(prefix).copied().unwrap_or(0);
-            let version = minimum.max(seen.saturating_add(1));
-            self.observe_version(*prefix, version, now_us);
-            Update {
-                prefix: *prefix,
-                version,
-                route: route.clone(),
-            }
-        };
-        changes.iter().map(build_update).collect()
+        let mut prefixes = std::collections::HashSet::with_capacity(updates.len());
+        for update in updates {
+            let minimum = clock_us + u64::from(!prefixes.insert(update.prefix));
+            let seen = self
+                .versions_ahead
+                .get(&update.prefix)
+                .copied()
+                .unwrap_or(0);
+            update.version = update.version.max(minimum).max(seen.saturating_add(1));
+            self.observe_version(update.prefix, update.version, now_us);
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! The client against mock nodes that refuse, lie or stay silent.
 
+mod fresh;
 mod mock;
 
 use std::collections::HashSet;

@@ -237,7 +237,13 @@ impl Views for MockNode {
         &self,
         _: Request<GetCertificateRequest>,
     ) -> Reply<GetCertificateResponse> {
-        Err(Status::unimplemented("GetCertificate"))
+        let response = self.build_response(|table| table.prove_prefixes([]));
+        let certificate = response.await?.certificate;
+        let wire: curlew_types::WireCertificate = borsh::from_slice(&certificate).unwrap();
+        Ok(Response::new(GetCertificateResponse {
+            certificate,
+            signed_height: Some(wire.header.height.into()),
+        }))
     }
 
     async fn subscribe(&self, _: Request<SubscribeRequest>) -> Reply<Self::SubscribeStream> {

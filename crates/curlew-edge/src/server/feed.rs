@@ -46,7 +46,7 @@ pub(super) struct Feed {
     pub metrics: ServerMetrics,
     pub transfers: Transfers,
     pub subscribers: Arc<Budget>,
-    publisher: ViewPublisher,
+    pub publisher: ViewPublisher,
     newest: watch::Sender<Option<ServedView>>,
     release: watch::Sender<Option<Release>>,
     history: Mutex<ViewHistory>,

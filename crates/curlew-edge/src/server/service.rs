@@ -52,7 +52,10 @@ impl Views for ViewService {
             .feed
             .wait_for_view(request.into_inner().minimum_height)
             .await?;
-        Ok(Response::new(GetCertificateResponse { certificate }))
+        Ok(Response::new(GetCertificateResponse {
+            certificate,
+            signed_height: self.feed.publisher.get_signed_height().map(Into::into),
+        }))
     }
 
     async fn get_entries(&self, request: Request<GetEntriesRequest>) -> Reply<ProofResponse> {

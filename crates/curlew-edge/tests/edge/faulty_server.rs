@@ -95,6 +95,7 @@ impl Views for FaultyServer {
         _: Request<GetCertificateRequest>,
     ) -> Reply<GetCertificateResponse> {
         Ok(Response::new(GetCertificateResponse {
+            signed_height: None,
             certificate: self.encode_certificate(),
         }))
     }

@@ -3,12 +3,12 @@
 use std::sync::LazyLock;
 
 use anyhow::{Context, Result, ensure};
-use curlew_client::height_file::{decode_height, encode_height};
+use curlew_client::height_file::HeightRecord;
 use curlew_node::handover::{StoredStart, decode_stored_starts, encode_stored_starts};
 use curlew_table::{Delta, Table};
 use curlew_types::backup::{decode_backup, encode_backup};
 use curlew_types::frame::Framing;
-use curlew_types::{Height, View, encode_borsh};
+use curlew_types::{View, encode_borsh};
 
 use super::signed::{GENERATED, HEIGHT, build_view};
 use super::{PART_SEPARATOR, split_parts};
@@ -57,15 +57,20 @@ pub fn check_backup(input: &[u8]) -> Result<()> {
     Ok(())
 }
 
+const HEIGHT_RECORD: HeightRecord = HeightRecord {
+    height: HEIGHT,
+    is_complete: true,
+};
+
 pub fn build_height_seeds() -> Result<Vec<Vec<u8>>> {
-    Ok(build_seeds(&encode_height(HEIGHT)))
+    Ok(build_seeds(&HEIGHT_RECORD.encode()))
 }
 
 pub fn check_height_file(input: &[u8]) -> Result<()> {
-    let file = build_file(input, &encode_height(HEIGHT))?;
-    let height = decode_height(&file)?;
-    let is_new = height == Height::default() && file.iter().all(|byte| *byte == 0);
-    assert!(is_new || file.starts_with(&encode_height(height)));
+    let file = build_file(input, &HEIGHT_RECORD.encode())?;
+    let record = HeightRecord::decode(&file)?;
+    let is_lost = !record.is_complete && file.iter().all(|byte| *byte == 0);
+    assert!(is_lost || file.starts_with(&record.encode()));
     Ok(())
 }
 

@@ -155,13 +155,13 @@ impl ClusterReport<'_> {
         })
     }
 
-    fn save_evidence(&self, directory: &Path) -> std::io::Result<()> {
+    fn save_evidence(&self, directory: &Path) -> curlew_client::Result<()> {
         files::create_directory(directory)?;
         (self.evidence.iter()).try_for_each(|(node, evidence)| {
-            files::write_atomically(
-                &directory.join(format!("node-{node}.json")),
-                evidence.to_json(),
-            )
+            let path = directory.join(format!("node-{node}.json"));
+            let is_evidence = |text: &str| Evidence::from_json(text).is_ok();
+            files::check_output_path("--evidence-directory", &path, is_evidence)?;
+            Ok(files::write_atomically(&path, evidence.to_json())?)
         })
     }
 

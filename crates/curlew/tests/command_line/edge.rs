@@ -16,7 +16,7 @@ const ADDRESSES: [&str; 5] = [
 ];
 
 /// Returns an empty string if `address` has no route.
-fn get_kernel_gateway(address: &str) -> String {
+pub fn get_kernel_gateway(address: &str) -> String {
     let output = Command::new("ip")
         .args(["-json", "route", "get", address])
         .output()

@@ -25,6 +25,7 @@ fn refuse_only_new_prefixes_in_full_table() {
     cluster.retry_json("route withdraw 10.1.0.0/16");
     cluster.run_json("route get 10.3.0.0/16", 3);
     // A withdrawn prefix keeps its entry.
-    cluster.run_json("route add 10.3.0.0/16 --next-hop 192.0.2.1", 1);
+    let refusal = cluster.run_text("route add 10.3.0.0/16 --next-hop 192.0.2.1 --json", 1);
+    assert!(refusal.contains("--collect-tombstones"), "{refusal}");
     cluster.retry_json("route add 10.1.0.0/16 --next-hop 192.0.2.3");
 }

@@ -2,10 +2,13 @@
 
 mod edge;
 mod faults;
+mod freshness;
 mod limits;
 #[path = "../../../curlew-edge/tests/edge/namespace.rs"]
 mod namespace;
 mod packaging;
 mod receipts;
+mod replace;
+mod routers;
 mod support;
 mod tables;

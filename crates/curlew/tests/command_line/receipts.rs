@@ -69,6 +69,34 @@ fn verify_receipt_offline_and_refuse_each_change() {
 }
 
 #[test]
+fn overwrite_only_earlier_receipt() {
+    let cluster = TestCluster::start("--nodes 4");
+    let key_file = cluster.load_config().operator_key_file.unwrap();
+    std::os::unix::fs::symlink(&key_file, cluster.get_path("link")).unwrap();
+    for name in [
+        key_file.to_str().unwrap(),
+        "link",
+        "net/cluster.toml",
+        "net/testnet.json",
+    ] {
+        let contents = cluster.read_file(name);
+        cluster.run_json(
+            &format!("route add 10.0.0.0/8 --next-hop 192.0.2.1 --receipt {name}"),
+            2,
+        );
+        assert_eq!(cluster.read_file(name), contents);
+    }
+    cluster.run_json("route get 10.0.0.0/8 --fresh", 3);
+    for _ in 0..2 {
+        let result = cluster.retry_json("route withdraw 10.0.0.0/8 --receipt receipt.json");
+        assert_eq!(
+            cluster.run_json("verify receipt.json", 0)["height"],
+            result["height"]
+        );
+    }
+}
+
+#[test]
 fn refuse_unknown_key_foreign_credential_and_prefix_out_of_scope() {
     let cluster = TestCluster::start("--nodes 4 --operator-scope 10.0.0.0/8");
     cluster.retry_json("route add 10.1.0.0/16 --next-hop 192.0.2.1");

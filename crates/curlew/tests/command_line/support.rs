@@ -1,9 +1,10 @@
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use curlew_client::{Client, ClientConfig};
 use curlew_testnet::{PortBlock, reserve_port_block};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -40,6 +41,32 @@ impl TestCluster {
 
     pub fn read_file(&self, name: &str) -> String {
         fs::read_to_string(self.get_path(name)).unwrap()
+    }
+
+    pub fn list_files(&self, directory: impl AsRef<Path>, extension: &str) -> Vec<PathBuf> {
+        let files = fs::read_dir(self.directory.path().join(directory)).unwrap();
+        let paths = files.map(|file| file.unwrap().path());
+        paths
+            .filter(|path| path.extension() == Some(extension.as_ref()))
+            .collect()
+    }
+
+    /// Writes `NAME.toml`, for a client in region 0 with its own `state_directory`, `NAME`.
+    pub fn create_client(&self, name: &str) -> ClientConfig {
+        let config = ClientConfig {
+            state_directory: self.get_path(name),
+            ..self.load_config()
+        };
+        self.write_file(&format!("{name}.toml"), toml::to_string(&config).unwrap());
+        config
+    }
+
+    pub fn load_config(&self) -> ClientConfig {
+        ClientConfig::load(&self.get_path("net/client.toml")).unwrap()
+    }
+
+    pub fn open_client(&self) -> Client {
+        Client::from_config(&self.load_config(), None).unwrap()
     }
 
     pub fn build_command(&self, arguments: &str) -> Command {

@@ -1,15 +1,17 @@
 //! Pipelined submission of many changes, with a window that adapts to the cluster's capacity.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use curlew_client::{Client, Commit, Error};
-use curlew_types::{Certificate, OperatorKey, Outcome, WireRequest};
+use curlew_client::{
+    Client, ClientConfig, Commit, Error, PlannedChange, SignedWrite, VersionPolicy, Writer,
+};
+use curlew_types::{Certificate, OperatorKey, Outcome};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use super::plan::PlannedChange;
 use crate::output;
 
 /// Most updates per request.
@@ -25,7 +27,7 @@ const TARGET_LATENCY: Duration = Duration::from_millis(600);
 /// Pause after a refusal. It doubles with each consecutive refusal, up to `MAX_BACKOFF`.
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
-/// The submission fails at a refusal that comes this long after the last receipt.
+/// A request fails at a refusal that comes this long after its signing and the last receipt.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -81,88 +83,155 @@ impl Window {
     }
 }
 
-/// Returns once every change has a verified receipt.
-pub async fn submit_changes(
+/// One request, with the caller's `tag`.
+struct Submission<T> {
+    write: SignedWrite,
+    tag: T,
+    signed_at: Instant,
+}
+
+/// Submits requests concurrently, and repeats those that the nodes refuse for the moment.
+pub struct Pipeline<T> {
+    writer: Arc<Writer>,
+    window: Window,
+    queued: VecDeque<Submission<T>>,
+    /// Each task also returns the time at which it sent its request.
+    running: JoinSet<(Submission<T>, Instant, Result<Commit, Error>)>,
+    progressed_at: Instant,
+}
+
+impl<T: Send + 'static> Pipeline<T> {
+    pub fn new(writer: Writer) -> Self {
+        Self {
+            writer: Arc::new(writer),
+            window: Window {
+                size: INITIAL_WINDOW_SIZE,
+                backoff: MIN_BACKOFF,
+                paused_until: Instant::now(),
+            },
+            queued: VecDeque::new(),
+            running: JoinSet::new(),
+            progressed_at: Instant::now(),
+        }
+    }
+
+    pub fn get_max_batch_size(&self) -> usize {
+        let rate_limit = (self.writer.get_client().get_cluster())
+            .get_operator(self.writer.get_key().get_operator_id())
+            .map_or(0, |operator| operator.max_updates_per_second as usize);
+        (rate_limit / MIN_BATCHES_PER_SECOND).clamp(1, MAX_BATCH_SIZE)
+    }
+
+    pub fn has_capacity(&self) -> bool {
+        self.queued.len() + self.running.len() < self.window.size
+    }
+
+    /// Signs `batch`, which [`Self::receive_result`] will send.
+    pub fn push_batch(
+        &mut self,
+        batch: &[PlannedChange],
+        policy: VersionPolicy,
+        tag: T,
+    ) -> Result<(), Error> {
+        self.queued.push_back(Submission {
+            write: self.writer.sign_changes(batch, policy)?,
+            tag,
+            signed_at: Instant::now(),
+        });
+        Ok(())
+    }
+
+    /// Waits for the final result of any request, or returns `None` without one. Cancel-safe.
+    pub async fn receive_result(&mut self) -> Option<(T, Result<Commit, Error>)> {
+        loop {
+            let can_send = self.running.len() < self.window.size && !self.queued.is_empty();
+            if can_send && Instant::now() >= self.window.paused_until {
+                let (writer, mut submission) = (Arc::clone(&self.writer), self.queued.pop_front()?);
+                let sent_at = Instant::now();
+                self.running.spawn(async move {
+                    let result = writer.submit_write(&mut submission.write, None).await;
+                    (submission, sent_at, result)
+                });
+                continue;
+            }
+            let (submission, sent_at, result) = tokio::select! {
+                Some(completion) = self.running.join_next() => {
+                    completion.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+                }
+                () = sleep_until(self.window.paused_until), if can_send => continue,
+                else => return None,
+            };
+            let stalled_since = self.progressed_at.max(submission.signed_at);
+            match result {
+                Ok(_) => {
+                    self.progressed_at = Instant::now();
+                    self.window.handle_receipt(sent_at.elapsed());
+                }
+                Err(Error::Overloaded(_) | Error::Unavailable(_))
+                    if stalled_since.elapsed() < STALL_TIMEOUT =>
+                {
+                    self.queued.push_back(submission);
+                    self.window.handle_refusal(sent_at, Instant::now());
+                    continue;
+                }
+                Err(_) => {}
+            }
+            return Some((submission.tag, result));
+        }
+    }
+}
+
+/// Makes a fresh read, so that all later reads of `client` hold every earlier receipt.
+pub async fn open_writer(
     client: &Client,
-    key: &OperatorKey,
-    changes: &[PlannedChange],
+    key: OperatorKey,
+    config: &ClientConfig,
+) -> Result<Writer, Error> {
+    let read = client.read_fresh_certificate().await?;
+    Writer::open(
+        client.clone(),
+        key,
+        &config.state_directory,
+        &read.certificate,
+    )
+}
+
+/// Returns once every change has a verified receipt. No withdrawal is sent before every
+/// announcement has one, so traffic has a route throughout, also if the submission fails.
+pub async fn submit_changes(
+    writer: Writer,
+    changes: &mut [PlannedChange],
+    policy: VersionPolicy,
 ) -> anyhow::Result<Progress> {
     let progress_bar = output::start_progress_bar(
         "certifying {wide_bar} {human_pos}/{human_len} updates, {eta} left",
     );
     progress_bar.set_length(changes.len() as u64);
-    let rate_limit = client
-        .get_cluster()
-        .get_operator(key.get_operator_id())
-        .map_or(0, |operator| operator.max_updates_per_second as usize);
-    let mut batches =
-        changes.chunks((rate_limit / MIN_BATCHES_PER_SECOND).clamp(1, MAX_BATCH_SIZE));
-    let mut refused_requests = VecDeque::new();
-    let mut submissions = JoinSet::new();
-    let mut progress = Progress::default();
-    let mut progressed_at = Instant::now();
-    let mut window = Window {
-        size: INITIAL_WINDOW_SIZE,
-        backoff: MIN_BACKOFF,
-        paused_until: progressed_at,
-    };
-
-    while progress.certified_count < changes.len() {
-        let can_send =
-            submissions.len() < window.size && refused_requests.len() + batches.len() > 0;
-        tokio::select! {
-            biased;
-            Some(completion) = submissions.join_next() => {
-                let (request, sent_at, result): (WireRequest, Instant, _) = completion?;
-                match result {
-                    Ok(commit) => {
-                        progress.add_commit(commit);
-                        progress_bar.set_position(progress.certified_count as u64);
-                        progressed_at = Instant::now();
-                        window.handle_receipt(sent_at.elapsed());
-                    }
-                    Err(Error::Overloaded(_) | Error::Unavailable(_)) if progressed_at.elapsed() < STALL_TIMEOUT => {
-                        refused_requests.push_back(request);
-                        window.handle_refusal(sent_at, Instant::now());
-                    }
-                    Err(error) => return Err(error).context(describe_interruption(&progress, changes.len())),
-                }
+    changes.sort_by_key(|change| change.route.is_none());
+    let (mut pipeline, mut progress) = (Pipeline::new(writer), Progress::default());
+    for phase in changes.chunk_by(|first, second| first.route.is_none() == second.route.is_none()) {
+        let mut batches = phase.chunks(pipeline.get_max_batch_size());
+        loop {
+            while pipeline.has_capacity()
+                && let Some(batch) = batches.next()
+            {
+                pipeline.push_batch(batch, policy, ())?;
             }
-            () = sleep_until(window.paused_until), if can_send => {
-                let request = match refused_requests.pop_front() {
-                    Some(request) => request,
-                    None => sign_batch(client, key, batches.next().unwrap_or_default())?,
-                };
-                let (client, sent_at) = (client.clone(), Instant::now());
-                submissions.spawn(async move { (request.clone(), sent_at, client.submit_request(request).await) });
-            }
+            let Some(((), result)) = pipeline.receive_result().await else {
+                break;
+            };
+            let commit = result.with_context(|| {
+                format!(
+                    "stopped with {} of {} updates certified (it is safe to run again)",
+                    progress.certified_count,
+                    changes.len()
+                )
+            })?;
+            progress.add_commit(commit);
+            progress_bar.set_position(progress.certified_count as u64);
         }
     }
     Ok(progress)
-}
-
-fn describe_interruption(progress: &Progress, total_count: usize) -> String {
-    format!(
-        "import stopped with {} of {total_count} updates certified (it is safe to run again)",
-        progress.certified_count
-    )
-}
-
-fn sign_batch(
-    client: &Client,
-    key: &OperatorKey,
-    batch: &[PlannedChange],
-) -> Result<WireRequest, Error> {
-    client.observe_entries(
-        batch
-            .iter()
-            .filter_map(|change| Some((change.prefix, change.current.as_ref()?))),
-    );
-    let changes: Vec<_> = batch
-        .iter()
-        .map(|change| (change.prefix, change.route.clone()))
-        .collect();
-    client.sign_changes(key, &changes)
 }
 
 #[cfg(test)]

@@ -11,7 +11,8 @@ mod write;
 use std::net::IpAddr;
 use std::path::PathBuf;
 
-use clap::Subcommand;
+use clap::{Args, Subcommand};
+use curlew_client::{Client, Error};
 use curlew_table::{Prefix, Route};
 use serde_json::{Value, json};
 
@@ -53,16 +54,20 @@ pub enum RouteCommand {
     Get {
         /// An IPv4 or IPv6 prefix, such as 203.0.113.0/24
         prefix: Prefix,
+        #[command(flatten)]
+        read: ReadArguments,
     },
     /// Read the longest match for an address, with proof
     Lookup {
         /// An IPv4 or IPv6 address
         address: IpAddr,
+        #[command(flatten)]
+        read: ReadArguments,
     },
     /// Submit the routes of an MRT, `bgpdump -m`, CSV or JSON file
     Import(import::ImportArguments),
     /// Compare a route file with the certified table
-    Diff(plan::FileArguments),
+    Diff(import::DiffArguments),
     /// Print the certified table
     Export(export::ExportArguments),
     /// Print each certified change until interrupted
@@ -84,14 +89,54 @@ pub fn run_route(command: RouteCommand, options: &GlobalOptions) -> anyhow::Resu
             RouteCommand::Withdraw { prefix, receipt } => {
                 write::write_route(prefix, None, receipt.as_deref(), options).await
             }
-            RouteCommand::Get { prefix } => read::get_route(prefix, options).await,
-            RouteCommand::Lookup { address } => read::lookup_address(address, options).await,
+            RouteCommand::Get { prefix, read } => read::get_route(prefix, read, options).await,
+            RouteCommand::Lookup { address, read } => {
+                read::lookup_address(address, read, options).await
+            }
             RouteCommand::Import(arguments) => import::import_routes(arguments, options).await,
             RouteCommand::Diff(arguments) => import::diff_routes(arguments, options).await,
             RouteCommand::Export(arguments) => export::export_routes(arguments, options).await,
             RouteCommand::Watch(arguments) => watch::watch_routes(arguments, options).await,
         }
     })
+}
+
+#[derive(Args)]
+pub struct ReadArguments {
+    /// Include every receipt that exists now, of any client; exit 4 without a quorum
+    #[arg(long)]
+    fresh: bool,
+}
+
+impl ReadArguments {
+    async fn run_read<T>(
+        &self,
+        client: &Client,
+        read: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        if self.fresh {
+            read_fresh(client, read).await
+        } else {
+            read.await
+        }
+    }
+}
+
+/// Runs `read`, which has not been polled yet, at or above a fresh certificate.
+async fn read_fresh<T>(
+    client: &Client,
+    read: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Error> {
+    client.read_fresh_certificate().await?;
+    read.await.map_err(report_lag_as_unavailable)
+}
+
+/// Nodes that stay behind are cut off from the quorum, which writes and fresh reads report in one way.
+fn report_lag_as_unavailable(error: Error) -> Error {
+    match error {
+        Error::Behind { .. } => Error::Unavailable(error.to_string()),
+        _ => error,
+    }
 }
 
 fn build_route(next_hops: &[IpAddr], metric: u32) -> anyhow::Result<Route> {

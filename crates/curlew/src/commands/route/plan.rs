@@ -5,9 +5,9 @@ use std::net::IpAddr;
 use std::path::PathBuf;
 
 use clap::Args;
-use curlew_client::Client;
-use curlew_table::{Entry, Prefix, Route};
-use curlew_types::Certificate;
+use curlew_client::{Client, PlannedChange, Writer};
+use curlew_table::{Prefix, Route};
+use curlew_types::{Certificate, TABLE_FULL_REMEDY, View};
 use serde_json::{Value, json};
 
 use super::{build_route, describe_route, format_route};
@@ -22,7 +22,7 @@ const READ_BATCH_SIZE: usize = 1_000;
 
 #[derive(Args)]
 pub struct FileArguments {
-    /// Route file, plain or compressed with gzip or bzip2
+    /// Route file, plain or compressed with gzip or bzip2; - is standard input
     pub file: PathBuf,
     /// The BGP peer whose routes to use, if the file has several
     #[arg(long, value_name = "IP")]
@@ -63,87 +63,108 @@ impl FileArguments {
     }
 }
 
-pub struct PlannedChange {
-    pub prefix: Prefix,
-    /// `None` withdraws the prefix.
-    pub route: Option<Route>,
-    pub current: Option<Entry>,
-}
-
-impl PlannedChange {
-    fn get_current_route(&self) -> Option<&Route> {
-        self.current.as_ref()?.route.as_ref()
-    }
-
-    pub fn is_difference(&self) -> bool {
-        self.get_current_route() != self.route.as_ref()
-    }
-}
-
 pub struct Plan {
     /// Sorted by prefix.
     pub changes: Vec<PlannedChange>,
     /// The newest view that `changes` were compared with.
     pub certificate: Certificate,
+    /// The entry count of that view, if it was downloaded.
+    entry_count: Option<usize>,
 }
 
 impl Plan {
-    /// `routes` is sorted. With `replace`, the plan also withdraws every route that `routes` lacks.
-    pub async fn build(
+    /// Plans to write each route of `file`. Only a download shows the table's entry count, so
+    /// that is made if it is cheap or `needs_entry_count` is set.
+    pub async fn fetch_entries(
         client: &Client,
-        mut routes: Vec<(Prefix, Option<Route>)>,
-        replace: bool,
-    ) -> anyhow::Result<Self> {
-        let _progress_bar = output::start_progress_bar("{spinner} reading the certified table");
-        let (entries, certificate) = if replace || routes.len() > MAX_PROVEN_ROUTE_COUNT {
-            let view = client.read_view().await?;
-            let table = view.get_table();
-            if replace {
-                let is_unlisted = |prefix: &Prefix| {
-                    routes
-                        .binary_search_by_key(prefix, |(listed, _)| *listed)
-                        .is_err()
-                };
-                let unlisted: Vec<_> = table
-                    .iter_routes()
-                    .map(|(prefix, _)| prefix)
-                    .filter(is_unlisted)
-                    .collect();
-                routes.extend(unlisted.into_iter().map(|prefix| (prefix, None)));
-                routes.sort_by_key(|(prefix, _)| *prefix);
-            }
-            (
-                routes
-                    .iter()
-                    .map(|(prefix, _)| table.get_entry(prefix))
-                    .collect(),
-                view.get_certificate().clone(),
-            )
-        } else {
-            let prefixes: Vec<_> = routes.iter().map(|(prefix, _)| *prefix).collect();
-            let mut batches = prefixes.chunks(READ_BATCH_SIZE);
-            let mut read = client
-                .read_prefixes(batches.next().unwrap_or_default())
-                .await?;
-            for batch in batches {
-                let next = client.read_prefixes(batch).await?;
-                read.value.extend(next.value);
-                read.certificate = next.certificate;
-            }
-            (read.value, read.certificate)
-        };
-        let changes = routes
-            .into_iter()
-            .zip(entries)
-            .map(|((prefix, route), current)| PlannedChange {
-                prefix,
-                route,
-                current,
+        file: RouteFile,
+        needs_entry_count: bool,
+    ) -> curlew_client::Result<Self> {
+        let is_small_table =
+            client.get_cluster().get_file().max_entry_count <= MAX_PROVEN_ROUTE_COUNT as u64;
+        if needs_entry_count || is_small_table || file.routes.len() > MAX_PROVEN_ROUTE_COUNT {
+            return Ok(Self::from_view(&client.read_view().await?, file.routes));
+        }
+        let prefixes: Vec<_> = file.routes.iter().map(|(prefix, _)| *prefix).collect();
+        let mut batches = prefixes.chunks(READ_BATCH_SIZE);
+        let mut read = client
+            .read_prefixes(batches.next().unwrap_or_default())
+            .await?;
+        for batch in batches {
+            let next = client.read_prefixes(batch).await?;
+            read.value.extend(next.value);
+            read.certificate = next.certificate;
+        }
+        let changes =
+            (file.routes.into_iter().zip(read.value)).map(|((prefix, route), current)| {
+                PlannedChange {
+                    prefix,
+                    route,
+                    current,
+                }
             });
         Ok(Self {
             changes: changes.collect(),
-            certificate,
+            certificate: read.certificate,
+            entry_count: None,
         })
+    }
+
+    /// Plans to write each route of `file`, and to withdraw those of `replaced_prefixes` that it
+    /// does not list.
+    pub fn build_replacement(
+        view: &View,
+        mut file: RouteFile,
+        replaced_prefixes: impl Iterator<Item = Prefix>,
+    ) -> Self {
+        let is_unlisted = |prefix: &Prefix| {
+            (file
+                .routes
+                .binary_search_by_key(prefix, |(listed, _)| *listed))
+            .is_err()
+                && file.skipped_prefixes.binary_search(prefix).is_err()
+        };
+        let unlisted: Vec<_> = replaced_prefixes.filter(is_unlisted).collect();
+        (file.routes).extend(unlisted.into_iter().map(|prefix| (prefix, None)));
+        file.routes.sort_by_key(|(prefix, _)| *prefix);
+        file.routes.dedup_by_key(|(prefix, _)| *prefix);
+        Self::from_view(view, file.routes)
+    }
+
+    fn from_view(view: &View, routes: Vec<(Prefix, Option<Route>)>) -> Self {
+        let changes = routes.into_iter().map(|(prefix, route)| PlannedChange {
+            prefix,
+            route,
+            current: view.get_table().get_entry(&prefix),
+        });
+        Self {
+            changes: changes.collect(),
+            certificate: view.get_certificate().clone(),
+            entry_count: Some(view.get_table().get_entry_count()),
+        }
+    }
+
+    /// Checks that the nodes would admit every change for which `is_submitted` holds.
+    pub fn check_admission(
+        &self,
+        writer: &Writer,
+        is_submitted: impl Fn(&PlannedChange) -> bool,
+    ) -> anyhow::Result<()> {
+        let client = writer.get_client();
+        let changes = self.changes.iter().filter(|change| is_submitted(change));
+        client.check_authorization(
+            writer.get_key(),
+            changes.clone().map(|change| change.prefix),
+        )?;
+        let new_count = changes.filter(|change| change.current.is_none()).count();
+        let entry_count = self.entry_count.unwrap_or(0) + new_count;
+        let max_entry_count = client.get_cluster().get_file().max_entry_count;
+        anyhow::ensure!(
+            new_count == 0 || entry_count as u64 <= max_entry_count,
+            "nothing was submitted: {new_count} new prefixes would raise the table's entry_count to \
+             at least {entry_count}, above max_entry_count {max_entry_count}; {TABLE_FULL_REMEDY}"
+        );
+        Ok(())
     }
 
     /// Returns the numbers of added, changed, withdrawn and unchanged prefixes, as text and as JSON.

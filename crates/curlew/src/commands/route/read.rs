@@ -6,12 +6,19 @@ use curlew_client::Read;
 use curlew_table::{Entry, Prefix};
 use serde_json::json;
 
-use super::{describe_route, format_route};
+use super::{ReadArguments, describe_route, format_route};
 use crate::exit::Failure;
 use crate::{GlobalOptions, output};
 
-pub async fn get_route(prefix: Prefix, options: &GlobalOptions) -> anyhow::Result<()> {
-    let read = options.open_client()?.0.read_prefix(prefix).await?;
+pub async fn get_route(
+    prefix: Prefix,
+    arguments: ReadArguments,
+    options: &GlobalOptions,
+) -> anyhow::Result<()> {
+    let (client, _) = options.open_client()?;
+    let read = arguments
+        .run_read(&client, client.read_prefix(prefix))
+        .await?;
     print_entry(
         Some(prefix),
         read.value.as_ref(),
@@ -21,8 +28,15 @@ pub async fn get_route(prefix: Prefix, options: &GlobalOptions) -> anyhow::Resul
     )
 }
 
-pub async fn lookup_address(address: IpAddr, options: &GlobalOptions) -> anyhow::Result<()> {
-    let read = options.open_client()?.0.lookup_address(address).await?;
+pub async fn lookup_address(
+    address: IpAddr,
+    arguments: ReadArguments,
+    options: &GlobalOptions,
+) -> anyhow::Result<()> {
+    let (client, _) = options.open_client()?;
+    let read = arguments
+        .run_read(&client, client.lookup_address(address))
+        .await?;
     let (prefix, entry) = read.value.clone().unzip();
     print_entry(
         prefix,

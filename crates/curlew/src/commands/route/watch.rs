@@ -1,15 +1,22 @@
 //! `curlew route watch`.
 
 use std::io::{self, Write};
+use std::pin::pin;
+use std::time::Duration;
 
 use clap::Args;
-use curlew_client::Error;
+use curlew_client::{Error, get_unix_time_us};
 use curlew_table::{Prefix, Table};
-use curlew_types::View;
+use curlew_types::{Certificate, View};
 use serde_json::json;
+use tokio::time::{Instant, timeout};
 
 use super::{describe_route, format_route};
 use crate::{GlobalOptions, output};
+
+/// A healthy cluster certifies several views a second, and replaces a proposer in less than this.
+const STALE_AGE: Duration = Duration::from_secs(3);
+const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Args)]
 pub struct WatchArguments {
@@ -36,14 +43,41 @@ pub async fn watch_routes(
     } else {
         view.get_table().clone()
     };
+    let (mut received_at, mut warned_at) = (Instant::now(), None);
     loop {
         print_changes(watch.get_view(), &previous, arguments.scope, options.json)?;
         previous = watch.get_view().get_table().clone();
-        match watch.wait_for_view().await {
+        let certificate = watch.get_view().get_certificate().clone();
+        let mut next_view = pin!(watch.wait_for_view());
+        let result = loop {
+            report_age(&certificate, received_at, &mut warned_at);
+            if let Ok(result) = timeout(Duration::from_secs(1), &mut next_view).await {
+                break result;
+            }
+        };
+        match result {
             Err(error @ (Error::Unauthorized(_) | Error::Io(_))) => return Err(error.into()),
             Err(error) => output::print_notice(format!("warning: {error}; still trying")),
-            Ok(()) => {}
+            Ok(()) => received_at = Instant::now(),
         }
+    }
+}
+
+/// Warns while the newest view is stale, and says when it is current again.
+fn report_age(certificate: &Certificate, received_at: Instant, warned_at: &mut Option<Instant>) {
+    // The monotonic clock bounds the age if the wall clock is slow.
+    let age = (certificate.get_age(get_unix_time_us())).max(received_at.elapsed());
+    let height = certificate.get_height();
+    if age < STALE_AGE {
+        if warned_at.take().is_some() {
+            output::print_notice(format!("the view is current again at height {height}"));
+        }
+    } else if warned_at.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL) {
+        *warned_at = Some(Instant::now());
+        output::print_notice(format!(
+            "warning: the view at height {height} is stale, with an age of {age:.0?}: \
+             the reachable nodes may be cut off from the quorum; still trying"
+        ));
     }
 }
 

@@ -3,13 +3,15 @@
 use std::path::Path;
 
 use anyhow::Context;
-use curlew_client::{Error, SUBMIT_TIMEOUT, files};
+use curlew_client::{
+    Client, ClientConfig, Commit, PlannedChange, SUBMIT_TIMEOUT, VersionPolicy, Writer, files,
+};
 use curlew_table::{Prefix, Route};
 use curlew_types::{Outcome, Receipt};
 use serde_json::json;
 use tokio::time::Instant;
 
-use super::{describe_route, format_route};
+use super::{describe_route, format_route, read_fresh, report_lag_as_unavailable};
 use crate::exit::Failure;
 use crate::{GlobalOptions, output};
 
@@ -19,18 +21,14 @@ pub async fn write_route(
     receipt_path: Option<&Path>,
     options: &GlobalOptions,
 ) -> anyhow::Result<()> {
-    let deadline = Instant::now() + SUBMIT_TIMEOUT;
     receipt_path.map(check_receipt_path).transpose()?;
     let (client, config) = options.open_client()?;
-    let key = config.load_operator_key()?;
-    // The client then knows the current version, so this update wins even if clocks differ.
-    match client.read_prefix(prefix).await {
-        // A node that is behind can still forward the update, or report that it has no quorum.
-        Ok(_) | Err(Error::Behind { .. }) => {}
-        Err(error) => return Err(error.into()),
+    let overwrite = || overwrite_entry(&client, &config, prefix, route.clone());
+    // A fresh read calls every node, so it is made only if the receipt shows that it matters.
+    let (mut commit, has_stale_version) = overwrite().await.map_err(report_lag_as_unavailable)?;
+    if has_stale_version {
+        (commit, _) = read_fresh(&client, overwrite()).await?;
     }
-    let request = client.sign_changes(&key, &[(prefix, route.clone())])?;
-    let commit = client.submit_request_until(request, deadline).await?;
 
     let outcome = commit.outcomes[0];
     if let Some(path) = receipt_path {
@@ -51,14 +49,38 @@ pub async fn write_route(
     }
 }
 
-fn check_receipt_path(path: &Path) -> anyhow::Result<()> {
-    if path.is_dir() || !files::get_parent_directory(path).is_dir() {
-        let message = format!("--receipt is {path:?}, expected a file in an existing directory");
-        return Err(Failure::InvalidInput.with_message(message));
-    }
-    Ok(())
+/// Reads the entry of `prefix` and writes above it. Also returns whether that read proved stale.
+async fn overwrite_entry(
+    client: &Client,
+    config: &ClientConfig,
+    prefix: Prefix,
+    route: Option<Route>,
+) -> curlew_client::Result<(Commit, bool)> {
+    let deadline = Instant::now() + SUBMIT_TIMEOUT;
+    let key = config.load_operator_key()?;
+    let read = client.read_prefix(prefix).await?;
+    let writer = Writer::open(
+        client.clone(),
+        key,
+        &config.state_directory,
+        &read.certificate,
+    )?;
+    let change = PlannedChange {
+        prefix,
+        route,
+        current: read.value,
+    };
+    let mut write = writer.sign_changes(&[change], VersionPolicy::Timestamp)?;
+    let commit = writer.submit_write(&mut write, Some(deadline)).await?;
+    let has_stale_version = write.has_stale_versions(&commit);
+    Ok((commit, has_stale_version))
+}
+
+fn check_receipt_path(path: &Path) -> curlew_client::Result<()> {
+    files::check_output_path("--receipt", path, |text| Receipt::from_json(text).is_ok())
 }
 
 fn save_receipt(receipt: &Receipt, path: &Path) -> anyhow::Result<()> {
+    check_receipt_path(path)?;
     Ok(files::write_atomically(path, receipt.to_json()?)?)
 }

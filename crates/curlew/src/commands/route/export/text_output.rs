@@ -1,0 +1,63 @@
+//! Standard output for a table that must not look complete until it is, however the process ends.
+//!
+//! In a regular file, a marker holds the position of the first line until the end. In a pipe, each
+//! write but the last ends after the first byte of a line, which is not a valid row.
+
+use std::fmt::Display;
+use std::fs::File;
+use std::io::{self, Seek, Write};
+use std::os::fd::AsFd;
+use std::os::unix::fs::FileExt;
+
+use nix::fcntl::{FcntlArg, OFlag, fcntl};
+use nix::libc::PIPE_BUF;
+
+/// As long as the CSV header. `route import` refuses it as an unknown column.
+const INCOMPLETE_MARKER: &str = "prefix,INCOMPLETE_FILE";
+
+pub struct TextOutput {
+    file: File,
+    /// At most `PIPE_BUF` bytes are written at once, which a pipe takes whole or not at all.
+    buffer: Vec<u8>,
+    /// The offset of the marker, and the line that replaces it.
+    deferred_line: Option<(u64, &'static str)>,
+}
+
+impl TextOutput {
+    /// `first_line` must be at least as long as the CSV header.
+    pub fn start(first_line: &'static str) -> io::Result<Self> {
+        let mut file = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+        let flags = OFlag::from_bits_retain(fcntl(&file, FcntlArg::F_GETFL)?);
+        let (mut line, mut deferred_line) = (first_line, None);
+        if file.metadata()?.is_file() && !flags.contains(OFlag::O_APPEND) {
+            (line, deferred_line) = (
+                INCOMPLETE_MARKER,
+                Some((file.stream_position()?, first_line)),
+            );
+        }
+        Ok(Self {
+            file,
+            buffer: format!("{line:width$}\n", width = first_line.len()).into_bytes(),
+            deferred_line,
+        })
+    }
+
+    pub fn write_line(&mut self, line: impl Display) -> io::Result<()> {
+        let line_start = self.buffer.len();
+        writeln!(self.buffer, "{line}")?;
+        if self.buffer.len() >= PIPE_BUF {
+            self.file.write_all(&self.buffer[..=line_start])?;
+            self.buffer.drain(..=line_start);
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> io::Result<()> {
+        self.file.write_all(&self.buffer)?;
+        if let Some((offset, line)) = self.deferred_line {
+            self.file.sync_data()?;
+            self.file.write_all_at(line.as_bytes(), offset)?;
+        }
+        Ok(())
+    }
+}

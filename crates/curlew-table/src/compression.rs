@@ -14,6 +14,8 @@ const COMPRESSION_LEVEL: i32 = 1;
 const MAX_WINDOW_LOG: u32 = 20;
 /// Bounds the column bytes of one record: its fields with their sizes and dictionary indexes.
 const MAX_COLUMN_BYTES_PER_RECORD: usize = MAX_RECORD_BYTES + 32;
+/// Bounds what [`build_columns`] adds to a record: two dictionary indexes and two field sizes.
+pub(crate) const MAX_COLUMN_OVERHEAD_BYTES: usize = 12;
 /// A column of at least this size ends its zstd block, so the next one gets its own entropy code.
 const MIN_BLOCK_BYTES: usize = 64;
 const COLUMN_COUNT: usize = 9;
@@ -149,7 +151,11 @@ fn build_columns(delta: &Delta) -> [Vec<u8>; COLUMN_COUNT] {
 }
 
 /// Reverses [`build_columns`]. The caller validates the returned records.
-fn join_columns(columns: [Reader; COLUMN_COUNT], record_count: usize) -> Result<Vec<u8>> {
+fn join_columns(
+    columns: [Reader; COLUMN_COUNT],
+    record_count: usize,
+    max_bytes: usize,
+) -> Result<Vec<u8>> {
     let [
         mut key_headers,
         mut last_key_bytes,
@@ -192,6 +198,7 @@ fn join_columns(columns: [Reader; COLUMN_COUNT], record_count: usize) -> Result<
             suffix,
         ];
         let size = 1 + fields.iter().map(|field| field.len() as u64).sum::<u64>();
+        check_size(output.len() + size as usize, max_bytes)?;
         output.push(check_limit("record size", size, MAX_RECORD_BYTES)? as u8);
         fields
             .iter()
@@ -247,8 +254,19 @@ pub(crate) fn compress_delta(delta: &Delta) -> Vec<u8> {
     compress_columns(output, &columns).expect("compression into memory does not fail")
 }
 
+fn check_size(size: usize, max_bytes: usize) -> Result<()> {
+    if size > max_bytes {
+        return Err(Error::DeltaTooLarge { max_bytes });
+    }
+    Ok(())
+}
+
 /// Returns the concatenated records of an encoded delta. The caller validates them.
-pub(crate) fn decompress_records(bytes: &[u8], max_record_count: usize) -> Result<Vec<u8>> {
+pub(crate) fn decompress_records(
+    bytes: &[u8],
+    max_record_count: usize,
+    max_bytes: usize,
+) -> Result<Vec<u8>> {
     let mut reader = Reader(bytes);
     reader.read_format_version("delta", FORMAT_VERSION)?;
     let record_count = reader.read_limited_integer("delta record_count", max_record_count)?;
@@ -262,6 +280,7 @@ pub(crate) fn decompress_records(bytes: &[u8], max_record_count: usize) -> Resul
         *size = reader.read_limited_integer("delta column size", max_total_size - total_size)?;
         total_size += *size;
     }
+    check_size(total_size, max_bytes)?;
     // One more byte than expected reveals a frame that is too long.
     let content = decompress_frame(&mut reader.0, (total_size as u64).saturating_add(1)).map_err(
         |error| Error::Decompression {
@@ -275,5 +294,5 @@ pub(crate) fn decompress_records(bytes: &[u8], max_record_count: usize) -> Resul
     }
     content.check_end()?;
     reader.check_end()?;
-    join_columns(columns, record_count)
+    join_columns(columns, record_count, max_bytes)
 }

@@ -66,9 +66,21 @@ impl Delta {
         compression::compress_delta(self)
     }
 
-    /// Decodes untrusted `bytes`, in time and memory proportional to `max_record_count` at most.
+    /// Whether [`Self::decode_within`] is certain to accept the encoded delta with `max_bytes`.
+    pub fn is_decodable_within(&self, max_bytes: usize) -> bool {
+        self.bytes.len() + self.record_count * compression::MAX_COLUMN_OVERHEAD_BYTES <= max_bytes
+    }
+
+    /// Like [`Self::decode_within`] without `max_bytes`. A record takes up to 178 bytes, so
+    /// `max_record_count` must be small if `bytes` comes from the network.
     pub fn decode(bytes: &[u8], max_record_count: usize) -> Result<Delta> {
-        let mut bytes = compression::decompress_records(bytes, max_record_count)?;
+        Self::decode_within(bytes, max_record_count, usize::MAX)
+    }
+
+    /// Decodes untrusted `bytes`, which can expand 100,000 times. Stops with
+    /// [`crate::Error::DeltaTooLarge`] before the columns or the records exceed `max_bytes`.
+    pub fn decode_within(bytes: &[u8], max_record_count: usize, max_bytes: usize) -> Result<Delta> {
+        let mut bytes = compression::decompress_records(bytes, max_record_count, max_bytes)?;
         bytes.shrink_to_fit();
         Ok(Self {
             record_count: validate_records(&bytes)?,

@@ -54,6 +54,9 @@ pub enum Error {
         value: u64,
         limit: u64,
     },
+    /// Unlike the other errors of decoding, this one can result from a valid delta.
+    #[error("decoded delta exceeds max_bytes {max_bytes}")]
+    DeltaTooLarge { max_bytes: usize },
     #[error("key range is {range}, expected its start to be below its end")]
     EmptyKeyRange { range: String },
     #[error("chunk is invalid: {reason}")]

@@ -129,8 +129,9 @@ impl<R: Replica> Driver<R> {
             height,
             self.grace_period,
         );
+        let delta_base = self.replica.get_delta_base();
         let mut subscription = tokio::select! {
-            result = Subscription::open(channel, height, !R::HAS_TABLE) => result?,
+            result = Subscription::open(channel, delta_base, !R::HAS_TABLE) => result?,
             replacement = monitor.find_replacement() => return Ok(replacement),
         };
         tracing::debug!(%source, "subscribed");

@@ -12,8 +12,11 @@ use super::{Context, MAX_DELTA_RECORD_COUNT};
 use crate::client::certificates::run_computation;
 use crate::client::failure::{FailureKind, NodeFailure};
 
-/// Most records that a follower decodes before it checks a root: 200 s at 20,000 updates per second.
-const MAX_UNVERIFIED_RECORD_COUNT: usize = 2 * MAX_DELTA_RECORD_COUNT;
+/// Most memory in the records of one delta: about a million IPv4 routes.
+const MAX_DECODED_DELTA_BYTES: usize = 32 << 20;
+/// Most memory in the records that a follower joins before it checks a root: about 100 s at 20,000
+/// updates per second. It fetches a larger change in chunks, each of which has a proof.
+const MAX_DECODED_BATCH_BYTES: usize = 2 * MAX_DECODED_DELTA_BYTES;
 
 /// The state that a follower keeps across sources.
 pub(super) trait Replica: Send + 'static {
@@ -21,6 +24,11 @@ pub(super) trait Replica: Send + 'static {
     const HAS_TABLE: bool;
 
     fn get_height(&self) -> Option<Height>;
+
+    /// The height to request deltas from. `None` requests a transfer.
+    fn get_delta_base(&self) -> Option<Height> {
+        self.get_height()
+    }
 
     /// Advances to `update`, or to a later one of `subscription`. An error leaves the height unchanged.
     fn apply_update(
@@ -61,6 +69,8 @@ pub(super) struct TableReplica {
     view: Option<View>,
     /// Kept when its source fails, so that the next source sends only the rest.
     transfer: Option<Transfer>,
+    /// Whether the deltas after `view` were too large to join without verification.
+    needs_transfer: bool,
 }
 
 impl TableReplica {
@@ -68,6 +78,7 @@ impl TableReplica {
         Self {
             view,
             transfer: None,
+            needs_transfer: false,
         }
     }
 }
@@ -78,6 +89,10 @@ impl Replica for TableReplica {
 
     fn get_height(&self) -> Option<Height> {
         self.view.as_ref().map(View::get_height)
+    }
+
+    fn get_delta_base(&self) -> Option<Height> {
+        self.get_height().filter(|_| !self.needs_transfer)
     }
 
     async fn apply_update(
@@ -120,16 +135,23 @@ impl Replica for TableReplica {
             base = None;
         }
         let certificate = context.config.verify_certificate(batch.certificate).await?;
-        let (table, delta) = run_computation(move || join_deltas(&table, &batch.deltas))
-            .await
+        let old_table = table.clone();
+        let result = run_computation(move || join_deltas(table, &batch.deltas)).await;
+        let table = result.map_err(|error| match error {
+            curlew_table::Error::DeltaTooLarge { .. } => {
+                self.needs_transfer = true;
+                NodeFailure::new(FailureKind::Unavailable, error)
+            }
+            _ => NodeFailure::from_invalid_response(error),
+        })?;
+        let view = View::new(certificate.clone(), table.clone())
             .map_err(NodeFailure::from_invalid_response)?;
-        let view =
-            View::new(certificate.clone(), table).map_err(NodeFailure::from_invalid_response)?;
-        (self.view, self.transfer) = (Some(view.clone()), None);
-        let (base, delta) = base.map_or_else(
-            || (view.get_height(), Delta::default()),
-            |base| (base, delta),
-        );
+        // A matching root says nothing about records that lost the join, so they are not passed on.
+        let (base, delta) = match base {
+            Some(base) => (base, run_computation(move || table.diff(&old_table)).await),
+            None => (view.get_height(), Delta::default()),
+        };
+        *self = Self::new(Some(view.clone()));
         Ok((
             certificate,
             Adoption {
@@ -141,17 +163,15 @@ impl Replica for TableReplica {
     }
 }
 
-/// Returns the joined table and the records that changed. A matching root says nothing about records
-/// of `deltas` that lost the join, so those are never passed on.
-fn join_deltas(table: &Table, deltas: &[Vec<u8>]) -> curlew_table::Result<(Table, Delta)> {
-    let (mut joined, mut record_budget) = (table.clone(), MAX_UNVERIFIED_RECORD_COUNT);
+fn join_deltas(mut table: Table, deltas: &[Vec<u8>]) -> curlew_table::Result<Table> {
+    let mut remaining_bytes = MAX_DECODED_BATCH_BYTES;
     for bytes in deltas {
-        let delta = Delta::decode(bytes, record_budget.min(MAX_DELTA_RECORD_COUNT))?;
-        record_budget -= delta.len();
-        joined = joined.join_delta(&delta);
+        let max_bytes = remaining_bytes.min(MAX_DECODED_DELTA_BYTES);
+        let delta = Delta::decode_within(bytes, MAX_DELTA_RECORD_COUNT, max_bytes)?;
+        remaining_bytes -= delta.get_memory_bytes();
+        table = table.join_delta(&delta);
     }
-    let delta = joined.diff(table);
-    Ok((joined, delta))
+    Ok(table)
 }
 
 /// Consecutive updates. Only the last certificate is verified, since its root covers every delta.

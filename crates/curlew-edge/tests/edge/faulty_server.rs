@@ -13,12 +13,16 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::{Request, Response, Status};
 
 use crate::fixture::Fixture;
-use crate::support::parse_routes;
+use crate::support::{generate_compressible_routes, parse_routes};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fault {
     ForgedDelta,
     MalformedDelta,
+    /// A small delta that decodes to 35 MB.
+    ExpandingDelta,
+    /// Correctly sends the whole table as a delta, to a subscriber that has a height.
+    UnlimitedDelta,
     WrongDeltaOffset,
     ForgedCertificate,
     ForgedChunk,
@@ -100,7 +104,7 @@ impl Views for FaultyServer {
         }))
     }
 
-    async fn subscribe(&self, _: Request<SubscribeRequest>) -> Reply<Self::SubscribeStream> {
+    async fn subscribe(&self, request: Request<SubscribeRequest>) -> Reply<Self::SubscribeStream> {
         let mut update = ViewUpdate {
             certificate: self.encode_certificate(),
             ..Default::default()
@@ -110,6 +114,9 @@ impl Views for FaultyServer {
             Fault::Silence => return Ok(Response::new(stream::pending().boxed())),
             Fault::ForgedDelta => update.delta_part = forged_delta,
             Fault::MalformedDelta => update.delta_part = "\x01not zstd".into(),
+            Fault::ExpandingDelta => {
+                update.delta_part = generate_compressible_routes(9, 0..250_000).encode().into()
+            }
             Fault::WrongDeltaOffset => update.delta_offset = u64::MAX,
             Fault::ForgedCertificate => {
                 let mut certificate = self.view.get_certificate().to_wire();
@@ -121,7 +128,12 @@ impl Views for FaultyServer {
             Fault::DominatedRecord => {
                 update.delta_part = parse_routes(0, &["10.0.0.0/32 192.0.2.66"]).encode().into()
             }
-            Fault::SlowTransfer(_)
+            Fault::UnlimitedDelta if request.get_ref().height.is_some() => {
+                let delta = self.view.get_table().diff(&Table::default());
+                update.delta_part = delta.encode().into()
+            }
+            Fault::UnlimitedDelta
+            | Fault::SlowTransfer(_)
             | Fault::ForgedChunk
             | Fault::IncompleteRanges
             | Fault::InterruptedTransfer(_) => update.transfer_id = 1,

@@ -113,6 +113,35 @@ async fn leave_source_that_sends_invalid_data() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn stop_decoding_forged_delta_at_memory_limit() {
+    let mut fixture = Fixture::new();
+    let held_view = fixture.publish_view(&[], generate_routes(1, 0..10));
+    let view = fixture.publish_view(&[], Delta::default());
+    let _faulty_server = start_faulty_server(&fixture, &view, Fault::ExpandingDelta);
+    let mut follower = fixture.start_follower(Some(held_view));
+    let expected = "decoded delta exceeds max_bytes 33554432";
+    let get_error = || get_status(&follower).last_error;
+    wait_until(async || get_error().is_some_and(|error| error.contains(expected))).await;
+
+    let server = fixture.start_server(1, build_options());
+    let view = fixture.publish_view(&[&server], generate_routes(2, 0..10));
+    follow_to_view(&mut follower, &view).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fetch_chunks_if_honest_delta_exceeds_memory_limit() {
+    let mut fixture = Fixture::new();
+    let held_view = fixture.publish_view(&[], generate_routes(1, 0..10));
+    let view = fixture.publish_view(&[], generate_compressible_routes(2, 0..250_000));
+    let _server = start_faulty_server(&fixture, &view, Fault::UnlimitedDelta);
+    let mut follower = fixture.start_follower(Some(held_view));
+    follow_to_view(&mut follower, &view).await;
+    let status = get_status(&follower);
+    assert!(status.chunk_bytes > 0);
+    assert_eq!(status.invalid_source_count, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn omit_records_that_root_does_not_cover() {
     let mut fixture = Fixture::new();
     let held_view = fixture.publish_view(&[], generate_routes(1, 0..10));

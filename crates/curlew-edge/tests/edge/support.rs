@@ -95,6 +95,15 @@ pub fn generate_routes(version: u64, indexes: Range<u32>) -> Delta {
     indexes.map(build_route).collect()
 }
 
+/// Host routes in 10.0.0.0/8 that take 142 bytes each in memory, and almost none when encoded.
+pub fn generate_compressible_routes(version: u64, indexes: Range<u32>) -> Delta {
+    let build_route = |index| {
+        let address = IpAddr::V4(Ipv4Addr::from_bits(10 << 24 | index));
+        build_record(address.into(), version, &[[0x20; 16].into(); 8])
+    };
+    indexes.map(build_route).collect()
+}
+
 pub async fn run_with_timeout<T>(future: impl Future<Output = T>) -> T {
     tokio::time::timeout(TIMEOUT, future)
         .await

@@ -14,6 +14,8 @@ use super::message::{Answer, Refusal, Reply};
 pub(super) const MAX_PAYLOAD_BYTES: usize = 3 << 20;
 /// Records in one delta. A single change with more can only be crossed with chunks.
 pub(super) const MAX_DELTA_RECORD_COUNT: usize = 400_000;
+/// Memory in the decoded records, or the columns, of one delta.
+const MAX_DECODED_DELTA_BYTES: usize = 24 << 20;
 /// Entries per range of a plan. Each range costs a proof even where nothing differs.
 const RANGE_ENTRY_COUNT: usize = RANGE_CHUNK_COUNT * MAX_CHUNK_RECORD_COUNT * 9 / 10;
 /// The chunks that cover a range of a plan if all its entries differ. They are fetched in sequence.
@@ -34,7 +36,9 @@ pub(super) enum PayloadError {
         "plan has {0} ranges, expected a partition of the key space into at most {MAX_RANGE_COUNT}"
     )]
     InvalidPlan(usize),
-    #[error("merged deltas have {0} records, more than a table can hold")]
+    #[error(
+        "merged deltas have {0} records, which exceeds the limit on their count or their memory"
+    )]
     TooManyRecords(usize),
 }
 
@@ -57,8 +61,10 @@ fn build_reply(certificate: &Certificate, payload: Vec<u8>) -> Reply {
 /// Merges as many leading `changes` as fit one message. Each leads to the certificate at its index.
 pub(super) fn build_delta(certificates: &[Certificate], mut changes: &[Change]) -> Reply {
     while !changes.is_empty() {
-        let payload = merge_changes(changes).encode();
-        if payload.len() <= MAX_PAYLOAD_BYTES {
+        let delta = merge_changes(changes);
+        let payload = delta.encode();
+        if payload.len() <= MAX_PAYLOAD_BYTES && delta.is_decodable_within(MAX_DECODED_DELTA_BYTES)
+        {
             return build_reply(&certificates[changes.len() - 1], payload);
         }
         changes = &changes[..changes.len() / 2];
@@ -98,7 +104,11 @@ impl Answer {
     }
 
     pub(super) fn decode_delta(&self) -> Result<Delta, PayloadError> {
-        Ok(Delta::decode(&self.payload, MAX_DELTA_RECORD_COUNT)?)
+        Ok(Delta::decode_within(
+            &self.payload,
+            MAX_DELTA_RECORD_COUNT,
+            MAX_DECODED_DELTA_BYTES,
+        )?)
     }
 
     pub(super) fn decode_plan(&self) -> Result<Vec<KeyRange>, PayloadError> {

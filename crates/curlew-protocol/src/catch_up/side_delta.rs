@@ -20,6 +20,8 @@ use super::{Query, Reply};
 const FETCH_INTERVAL: Duration = Duration::from_secs(2);
 /// The changes are taken to be lost after this many `Refusal::NotRetained` replies.
 const NOT_RETAINED_THRESHOLD: u32 = 6;
+/// Most memory in the merged, unverified records: a rewrite of about three million routes.
+const MAX_MERGED_BYTES: usize = 96 << 20;
 
 pub(super) struct SideDelta {
     start: Certificate,
@@ -92,7 +94,9 @@ impl SideDelta {
             answer,
             move |answer, certificate| {
                 let merged = delta.merge(&answer.decode_delta()?);
-                if merged.len() as u64 > max_record_count {
+                if merged.len() as u64 > max_record_count
+                    || merged.get_memory_bytes() > MAX_MERGED_BYTES
+                {
                     return Err(PayloadError::TooManyRecords(merged.len()));
                 }
                 Ok(Verified::SideDelta(certificate, merged))

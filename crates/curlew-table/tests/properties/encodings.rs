@@ -1,6 +1,6 @@
 use std::net::IpAddr;
 
-use curlew_table::{Delta, Error, KeyRange, Prefix, Record, Route};
+use curlew_table::{Delta, Entry, Error, KeyRange, Prefix, Record, Route};
 use proptest::prelude::*;
 
 use crate::model::*;
@@ -49,6 +49,29 @@ fn refuse_decompression_bombs() {
         Delta::decode(&oversized, usize::MAX),
         Err(Error::LimitExceeded { .. })
     ));
+}
+
+#[test]
+fn limit_decoded_size_of_records_and_columns() {
+    let entry = Entry {
+        epoch: 1,
+        version: 1,
+        operator_id: 1,
+        route: Route::new(&[IpAddr::from([1; 16]); 8], 0).ok(),
+    };
+    let delta: Delta = (0..10_000_u32)
+        .map(|index| Record::Route(IpAddr::from(index.to_be_bytes()).into(), entry.clone()))
+        .collect();
+    let (bytes, size) = (delta.encode(), delta.get_memory_bytes());
+    assert!(size > 1000 * bytes.len());
+    assert_eq!(Delta::decode_within(&bytes, usize::MAX, size), Ok(delta));
+    // 1,048,576 records, a column of 16 MiB, and no frame: the sizes alone are refused.
+    let large_column = [1, 250, 16, 0, 0, 251, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
+    let max_bytes = size - 1;
+    for bytes in [&bytes[..], &large_column] {
+        let result = Delta::decode_within(bytes, usize::MAX, max_bytes);
+        assert_eq!(result, Err(Error::DeltaTooLarge { max_bytes }));
+    }
 }
 
 #[test]

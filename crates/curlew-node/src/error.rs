@@ -16,6 +16,17 @@ pub enum Error {
         address: SocketAddr,
         cause: io::Error,
     },
+    #[error(
+        "{kind}_listen is {listen}, but nodes[{node}].{kind}_address {address} has another address family, expected [::]:{}",
+        listen.port()
+    )]
+    AddressFamily {
+        /// `peer` or `api`.
+        kind: &'static str,
+        listen: SocketAddr,
+        node: usize,
+        address: SocketAddr,
+    },
     #[error("data_directory {}: {cause}", directory.display())]
     Storage {
         directory: PathBuf,

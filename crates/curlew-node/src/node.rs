@@ -1,7 +1,7 @@
 //! Starts and stops a node.
 
 use std::io::{self, Write};
-use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -12,6 +12,7 @@ use curlew_types::{Cluster, View};
 
 use crate::epoch::{Host, StopSignals};
 use crate::handover::Handover;
+use crate::mesh::address::bind_peer_socket;
 use crate::metrics::Metrics;
 use crate::standby::Standby;
 use crate::storage::{FileDisk, Storage, StorageOptions};
@@ -86,7 +87,7 @@ pub fn run_node_with(config: NodeConfig, hooks: Hooks) -> Result<(), Error> {
     let mut cluster = chain.get_newest();
     let mut membership = Membership::load(&config.key_file, &cluster)?;
     let mut host = Host {
-        socket: bind_address("peer_listen", config.peer_listen, UdpSocket::bind)?,
+        socket: bind_address("peer_listen", config.peer_listen, bind_peer_socket)?,
         api_listener: bind_address("api_listen", config.api_listen, TcpListener::bind)?,
         http_listener: bind_address("http_listen", config.http_listen, TcpListener::bind)?,
         signals: StopSignals::install().map_err(Error::Signal)?,

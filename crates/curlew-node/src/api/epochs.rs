@@ -156,6 +156,7 @@ impl Epochs for EpochsService {
         self.run_step(move |service| {
             let plan: ClusterFile = borsh::from_slice(&message.plan)?;
             check_plan_keys(&service.config.key_file, &plan, message.node as usize)?;
+            (service.config).check_address_families(&plan, message.node as usize)?;
             service.get_decided()?;
             Ok(proto::CheckPlanResponse {
                 boot_nonce: service.store_start(Delta::default())?,

@@ -7,6 +7,7 @@
 //! A connection outlives a cut. While a link is down only [`probe`] datagrams are sent, and a
 //! handshake starts only if they show that the two sides no longer share a session.
 
+pub(crate) mod address;
 mod endpoint;
 mod handshakes;
 mod link;

@@ -1,7 +1,7 @@
 //! The mesh's non-blocking UDP socket, with segmentation and receive offload.
 
 use std::io::{self, IoSliceMut};
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Instant;
@@ -10,6 +10,7 @@ use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 
+use super::address::to_canonical;
 use crate::metrics::Metrics;
 
 /// Requested kernel buffer in each direction. Linux caps it at `net.core.{r,w}mem_max`.
@@ -26,6 +27,7 @@ const MAX_SEGMENT_COUNT: usize = 40;
 
 pub(super) struct Socket {
     socket: UdpSocket,
+    is_ipv6: bool,
     state: UdpSocketState,
     poll: Poll,
     events: Events,
@@ -86,6 +88,7 @@ impl Socket {
         let events = Events::with_capacity(2);
         Ok((
             Self {
+                is_ipv6: socket.local_addr()?.is_ipv6(),
                 socket,
                 state,
                 poll,
@@ -118,6 +121,9 @@ impl Socket {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
             result => result?,
         };
+        for metadata in &mut batch.metadata[..batch.filled_count] {
+            metadata.addr = to_canonical(metadata.addr);
+        }
         for (_, datagram) in batch.iter_datagrams() {
             self.metrics.received.datagrams.inc();
             self.metrics.received.bytes.inc_by(datagram.len() as u64);
@@ -130,7 +136,7 @@ impl Socket {
     }
 
     pub fn send_datagram(&self, destination: SocketAddr, contents: &[u8]) {
-        self.send_transmit(&Transmit {
+        self.send_transmit(Transmit {
             destination,
             ecn: None,
             contents,
@@ -141,7 +147,7 @@ impl Socket {
 
     /// Sends the packets that `quinn-proto` wrote to `buffer`, and clears it.
     pub fn send_packets(&self, transmit: &quinn_proto::Transmit, buffer: &mut Vec<u8>) {
-        self.send_transmit(&Transmit {
+        self.send_transmit(Transmit {
             destination: transmit.destination,
             ecn: None,
             contents: &buffer[..transmit.size],
@@ -152,8 +158,13 @@ impl Socket {
     }
 
     /// A failure, such as a full buffer or a missing route, is packet loss: QUIC retransmits.
-    fn send_transmit(&self, transmit: &Transmit<'_>) {
-        if self.state.send((&self.socket).into(), transmit).is_ok() {
+    fn send_transmit(&self, mut transmit: Transmit<'_>) {
+        if self.is_ipv6
+            && let IpAddr::V4(address) = transmit.destination.ip()
+        {
+            transmit.destination.set_ip(address.to_ipv6_mapped().into());
+        }
+        if self.state.send((&self.socket).into(), &transmit).is_ok() {
             let byte_count = transmit.contents.len();
             let datagram_count = transmit
                 .segment_size

@@ -1,5 +1,6 @@
 //! Two real meshes, connected through a UDP forwarder that can cut each direction.
 
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::thread;
 use std::time::Instant;
@@ -30,6 +31,15 @@ fn wait_until(mut condition: impl FnMut() -> bool) {
         );
         thread::sleep(Duration::from_millis(5));
     }
+}
+
+pub(super) fn generate_nodes(peer_addresses: Vec<SocketAddr>) -> (Arc<Cluster>, Vec<NodeKeys>) {
+    let spec = Spec {
+        peer_addresses,
+        ..Spec::new(4)
+    };
+    let generated = generate_cluster(&spec, &mut rand::rng()).unwrap();
+    (Arc::new(generated.cluster), generated.node_keys)
 }
 
 /// Nodes 0 and 1 of a cluster of four.
@@ -70,14 +80,7 @@ impl Network {
             .iter()
             .map(|socket| socket.local_addr().unwrap())
             .collect();
-        let generated = generate_cluster(
-            &Spec {
-                peer_addresses,
-                ..Spec::new(4)
-            },
-            &mut rand::rng(),
-        )
-        .unwrap();
+        let (cluster, keys) = generate_nodes(peer_addresses);
         let node_sockets = [bind_socket(), bind_socket()];
         for (index, socket) in node_sockets.iter().enumerate() {
             let (forwarder, destination) = (forwarder.clone(), socket.local_addr().unwrap());
@@ -104,29 +107,16 @@ impl Network {
             });
         }
         Self {
-            cluster: Arc::new(generated.cluster),
-            keys: generated.node_keys,
+            cluster,
+            keys,
             node_sockets,
             forwarder,
         }
     }
 
     fn start_node_with_keys(&self, node: NodeIndex, keys: &NodeKeys) -> TestNode {
-        let (inbox, metrics) = (Arc::new(Inbox::new(4)), Arc::new(Metrics::new()));
-        let mesh = Mesh::start(MeshConfig {
-            cluster: self.cluster.clone(),
-            node,
-            keys,
-            socket: self.node_sockets[usize::from(node)].try_clone().unwrap(),
-            inbox: inbox.clone(),
-            metrics: metrics.clone(),
-        });
-        TestNode {
-            mesh: mesh.unwrap(),
-            peer: 1 - node,
-            inbox,
-            metrics,
-        }
+        let socket = &self.node_sockets[usize::from(node)];
+        TestNode::start(&self.cluster, node, keys, socket)
     }
 
     fn start_node(&self, node: NodeIndex) -> TestNode {
@@ -153,6 +143,24 @@ impl Drop for Network {
 }
 
 impl TestNode {
+    fn start(cluster: &Arc<Cluster>, node: NodeIndex, keys: &NodeKeys, socket: &UdpSocket) -> Self {
+        let (inbox, metrics) = (Arc::new(Inbox::new(4)), Arc::new(Metrics::new()));
+        let mesh = Mesh::start(MeshConfig {
+            cluster: cluster.clone(),
+            node,
+            keys,
+            socket: socket.try_clone().unwrap(),
+            inbox: inbox.clone(),
+            metrics: metrics.clone(),
+        });
+        Self {
+            mesh: mesh.unwrap(),
+            peer: 1 - node,
+            inbox,
+            metrics,
+        }
+    }
+
     fn send_message(&mut self, priority: Priority, bytes: impl Into<Bytes>) {
         self.mesh
             .send_message(NodeSet::from_node(self.peer), priority, bytes.into());
@@ -392,4 +400,30 @@ fn evict_streams_that_never_finish() {
         receiver.metrics.received.dropped_messages.get() > 0
     });
     assert_eq!(receiver.metrics.received.messages.get(), 0);
+}
+
+#[test]
+fn connect_dual_stack_listeners_to_both_families() {
+    // The `peer_listen` and `peer_address` of node 0, then those of node 1.
+    for hosts in [
+        [["[::]", "127.0.0.1"], ["[::]", "127.0.0.1"]],
+        [["[::]", "127.0.0.1"], ["127.0.0.1", "127.0.0.1"]],
+        [["127.0.0.1", "127.0.0.1"], ["[::]", "127.0.0.2"]],
+        [["[::]", "127.0.0.1"], ["[::]", "[::1]"]],
+        [["[::]", "[::1]"], ["[::]", "127.0.0.1"]],
+        [["127.0.0.1", "127.0.0.1"], ["[::]", "[::ffff:127.0.0.1]"]],
+    ] {
+        let parse_address = |host, port| format!("{host}:{port}").parse().unwrap();
+        let sockets =
+            hosts.map(|[listen, _]| address::bind_peer_socket(parse_address(listen, 0)).unwrap());
+        let absent_nodes = [bind_socket(), bind_socket()];
+        let get_address = |socket: &UdpSocket| socket.local_addr().unwrap();
+        let peer_addresses = (hosts.iter().zip(&sockets))
+            .map(|([_, host], socket)| parse_address(host, get_address(socket).port()))
+            .chain(absent_nodes.iter().map(get_address));
+        let (cluster, keys) = generate_nodes(peer_addresses.collect());
+        exchange_messages(&mut [0, 1].map(|index| {
+            TestNode::start(&cluster, index as NodeIndex, &keys[index], &sockets[index])
+        }));
+    }
 }

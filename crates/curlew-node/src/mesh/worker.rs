@@ -12,6 +12,7 @@ use curlew_types::{NodeIndex, NodeSet};
 use quinn_proto::{ConnectionHandle, DatagramEvent};
 use quinn_udp::RecvMeta;
 
+use super::address::{check_peer_families, to_canonical};
 use super::endpoint::{Endpoint, QuicConnection};
 use super::handshakes::Handshakes;
 use super::link::{Link, LinkError};
@@ -97,6 +98,11 @@ impl Worker {
             metrics,
         } = mesh;
         let now = Instant::now();
+        let peer_listen = socket.local_addr().map_err(Error::PeerSocket)?;
+        // The node stays up for the peers that it does reach.
+        if let Err(error) = check_peer_families(peer_listen, cluster.get_file()) {
+            tracing::error!(%error, "a peer is unreachable");
+        }
         let (socket, waker) = Socket::new(socket, metrics.clone()).map_err(Error::PeerSocket)?;
         let config = QuicConfig::new(cluster.clone(), keys)?;
         let nodes = &cluster.get_file().nodes;
@@ -112,7 +118,7 @@ impl Worker {
             other_nodes: cluster.get_all_nodes() - NodeSet::from_node(node),
             peers: (0..)
                 .zip(nodes)
-                .map(|(peer, info)| Peer::new(node, peer, info.peer_address, now))
+                .map(|(peer, info)| Peer::new(node, peer, to_canonical(info.peer_address), now))
                 .collect(),
             peers_by_handle: BTreeMap::new(),
             deadlines: vec![None; nodes.len()],

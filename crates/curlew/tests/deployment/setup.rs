@@ -198,3 +198,26 @@ fn print_no_secret_of_key_file_in_wrong_argument() {
         }
     }
 }
+
+#[test]
+fn refuse_listen_address_that_cannot_reach_another_family() {
+    let deployment = Deployment::assemble();
+    let [peer, ..] = deployment.get_addresses(3);
+    deployment.edit_file("cluster.toml", &peer, &peer.replace("127.0.0.1", "[::1]"));
+    deployment.run_json("admin sign cluster.toml --key alice.key");
+    deployment.run_json("admin sign cluster.toml --key bob.key");
+    let command = "admin check node-0.toml";
+    deployment.expect_error(2, command, "nodes[3].peer_address [::1]");
+    deployment.edit_file(
+        "node-0.toml",
+        "peer_listen = '127.0.0.1",
+        "peer_listen = '[::]",
+    );
+    deployment.run_json(command);
+    deployment.edit_file(
+        "node-0.toml",
+        "api_listen = '127.0.0.1",
+        "api_listen = '[::1]",
+    );
+    deployment.expect_error(2, command, "nodes[0].api_address 127.0.0.1");
+}

@@ -113,6 +113,9 @@ fn check_node(config: &NodeConfig) -> anyhow::Result<String> {
             "valid: a standby node, since epoch {epoch} does not list identity_key {identity_key}"
         ));
     };
+    config
+        .check_address_families(cluster.get_file(), node.into())
+        .map_err(build_input_error)?;
     let info = cluster.get_node(node);
     for (kind, listen, address) in [
         ("peer", config.peer_listen, info.peer_address),

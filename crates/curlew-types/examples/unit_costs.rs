@@ -1,19 +1,36 @@
-//! Prints the cost of each operation at 120 nodes and 1,000 operators, on one thread.
+//! Prints the CPU time of each operation at 120 nodes and 1,000 operators.
+//!
+//! Run it under `taskset -c 0`, so that large batches of signatures stay on one thread.
 
 use std::hint::black_box;
 use std::net::Ipv4Addr;
-use std::time::Instant;
+use std::time::Duration;
 
 use blst::{BLST_ERROR, min_sig};
-use curlew_table::{Prefix, Route, Update};
+use curlew_table::{Entry, Prefix, Record, Route, Table, Update};
 use curlew_types::genesis::{Generated, Spec, generate_cluster};
 use curlew_types::*;
+use ed25519_zebra::batch;
+use nix::time::ClockId;
+
+fn get_cpu_time() -> Duration {
+    ClockId::CLOCK_THREAD_CPUTIME_ID.now().unwrap().into()
+}
 
 fn measure_cost<T>(name: &str, run_count: usize, operation: impl Fn() -> T) {
+    measure_unit_cost(name, run_count, 1, operation);
+}
+
+fn measure_unit_cost<T>(
+    name: &str,
+    run_count: usize,
+    unit_count: u32,
+    mut operation: impl FnMut() -> T,
+) {
     let run_once = |_| {
-        let started_at = Instant::now();
+        let started_at = get_cpu_time();
         black_box(operation());
-        started_at.elapsed()
+        (get_cpu_time() - started_at) / unit_count
     };
     let mut durations: Vec<_> = (0..run_count).map(run_once).collect();
     durations.sort();
@@ -95,12 +112,114 @@ fn measure_requests(cluster: &Cluster, operator_keys: &[OperatorKey]) -> Result<
     measure_cost("  verify", 500, || {
         verify_request(request.clone(), cluster).unwrap()
     });
-    let batch = operator_keys[..400]
-        .iter()
-        .map(|key| sign_request(cluster, key, &updates[..1]))
-        .collect::<Result<Vec<_>>>()?;
-    measure_cost("verify 400 requests of 400 operators", 50, || {
-        verify_requests(batch.clone(), cluster).unwrap()
+    Ok(())
+}
+
+/// Prints the cost per request of `operation` on consecutive groups of `requests`.
+fn measure_groups<T>(
+    name: &str,
+    requests: &[WireRequest],
+    group_size: usize,
+    mut operation: impl FnMut(&[WireRequest]) -> T,
+) {
+    let mut groups = requests.chunks_exact(group_size);
+    let name = format!("{name}, in groups of {group_size}");
+    let run_count = groups.len().min(300);
+    measure_unit_cost(&name, run_count, group_size as u32, || {
+        operation(groups.next().unwrap())
+    });
+}
+
+fn verify_with_zebra(requests: &[WireRequest], cluster: &Cluster) {
+    let mut items = requests.iter().map(|request| {
+        let Author::Operator(operator_id) = request.get_author() else {
+            unreachable!("every request is an operator's");
+        };
+        let key = cluster.get_operator(operator_id).unwrap().public_key;
+        let (body, signature) = request.get_bytes().split_last_chunk::<64>().unwrap();
+        let tag = Domain::OperatorRequest.get_tag();
+        let message = [
+            tag,
+            &cluster.get_file().cluster_id.0,
+            &Hash::compute(body).0,
+        ]
+        .concat();
+        batch::Item::from((key.0.into(), signature.into(), &message))
+    });
+    if requests.len() == 1 {
+        return items.next().unwrap().verify_single().unwrap();
+    }
+    let mut verifier = batch::Verifier::new();
+    items.for_each(|item| verifier.queue(item));
+    verifier.verify(rand::rng()).unwrap();
+}
+
+/// Operators follow Zipf's law. Prefixes are uniform over a table of 2 million, so caches miss.
+fn measure_small_requests(cluster: &Cluster, operator_keys: &[OperatorKey]) -> Result<()> {
+    const ENTRY_COUNT: u32 = 2_000_000;
+    let route = Some(Route::new(&[Ipv4Addr::new(192, 0, 2, 1).into()], 1)?);
+    let get_prefix =
+        |index: u32| Prefix::new(Ipv4Addr::from_bits((7 * index) << 8).into(), 24).unwrap();
+    let entry = Entry {
+        epoch: 1,
+        version: 1 << 50,
+        operator_id: 1,
+        route: route.clone(),
+    };
+    let mut table: Table = (0..ENTRY_COUNT)
+        .map(|index| Record::Route(get_prefix(index), entry.clone()))
+        .collect();
+    let sign_update = |version| {
+        let rank = (operator_keys.len() as f64).powf(rand::random()) as usize;
+        let prefix = get_prefix(rand::random_range(0..ENTRY_COUNT));
+        let update = Update {
+            prefix,
+            version,
+            route: route.clone(),
+        };
+        sign_request(cluster, &operator_keys[rank - 1], &[update]).unwrap()
+    };
+    let requests = Vec::from_iter((1..=40_000).map(|index| sign_update(entry.version + index)));
+    println!(
+        "per request of one update ({} bytes):",
+        requests[0].get_bytes().len()
+    );
+    measure_cost("  sign", 2000, || sign_update(1));
+    measure_groups("  decode and hash", &requests, 50, |group| {
+        Vec::from_iter(
+            group
+                .iter()
+                .map(|request| WireRequest::decode(request.get_bytes())),
+        )
+    });
+    // Prepares every key.
+    for key in operator_keys {
+        let updates = Vec::from_iter(requests[0].iter_updates());
+        verify_request(sign_request(cluster, key, &updates)?, cluster)?;
+    }
+    for group_size in [1, 2, 3, 4, 8, 16, 40, 100, 200, 600, 2000] {
+        measure_groups("  verify", &requests, group_size, |group| {
+            verify_requests(group.to_vec(), cluster).unwrap()
+        });
+        measure_groups("    baseline: zebra", &requests, group_size, |group| {
+            verify_with_zebra(group, cluster)
+        });
+    }
+    measure_groups("  is_dominated_by", &requests, 50, |group| {
+        assert!(!group.iter().any(|request| request.is_dominated_by(&table)));
+    });
+    for (requests, group_size) in requests.chunks(13_000).zip([50, 200, 1000]) {
+        measure_groups("  join", requests, group_size, |group| {
+            table = table.join_records(group.iter().flat_map(WireRequest::iter_records));
+        });
+    }
+    measure_groups("  build a proof", &requests, 1, |group| {
+        table.prove_prefixes(group[0].iter_prefixes())
+    });
+    let (prefix, root) = (get_prefix(ENTRY_COUNT / 3), table.get_root());
+    let proof = table.prove_prefixes([prefix]);
+    measure_cost("  verify a proof", 2000, || {
+        proof.verify(&root).unwrap().get_entry(&prefix).unwrap()
     });
     Ok(())
 }
@@ -121,5 +240,6 @@ fn main() -> Result<()> {
     measure_cost("  load", 100, || Cluster::from_toml(&text).unwrap());
     measure_cost("  verify keys", 5, || cluster.verify_keys().unwrap());
     measure_certificates(&cluster, &node_keys)?;
-    measure_requests(&cluster, &operator_keys)
+    measure_requests(&cluster, &operator_keys)?;
+    measure_small_requests(&cluster, &operator_keys)
 }

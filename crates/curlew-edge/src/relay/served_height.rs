@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use curlew_client::files::add_path;
-use curlew_client::height_file::{decode_height, encode_height};
+use curlew_client::height_file::HeightRecord;
 use curlew_types::Height;
 
 const FILE_NAME: &str = "served-height";
@@ -27,12 +27,16 @@ impl ServedHeightFile {
 
     /// Also returns the time since the height was written. A missing or damaged file gives `None`.
     pub fn read_height(&self) -> Option<(Height, Duration)> {
-        let height = decode_height(&fs::read(&self.path).ok()?).ok()?;
+        let record = HeightRecord::decode(&fs::read(&self.path).ok()?).ok()?;
         let written_at = fs::metadata(&self.path).ok()?.modified().ok()?;
-        Some((height, written_at.elapsed().unwrap_or_default()))
+        Some((record.height, written_at.elapsed().unwrap_or_default()))
     }
 
     pub fn write_height(&mut self, height: Height) -> io::Result<()> {
+        let record = HeightRecord {
+            height,
+            is_complete: true,
+        };
         let mut write_file = || {
             let file = match self.file.take() {
                 Some(file) => file,
@@ -40,7 +44,7 @@ impl ServedHeightFile {
                     (File::options().write(true).create(true).truncate(false)).open(&self.path)?
                 }
             };
-            (self.file.insert(file)).write_all_at(&encode_height(height), 0)
+            (self.file.insert(file)).write_all_at(&record.encode(), 0)
         };
         write_file().map_err(|error| add_path(error, "write", &self.path))
     }

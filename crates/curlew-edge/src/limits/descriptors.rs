@@ -10,6 +10,7 @@ const RESERVED_DESCRIPTOR_COUNT: usize = 128;
 const MIN_DESCRIPTOR_COUNT: usize = RESERVED_DESCRIPTOR_COUNT + 64;
 const MAX_HTTP_CONNECTION_COUNT: usize = 1024;
 const MAX_HANDSHAKE_COUNT: usize = 4096;
+pub(crate) const MAX_GRPC_CONNECTION_COUNT: usize = 8192;
 
 /// How many connections of each kind the limit on open files allows.
 #[derive(Clone, Copy, Debug)]
@@ -32,7 +33,8 @@ impl ConnectionLimits {
         }
         let available_count = descriptor_count - RESERVED_DESCRIPTOR_COUNT;
         let http_count = MAX_HTTP_CONNECTION_COUNT.min(available_count / 8);
-        let handshake_count = MAX_HANDSHAKE_COUNT.min(available_count / 8);
+        let spare_count = available_count.saturating_sub(http_count + MAX_GRPC_CONNECTION_COUNT);
+        let handshake_count = MAX_HANDSHAKE_COUNT.min((available_count / 8).max(spare_count / 2));
         Ok(Self {
             http_count,
             handshake_count,

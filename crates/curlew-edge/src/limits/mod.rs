@@ -8,6 +8,7 @@ mod listener;
 mod peer;
 
 pub(crate) use self::budget::{Account, Budget, Charge, Overflow};
+pub(crate) use self::descriptors::MAX_GRPC_CONNECTION_COUNT;
 pub use self::descriptors::{ConnectionLimits, raise_descriptor_limit};
 pub(crate) use self::fair_queue::FairQueue;
 pub(crate) use self::listener::Listener;

@@ -32,7 +32,7 @@ pub use self::health::add_health_service;
 pub use self::metrics::ServerMetrics;
 use self::service::ViewService;
 use crate::ViewPublisher;
-use crate::limits::{ConnectionLimits, Listener};
+use crate::limits::{ConnectionLimits, Listener, MAX_GRPC_CONNECTION_COUNT};
 
 /// Added to the nice value of reader threads. Against a voter's thread, one gets a quarter of a core.
 const READER_NICE_INCREMENT: i32 = 5;
@@ -54,7 +54,7 @@ pub struct ServerOptions {
 impl Default for ServerOptions {
     fn default() -> Self {
         Self {
-            max_connection_count: 8192,
+            max_connection_count: MAX_GRPC_CONNECTION_COUNT,
             max_subscriber_count: 4096,
             max_transfer_count: 4,
             update_interval: Duration::from_millis(100),

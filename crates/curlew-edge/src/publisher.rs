@@ -53,6 +53,11 @@ impl ViewPublisher {
         }
     }
 
+    /// Serves nothing until the next [`Self::publish`], whose view must be above all earlier ones.
+    pub fn withdraw_view(&self) {
+        self.0.view.store(None);
+    }
+
     pub fn get_view(&self) -> Option<View> {
         self.0.view.load().as_deref().cloned()
     }

@@ -151,6 +151,8 @@ impl Driver {
                 // Without a receiver, the call has timed out and will be repeated.
                 self.shared.seal_replies.send(reply).ok();
             }
+            Action::Unpublish => self.shared.publisher.withdraw_view(),
+            Action::Verify(job) => self.jobs.submit_verification(job),
             Action::RunJob(job) => self.jobs.submit_job(job),
             Action::GrantWindow(peer) => self.shared.inbox.grant_window(peer),
             Action::Disconnect {

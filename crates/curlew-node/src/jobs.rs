@@ -1,11 +1,11 @@
-//! Runs the protocol's background jobs below the priority of votes.
+//! Runs the protocol's verification and catch-up jobs on other threads.
 
 use std::sync::Arc;
 
 use crossbeam_channel::Sender;
 use curlew_client::chunk_file::ChunkFile;
-use curlew_protocol::Event;
 use curlew_protocol::catch_up::Job;
+use curlew_protocol::{Event, VerificationJob};
 
 use crate::Error;
 use crate::inbox::Inbox;
@@ -14,6 +14,8 @@ use crate::threads::{lower_thread_priority, spawn_thread};
 /// The name, thread count and nice increment of a pool.
 type PoolConfig = (&'static str, usize, i32);
 
+/// Verification is on the commit path.
+const VERIFICATION_POOL: PoolConfig = ("verify", 4, 0);
 const NORMAL_POOL: PoolConfig = ("job", 3, 5);
 /// Against a voter's thread, one of these gets an eighth of a core, so a busy node still serves.
 const LOW_PRIORITY_POOL: PoolConfig = ("serve", 2, 9);
@@ -21,16 +23,34 @@ const LOW_PRIORITY_POOL: PoolConfig = ("serve", 2, 9);
 /// The job threads, which end when this value is dropped. The protocol bounds the number of
 /// outstanding jobs, and thereby the queues.
 pub(crate) struct JobThreads {
+    verification: Sender<VerificationJob>,
     normal: Sender<Job>,
     low_priority: Sender<Job>,
 }
 
 impl JobThreads {
     pub fn start(inbox: &Arc<Inbox>, chunk_file: &Arc<ChunkFile>) -> Result<Self, Error> {
+        let chunk_file = chunk_file.clone();
+        let run_job = move |job: Job| {
+            let output = job.run();
+            if let Some((certificate, delta)) = output.get_verified_chunk() {
+                chunk_file.save_chunk(certificate, delta);
+            } else if let Some(height) = output.get_completed_height() {
+                chunk_file.remove_if_obsolete(height);
+            }
+            Event::JobFinished(output)
+        };
         Ok(Self {
-            normal: start_pool(NORMAL_POOL, inbox, chunk_file)?,
-            low_priority: start_pool(LOW_PRIORITY_POOL, inbox, chunk_file)?,
+            verification: start_pool(VERIFICATION_POOL, inbox, |job: VerificationJob| {
+                Event::Verified(job.run())
+            })?,
+            normal: start_pool(NORMAL_POOL, inbox, run_job.clone())?,
+            low_priority: start_pool(LOW_PRIORITY_POOL, inbox, run_job)?,
         })
+    }
+
+    pub fn submit_verification(&self, job: VerificationJob) {
+        (self.verification.send(job)).expect("job threads outlive their sender");
     }
 
     pub fn submit_job(&self, job: Job) {
@@ -43,24 +63,18 @@ impl JobThreads {
     }
 }
 
-fn start_pool(
+fn start_pool<T: Send + 'static>(
     (name, thread_count, nice_increment): PoolConfig,
     inbox: &Arc<Inbox>,
-    chunk_file: &Arc<ChunkFile>,
-) -> Result<Sender<Job>, Error> {
-    let (sender, jobs) = crossbeam_channel::unbounded::<Job>();
+    run_job: impl Fn(T) -> Event + Clone + Send + 'static,
+) -> Result<Sender<T>, Error> {
+    let (sender, jobs) = crossbeam_channel::unbounded();
     for _ in 0..thread_count {
-        let (jobs, inbox, chunk_file) = (jobs.clone(), inbox.clone(), chunk_file.clone());
+        let (jobs, inbox, run_job) = (jobs.clone(), inbox.clone(), run_job.clone());
         spawn_thread(name, move || {
             lower_thread_priority(nice_increment);
             for job in jobs {
-                let output = job.run();
-                if let Some((certificate, delta)) = output.get_verified_chunk() {
-                    chunk_file.save_chunk(certificate, delta);
-                } else if let Some(height) = output.get_completed_height() {
-                    chunk_file.remove_if_obsolete(height);
-                }
-                inbox.push_event(Event::JobFinished(output));
+                inbox.push_event(run_job(job));
             }
             Ok(())
         })?;

@@ -12,7 +12,7 @@ use curlew_types::{
 };
 
 use crate::catch_up::{Job, JobOutput, Progress};
-use crate::durable::LogRecord;
+use crate::{LogRecord, VerificationJob, VerificationOutput};
 
 /// Upper bound on one encoded message between nodes.
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
@@ -53,8 +53,7 @@ pub enum Event {
         from: NodeIndex,
         bytes: Bytes,
     },
-    /// Clients' requests that this node has admitted. [`Action::Reply`] answers each id within
-    /// about 3 s, once for all its concurrent submissions.
+    /// Clients' requests. One [`Action::Reply`] answers all concurrent submissions of an id.
     Submit(Vec<Request>),
     /// The first `record_count` records of [`Action::Persist`] since the start are on stable storage.
     Synced {
@@ -65,6 +64,9 @@ pub enum Event {
     /// Subscribers wait, so the next certificate is verified without delay.
     ViewRequested,
     JobFinished(JobOutput),
+    Verified(VerificationOutput),
+    /// The process is about to exit. The node hands over its roles, and goes on working meanwhile.
+    Stop,
     /// A verified seal of this epoch. Only a voting node answers it, with [`Action::AnswerSeal`].
     Seal,
     /// The epoch's starting table, for a node that entered the epoch without it. A table with
@@ -84,13 +86,17 @@ pub enum Action {
     Persist(LogRecord),
     /// The adoption is durable: serve reads from its view.
     Publish(Adoption),
-    /// On success, the view dominates the requests.
+    /// The disk has turned out to be old: serve no reads until the next [`Action::Publish`].
+    Unpublish,
+    /// On success, the view dominates the request.
     Reply {
         request_ids: Vec<RequestId>,
         result: Result<View, Refusal>,
     },
     /// Call [`Job::run`] in the background, then report [`Event::JobFinished`].
     RunJob(Job),
+    /// Call [`VerificationJob::run`] on another thread at full priority, then report [`Event::Verified`].
+    Verify(VerificationJob),
     /// The node has durably stopped voting in this epoch.
     AnswerSeal(Box<SealReply>),
     /// This node expects large messages from the peer: give it the full receive window for a while.
@@ -184,8 +190,8 @@ pub struct Counters {
     pub nack_count: u64,
     pub adoption_count: u64,
     pub term_change_count: u64,
-    pub escalated_request_count: u64,
-    pub relayed_message_count: u64,
+    pub announced_request_count: u64,
+    pub bypassed_message_count: u64,
     /// Bytes of catch-up messages sent to other regions.
     pub wide_area_catch_up_bytes: u64,
     pub disconnect_count: u64,

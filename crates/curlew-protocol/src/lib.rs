@@ -3,54 +3,43 @@
 //! The crate has no sockets, disk, clock or threads. A driver feeds a [`Replica`] with [`Event`]s and
 //! executes its [`Action`]s. `docs/protocol.md` is the specification.
 //!
-//! Safety rests on `acceptor`, `stream`, `outbox`, `fence`, `durable` and `recovery`. The other modules
-//! provide progress and speed, and `replica` connects them all.
+//! | Component | Owns |
+//! | --- | --- |
+//! | `safety` | Every condition of a vote: the acceptor, the fence and the seal |
+//! | `mempool` | Admission, batches and their verification, and the detection of censorship |
+//! | `dissemination` | Proposals, aggregation, certificates and links |
+//! | `pacemaker` | Timeouts, complaints, terms and the proposer's region |
+//!
+//! A fault in any component but `safety` can only delay progress. `replica` routes between them.
 
-mod acceptor;
-mod aggregation;
 pub mod catch_up;
-mod certificates;
-mod durable;
-mod escalation;
-mod fence;
-mod ingress;
+mod context;
+mod dissemination;
+mod hold_timer;
 mod interface;
-mod links;
+mod mempool;
 pub mod message;
+mod misbehavior;
 mod outbox;
-mod peer_quotas;
-mod placement;
-mod proposal_store;
-mod proposer;
-mod recovery;
+mod pacemaker;
 mod replica;
-mod stream;
-mod terms;
+mod safety;
 #[cfg(test)]
 mod test_requests;
-mod timers;
 mod token_bucket;
+pub mod tuning;
 
-pub use durable::{Checkpoint, Decided, DurableState, EpochChange, LogRecord, LoggedChange};
 pub use interface::{
     Action, Counters, Event, MAX_MESSAGE_BYTES, Now, PeerStatus, Priority, Refusal, ReplicaConfig,
     Role, StateMachine, Status,
 };
-pub use recovery::{Recovery, RecoveryError};
+pub use mempool::{VerificationJob, VerificationOutput};
 pub use replica::Replica;
+pub use safety::durable::{
+    Checkpoint, Decided, DurableState, EpochChange, LogRecord, LoggedChange,
+};
+pub use safety::recovery::{Recovery, RecoveryError};
 
-/// Keeps insertion order. Ids are SHA-256 hashes, so a fast hasher with a random seed is enough.
-type RequestMap<V> = indexmap::IndexMap<curlew_types::RequestId, V, foldhash::fast::RandomState>;
-
-/// The deadlines that nodes hold each other to.
-pub mod timeouts {
-    pub use crate::escalation::OVERDUE_TIMEOUT;
-    pub use crate::ingress::{ESCALATION_TIMEOUT, REQUEST_TIMEOUT};
-    pub use crate::proposer::aggregators::VOTE_ALLOWANCE;
-    pub use crate::timers::{PROGRESS_TIMEOUT, SILENCE_TIMEOUT};
-}
-
-/// The traffic that a node accepts from one peer without banning it.
-pub mod quotas {
-    pub use crate::peer_quotas::{get_peer_bytes_per_second, get_peer_messages_per_second};
-}
+/// A map from request or batch ids with a deterministic order. Ids are SHA-256 hashes, so a fast
+/// hasher with a random seed is enough.
+type IdMap<V> = indexmap::IndexMap<curlew_types::Hash, V, foldhash::fast::RandomState>;

@@ -4,9 +4,11 @@ use std::collections::VecDeque;
 
 use curlew_types::{NodeIndex, NodeSet};
 
-use crate::durable::LogRecord;
+use crate::LogRecord;
 use crate::interface::Action;
 use crate::message::Message;
+
+const MAX_UNSYNCED_RECORD_COUNT: u64 = 128;
 
 pub(crate) enum Effect {
     /// A message that has not been routed or encoded yet. `to` may include this node.
@@ -62,11 +64,39 @@ impl Outbox {
         }
     }
 
-    pub fn get_unsynced_count(&self) -> u64 {
-        self.persisted_count - self.synced_count
+    /// Stops serving reads at once, and cancels the views that wait for their sync.
+    pub fn withdraw_view(&mut self) {
+        (self.withheld).retain(|(_, effect)| !matches!(effect, Effect::Action(Action::Publish(_))));
+        self.push_action(Action::Unpublish);
+    }
+
+    /// Returns whether the node should add no records until the log has caught up.
+    pub fn is_disk_behind(&self) -> bool {
+        self.persisted_count - self.synced_count >= MAX_UNSYNCED_RECORD_COUNT
     }
 
     pub fn pop_ready(&mut self) -> Option<Effect> {
         self.ready.pop_front()
+    }
+}
+
+/// Who has been sent one batch or proposal. Two copies bound the traffic that a peer can cause.
+#[derive(Default)]
+pub(crate) struct Transmissions {
+    first: NodeSet,
+    second: NodeSet,
+}
+
+impl Transmissions {
+    /// Records a copy for those of `peers` that have had none, and returns them.
+    pub fn record_first(&mut self, peers: NodeSet) -> NodeSet {
+        let added = peers - self.first;
+        self.first |= peers;
+        added
+    }
+
+    /// Records a copy that `peer` has asked for. Returns `false` if it has had two.
+    pub fn try_record_fetch(&mut self, peer: NodeIndex) -> bool {
+        self.first.insert(peer) || self.second.insert(peer)
     }
 }

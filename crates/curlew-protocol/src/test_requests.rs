@@ -1,12 +1,16 @@
-//! Signed requests for unit tests.
+//! Signed requests and contexts for unit tests.
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
-use curlew_table::{BootRecord, Update};
+use curlew_table::Update;
 use curlew_types::genesis::{Generated, Spec, generate_cluster};
-use curlew_types::{Height, NodeIndex, Request, sign_boot_request, sign_request, verify_request};
+use curlew_types::{NodeIndex, Request, sign_request, verify_request};
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
+
+use crate::context::Context;
+use crate::{Now, ReplicaConfig};
 
 static KEYS: LazyLock<Generated> =
     LazyLock::new(|| generate_cluster(&Spec::new(4), &mut ChaCha12Rng::seed_from_u64(0)).unwrap());
@@ -22,18 +26,17 @@ pub fn sign_withdrawal(version: u64) -> Request {
     verify_request(request, &KEYS.cluster).unwrap()
 }
 
-pub fn sign_boot_record(node: NodeIndex, sequence: u64) -> Request {
-    let record = BootRecord {
-        height: Height {
-            sequence,
-            ..Height::default()
-        },
-        nonce: [0; 16],
-    };
-    sign_boot_request(
-        &KEYS.cluster,
+/// Returns the context of `node` at time zero, in a cluster of four nodes in four regions.
+pub fn build_context(node: NodeIndex) -> Context {
+    let config = ReplicaConfig {
+        cluster: Arc::new(KEYS.cluster.clone()),
         node,
-        &KEYS.node_keys[usize::from(node)],
-        record,
-    )
+        signer: Arc::new(KEYS.node_keys[usize::from(node)].clone()),
+        seed: [0; 32],
+    };
+    let now = Now {
+        monotonic: Duration::ZERO,
+        unix_us: 0,
+    };
+    Context::new(config, now)
 }

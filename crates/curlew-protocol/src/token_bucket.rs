@@ -23,26 +23,19 @@ impl TokenBucket {
         }
     }
 
-    pub fn set_capacity(&mut self, capacity: usize) {
-        self.capacity = capacity as f64;
+    fn compute_balance(&self, now: Duration) -> f64 {
+        let elapsed = now.saturating_sub(self.updated_at);
+        (self.capacity).min(self.balance + elapsed.as_secs_f64() * self.tokens_per_second)
     }
 
-    pub fn add_tokens(&mut self, token_count: usize) {
-        self.balance = self.capacity.min(self.balance + token_count as f64);
-    }
-
-    /// Returns how long after its last update a negative balance reaches zero.
-    pub fn get_repayment_time(&self) -> Duration {
-        Duration::from_secs_f64((-self.balance).max(0.0) / self.tokens_per_second)
+    /// Returns the balance minus `token_count`, in seconds of the rate.
+    pub fn get_balance_s(&self, token_count: usize, now: Duration) -> f64 {
+        (self.compute_balance(now) - token_count as f64) / self.tokens_per_second
     }
 
     /// Subtracts `token_count` and returns `true`, unless the bucket is exhausted.
     pub fn try_take(&mut self, token_count: usize, now: Duration) -> bool {
-        let elapsed = now.saturating_sub(self.updated_at);
-        self.updated_at = now;
-        self.balance = self
-            .capacity
-            .min(self.balance + elapsed.as_secs_f64() * self.tokens_per_second);
+        (self.balance, self.updated_at) = (self.compute_balance(now), now);
         let is_admitted = self.balance > 0.0;
         if is_admitted {
             self.balance -= token_count as f64;

@@ -52,7 +52,8 @@ pub use request::{
 };
 pub use starting_root::{SignedSealReply, encode_starting_root_proof, verify_starting_root};
 pub use term::{
-    TermCertificate, TermVote, WireTermCertificate, combine_term_votes, verify_term_certificate,
+    Candidates, TermCertificate, TermVote, WireTermCertificate, combine_term_votes,
+    verify_term_certificate,
 };
 pub use text::{FORMAT_VERSION, format_toml, parse_toml};
 pub use view::{Adoption, Change, CompressedChange, SavedChunks, View, merge_changes};

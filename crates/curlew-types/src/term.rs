@@ -5,10 +5,49 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{BlsSignature, Cluster, Error, Hash, NodeIndex, Result, Signer, encode_borsh};
+use crate::{
+    BlsSignature, Cluster, Error, Hash, NodeIndex, NodeSet, RegionIndex, Result, Signer,
+    encode_borsh,
+};
 
 fn build_message(cluster: &Cluster, term: u64) -> Vec<u8> {
     encode_borsh(&(cluster.get_hash(), term))
+}
+
+/// The nodes that can be a term's proposer. The term's number, modulo twice the number of regions,
+/// encodes them, so a quorum chooses the candidates by the term that it votes for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Candidates {
+    /// To move the role to a region with a lower commit latency.
+    Inside(RegionIndex),
+    /// To replace a failed proposer of that region.
+    Outside(RegionIndex),
+}
+
+impl Candidates {
+    /// Returns the number of consecutive terms that hold each value once.
+    pub fn get_period(cluster: &Cluster) -> u64 {
+        2 * cluster.get_region_count() as u64
+    }
+
+    pub fn from_term(cluster: &Cluster, term: u64) -> Self {
+        let index = (term % Self::get_period(cluster)) as usize;
+        (index.checked_sub(cluster.get_region_count())).map_or(Self::Inside(index), Self::Outside)
+    }
+
+    /// Returns the lowest term above `term` that has these candidates.
+    pub fn find_next_term(self, cluster: &Cluster, term: u64) -> u64 {
+        (term + 1..=term + Self::get_period(cluster))
+            .find(|next| Self::from_term(cluster, *next) == self)
+            .expect("the region is in the cluster")
+    }
+
+    pub fn get_nodes(self, cluster: &Cluster) -> NodeSet {
+        match self {
+            Self::Inside(region) => cluster.get_region_nodes(region),
+            Self::Outside(region) => cluster.get_all_nodes() - cluster.get_region_nodes(region),
+        }
+    }
 }
 
 /// One node's vote to enter `term`, not verified.
@@ -60,9 +99,9 @@ impl TermCertificate {
         self.0.clone()
     }
 
-    /// Regions take turns; the signature's hash selects the node within the region.
+    /// The signature's hash selects one of the term's candidates.
     pub fn get_proposer(&self, cluster: &Cluster) -> NodeIndex {
-        let nodes = cluster.get_region_nodes(cluster.get_term_region(self.0.term));
+        let nodes = Candidates::from_term(cluster, self.0.term).get_nodes(cluster);
         let hash = Hash::compute(&self.0.signature.0);
         let random = u64::from_le_bytes(std::array::from_fn(|index| hash.0[index]));
         nodes

@@ -167,6 +167,7 @@ impl Feed {
         self.newest
             .borrow()
             .clone()
+            .filter(|_| self.publisher.get_view().is_some())
             .ok_or_else(|| Status::unavailable("the server holds no view yet"))
     }
 

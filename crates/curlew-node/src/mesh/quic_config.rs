@@ -17,7 +17,7 @@ use rustls::pki_types::CertificateDer;
 use crate::Error;
 
 /// Names the version of the protocol between nodes. A peer with another version is refused.
-pub(super) const ALPN_PROTOCOL: &str = "curlew-peer/1";
+pub(super) const ALPN_PROTOCOL: &str = "curlew-peer/2";
 
 /// Messages in flight to one peer. Stream credit is returned once per eighth of this.
 pub(super) const MAX_STREAM_COUNT: usize = 384;

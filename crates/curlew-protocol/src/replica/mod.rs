@@ -1,147 +1,60 @@
-//! One node's protocol: dispatches events to the components and turns their output into actions.
+//! One node's protocol: routes events to the components, and their outputs to each other.
 
-mod aggregating;
 mod deciding;
-mod elections;
-mod fetching;
-mod misbehavior;
 mod peers;
-mod proposing;
-mod requests;
-mod sealing;
-mod startup;
 mod voting;
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_types::{Cluster, Evidence, NodeIndex, NodeSet};
-use rand::{RngExt, SeedableRng};
-use rand_chacha::ChaCha12Rng;
+use curlew_types::{NodeSet, Request};
+use rand::RngExt;
 
-use self::fetching::Fetching;
-use self::peers::Source;
-use self::startup::Startup;
-use self::voting::Voting;
-use crate::acceptor::Acceptor;
-use crate::aggregation::Aggregation;
+use crate::DurableState;
 use crate::catch_up::CatchUp;
-use crate::certificates::Certificates;
-use crate::durable::DurableState;
-use crate::escalation::EscalatedRequests;
-use crate::fence::Fence;
-use crate::ingress::Ingress;
-use crate::interface::{Action, Counters, Event, Now, ReplicaConfig, StateMachine, Status};
-use crate::links::Links;
-use crate::outbox::{Effect, Outbox};
-use crate::peer_quotas::PeerQuotas;
-use crate::placement::Placement;
-use crate::proposal_store::ProposalStore;
-use crate::proposer::Proposer;
-use crate::stream::Stream;
-use crate::terms::Terms;
-use crate::timers::Timers;
-
-/// Resolution of all timers that are not on the commit path.
-const POLL_INTERVAL: Duration = Duration::from_millis(40);
-/// They are polled up to this much earlier if that saves a wake-up.
-const POLL_SLACK: Duration = Duration::from_millis(25);
+use crate::context::Context;
+use crate::dissemination::Dissemination;
+use crate::interface::{Action, Counters, Event, Now, ReplicaConfig, Role, StateMachine, Status};
+use crate::mempool::Mempool;
+use crate::outbox::Effect;
+use crate::pacemaker::{Observations, Pacemaker};
+use crate::safety::{Safety, StartupInput};
+use crate::tuning::POLL_INTERVAL;
 
 pub struct Replica {
-    config: ReplicaConfig,
-    cluster: Arc<Cluster>,
-    rng: ChaCha12Rng,
-    /// The time of the event being handled.
-    now: Now,
-    next_poll_at: Duration,
-    outbox: Outbox,
-    counters: Counters,
-
-    acceptor: Acceptor,
-    fence: Fence,
-    /// The start time, if the cluster file names this process: see [`Self::skip_fence`].
-    entered_epoch_at: Option<Duration>,
-    is_sealed: bool,
-    startup: Startup,
-    stream: Stream,
-    proposals: ProposalStore,
-    voting: Voting,
-    fetching: Fetching,
-    aggregation: Aggregation,
-    certificates: Certificates,
+    context: Context,
+    safety: Safety,
+    mempool: Mempool,
+    dissemination: Dissemination,
+    pacemaker: Pacemaker,
     catch_up: CatchUp,
+    builder: voting::Builder,
+    next_poll_at: Duration,
     is_checkpoint_requested: bool,
-
-    ingress: Ingress,
-    escalated: EscalatedRequests,
-    /// `Some` if this node is the proposer of a term that it entered since it started.
-    proposer: Option<Proposer>,
-    /// The highest term whose entry since the start is durable.
-    synced_term: u64,
-    /// When this node last left a term of which it was the proposer.
-    proposer_until: Option<Duration>,
-    terms: Terms,
-    timers: Timers,
-    placement: Placement,
-
-    links: Links,
-    peer_quotas: PeerQuotas,
-    evidence: BTreeMap<NodeIndex, Evidence>,
+    is_stopping: bool,
 }
 
 impl Replica {
-    pub fn new(config: ReplicaConfig, state: DurableState, now: Now) -> Self {
-        let (cluster, node) = (config.cluster.clone(), config.node);
-        let node_count = cluster.get_node_count();
-        let mut rng = ChaCha12Rng::from_seed(config.seed);
-        let decided_height = state.decided.get_height();
+    pub fn new(config: ReplicaConfig, mut state: DurableState, now: Now) -> Self {
+        let mut context = Context::new(config, now);
+        let evidence = state.evidence.drain(..);
+        context.penalties.evidence = evidence
+            .map(|evidence| (evidence.get_node(), evidence))
+            .collect();
+        let certificate = state
+            .decided
+            .get_view()
+            .map(|view| view.get_certificate().clone());
         Self {
-            now,
+            pacemaker: Pacemaker::new(&mut context, state.term_certificate.take()),
+            dissemination: Dissemination::new(&mut context, certificate),
+            mempool: Mempool::new(&context.cluster),
+            safety: Safety::new(&context, state),
+            catch_up: CatchUp::new(context.cluster.clone(), context.node, context.rng.random()),
+            builder: voting::Builder::new(),
             next_poll_at: now.monotonic,
-            outbox: Outbox::default(),
-            counters: Counters::default(),
-            fence: Fence::new(
-                node,
-                state.is_lost,
-                state.signed_height.max(decided_height),
-                now.monotonic,
-            ),
-            entered_epoch_at: None,
-            is_sealed: state.is_sealed,
-            startup: Startup::new(now.monotonic),
-            stream: Stream::new(decided_height, state.decided.get_table().clone()),
-            proposals: ProposalStore::default(),
-            voting: Voting::new(&cluster),
-            fetching: Fetching::new(node_count),
-            aggregation: Aggregation::new(cluster.clone(), node),
-            certificates: Certificates::new(
-                state
-                    .decided
-                    .get_view()
-                    .map(|view| view.get_certificate().clone()),
-            ),
-            catch_up: CatchUp::new(cluster.clone(), node, rng.random()),
             is_checkpoint_requested: false,
-            acceptor: Acceptor::new(state.decided, state.pending, state.signed_height),
-            ingress: Ingress::new(node_count),
-            escalated: EscalatedRequests::new(node_count),
-            proposer: None,
-            synced_term: 0,
-            proposer_until: None,
-            terms: Terms::new(config.clone(), state.term_certificate),
-            timers: Timers::new(now.monotonic),
-            placement: Placement::new(cluster.clone(), node),
-            links: Links::new(cluster.clone(), node, now.monotonic, &mut rng),
-            peer_quotas: PeerQuotas::new(&cluster),
-            evidence: state
-                .evidence
-                .into_iter()
-                .map(|evidence| (evidence.get_node(), evidence))
-                .collect(),
-            rng,
-            config,
-            cluster,
+            is_stopping: false,
+            context,
         }
     }
 
@@ -150,159 +63,236 @@ impl Replica {
         self.catch_up.resume_transfer(chunks);
     }
 
-    fn get_other_nodes(&self) -> NodeSet {
-        self.cluster.get_all_nodes() - NodeSet::from_node(self.config.node)
-    }
-
-    /// Returns the nodes in `node`'s region, `node` included.
-    fn get_region_members(&self, node: NodeIndex) -> NodeSet {
-        self.cluster.get_region_nodes(self.cluster.get_region(node))
-    }
-
-    fn get_region_peers(&self) -> NodeSet {
-        self.get_region_members(self.config.node) & self.get_other_nodes()
-    }
-
-    fn can_reach_quorum(&self) -> bool {
-        self.links.get_reachable().len() >= self.cluster.get_quorum()
+    /// Votes as soon as the node holds the starting table. Only for a node whose current
+    /// process the cluster file names: no earlier process can have voted in this epoch.
+    pub fn skip_fence(&mut self) {
+        self.safety.skip_fence(&self.context);
     }
 
     fn dispatch_event(&mut self, event: Event) {
+        let context = &mut self.context;
         match event {
             Event::Timer => self.handle_timer(),
             Event::Connected(peer) => self.handle_connection(peer),
-            Event::Disconnected(peer) => self.links.mark_down(peer),
+            Event::Disconnected(peer) => self.dissemination.links.mark_down(peer),
             Event::Message { from, bytes } => self.receive_bytes(from, &bytes),
-            Event::Submit(requests) => requests
-                .into_iter()
-                .for_each(|request| self.submit_request(request)),
-            Event::Synced { record_count } => self.outbox.release_synced(record_count),
-            Event::ViewRequested => {
-                self.certificates.expedite_verification();
-                self.verify_due_certificates();
-            }
+            Event::Submit(requests) => self.submit_requests(requests),
+            Event::Synced { record_count } => context.outbox.release_synced(record_count),
+            Event::Verified(output) => self.handle_verified(output),
+            Event::ViewRequested => self.verify_newest_certificate(),
             Event::CheckpointRequested => self.is_checkpoint_requested = true,
-            Event::Seal => self.handle_seal(),
-            Event::StartingTable(table) => self.adopt_starting_table(table),
+            Event::Seal => (self.safety)
+                .handle_seal(context, self.dissemination.certificates.get_newest_height()),
+            Event::StartingTable(table) => {
+                if self.safety.adopt_starting_table(context, table) {
+                    self.clear_chain();
+                }
+            }
             Event::JobFinished(output) => {
                 self.run_catch_up(|catch_up, context| catch_up.handle_job(context, output))
+            }
+            Event::Stop => {
+                self.is_stopping = true;
+                self.send_heartbeats(self.context.get_other_nodes(), None);
             }
         }
     }
 
+    fn submit_requests(&mut self, requests: Vec<Request>) {
+        let obstacle = self.find_obstacle();
+        (self.mempool).submit_requests(&mut self.context, &self.safety, requests, obstacle);
+    }
+
+    /// Returns why this node cannot get any request decided.
+    fn find_obstacle(&self) -> Option<String> {
+        let (links, cluster) = (&self.dissemination.links, &self.context.cluster);
+        let quorum = cluster.get_quorum();
+        if !links.has_quorum() && !self.safety.is_entering_epoch(&self.context) {
+            let reachable_count = links.get_reachable().len();
+            return Some(format!(
+                "this node reaches {reachable_count} nodes, fewer than the quorum of {quorum}"
+            ));
+        }
+        if let Some(progress) = self
+            .catch_up
+            .get_progress()
+            .filter(|progress| progress.is_bulk)
+        {
+            return Some(format!(
+                "this node is catching up to height {}",
+                progress.target
+            ));
+        }
+        if self.pacemaker.is_progressing(&self.context) {
+            return None;
+        }
+        let own = (self.safety.get_role() == Role::Lost).then_some(self.context.node);
+        let lost = links.get_lost_peers() | NodeSet::from_iter(own);
+        (cluster.get_node_count() - lost.len() < quorum).then(|| {
+            format!(
+                "nodes {lost:?} have lost their disks, so fewer than the quorum of {quorum} can vote: put their current data directories back, or follow the runbook for disaster recovery"
+            )
+        })
+    }
+
     fn handle_timer(&mut self) {
-        let now = self.now.monotonic;
-        let is_poll_due = now + POLL_SLACK >= self.next_poll_at;
+        let now = self.context.now;
+        let is_poll_due = now >= self.next_poll_at;
         // First, so that the role changes only for adoptions that earlier events gave to the log.
         if is_poll_due {
             self.poll_startup();
         }
-        self.check_next_share();
-        self.aggregation.poll(now);
-        self.handle_aggregation_outputs();
-        self.advance_stream();
-        if is_poll_due {
-            self.timers.note_load(
-                now.saturating_sub(self.next_poll_at),
-                self.stream.get_requests().values(),
-                now,
-            );
-            self.next_poll_at = now + POLL_INTERVAL;
-            self.poll_certificates();
-
-            self.poll_stream();
-            self.poll_requests();
-            self.poll_links();
-            self.poll_complaint();
+        if self.pacemaker.check_next_share(&mut self.context) {
+            self.advance_elections();
         }
-        self.forward_unsent_requests();
+        self.dissemination.aggregation.poll(now);
+        self.handle_aggregated_certificates();
+        self.build_next_proposal();
+        if is_poll_due {
+            self.next_poll_at = now + POLL_INTERVAL;
+            self.poll_components();
+        }
         self.poll_proposer();
     }
 
+    fn poll_startup(&mut self) {
+        let Dissemination {
+            links,
+            certificates,
+            ..
+        } = &mut self.dissemination;
+        if self.safety.needs_reports(self.context.now) {
+            links.request_reports(self.context.now);
+        }
+        let transfer = self
+            .catch_up
+            .get_progress()
+            .filter(|progress| progress.is_bulk);
+        let input = StartupInput {
+            has_responder: !links.get_responders().is_empty(),
+            quorum_reported_since: links.find_quorum_report_time(),
+            newest_height: certificates.get_newest_height(),
+            awaited_since: certificates.iter_unadopted().next().map(|(_, time)| *time),
+            transferred_bytes: transfer.map_or(0, |progress| progress.received_bytes),
+        };
+        if let Some(request) = self.safety.poll_startup(&mut self.context, &input) {
+            self.mempool.submit_boot_request(&mut self.context, request);
+        }
+    }
+
+    fn poll_components(&mut self) {
+        self.poll_certificates();
+        if (self.dissemination).poll(&self.context, self.safety.get_decided().get_height()) {
+            self.mempool.handle_new_proposer_path(&mut self.context);
+        }
+        if !self.needs_catch_up() {
+            (self.dissemination).fetch_missing(
+                &mut self.context,
+                &self.safety,
+                &mut self.mempool.store,
+            );
+        }
+        self.mempool.poll(&mut self.context, &self.safety);
+
+        let has_overdue_request = |replica: &Self| {
+            (replica.mempool).has_overdue_request(&replica.context, replica.safety.get_chain())
+        };
+        if has_overdue_request(self) || !self.pacemaker.is_progressing(&self.context) {
+            self.verify_newest_certificate();
+        }
+        let observations = Observations {
+            heard_at: self.dissemination.proposer_heard_at,
+            has_overdue_request: has_overdue_request(self),
+            is_sealed: self.safety.is_sealed(),
+            newest_height: self.dissemination.certificates.get_newest_height(),
+        };
+        let links = &mut self.dissemination.links;
+        self.pacemaker.poll(&mut self.context, links, &observations);
+        let is_steady = self.pacemaker.get_complaint().is_none()
+            && self.pacemaker.placement.get_preferred_term().is_none()
+            && links.has_quorum();
+        let due = links.poll(is_steady, self.context.now);
+        self.send_heartbeats(due, None);
+    }
+
     /// Drains the outbox. A message to this node itself is handled here, and may add more effects.
-    fn collect_actions(&mut self) -> Vec<Action> {
-        let mut actions = Vec::new();
-        while let Some(effect) = self.outbox.pop_ready() {
+    fn collect_actions(&mut self, actions: &mut Vec<Action>) {
+        while let Some(effect) = self.context.outbox.pop_ready() {
             match effect {
-                Effect::Action(action) => actions.push(action),
-                Effect::TermSynced(term) => self.synced_term = term,
+                Effect::Action(action) => {
+                    if let Action::Disconnect { peer, .. } = action {
+                        self.dissemination.links.mark_down(peer);
+                        self.mempool.remove_peer(peer);
+                    }
+                    actions.push(action);
+                }
+                Effect::TermSynced(term) => {
+                    if let Some(proposer) = &mut self.dissemination.proposer {
+                        proposer.is_term_synced = term == self.context.get_term();
+                    }
+                }
                 Effect::Send { to, message } => {
-                    self.route_message(to & self.get_other_nodes(), &message, &mut actions);
-                    if to.contains(self.config.node) {
-                        self.handle_message(Source::new_direct(self.config.node), message);
+                    let peers = to & self.context.get_other_nodes();
+                    (self.dissemination).route_message(&mut self.context, peers, &message, actions);
+                    if to.contains(self.context.node) {
+                        self.handle_message(self.context.node, message);
                     }
                 }
             }
         }
-        actions
-    }
-
-    fn persist_checkpoint(&mut self) {
-        let state = DurableState {
-            cluster_hash: self.cluster.get_hash(),
-            decided: self.acceptor.get_decided().clone(),
-            pending: self.acceptor.get_pending().values().cloned().collect(),
-            signed_height: self.acceptor.get_signed_height(),
-            term_certificate: self.terms.get_certificate().cloned(),
-            is_lost: self.fence.get_role() == crate::Role::Lost,
-            is_sealed: self.is_sealed,
-            evidence: self.evidence.values().cloned().collect(),
-        };
-        self.outbox.persist_record(state.to_checkpoint());
     }
 }
 
 impl StateMachine for Replica {
     fn handle_event(&mut self, now: Now, event: Event) -> Vec<Action> {
-        self.now = now;
+        (self.context.now, self.context.unix_us) = (now.monotonic, now.unix_us);
         self.dispatch_event(event);
-        if self.is_checkpoint_requested && self.is_publishing() {
+        if self.is_checkpoint_requested && self.safety.is_publishing() {
             self.is_checkpoint_requested = false;
-            self.persist_checkpoint();
+            self.safety.persist_checkpoint(&mut self.context);
         }
-        self.collect_actions()
+        let mut actions = Vec::new();
+        self.collect_actions(&mut actions);
+        (self.mempool).start_jobs(&mut self.context, self.safety.get_chain());
+        self.collect_actions(&mut actions);
+        actions
     }
 
     fn get_deadline(&self) -> Duration {
         let deadlines = [
-            self.voting.has_backlog.then_some(Duration::ZERO),
-            self.aggregation.get_deadline(),
-            self.terms.get_share_check_deadline(),
-            self.ingress.get_forward_deadline(),
-            self.proposer
-                .as_ref()
-                .filter(|_| self.may_propose())
-                .map(Proposer::get_deadline),
+            self.builder.has_backlog.then_some(Duration::ZERO),
+            self.dissemination.aggregation.get_deadline(),
+            self.pacemaker.get_deadline(),
+            self.mempool.get_deadline(&self.context),
+            self.get_proposer_deadline(),
         ];
-        deadlines
-            .into_iter()
-            .flatten()
-            .fold(self.next_poll_at, Duration::min)
+        (deadlines.into_iter().flatten()).fold(self.next_poll_at, Duration::min)
     }
 
     fn get_status(&self) -> Status {
-        let decided = self.acceptor.get_decided();
+        let (context, links) = (&self.context, &self.dissemination.links);
+        let decided = self.safety.get_decided();
         Status {
-            role: self.fence.get_role(),
-            is_sealed: self.is_sealed,
+            role: self.safety.get_role(),
+            is_sealed: self.safety.is_sealed(),
             height: decided.get_height(),
             table: decided.get_table().clone(),
             view: decided.get_view().cloned(),
-            signed_height: self.acceptor.get_signed_height(),
-            term: self.terms.get_term(),
-            proposer: self.terms.get_proposer(),
-            complaint: self.find_complaint(),
-            peers: self.links.list_peer_statuses(),
-            reachable: self.links.get_reachable(),
-            clock_offset_ms: self.links.get_clock_offset_ms(),
+            signed_height: self.safety.get_signed_height(),
+            term: context.get_term(),
+            proposer: context.get_proposer(),
+            complaint: self.pacemaker.get_complaint(),
+            peers: links.list_peer_statuses(),
+            reachable: links.get_reachable(),
+            clock_offset_ms: links.get_clock_offset_ms(),
             catch_up: self.catch_up.get_progress(),
-            pending_request_count: self.acceptor.get_pending().len(),
-            forwarded_request_count: self.ingress.get_request_count(),
-            evidence: self.evidence.values().cloned().collect(),
+            pending_request_count: self.safety.iter_pending_requests().count(),
+            forwarded_request_count: self.mempool.get_submitted_count(),
+            evidence: context.penalties.evidence.values().cloned().collect(),
             counters: Counters {
-                bls_verification_count: self.counters.bls_verification_count
-                    + self.aggregation.get_verification_count(),
-                ..self.counters
+                bls_verification_count: context.counters.bls_verification_count
+                    + self.dissemination.aggregation.get_verification_count(),
+                ..context.counters
             },
         }
     }

@@ -255,11 +255,6 @@ impl Cluster {
             .find(|&node| self.get_node(node).identity_key == *identity_key)
     }
 
-    /// Returns the region of the proposer of `term`.
-    pub fn get_term_region(&self, term: u64) -> RegionIndex {
-        (term % self.get_region_count() as u64) as RegionIndex
-    }
-
     pub fn get_region_count(&self) -> usize {
         self.region_nodes.len()
     }

@@ -67,6 +67,7 @@ pub enum Domain {
     Coordinator,
     ProofOfPossession,
     SealReply,
+    Announcement,
 }
 
 impl Domain {
@@ -85,6 +86,7 @@ impl Domain {
             Self::Coordinator => b"CURLEW-V1-COORDINATOR:",
             Self::Seal => b"CURLEW-V1-SEAL:",
             Self::SealReply => b"CURLEW-V1-SEAL-REPLY:",
+            Self::Announcement => b"CURLEW-V1-ANNOUNCEMENT:",
         }
     }
 }

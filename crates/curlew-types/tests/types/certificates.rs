@@ -192,15 +192,18 @@ fn identify_invalid_term_shares() {
 }
 
 #[test]
-fn rotate_proposer_regions() {
+fn select_proposer_inside_or_outside_region_of_term() {
     let generated = create_cluster(16);
     let cluster = &generated.cluster;
     let mut proposers = NodeSet::default();
-    for term in 1..=80 {
+    for term in 1..=160 {
         let proposer = combine_term_votes(&sign_term_votes(&generated, term), cluster)
             .unwrap()
             .get_proposer(cluster);
-        assert_eq!(cluster.get_region(proposer) as u64, term % 8);
+        assert_eq!(
+            cluster.get_region(proposer) as u64 == term % 8,
+            term % 16 < 8
+        );
         proposers.insert(proposer);
     }
     assert_eq!(proposers, cluster.get_all_nodes());

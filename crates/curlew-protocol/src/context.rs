@@ -1,0 +1,83 @@
+//! What every component needs while it handles an event: identity, time, term and the outbox.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_types::{Cluster, NodeIndex, NodeSet, Signer, TermCertificate, WireTermCertificate};
+use rand::SeedableRng;
+use rand_chacha::ChaCha12Rng;
+
+use crate::interface::{Counters, Now, ReplicaConfig};
+use crate::misbehavior::Penalties;
+use crate::outbox::Outbox;
+use crate::tuning::DELTA;
+
+pub(crate) struct Context {
+    pub cluster: Arc<Cluster>,
+    pub node: NodeIndex,
+    pub signer: Arc<dyn Signer>,
+    pub rng: ChaCha12Rng,
+    /// The monotonic time of the event.
+    pub now: Duration,
+    pub unix_us: u64,
+    /// The current term's certificate and proposer; term 0 has neither. Only the pacemaker sets it.
+    pub term: Option<(TermCertificate, NodeIndex)>,
+    /// The current bound on a one-way delay. Only the pacemaker sets it.
+    pub delay_bound: Duration,
+    pub outbox: Outbox,
+    pub penalties: Penalties,
+    pub counters: Counters,
+}
+
+impl Context {
+    pub fn new(config: ReplicaConfig, now: Now) -> Self {
+        Self {
+            cluster: config.cluster,
+            node: config.node,
+            signer: config.signer,
+            rng: ChaCha12Rng::from_seed(config.seed),
+            now: now.monotonic,
+            unix_us: now.unix_us,
+            term: None,
+            delay_bound: DELTA,
+            outbox: Outbox::default(),
+            penalties: Penalties::default(),
+            counters: Counters::default(),
+        }
+    }
+
+    /// Returns the current length of a timeout from [`crate::tuning`].
+    pub fn scale_timeout(&self, timeout: Duration) -> Duration {
+        timeout.mul_f64(self.delay_bound.div_duration_f64(DELTA))
+    }
+
+    /// Returns whether the scaled `timeout` has passed since `started_at`.
+    pub fn has_expired(&self, started_at: Duration, timeout: Duration) -> bool {
+        self.now >= started_at + self.scale_timeout(timeout)
+    }
+
+    pub fn get_term(&self) -> u64 {
+        (self.term.as_ref()).map_or(0, |(certificate, _)| certificate.get_term())
+    }
+
+    pub fn get_term_certificate(&self) -> Option<WireTermCertificate> {
+        (self.term.as_ref()).map(|(certificate, _)| certificate.to_wire())
+    }
+
+    pub fn get_proposer(&self) -> Option<NodeIndex> {
+        self.term.as_ref().map(|(_, proposer)| *proposer)
+    }
+
+    pub fn get_other_nodes(&self) -> NodeSet {
+        self.cluster.get_all_nodes() - NodeSet::from_node(self.node)
+    }
+
+    /// Returns the nodes in `node`'s region, `node` included.
+    pub fn get_region_members(&self, node: NodeIndex) -> NodeSet {
+        self.cluster.get_region_nodes(self.cluster.get_region(node))
+    }
+
+    pub fn get_region_peers(&self) -> NodeSet {
+        self.get_region_members(self.node) & self.get_other_nodes()
+    }
+}

@@ -1,0 +1,374 @@
+//! The state of this node's links: which are up, their round trips, and paths around cut ones.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_types::{Cluster, NodeIndex, NodeSet, RegionIndex};
+use rand::seq::IteratorRandom;
+use rand::{Rng, RngExt};
+
+use crate::context::Context;
+use crate::interface::{PeerStatus, Role};
+use crate::message::{Heartbeat, LinkReport};
+use crate::tuning::{
+    DELTA, FORWARDER_COUNT, HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, STEADY_HEARTBEAT_COUNT,
+};
+
+/// On a link that is up, one heartbeat in this many asks for an immediate reply.
+const PROBE_PERIOD: u32 = 16;
+/// A link's round trip is the minimum of this many samples.
+const ROUND_TRIP_SAMPLE_COUNT: usize = 3;
+
+fn get_steady_interval_count(node_count: usize) -> u32 {
+    node_count.div_ceil(STEADY_HEARTBEAT_COUNT) as u32
+}
+
+/// Returns how long the content of a heartbeat holds: long enough to lose the next one.
+fn get_heartbeat_lifetime(node_count: usize) -> Duration {
+    HEARTBEAT_INTERVAL * get_steady_interval_count(node_count) * 23 / 10
+}
+
+#[derive(Default)]
+struct Link {
+    received_at: Option<Duration>,
+    acknowledged_at: Duration,
+    next_heartbeat_at: Duration,
+    interval_count: u32,
+    /// Until then the peer is expected to send steadily, so silence means a cut.
+    monitored_until: Duration,
+    /// Unanswered probes: nonce and send time.
+    probes: VecDeque<(u64, Duration)>,
+    probed_at: Duration,
+    is_probe_due: bool,
+    /// The send time of the latest answered probe.
+    echoed_probe_at: Option<Duration>,
+    round_trips: VecDeque<Duration>,
+    clock_offset_us: i64,
+    reported_peers: NodeSet,
+    reported_round_trips_ms: Vec<Option<u16>>,
+    role: Role,
+    is_sealed: bool,
+}
+
+impl Link {
+    fn get_round_trip(&self) -> Option<Duration> {
+        self.round_trips.iter().min().copied()
+    }
+
+    /// Probes that waited for a cut or a pause to end give samples that are too long, and that disagree.
+    fn is_measured(&self) -> bool {
+        let (min, max) = (
+            self.get_round_trip(),
+            self.round_trips.iter().max().copied(),
+        );
+        self.round_trips.len() == ROUND_TRIP_SAMPLE_COUNT && max <= min.map(|min| min + DELTA)
+    }
+
+    fn has_received_within(&self, interval: Duration, now: Duration) -> bool {
+        self.received_at.is_some_and(|time| now < time + interval)
+    }
+}
+
+pub(crate) struct Links {
+    cluster: Arc<Cluster>,
+    node: NodeIndex,
+    links: Vec<Link>,
+    /// Peers whose direct link is up.
+    peers: NodeSet,
+    /// Peers that have echoed a probe since this node started.
+    responders: NodeSet,
+    stopping_peers: NodeSet,
+}
+
+impl Links {
+    pub fn new(cluster: Arc<Cluster>, node: NodeIndex, now: Duration, rng: &mut impl Rng) -> Self {
+        // One phase per region: its heartbeats leave in one wake-up, and their acknowledgments return in one.
+        let phases: Vec<f64> = (0..cluster.get_region_count())
+            .map(|_| rng.random())
+            .collect();
+        let links = cluster
+            .get_all_nodes()
+            .iter()
+            .map(|peer| Link {
+                next_heartbeat_at: now
+                    + HEARTBEAT_INTERVAL.mul_f64(phases[cluster.get_region(peer)]),
+                interval_count: (cluster.get_region(peer) + usize::from(node)) as u32,
+                ..Link::default()
+            })
+            .collect();
+        Self {
+            cluster,
+            node,
+            links,
+            peers: NodeSet::default(),
+            responders: NodeSet::default(),
+            stopping_peers: NodeSet::default(),
+        }
+    }
+
+    fn get_link(&self, peer: NodeIndex) -> &Link {
+        &self.links[usize::from(peer)]
+    }
+
+    pub fn get_peers(&self) -> NodeSet {
+        self.peers
+    }
+
+    pub fn get_responders(&self) -> NodeSet {
+        self.responders
+    }
+
+    /// Returns this node, its peers, and the nodes that they claim to reach.
+    pub fn get_reachable(&self) -> NodeSet {
+        let direct = self.peers | NodeSet::from_node(self.node);
+        self.peers
+            .iter()
+            .fold(direct, |set, peer| set | self.get_link(peer).reported_peers)
+    }
+
+    pub fn has_quorum(&self) -> bool {
+        let quorum = self.cluster.get_quorum();
+        self.peers.len() + 1 >= quorum || self.get_reachable().len() >= quorum
+    }
+
+    /// Returns the peers that say that they are about to exit.
+    pub fn get_stopping_peers(&self) -> NodeSet {
+        self.stopping_peers
+    }
+
+    /// Returns the connected peers that say that their disks are lost.
+    pub fn get_lost_peers(&self) -> NodeSet {
+        (self
+            .peers
+            .iter()
+            .filter(|peer| self.get_link(*peer).role == Role::Lost))
+        .collect()
+    }
+
+    /// Returns the latest time since which `q - 1` peers have each built a heartbeat for this node.
+    pub fn find_quorum_report_time(&self) -> Option<Duration> {
+        let mut times: Vec<_> = self.links.iter().map(|link| link.echoed_probe_at).collect();
+        let index = times.len() + 1 - self.cluster.get_quorum();
+        *times.select_nth_unstable(index).1
+    }
+
+    /// Makes a heartbeat with a probe due on each link that has had none for half an interval.
+    pub fn request_reports(&mut self, now: Duration) {
+        for link in &mut self.links {
+            link.is_probe_due = now >= link.probed_at + HEARTBEAT_INTERVAL / 2;
+        }
+    }
+
+    pub fn record_message(&mut self, peer: NodeIndex, now: Duration) {
+        self.links[usize::from(peer)].received_at = Some(now);
+    }
+
+    pub fn mark_down(&mut self, peer: NodeIndex) {
+        self.peers.remove(peer);
+    }
+
+    /// Declares that `peer` currently sends to this node several times per `SILENCE_TIMEOUT`.
+    pub fn monitor_peer(&mut self, peer: NodeIndex, now: Duration) {
+        self.links[usize::from(peer)].monitored_until = now + HEARTBEAT_INTERVAL;
+    }
+
+    /// Marks timed-out links as down, and returns the peers whose heartbeat is due.
+    pub fn poll(&mut self, is_steady: bool, now: Duration) -> NodeSet {
+        let node_count = self.links.len();
+        let mut due = NodeSet::default();
+        for (peer, link) in (0..).zip(&mut self.links) {
+            if now >= link.acknowledged_at + get_heartbeat_lifetime(node_count) {
+                self.peers.remove(peer);
+            }
+            if link.is_probe_due {
+                due.insert(peer);
+            }
+            // Whole intervals keep the peers' heartbeats spread out after a pause.
+            while now >= link.next_heartbeat_at {
+                link.next_heartbeat_at += HEARTBEAT_INTERVAL;
+                link.interval_count += 1;
+                let may_skip = is_steady && self.peers.contains(peer) && link.is_measured();
+                if !may_skip
+                    || link
+                        .interval_count
+                        .is_multiple_of(get_steady_interval_count(node_count))
+                {
+                    due.insert(peer);
+                }
+            }
+        }
+        due - NodeSet::from_node(self.node)
+    }
+
+    /// Builds the report for `peer`. `echo` is the probe that it answers, if any.
+    pub fn build_report(
+        &mut self,
+        context: &mut Context,
+        peer: NodeIndex,
+        echo: Option<u64>,
+        round_trips_ms: Vec<Option<u16>>,
+    ) -> LinkReport {
+        let (now, rng) = (context.now, &mut context.rng);
+        let link = &mut self.links[usize::from(peer)];
+        let needs_sample = link.is_probe_due || !self.peers.contains(peer) || !link.is_measured();
+        let probe = (echo.is_none() && (needs_sample || rng.random_ratio(1, PROBE_PERIOD)))
+            .then(|| rng.random());
+        if let Some(nonce) = probe {
+            push_sample(&mut link.probes, (nonce, now));
+            (link.probed_at, link.is_probe_due) = (now, false);
+        }
+        LinkReport {
+            is_acknowledged: link
+                .has_received_within(get_heartbeat_lifetime(self.cluster.get_node_count()), now),
+            probe,
+            echo,
+            peers: self.peers,
+            round_trips_ms,
+            unix_us: context.unix_us,
+        }
+    }
+
+    pub fn handle_heartbeat(&mut self, context: &Context, peer: NodeIndex, heartbeat: &Heartbeat) {
+        self.stopping_peers.remove(peer);
+        self.stopping_peers |= heartbeat.is_stopping.then_some(peer).into_iter().collect();
+        let (link, report) = (&mut self.links[usize::from(peer)], &heartbeat.link);
+        (link.role, link.is_sealed) = (heartbeat.role, heartbeat.is_sealed);
+        if let Some(index) = link
+            .probes
+            .iter()
+            .position(|(nonce, _)| Some(*nonce) == report.echo)
+            && let Some((_, sent_at)) = link.probes.remove(index)
+        {
+            push_sample(&mut link.round_trips, context.now - sent_at);
+            link.echoed_probe_at = link.echoed_probe_at.max(Some(sent_at));
+            self.responders.insert(peer);
+        }
+        if report.is_acknowledged {
+            link.acknowledged_at = context.now;
+            self.peers.insert(peer);
+        }
+        let one_way_us = link.get_round_trip().unwrap_or_default().as_micros() as u64 / 2;
+        link.clock_offset_us = context
+            .unix_us
+            .wrapping_sub(report.unix_us.wrapping_add(one_way_us))
+            .cast_signed();
+        link.reported_peers = report.peers & self.cluster.get_all_nodes();
+        link.reported_round_trips_ms = report
+            .round_trips_ms
+            .iter()
+            .copied()
+            .take(self.cluster.get_region_count())
+            .collect();
+    }
+
+    /// Returns whether messages for `peer` should also take a path through another node.
+    pub fn needs_bypass(&self, context: &Context, peer: NodeIndex) -> bool {
+        let link = self.get_link(peer);
+        !self.peers.contains(peer)
+            || (context.now < link.monitored_until
+                && (link.received_at).is_none_or(|time| context.has_expired(time, SILENCE_TIMEOUT)))
+    }
+
+    /// Chooses random peers that claim a link to one of `destinations`, which share a region.
+    pub fn choose_forwarders(&self, destinations: NodeSet, rng: &mut impl Rng) -> NodeSet {
+        let candidates: NodeSet = ((self.peers - destinations).iter())
+            .filter(|peer| !(self.get_link(*peer).reported_peers & destinations).is_empty())
+            .collect();
+        // A cut separates whole regions, and reports from before the cut do not show it yet.
+        let in_third_region = (destinations.iter().take(1).chain([self.node]))
+            .fold(candidates, |set, node| {
+                set - self.cluster.get_region_nodes(self.cluster.get_region(node))
+            });
+        let candidates = if in_third_region.is_empty() {
+            candidates
+        } else {
+            in_third_region
+        };
+        candidates
+            .iter()
+            .sample(rng, FORWARDER_COUNT)
+            .into_iter()
+            .collect()
+    }
+
+    fn get_region_median<T: Ord + Copy>(
+        &self,
+        region: RegionIndex,
+        get_value: impl Fn(&Link) -> Option<T>,
+    ) -> Option<T> {
+        let peers = self.peers & self.cluster.get_region_nodes(region);
+        compute_median(
+            peers
+                .iter()
+                .filter_map(|peer| get_value(self.get_link(peer)))
+                .collect(),
+        )
+    }
+
+    /// Returns the median round trip to the peers in `node`'s region, which `node` alone cannot inflate.
+    pub fn estimate_round_trip(&self, node: NodeIndex) -> Duration {
+        self.get_region_median(self.cluster.get_region(node), Link::get_round_trip)
+            .unwrap_or(2 * DELTA)
+    }
+
+    /// Returns the longest round trip after the `f` longest, so at most that of an honest node.
+    /// Absent peers keep their last measurement.
+    pub fn measure_quorum_round_trip(&self) -> Duration {
+        let mut round_trips: Vec<_> = self.links.iter().map(Link::get_round_trip).collect();
+        let index = round_trips.len() - 1 - self.cluster.get_max_faulty_count();
+        round_trips.select_nth_unstable(index).1.unwrap_or_default()
+    }
+
+    /// Returns this node's median round trip to each region.
+    pub fn measure_round_trips_ms(&self) -> Vec<Option<u16>> {
+        (0..self.cluster.get_region_count())
+            .map(|region| {
+                self.get_region_median(region, Link::get_round_trip)?
+                    .as_millis()
+                    .try_into()
+                    .ok()
+            })
+            .collect()
+    }
+
+    /// Returns the median of the round trips to region `to` that the peers in region `from` report.
+    pub fn get_reported_round_trip_ms(&self, from: RegionIndex, to: RegionIndex) -> Option<u16> {
+        self.get_region_median(from, |link| *link.reported_round_trips_ms.get(to)?)
+    }
+
+    pub fn get_clock_offset_ms(&self) -> i64 {
+        compute_median(
+            self.peers
+                .iter()
+                .map(|peer| self.get_link(peer).clock_offset_us)
+                .collect(),
+        )
+        .unwrap_or(0)
+            / 1000
+    }
+
+    pub fn list_peer_statuses(&self) -> Vec<PeerStatus> {
+        self.peers
+            .iter()
+            .map(|node| PeerStatus {
+                node,
+                round_trip: self.get_link(node).get_round_trip(),
+                role: self.get_link(node).role,
+                is_sealed: self.get_link(node).is_sealed,
+            })
+            .collect()
+    }
+}
+
+fn push_sample<T>(samples: &mut VecDeque<T>, sample: T) {
+    if samples.len() == ROUND_TRIP_SAMPLE_COUNT {
+        samples.pop_front();
+    }
+    samples.push_back(sample);
+}
+
+fn compute_median<T: Ord + Copy>(mut values: Vec<T>) -> Option<T> {
+    let index = values.len().checked_sub(1)? / 2;
+    Some(*values.select_nth_unstable(index).1)
+}

@@ -1,0 +1,95 @@
+//! Moves proposals, votes and certificates between nodes (`docs/protocol.md` section 5).
+//!
+//! Aggregators only add speed: direct proposals and fetches give every honest node a path to the
+//! proposer that no faulty node is on.
+
+mod aggregation;
+mod certificates;
+mod fetching;
+mod links;
+mod proposal_store;
+mod proposals;
+mod proposer;
+mod routing;
+mod votes;
+
+use std::time::Duration;
+
+use curlew_types::{Certificate, Height};
+
+use self::aggregation::Aggregation;
+use self::certificates::Certificates;
+use self::fetching::Fetcher;
+pub(crate) use self::links::Links;
+use self::proposal_store::{MAX_PROPOSAL_COUNT, ProposalStore};
+use self::proposer::Proposer;
+pub(crate) use self::votes::get_vote_recipients;
+use crate::context::Context;
+use crate::token_bucket::TokenBucket;
+use crate::tuning::{get_min_tick, get_repair_rate};
+
+pub(crate) struct Dissemination {
+    pub links: Links,
+    pub proposals: ProposalStore,
+    pub certificates: Certificates,
+    pub aggregation: Aggregation,
+    /// `Some` if this node is the proposer of a term that it entered since it started.
+    pub proposer: Option<Proposer>,
+    /// The arrival of the last new proposal or keep-alive of the current term.
+    pub proposer_heard_at: Option<Duration>,
+    fetcher: Fetcher,
+    /// Admits twice as many proposals as an honest proposer sends.
+    proposal_rate: TokenBucket,
+    /// Limits the envelopes that this node forwards for each origin.
+    forwarding_buckets: Vec<TokenBucket>,
+    /// The highest proposal that names this node as aggregator.
+    aggregated_height: Height,
+    next_nack_at: Duration,
+    is_proposer_bypassed: bool,
+}
+
+impl Dissemination {
+    pub fn new(context: &mut Context, newest: Option<Certificate>) -> Self {
+        let cluster = context.cluster.clone();
+        let proposals_per_second = 2.0 / get_min_tick(&cluster).as_secs_f64();
+        let forwarding_rate = 4 * get_repair_rate(&cluster);
+        Self {
+            links: Links::new(cluster.clone(), context.node, context.now, &mut context.rng),
+            proposals: ProposalStore::default(),
+            certificates: Certificates::new(newest),
+            proposer: None,
+            proposer_heard_at: None,
+            fetcher: Fetcher::default(),
+            proposal_rate: TokenBucket::new(proposals_per_second as usize, MAX_PROPOSAL_COUNT),
+            forwarding_buckets: vec![
+                TokenBucket::new(forwarding_rate, forwarding_rate);
+                cluster.get_node_count()
+            ],
+            aggregated_height: Height::default(),
+            next_nack_at: Duration::ZERO,
+            is_proposer_bypassed: false,
+            aggregation: Aggregation::new(cluster, context.node),
+        }
+    }
+
+    pub fn enter_term(&mut self, context: &Context) {
+        self.proposer =
+            (context.get_proposer() == Some(context.node)).then(|| Proposer::new(context));
+        self.proposer_heard_at = None;
+        self.fetcher = Fetcher::default();
+        self.next_nack_at = context.now;
+        self.is_proposer_bypassed = false;
+    }
+
+    /// Returns `true` when messages begin to bypass the link to the proposer.
+    pub fn poll(&mut self, context: &Context, decided_height: Height) -> bool {
+        self.proposals.remove_expired(context, decided_height);
+        (self.aggregation).remove_finished(context, self.certificates.get_newest_height());
+        let Some(proposer) = context.get_proposer().filter(|node| *node != context.node) else {
+            return false;
+        };
+        self.links.monitor_peer(proposer, context.now);
+        let is_bypassed = self.links.needs_bypass(context, proposer);
+        !std::mem::replace(&mut self.is_proposer_bypassed, is_bypassed) && is_bypassed
+    }
+}

@@ -1,0 +1,258 @@
+//! Chooses the nodes through which the proposer reaches each region.
+//!
+//! With `f` nodes silent, one faulty aggregator delays every certificate. So a region has several at
+//! the start of a term and after each failure, and goes back to the best one once that has held.
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_types::{Cluster, Height, NodeIndex, NodeSet, PartialCertificate};
+use rand::seq::SliceRandom;
+
+use crate::context::Context;
+use crate::dissemination::Links;
+use crate::hold_timer::HoldTimer;
+use crate::message::is_direct_height;
+use crate::token_bucket::TokenBucket;
+use crate::tuning::{AGGREGATOR_TIMEOUT, DELTA, MAX_REGION_AGGREGATOR_COUNT, PROGRESS_TIMEOUT};
+
+#[derive(Clone, Default)]
+struct NodeRecord {
+    voted_at: Option<Duration>,
+    /// When the node last failed as aggregator.
+    failed_at: Option<Duration>,
+    /// The node has had to fetch, so it gets proposals and batches like an aggregator.
+    subscription: HoldTimer,
+}
+
+/// One region's response to one direct proposal.
+struct Sample {
+    height: Height,
+    deadline: Duration,
+    /// The aggregators' partial certificates, in order of arrival.
+    partials: Vec<(NodeIndex, NodeSet)>,
+}
+
+impl Sample {
+    /// Returns the aggregator that first delivered the most votes, and their number. The bitmap of an
+    /// unverified partial certificate counts only for `voters`.
+    fn find_best(&self, voters: NodeSet) -> Option<(NodeIndex, usize)> {
+        (self.partials.iter())
+            .map(|(node, signers)| (*node, (*signers & voters).len()))
+            .min_by_key(|(_, vote_count)| Reverse(*vote_count))
+    }
+}
+
+struct Region {
+    aggregators: NodeSet,
+    samples: VecDeque<Sample>,
+    /// The votes that were on time in the last finished sample.
+    vote_count: usize,
+    redundancy: HoldTimer,
+    /// One honest subscriber supplies the whole region, so new ones are admitted one by one.
+    subscriptions: TokenBucket,
+}
+
+pub(in crate::dissemination) struct Aggregators {
+    cluster: Arc<Cluster>,
+    nodes: Vec<NodeRecord>,
+    regions: Vec<Region>,
+    recipients: NodeSet,
+}
+
+impl Aggregators {
+    pub fn new(cluster: Arc<Cluster>) -> Self {
+        let subscriptions_per_second = Duration::from_secs(1).div_duration_f64(DELTA) as usize;
+        let regions = (0..cluster.get_region_count()).map(|index| Region {
+            aggregators: NodeSet::default(),
+            samples: VecDeque::new(),
+            vote_count: cluster.get_region_nodes(index).len(),
+            redundancy: HoldTimer::default(),
+            subscriptions: TokenBucket::new(subscriptions_per_second, 1),
+        });
+        Self {
+            nodes: vec![NodeRecord::default(); cluster.get_node_count()],
+            regions: regions.collect(),
+            recipients: NodeSet::default(),
+            cluster,
+        }
+    }
+
+    /// Returns the aggregators and the subscribers, without the proposer.
+    pub fn get_recipients(&self) -> NodeSet {
+        self.recipients
+    }
+
+    /// Returns whether `node`, which lacks proposals or batches, is or becomes a recipient.
+    pub fn try_subscribe(&mut self, node: NodeIndex, now: Duration) -> bool {
+        let region = &mut self.regions[self.cluster.get_region(node)];
+        if !self.recipients.contains(node) && region.subscriptions.try_take(1, now) {
+            self.nodes[usize::from(node)].subscription.restart(now);
+            self.recipients.insert(node);
+        }
+        self.recipients.contains(node)
+    }
+
+    /// Chooses the aggregators for the proposal at `height`, and starts measuring their response.
+    pub fn assign_aggregators(
+        &mut self,
+        context: &mut Context,
+        links: &Links,
+        height: Height,
+    ) -> NodeSet {
+        let mut aggregators = NodeSet::default();
+        for index in 0..self.regions.len() {
+            let members = self.cluster.get_region_nodes(index);
+            let connected = members & (links.get_peers() | NodeSet::from_node(context.node));
+            let candidates = [connected - links.get_stopping_peers(), connected]
+                .into_iter()
+                .find(|nodes| !nodes.is_empty())
+                .unwrap_or_else(|| members & links.get_reachable());
+            let previous = self.regions[index].aggregators;
+            let kept = self.evaluate_region(context, index) & candidates;
+            let mut chosen = kept;
+            if kept.is_empty() || self.regions[index].redundancy.is_active(context.now) {
+                chosen |= self.choose_nodes(
+                    context,
+                    candidates - kept,
+                    MAX_REGION_AGGREGATOR_COUNT - kept.len(),
+                );
+            }
+
+            let region = &mut self.regions[index];
+            if chosen != previous {
+                region.aggregators = chosen;
+                region.samples.clear();
+            }
+            if let Some(node) = chosen.iter().next().filter(|_| is_direct_height(height)) {
+                region.samples.push_back(Sample {
+                    height,
+                    deadline: context.now
+                        + links.estimate_round_trip(node)
+                        + context.scale_timeout(AGGREGATOR_TIMEOUT),
+                    partials: Vec::new(),
+                });
+            }
+            aggregators |= chosen;
+        }
+        let is_subscriber = |node: &NodeIndex| {
+            self.nodes[usize::from(*node)]
+                .subscription
+                .is_active(context.now)
+        };
+        let subscribers: NodeSet = self.recipients.iter().filter(is_subscriber).collect();
+        self.recipients = (aggregators | subscribers) & context.get_other_nodes();
+        aggregators
+    }
+
+    fn is_voter(&self, context: &Context, node: NodeIndex) -> bool {
+        (self.nodes[usize::from(node)].voted_at)
+            .is_some_and(|time| !context.has_expired(time, PROGRESS_TIMEOUT))
+    }
+
+    /// Returns the aggregators that the region keeps. They have failed if they deliver at most half
+    /// of its votes on time, or not all of them while the quorum depends on the rest.
+    fn evaluate_region(&mut self, context: &Context, index: usize) -> NodeSet {
+        let (now, aggregators) = (context.now, self.regions[index].aggregators);
+        let samples = &mut self.regions[index].samples;
+        let Some(sample) =
+            std::iter::from_fn(|| samples.pop_front_if(|sample| now >= sample.deadline)).last()
+        else {
+            return aggregators;
+        };
+        let members = self.cluster.get_region_nodes(index).iter();
+        let voters: NodeSet = members
+            .filter(|node| self.is_voter(context, *node))
+            .collect();
+        let (best, vote_count) = (sample.find_best(voters))
+            .map_or((NodeSet::default(), 0), |(node, vote_count)| {
+                (NodeSet::from_node(node), vote_count)
+            });
+        self.regions[index].vote_count = vote_count;
+        let total_count: usize = self.regions.iter().map(|region| region.vote_count).sum();
+        let has_majority = 2 * vote_count > voters.len();
+        let redundancy = &mut self.regions[index].redundancy;
+        if has_majority && (vote_count == voters.len() || total_count >= self.cluster.get_quorum())
+        {
+            return if redundancy.is_active(now) {
+                aggregators
+            } else {
+                best
+            };
+        }
+        redundancy.restart(now);
+        let kept = if has_majority {
+            best
+        } else {
+            NodeSet::default()
+        };
+        for node in (aggregators - kept).iter() {
+            self.nodes[usize::from(node)].failed_at = Some(now);
+        }
+        kept
+    }
+
+    /// Prefers voters, then the nodes whose last failure is longest ago. The proposer, which is
+    /// busier than the others, loses ties.
+    fn choose_nodes(
+        &self,
+        context: &mut Context,
+        candidates: NodeSet,
+        node_count: usize,
+    ) -> NodeSet {
+        let mut candidates = Vec::from(candidates);
+        candidates.shuffle(&mut context.rng);
+        candidates.sort_by_key(|node| {
+            (
+                !self.is_voter(context, *node),
+                self.nodes[usize::from(*node)].failed_at,
+                *node == context.node,
+            )
+        });
+        candidates.into_iter().take(node_count).collect()
+    }
+
+    pub fn record_vote(&mut self, voter: NodeIndex, now: Duration) {
+        self.nodes[usize::from(voter)].voted_at = Some(now);
+    }
+
+    pub fn record_partial(
+        &mut self,
+        sender: NodeIndex,
+        partial: &PartialCertificate,
+        now: Duration,
+    ) {
+        let region = &mut self.regions[self.cluster.get_region(sender)];
+        let is_open =
+            |sample: &&mut Sample| sample.height == partial.header.height && now <= sample.deadline;
+        let is_as_large = |(node, signers): &(NodeIndex, NodeSet)| {
+            *node == sender && signers.len() >= partial.signers.len()
+        };
+        if region.aggregators.contains(sender)
+            && let Some(sample) = region.samples.iter_mut().find(is_open)
+            && !sample.partials.iter().any(is_as_large)
+        {
+            sample.partials.push((sender, partial.signers));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn prefer_first_of_largest_partials_and_ignore_claimed_signers() {
+        let partials = [(1, 0..1), (2, 0..3), (3, 0..3), (4, 2..9)];
+        let sample = Sample {
+            height: Height::default(),
+            deadline: Duration::ZERO,
+            partials: partials
+                .map(|(node, signers)| (node, signers.collect()))
+                .into(),
+        };
+        assert_eq!(sample.find_best((0..3).collect()), Some((2, 3)));
+    }
+}

@@ -1,0 +1,76 @@
+//! The schedule that a node keeps while it is the proposer.
+
+mod aggregators;
+mod pacing;
+
+use std::time::Duration;
+
+use curlew_types::Height;
+
+use self::aggregators::Aggregators;
+use self::pacing::Pacing;
+use crate::context::Context;
+use crate::message::{Message, is_direct_height};
+use crate::tuning::{KEEP_ALIVE_INTERVAL, get_min_tick};
+
+pub(crate) struct Proposer {
+    /// The entry into the term is durable, so a later process will not propose in it again.
+    pub is_term_synced: bool,
+    /// Height of the last proposal; sequence 0 before the first.
+    height: Height,
+    keep_alive_at: Duration,
+    /// A keep-alive does not postpone this: only a direct proposal bypasses and tests the aggregators.
+    next_direct_at: Duration,
+    pub pacing: Pacing,
+    pub(super) aggregators: Aggregators,
+}
+
+impl Proposer {
+    pub fn new(context: &Context) -> Self {
+        Self {
+            is_term_synced: false,
+            height: Height::new(context.cluster.get_epoch(), context.get_term(), 0),
+            keep_alive_at: context.now,
+            next_direct_at: context.now,
+            pacing: Pacing::new(get_min_tick(&context.cluster)),
+            aggregators: Aggregators::new(context.cluster.clone()),
+        }
+    }
+
+    pub fn get_height(&self) -> Height {
+        self.height
+    }
+
+    pub fn get_keep_alive_deadline(&self) -> Duration {
+        self.keep_alive_at
+    }
+
+    pub fn poll_keep_alive(&mut self, context: &mut Context) {
+        if context.now >= self.keep_alive_at {
+            self.keep_alive_at = context.now + KEEP_ALIVE_INTERVAL;
+            let term = self.height.term;
+            (context.outbox).multicast(context.get_other_nodes(), Message::KeepAlive { term });
+        }
+    }
+
+    /// Returns the height for the next proposal: a direct one once per `KEEP_ALIVE_INTERVAL`.
+    /// An empty one is always direct, since a region would notice its loss only after `IDLE_INTERVAL`.
+    pub fn allocate_height(&mut self, has_requests: bool, now: Duration) -> Height {
+        let is_direct = !has_requests || now + self.pacing.get_tick() / 2 >= self.next_direct_at;
+        self.height.sequence += 1;
+        if is_direct_height(self.height) != is_direct {
+            self.height.sequence += 1;
+        }
+        if is_direct {
+            // Under load, the next direct proposal comes before this and serves as the keep-alive.
+            let tick = self.pacing.get_tick().min(KEEP_ALIVE_INTERVAL / 2);
+            self.keep_alive_at = now + KEEP_ALIVE_INTERVAL + tick / 2;
+            // The first batch after an idle period is direct too, since no proposal may follow it soon.
+            if has_requests {
+                self.next_direct_at = now + KEEP_ALIVE_INTERVAL - tick / 2;
+            }
+        }
+        self.pacing.record_proposal(self.height, has_requests, now);
+        self.height
+    }
+}

@@ -1,0 +1,97 @@
+//! Sends messages directly, and through third nodes where a link is cut.
+
+use curlew_types::{NodeIndex, NodeSet};
+
+use super::Dissemination;
+use crate::context::Context;
+use crate::interface::{Action, Priority};
+use crate::message::{Envelope, Message};
+use crate::misbehavior::{Misbehavior, check_format};
+
+/// What an envelope's signature check costs, in bytes of payload.
+const ENVELOPE_OVERHEAD_BYTES: usize = 1 << 10;
+
+impl Dissemination {
+    /// Appends the actions that send `message` to `peers`.
+    pub fn route_message(
+        &self,
+        context: &mut Context,
+        peers: NodeSet,
+        message: &Message,
+        actions: &mut Vec<Action>,
+    ) {
+        if peers.is_empty() {
+            return;
+        }
+        let (payload, priority) = (message.encode(), message.get_priority());
+        actions.push(Action::Send {
+            to: peers,
+            priority,
+            bytes: payload.clone(),
+        });
+        let is_bypassed = |peer: &NodeIndex| {
+            message.may_bypass()
+                && self.links.needs_bypass(context, *peer)
+                && !context.is_banned(*peer)
+        };
+        let mut bypassed: NodeSet = peers.iter().filter(is_bypassed).collect();
+        while let Some(peer) = bypassed.iter().next() {
+            let destinations = bypassed & context.get_region_members(peer);
+            bypassed -= destinations;
+            let to = self.links.choose_forwarders(destinations, &mut context.rng);
+            if !to.is_empty() {
+                context.counters.bypassed_message_count += 1;
+                let envelope = Envelope::sign(
+                    &context.cluster,
+                    context.node,
+                    destinations,
+                    &payload,
+                    &*context.signer,
+                );
+                actions.push(Action::Send {
+                    to,
+                    priority,
+                    bytes: Message::Envelope(envelope).encode(),
+                });
+            }
+        }
+    }
+
+    /// Forwards an envelope from its origin. Returns one that a forwarder has delivered, if it is authentic.
+    pub fn handle_envelope(
+        &mut self,
+        context: &mut Context,
+        peer: NodeIndex,
+        envelope: Envelope,
+    ) -> Result<Option<Envelope>, Misbehavior> {
+        let origin = envelope.origin;
+        if origin == peer {
+            let to =
+                (envelope.destinations & context.get_other_nodes()) - NodeSet::from_node(origin);
+            let byte_count = (ENVELOPE_OVERHEAD_BYTES + envelope.payload.len()) * to.len();
+            if context.get_proposer() == Some(origin)
+                || self.forwarding_buckets[usize::from(origin)].try_take(byte_count, context.now)
+            {
+                // Other nodes' traffic must not delay this node's own.
+                let (priority, bytes) = (Priority::Bulk, Message::Envelope(envelope).encode());
+                context.outbox.push_action(Action::Send {
+                    to,
+                    priority,
+                    bytes,
+                });
+            }
+            return Ok(None);
+        }
+        check_format(
+            envelope.destinations.contains(context.node)
+                && context.get_other_nodes().contains(origin),
+            "an envelope's origin and destinations do not fit its path",
+        )?;
+        // A forwarder does not verify envelopes, so a wrong signature proves nothing about it or the origin.
+        if context.is_banned(origin) || !envelope.is_authentic(&context.cluster) {
+            return Ok(None);
+        }
+        self.links.monitor_peer(origin, context.now);
+        Ok(Some(envelope))
+    }
+}

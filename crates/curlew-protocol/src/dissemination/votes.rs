@@ -1,0 +1,169 @@
+//! Sends votes and nacks, and collects votes into certificates as an aggregator or the proposer.
+
+use curlew_types::{
+    Certificate, Evidence, NodeIndex, NodeSet, PartialCertificate, SignedProposal, Vote,
+};
+use rand::seq::SliceRandom;
+
+use super::{Dissemination, aggregation};
+use crate::context::Context;
+use crate::mempool::Batch;
+use crate::message::{MAX_LIST_LENGTH, Message, Nack, is_direct_height};
+use crate::misbehavior::{Misbehavior, check_author, check_format};
+use crate::safety::Safety;
+use crate::tuning::{AGGREGATOR_TIMEOUT, RETRY_TIMEOUT, get_repair_rate};
+
+/// Returns the nodes that collect this node's vote for `signed`.
+pub(crate) fn get_vote_recipients(context: &Context, signed: &SignedProposal) -> NodeSet {
+    let mut recipients = signed.aggregators & context.get_region_members(context.node);
+    if is_direct_height(signed.header.height) || recipients.is_empty() {
+        recipients.insert(signed.proposer);
+    }
+    recipients
+}
+
+impl Dissemination {
+    /// Names a random sample of `missing`, once per round trip. Most nodes lack the same batches, so
+    /// their samples together cover them.
+    pub fn send_nack(
+        &mut self,
+        context: &mut Context,
+        safety: &Safety,
+        signed: &SignedProposal,
+        mut missing: Vec<Batch>,
+    ) {
+        if context.now < self.next_nack_at {
+            return;
+        }
+        self.next_nack_at = context.now + context.scale_timeout(RETRY_TIMEOUT);
+        context.counters.nack_count += 1;
+        missing.shuffle(&mut context.rng);
+        let mut remaining_bytes =
+            2.0 * get_repair_rate(&context.cluster) as f64 * RETRY_TIMEOUT.as_secs_f64();
+        let mut nack = Nack {
+            certificate: safety.get_decided().get_wire_certificate(),
+            batch_ids: Vec::new(),
+            batches: Vec::new(),
+        };
+        for body in missing.iter().map(Batch::get_body).take(MAX_LIST_LENGTH) {
+            if remaining_bytes > 0.0 {
+                remaining_bytes -= body.get_byte_count() as f64;
+                nack.batch_ids.push(body.get_id());
+                (nack.batches).extend(
+                    signed
+                        .aggregators
+                        .contains(context.node)
+                        .then(|| body.clone()),
+                );
+            }
+        }
+        (context.outbox).send(signed.proposer, Message::Nack(Box::new(nack)));
+    }
+
+    pub fn handle_vote(
+        &mut self,
+        context: &Context,
+        sender: NodeIndex,
+        vote: Vote,
+        is_awaited: bool,
+    ) -> Result<(), Misbehavior> {
+        check_author(vote.node, sender)?;
+        if let Some(proposer) = &mut self.proposer {
+            proposer.aggregators.record_vote(sender, context.now);
+        }
+        if self.proposer.is_some() || context.get_region_members(context.node).contains(sender) {
+            self.aggregation.add_vote(vote, is_awaited, context.now);
+        }
+        Ok(())
+    }
+
+    pub fn handle_partial(
+        &mut self,
+        context: &mut Context,
+        safety: &Safety,
+        sender: NodeIndex,
+        partial: PartialCertificate,
+    ) -> Result<(), Misbehavior> {
+        check_format(
+            !partial.signers.is_empty()
+                && (partial.signers - context.get_region_members(sender)).is_empty(),
+            "a partial certificate has no signers, or signers outside its sender's region",
+        )?;
+        if let Some(proposer) = &mut self.proposer {
+            (proposer.aggregators).record_partial(sender, &partial, context.now);
+        }
+        self.share_conflicting_proposal(
+            context,
+            safety,
+            &partial.header,
+            NodeSet::from_node(sender),
+        );
+        self.aggregation.add_partial(sender, partial, context.now);
+        Ok(())
+    }
+
+    /// Executes what the aggregation has produced, and returns the certificates.
+    pub fn take_aggregated_certificates(&mut self, context: &mut Context) -> Vec<Certificate> {
+        let mut certificates = Vec::new();
+        for output in self.aggregation.take_outputs() {
+            match output {
+                aggregation::Output::Partial { to, partial } => {
+                    if let Some(proposer) = &mut self.proposer {
+                        (proposer.aggregators).record_partial(context.node, &partial, context.now);
+                    }
+                    context.outbox.multicast(to, Message::Partial(partial));
+                }
+                aggregation::Output::Certificate(certificate) => certificates.push(certificate),
+                aggregation::Output::InvalidSignature(sender) => {
+                    context.ban_peer(sender, Misbehavior::InvalidSignature)
+                }
+                aggregation::Output::ConflictingVotes(votes) => {
+                    let sender = votes.0.node;
+                    if let Err(misbehavior) =
+                        context.store_evidence(Evidence::Votes(votes.0, votes.1), true)
+                    {
+                        context.ban_peer(sender, misbehavior);
+                    }
+                }
+            }
+        }
+        certificates
+    }
+
+    /// Stores a verified certificate, and hands it to the region as its aggregator. Returns `false`
+    /// unless it is the highest so far.
+    pub fn record_certificate(
+        &mut self,
+        context: &mut Context,
+        safety: &Safety,
+        certificate: &Certificate,
+    ) -> bool {
+        let (height, now) = (certificate.get_height(), context.now);
+        let is_aggregator = self.certificates.get_newest_height() < self.aggregated_height;
+        if !self.certificates.insert_verified(certificate, now) {
+            return false;
+        }
+        if is_aggregator {
+            // The other nodes find the certificate in the next proposal that this node passes on.
+            let is_proposal_expected = (self.proposals.get_newest()).is_some_and(|stored| {
+                !stored.batch_ids.is_empty() && now < stored.received_at + AGGREGATOR_TIMEOUT
+            });
+            let mut recipients = context.get_region_peers();
+            if is_proposal_expected {
+                recipients &= self.aggregation.get_waiters(height);
+            }
+            (context.outbox).multicast(recipients, Message::Certificate(certificate.to_wire()));
+        }
+        self.aggregation.remove_finished(context, height);
+        if let Some(proposer) = &mut self.proposer {
+            proposer.pacing.record_certificate(height);
+        }
+        self.share_conflicting_proposal(
+            context,
+            safety,
+            certificate.get_header(),
+            certificate.get_signers(),
+        );
+        true
+    }
+}

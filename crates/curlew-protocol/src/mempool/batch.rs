@@ -1,0 +1,80 @@
+//! Verified requests that are stored, sent and proposed as one unit.
+
+use std::sync::Arc;
+
+use curlew_table::Table;
+use curlew_types::Request;
+
+use crate::message::{BatchBody, BatchId};
+use crate::tuning::MAX_BATCH_BYTES;
+
+/// `clone` is O(1).
+#[derive(Clone, Debug)]
+pub(crate) struct Batch(Arc<(BatchBody, Vec<Request>)>);
+
+impl Batch {
+    /// `body` must be the encoding of `requests`.
+    pub(super) fn from_parts(body: BatchBody, requests: Vec<Request>) -> Self {
+        Self(Arc::new((body, requests)))
+    }
+
+    /// `requests` must be one request, or fit [`MAX_BATCH_BYTES`].
+    pub(super) fn seal(requests: Vec<Request>) -> Self {
+        let body = BatchBody::encode(requests.iter().map(|request| &**request));
+        Self::from_parts(body, requests)
+    }
+
+    /// Splits `requests` into batches within the size limit, in order.
+    pub fn iter_sealed(requests: impl IntoIterator<Item = Request>) -> impl Iterator<Item = Self> {
+        let mut requests = requests.into_iter().peekable();
+        std::iter::from_fn(move || {
+            let mut sealed = vec![requests.next()?];
+            let mut byte_count = BatchBody::measure_request(&sealed[0]);
+            sealed.extend(std::iter::from_fn(|| {
+                requests.next_if(|request| {
+                    byte_count += BatchBody::measure_request(request);
+                    byte_count <= MAX_BATCH_BYTES
+                })
+            }));
+            Some(Self::seal(sealed))
+        })
+    }
+
+    pub fn get_id(&self) -> BatchId {
+        self.get_body().get_id()
+    }
+
+    pub fn get_body(&self) -> &BatchBody {
+        &self.0.0
+    }
+
+    pub fn get_requests(&self) -> &[Request] {
+        &self.0.1
+    }
+
+    pub fn compute_cost(&self) -> usize {
+        (self.get_requests().iter().map(|request| request.get_cost())).sum()
+    }
+
+    pub fn is_dominated_by(&self, table: &Table) -> bool {
+        (self.get_requests().iter()).all(|request| request.is_dominated_by(table))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_requests::sign_withdrawal;
+
+    #[test]
+    fn split_at_size_limit_and_refuse_larger_body() {
+        let request = sign_withdrawal(1);
+        let max_count = MAX_BATCH_BYTES / BatchBody::measure_request(&request);
+        let requests = vec![request; max_count + 1];
+        let counts: Vec<_> = Batch::iter_sealed(requests.clone())
+            .map(|batch| batch.get_body().decode().unwrap().len())
+            .collect();
+        assert_eq!(counts, [max_count, 1]);
+        assert!(Batch::seal(requests).get_body().decode().is_err());
+    }
+}

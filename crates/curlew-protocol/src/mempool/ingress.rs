@@ -1,0 +1,254 @@
+//! Requests that entered the cluster at this node, until it has answered them.
+
+use std::time::Duration;
+
+use curlew_table::{Record, Table};
+use curlew_types::{Request, View};
+
+use super::Batch;
+use super::rate_limits::RateLimits;
+use super::tracker::{RequestTracker, Tracked};
+use crate::context::Context;
+use crate::hold_timer::HoldTimer;
+use crate::interface::{Action, Refusal};
+use crate::message::{Announcement, BatchBody, Message};
+use crate::outbox::Effect;
+use crate::safety::{MAX_CLOCK_OFFSET_US, Safety};
+use crate::tuning::{LATE_TIMEOUT, MAX_BATCH_BYTES, OVERDUE_TIMEOUT, REQUEST_LIFETIME};
+
+pub(super) struct Submission {
+    expires_at: Duration,
+    /// In the current term.
+    is_announced: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Ingress {
+    pub tracker: RequestTracker<Submission>,
+    /// The end of the last announcement's slot, by the monotonic clock and by the wall clock.
+    slot_end: (Duration, u64),
+    /// After a very late request, requests are announced at once. Otherwise a faulty proposer
+    /// could hold each for `LATE_TIMEOUT` before its own timeout even starts.
+    immediate_announcements: HoldTimer,
+}
+
+impl Ingress {
+    /// Answers the requests that are decided or refused, and forwards the others. `obstacle` says
+    /// why this node cannot get any request decided.
+    pub fn submit_requests(
+        &mut self,
+        context: &mut Context,
+        safety: &Safety,
+        rate_limits: &RateLimits,
+        mut requests: Vec<Request>,
+        obstacle: Option<String>,
+    ) {
+        if let Some(view) = safety.get_decided().get_view() {
+            let decided =
+                requests.extract_if(.., |request| request.is_dominated_by(view.get_table()));
+            send_reply(context, decided, Ok(view.clone()));
+        }
+        requests.retain(|request| !self.tracker.contains(request));
+        if let Some(obstacle) = obstacle {
+            return send_reply(context, requests, Err(Refusal::Unavailable(obstacle)));
+        }
+        let table = safety.get_chain().get_tip_table();
+        requests.retain(|request| {
+            let result = self.check_limits(context, table, rate_limits, request);
+            if let Err(refusal) = &result {
+                send_reply(context, [request.clone()], Err(refusal.clone()));
+            } else {
+                let submission = Submission {
+                    expires_at: context.now + REQUEST_LIFETIME,
+                    is_announced: false,
+                };
+                self.tracker.insert(request, context.now, submission);
+            }
+            result.is_ok()
+        });
+        forward_requests(context, requests);
+    }
+
+    fn check_limits(
+        &self,
+        context: &Context,
+        table: &Table,
+        rate_limits: &RateLimits,
+        request: &Request,
+    ) -> Result<(), Refusal> {
+        let author = request.get_author();
+        if !rate_limits.may_admit(author, self.tracker.get_update_count(author), context.now)
+            && !request.is_dominated_by(table)
+        {
+            return Err(build_rate_refusal(context, request));
+        }
+        let max_entry_count = context.cluster.get_file().max_entry_count;
+        if (table.get_entry_count() + request.get_update_count()) as u64 > max_entry_count {
+            let is_new = |record: &Record| matches!(record, Record::Route(prefix, _) if table.get_entry(prefix).is_none());
+            let new_count = request.iter_records().filter(is_new).count();
+            let entry_count = (table.get_entry_count() + new_count) as u64;
+            if new_count > 0 && entry_count > max_entry_count {
+                return Err(Refusal::TableFull {
+                    entry_count,
+                    max_entry_count,
+                });
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends the proposer what it may have missed, since the path to it is new.
+    pub fn forward_unproposed(&self, context: &mut Context) {
+        let unproposed = self.tracker.iter().filter(|entry| !entry.is_proposed());
+        forward_requests(context, unproposed.map(|entry| entry.request.clone()));
+    }
+
+    /// Gives the new proposer every request, with new timers.
+    pub fn enter_term(&mut self, context: &mut Context) {
+        *self = Self {
+            tracker: std::mem::take(&mut self.tracker),
+            ..Self::default()
+        };
+        for entry in self.tracker.iter_mut() {
+            (entry.since, entry.data.is_announced) = (context.now, false);
+        }
+        forward_requests(
+            context,
+            self.tracker.iter().map(|entry| entry.request.clone()),
+        );
+    }
+
+    pub fn answer_decided(&mut self, context: &mut Context, safety: &Safety) {
+        let Some(view) = safety.get_decided().get_view() else {
+            return;
+        };
+        let decided = self.tracker.remove_decided(safety.get_chain());
+        if (decided.iter()).any(|entry| context.has_expired(entry.since, OVERDUE_TIMEOUT)) {
+            self.immediate_announcements.restart(context.now);
+        }
+        send_reply(context, list_requests(decided), Ok(view.clone()));
+    }
+
+    pub fn poll(&mut self, context: &mut Context, rate_limits: &RateLimits) {
+        let now = context.now;
+        let expired = self.tracker.remove_if(|entry| now >= entry.data.expires_at);
+        if !expired.is_empty() {
+            let cause =
+                format!("the request is undecided after the timeout of {REQUEST_LIFETIME:?}");
+            send_reply(
+                context,
+                list_requests(expired),
+                Err(Refusal::Unavailable(cause)),
+            );
+        }
+        let late_timeout = context.scale_timeout(LATE_TIMEOUT);
+        for entry in self.tracker.remove_if(|entry| {
+            now >= entry.since + late_timeout
+                && !entry.is_proposed()
+                && rate_limits.is_in_debt(entry.request.get_author(), now)
+        }) {
+            let refusal = build_rate_refusal(context, &entry.request);
+            send_reply(context, [entry.request], Err(refusal));
+        }
+        if now >= self.slot_end.0 && context.term.is_some() {
+            let is_immediate = self.immediate_announcements.is_active(now);
+            self.announce_requests(context, late_timeout * u32::from(!is_immediate));
+        }
+    }
+
+    /// Announces one batch of the requests that have waited for `min_age`.
+    fn announce_requests(&mut self, context: &mut Context, min_age: Duration) {
+        let mut late: Vec<_> = (self.tracker.iter_mut())
+            .filter(|entry| !entry.data.is_announced && context.now >= entry.since + min_age)
+            .collect();
+        // A large request takes a long slot, so it goes last.
+        late.sort_by_key(|entry| {
+            (
+                BatchBody::measure_request(&entry.request) > MAX_BATCH_BYTES,
+                entry.since,
+            )
+        });
+        let Some(batch) = Batch::iter_sealed(late.iter().map(|entry| entry.request.clone())).next()
+        else {
+            return;
+        };
+        let request_count = batch.get_requests().len();
+        (late[..request_count].iter_mut()).for_each(|entry| entry.data.is_announced = true);
+        context.counters.announced_request_count += request_count as u64;
+
+        // The wall clock may run a little slower than the monotonic one, or have been stepped back.
+        let start_us = (self.slot_end.1).clamp(
+            context.unix_us,
+            context.unix_us.saturating_add(MAX_CLOCK_OFFSET_US),
+        );
+        let batch = batch.get_body().clone();
+        let (cluster, term) = (&context.cluster, context.get_term());
+        let announcement = Announcement::sign(
+            cluster,
+            context.node,
+            term,
+            start_us,
+            &batch,
+            &*context.signer,
+        );
+        let end_us = announcement.slot_us.end;
+        self.slot_end = (
+            context.now + Duration::from_micros(end_us - context.unix_us),
+            end_us,
+        );
+        let message = Message::Announcement {
+            announcement,
+            batch,
+        };
+        context.outbox.multicast(cluster.get_all_nodes(), message);
+    }
+}
+
+fn list_requests(entries: Vec<Tracked<Submission>>) -> impl Iterator<Item = Request> {
+    entries.into_iter().map(|entry| entry.request)
+}
+
+fn build_rate_refusal(context: &Context, request: &Request) -> Refusal {
+    let author = request.get_author();
+    let rate = match author {
+        curlew_types::Author::Operator(id) => context.cluster.get_operator(id),
+        curlew_types::Author::Node(_) => None,
+    }
+    .map_or(0, |operator| operator.max_updates_per_second);
+    Refusal::Overloaded(format!("{author} exceeds max_updates_per_second {rate}"))
+}
+
+/// A receipt waits until the adoption of its view is durable.
+fn send_reply(
+    context: &mut Context,
+    requests: impl IntoIterator<Item = Request>,
+    result: Result<View, Refusal>,
+) {
+    let request_ids: Vec<_> = (requests.into_iter().map(|request| request.get_id())).collect();
+    if request_ids.is_empty() {
+        return;
+    }
+    let is_receipt = result.is_ok();
+    let reply = Action::Reply {
+        request_ids,
+        result,
+    };
+    if is_receipt {
+        context.outbox.push_after_sync(Effect::Action(reply));
+    } else {
+        context.outbox.push_action(reply);
+    }
+}
+
+fn forward_requests(context: &mut Context, requests: impl IntoIterator<Item = Request>) {
+    let Some((certificate, proposer)) = &context.term else {
+        return;
+    };
+    for batch in Batch::iter_sealed(requests) {
+        let message = Message::Forward {
+            term_certificate: certificate.to_wire(),
+            batch: batch.get_body().clone(),
+        };
+        context.outbox.send(*proposer, message);
+    }
+}

@@ -1,0 +1,295 @@
+//! Requests on their way from an ingress to the chain (`docs/protocol.md` section 5).
+//!
+//! Whatever fails, a request's bytes reach a node a bounded number of times in each term, and its
+//! signature is verified once, on another thread.
+
+mod batch;
+mod boot_requests;
+mod censorship;
+mod ingress;
+mod intake;
+mod messages;
+mod queue;
+mod rate_limits;
+mod recent_ids;
+mod retrieval;
+mod store;
+mod tracker;
+mod verification;
+
+use std::time::Duration;
+
+use curlew_types::{Change, Cluster, Height, NodeIndex, NodeSet, Request};
+
+pub(crate) use self::batch::Batch;
+use self::boot_requests::BootRequests;
+use self::censorship::CensorshipMonitor;
+use self::ingress::Ingress;
+use self::intake::Intake;
+use self::queue::VerificationQueue;
+use self::rate_limits::RateLimits;
+use self::retrieval::Retrieval;
+pub(crate) use self::store::{BatchStore, Unusable};
+use self::verification::{Origin, VerifiedCache};
+pub use self::verification::{VerificationJob, VerificationOutput};
+use crate::context::Context;
+use crate::interface::Action;
+use crate::message::BatchBody;
+use crate::safety::{ProposalChain, Safety};
+use crate::tuning::{
+    EFFICIENT_BATCH_BYTES, MAX_BATCH_BYTES, REQUEST_LIFETIME, VERIFICATION_INTERVAL,
+};
+
+/// Proposed batches and queued ones each have this many jobs, so neither can starve the other.
+const MAX_JOB_COUNT: usize = 3;
+
+pub(crate) struct Mempool {
+    pub store: BatchStore,
+    /// Empty unless this node is the proposer.
+    pub intake: Intake,
+    /// This node is the proposer of a term that it entered since it started.
+    is_proposing: bool,
+    ingress: Ingress,
+    censorship: CensorshipMonitor,
+    boot_requests: BootRequests,
+    retrieval: Retrieval,
+    rate_limits: RateLimits,
+    queue: VerificationQueue,
+    cache: VerifiedCache,
+    store_job_count: usize,
+    queue_job_count: usize,
+    next_queue_job_at: Duration,
+}
+
+impl Mempool {
+    pub fn new(cluster: &Cluster) -> Self {
+        Self {
+            store: BatchStore::default(),
+            intake: Intake::default(),
+            is_proposing: false,
+            ingress: Ingress::default(),
+            censorship: CensorshipMonitor::new(cluster),
+            boot_requests: BootRequests::default(),
+            retrieval: Retrieval::new(cluster),
+            rate_limits: RateLimits::new(cluster),
+            queue: VerificationQueue::default(),
+            cache: VerifiedCache::new(),
+            store_job_count: 0,
+            queue_job_count: 0,
+            next_queue_job_at: Duration::ZERO,
+        }
+    }
+
+    /// Returns the number of clients' requests that wait here for their answer.
+    pub fn get_submitted_count(&self) -> usize {
+        self.ingress.tracker.get_request_count()
+    }
+
+    /// Returns the lowest height whose certificate would answer a client or stop a timer.
+    pub fn get_awaited_height(&self) -> Option<Height> {
+        let submitted = self.ingress.tracker.get_awaited_height();
+        (submitted
+            .into_iter()
+            .chain(self.censorship.tracker.get_awaited_height()))
+        .min()
+    }
+
+    pub fn has_overdue_request(&self, context: &Context, chain: &ProposalChain) -> bool {
+        self.censorship.has_overdue_request(context)
+            || self.boot_requests.has_overdue_request(context, chain)
+    }
+
+    /// `obstacle` says why this node cannot get any request decided.
+    pub fn submit_requests(
+        &mut self,
+        context: &mut Context,
+        safety: &Safety,
+        requests: Vec<Request>,
+        obstacle: Option<String>,
+    ) {
+        self.cache.insert_all(&requests);
+        (self.ingress).submit_requests(context, safety, &self.rate_limits, requests, obstacle);
+    }
+
+    pub fn submit_boot_request(&mut self, context: &mut Context, request: Request) {
+        self.boot_requests.submit_request(context, request);
+    }
+
+    pub fn handle_new_proposer_path(&self, context: &mut Context) {
+        self.ingress.forward_unproposed(context);
+    }
+
+    pub fn remove_peer(&mut self, peer: NodeIndex) {
+        self.queue.remove_peer(peer);
+    }
+
+    /// Restarts every timer. A new proposer begins with the requests that were announced to it.
+    pub fn enter_term(&mut self, context: &mut Context) {
+        let previous = std::mem::replace(
+            &mut self.censorship,
+            CensorshipMonitor::new(&context.cluster),
+        );
+        self.is_proposing = context.get_proposer() == Some(context.node);
+        self.intake = Intake::default();
+        if self.is_proposing {
+            let announced = previous.tracker.iter().map(|entry| &entry.request);
+            (self.intake).add_requests(announced, Some(&self.rate_limits), context.now);
+        }
+        self.retrieval = Retrieval::new(&context.cluster);
+        self.queue = VerificationQueue::default();
+        self.store.enter_term();
+        self.ingress.enter_term(context);
+        self.boot_requests.enter_term(context);
+    }
+
+    /// Records that the chain's new tip, at `height`, holds `batches`.
+    pub fn record_proposal(&mut self, batches: &[Batch], height: Height) {
+        self.ingress.tracker.record_proposal(batches, height);
+        self.censorship.tracker.record_proposal(batches, height);
+        self.intake.tracker.record_proposal(batches, height);
+    }
+
+    /// Records that the chain has dropped its entries.
+    pub fn forget_proposals(&mut self) {
+        self.ingress.tracker.forget_proposals();
+        self.censorship.tracker.forget_proposals();
+        self.intake.tracker.forget_proposals();
+    }
+
+    /// Records that `change` has been joined into the decided table.
+    pub fn record_adoption(&mut self, context: &mut Context, safety: &Safety, change: &Change) {
+        self.remove_decided(context, safety);
+        if let Change::Requests(requests) = change {
+            self.rate_limits.charge_decided(requests, context.now);
+        }
+    }
+
+    fn remove_decided(&mut self, context: &mut Context, safety: &Safety) {
+        self.ingress.answer_decided(context, safety);
+        self.censorship.tracker.remove_decided(safety.get_chain());
+        self.intake.remove_decided(context, safety.get_chain());
+    }
+
+    pub fn poll(&mut self, context: &mut Context, safety: &Safety) {
+        let (chain, now) = (safety.get_chain(), context.now);
+        self.ingress.tracker.look_up_unproposed(chain, now);
+        self.censorship.tracker.look_up_unproposed(chain, now);
+        self.intake.tracker.look_up_unproposed(chain, now);
+        self.remove_decided(context, safety);
+        self.ingress.poll(context, &self.rate_limits);
+        self.censorship.poll(context, &self.rate_limits);
+        let boot_requests = self.boot_requests.poll(context, chain);
+        if self.is_proposing {
+            self.intake.add_requests(&boot_requests, None, now);
+        }
+        self.retrieval.remove_expired(context);
+        self.store.remove_expired(context);
+    }
+
+    /// Returns when [`Self::start_jobs`] has a job to start.
+    pub fn get_deadline(&self, context: &Context) -> Option<Duration> {
+        let may_start = self.queue_job_count < MAX_JOB_COUNT
+            && self
+                .queue
+                .has_batch(self.intake.get_last_open_class(context));
+        let is_efficient = self.queue.get_byte_count() >= EFFICIENT_BATCH_BYTES;
+        may_start.then_some(self.next_queue_job_at * u32::from(!is_efficient))
+    }
+
+    pub fn start_jobs(&mut self, context: &mut Context, chain: &ProposalChain) {
+        while self.store_job_count < MAX_JOB_COUNT
+            && self.start_job(context, chain, |mempool| {
+                Some((Origin::Proposed, mempool.store.take_unverified()?))
+            })
+        {
+            self.store_job_count += 1;
+        }
+        let now = context.now;
+        while self
+            .get_deadline(context)
+            .is_some_and(|deadline| now >= deadline)
+        {
+            self.next_queue_job_at = now + VERIFICATION_INTERVAL;
+            let last_class = self.intake.get_last_open_class(context);
+            let has_started = self.start_job(context, chain, |mempool| {
+                // The ingress has already refused the requests of an older batch.
+                std::iter::from_fn(|| mempool.queue.pop(last_class))
+                    .find(|queued| now < queued.queued_at + REQUEST_LIFETIME)
+                    .map(|queued| (queued.origin, queued.body))
+            });
+            self.queue_job_count += usize::from(has_started);
+        }
+    }
+
+    /// Returns `false` if `take_input` has none.
+    fn start_job(
+        &mut self,
+        context: &mut Context,
+        chain: &ProposalChain,
+        take_input: impl Fn(&mut Self) -> Option<(Origin, BatchBody)>,
+    ) -> bool {
+        let (mut inputs, mut byte_count) = (Vec::new(), 0);
+        while byte_count < MAX_BATCH_BYTES
+            && let Some((origin, body)) = take_input(self)
+        {
+            byte_count += body.get_byte_count();
+            inputs.push((origin, body));
+        }
+        if inputs.is_empty() {
+            return false;
+        }
+        context.outbox.push_action(Action::Verify(VerificationJob {
+            cluster: context.cluster.clone(),
+            decided: chain.get_base_table().clone(),
+            cache: self.cache.clone(),
+            inputs,
+        }));
+        true
+    }
+
+    /// Returns the peers whose batches have added requests to the intake.
+    pub fn handle_verified(
+        &mut self,
+        context: &mut Context,
+        chain: &ProposalChain,
+        VerificationOutput(results): VerificationOutput,
+    ) -> NodeSet {
+        match results[0].0 {
+            Origin::Proposed => self.store_job_count -= 1,
+            _ => self.queue_job_count -= 1,
+        }
+        let mut sources = NodeSet::default();
+        for (origin, id, mut result) in results {
+            let (peer, rate_limits) = match origin {
+                Origin::Proposed => {
+                    self.store.set_result(&id, result.ok());
+                    continue;
+                }
+                Origin::Forwarded(peer) => (peer, Some(&self.rate_limits)),
+                Origin::Nacked(peer) => (peer, None),
+                Origin::Announced(announcement) => {
+                    result = result.and_then(|batch| {
+                        (self.censorship).watch_batch(context, chain, &announcement, &batch)?;
+                        Ok(batch)
+                    });
+                    (announcement.node, Some(&self.rate_limits))
+                }
+            };
+            match result {
+                Ok(batch) => {
+                    if self.is_proposing
+                        && (self.intake).add_requests(
+                            batch.get_requests(),
+                            rate_limits,
+                            context.now,
+                        )
+                    {
+                        sources.insert(peer);
+                    }
+                }
+                Err(misbehavior) => context.ban_peer(peer, misbehavior),
+            }
+        }
+        sources
+    }
+}

@@ -1,0 +1,117 @@
+//! Decides from whom the proposer fetches the batches that offers and nacks name.
+
+use std::time::Duration;
+
+use curlew_types::{Cluster, NodeIndex, NodeSet};
+use rand::RngExt;
+
+use super::verification::Origin;
+use crate::IdMap;
+use crate::context::Context;
+use crate::message::{Announcement, BatchBody, BatchId};
+use crate::token_bucket::TokenBucket;
+use crate::tuning::{OVERDUE_TIMEOUT, get_repair_rate};
+
+/// Of the fewest honest nodes that can end a term, the proposer asks this many on average. Faulty
+/// nodes can name a batch first and then withhold it, so asking only the first few is not enough.
+const HONEST_SOURCE_COUNT: usize = 12;
+
+#[derive(Default)]
+struct NeededBatch {
+    named_at: Duration,
+    /// Until the body has been queued for that announcement.
+    announcement: Option<Box<Announcement>>,
+    /// Only these peers answer for the content. Others may pass on a body without verifying it.
+    nackers: NodeSet,
+    is_queued_as_announced: bool,
+    is_queued_as_nacked: bool,
+    is_requested: bool,
+}
+
+pub(super) struct Retrieval {
+    needed: IdMap<NeededBatch>,
+    /// Nacked batches can pass a closed window, so each peer's rate of them is limited.
+    nack_buckets: Vec<TokenBucket>,
+}
+
+impl Retrieval {
+    pub fn new(cluster: &Cluster) -> Self {
+        let rate = get_repair_rate(cluster);
+        Self {
+            needed: IdMap::default(),
+            nack_buckets: vec![TokenBucket::new(2 * rate, 2 * rate); cluster.get_node_count()],
+        }
+    }
+
+    fn get_needed(&mut self, id: BatchId, named_at: Duration) -> &mut NeededBatch {
+        self.needed.entry(id).or_insert_with(|| NeededBatch {
+            named_at,
+            ..NeededBatch::default()
+        })
+    }
+
+    /// Returns whether the announced batch is still needed.
+    pub fn add_announced(&mut self, announcement: &Announcement, now: Duration) -> bool {
+        let needed = self.get_needed(announcement.batch_id, now);
+        let get_length =
+            |announcement: &Announcement| announcement.slot_us.end - announcement.slot_us.start;
+        // A faulty node may announce the same id with a slot that is too short for the batch.
+        if !needed.is_queued_as_announced
+            && needed.announcement.as_deref().map(get_length) < Some(get_length(announcement))
+        {
+            needed.announcement = Some(Box::new(announcement.clone()));
+        }
+        !needed.is_queued_as_announced
+    }
+
+    /// Returns whether the batch that `peer` has nacked is still needed.
+    pub fn add_nacked(&mut self, peer: NodeIndex, id: BatchId, now: Duration) -> bool {
+        if !self.nack_buckets[usize::from(peer)].try_take(size_of::<BatchId>(), now) {
+            return false;
+        }
+        let needed = self.get_needed(id, now);
+        needed.nackers.insert(peer);
+        !needed.is_queued_as_nacked
+    }
+
+    /// Returns whether to ask the peer that has just named the needed batch `id`.
+    pub fn choose_source(&mut self, context: &mut Context, id: BatchId) -> bool {
+        let cluster = &context.cluster;
+        let honest_count = cluster.get_node_count() / 2 + 1 - cluster.get_max_faulty_count();
+        !std::mem::replace(&mut self.get_needed(id, context.now).is_requested, true)
+            || context.rng.random_range(0..honest_count) < HONEST_SOURCE_COUNT
+    }
+
+    /// Returns the reasons for which `body`, which `peer` holds, must now be verified.
+    pub fn take_origins(
+        &mut self,
+        context: &Context,
+        peer: NodeIndex,
+        body: &BatchBody,
+    ) -> Vec<Origin> {
+        let mut origins = Vec::new();
+        let Some(needed) = self.needed.get_mut(&body.get_id()) else {
+            return origins;
+        };
+        if let Some(announcement) = needed.announcement.take()
+            && announcement.covers_batch(&context.cluster, body)
+        {
+            needed.is_queued_as_announced = true;
+            origins.push(Origin::Announced(announcement));
+        }
+        if !needed.is_queued_as_nacked
+            && needed.nackers.contains(peer)
+            && self.nack_buckets[usize::from(peer)].try_take(body.get_byte_count(), context.now)
+        {
+            needed.is_queued_as_nacked = true;
+            origins.push(Origin::Nacked(peer));
+        }
+        origins
+    }
+
+    pub fn remove_expired(&mut self, context: &Context) {
+        let expired_count = (self.needed)
+            .partition_point(|_, needed| context.has_expired(needed.named_at, OVERDUE_TIMEOUT));
+        self.needed.drain(..expired_count);
+    }
+}

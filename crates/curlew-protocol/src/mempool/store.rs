@@ -1,0 +1,234 @@
+//! Recent batches by id: those that proposals name, and those that peers may fetch.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use curlew_types::NodeIndex;
+use foldhash::HashMap;
+
+use super::Batch;
+use crate::context::Context;
+use crate::interface::MAX_MESSAGE_BYTES;
+use crate::message::{BatchBody, BatchId};
+use crate::outbox::Transmissions;
+use crate::tuning::{DELTA, RETENTION_TIMEOUT};
+
+/// Above this, the oldest entries are evicted early. A node fetches again what it still needs.
+const MAX_STORED_BYTES: usize = 64 << 20;
+/// Upper bound on the bodies from one peer that no proposal has named yet.
+const MAX_UNNAMED_BYTES: usize = MAX_MESSAGE_BYTES;
+
+#[derive(Default)]
+enum State {
+    #[default]
+    Unverified,
+    Verifying,
+    /// The requests of the body that were not decided when it was verified.
+    Verified(Batch),
+    Invalid,
+}
+
+#[derive(Default)]
+struct Entry {
+    body: Option<BatchBody>,
+    state: State,
+    is_named: bool,
+    /// The peer that sent the body, until a proposal names it.
+    charged_peer: Option<NodeIndex>,
+    used_at: Duration,
+    transmissions: Transmissions,
+}
+
+impl Entry {
+    fn get_memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.body.as_ref().map_or(0, BatchBody::get_byte_count)
+    }
+
+    fn release_charge(&mut self, unnamed_bytes: &mut BTreeMap<NodeIndex, usize>) {
+        if let Some(peer) = self.charged_peer.take() {
+            *unnamed_bytes.entry(peer).or_default() -= self.get_memory_bytes();
+        }
+    }
+}
+
+/// Why the batches of a proposal cannot be joined.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Unusable {
+    NotVerifiedYet,
+    Invalid,
+}
+
+#[derive(Default)]
+pub(crate) struct BatchStore {
+    entries: HashMap<BatchId, Entry>,
+    /// Each entry once, with its `used_at` as of the time that it was added here.
+    expiry_queue: VecDeque<(Duration, BatchId)>,
+    byte_count: usize,
+    unnamed_bytes: BTreeMap<NodeIndex, usize>,
+    /// Candidates for verification: named ones, then those sent ahead of their proposal.
+    verification_queues: [VecDeque<BatchId>; 2],
+}
+
+impl BatchStore {
+    /// Returns the entry for `id`, whose retention starts again.
+    fn use_entry(&mut self, id: BatchId, now: Duration) -> &mut Entry {
+        let entry = self.entries.entry(id).or_insert_with(|| {
+            self.expiry_queue.push_back((now, id));
+            self.byte_count += size_of::<Entry>();
+            Entry::default()
+        });
+        entry.used_at = now;
+        entry
+    }
+
+    /// Keeps `body` for peers to fetch.
+    pub(super) fn insert_body(&mut self, body: &BatchBody, now: Duration) {
+        let entry = self.use_entry(body.get_id(), now);
+        if entry.body.replace(body.clone()).is_none() {
+            if entry.is_named {
+                self.verification_queues[0].push_back(body.get_id());
+            }
+            self.byte_count += body.get_byte_count();
+        }
+    }
+
+    pub fn insert_verified(&mut self, batch: &Batch, now: Duration) {
+        self.insert_body(batch.get_body(), now);
+        self.use_entry(batch.get_id(), now).state = State::Verified(batch.clone());
+    }
+
+    /// Stores a body that a proposal names, or one that `peer` may send ahead of its proposal.
+    /// With `verify_ahead`, such a body is verified before it is named. Returns whether it is stored.
+    pub fn receive_body(
+        &mut self,
+        context: &Context,
+        peer: NodeIndex,
+        body: &BatchBody,
+        verify_ahead: bool,
+    ) -> bool {
+        let id = body.get_id();
+        if let Some(entry) = self.entries.get(&id) {
+            if entry.body.is_none() {
+                self.insert_body(body, context.now);
+            }
+            return true;
+        }
+        let unnamed_bytes = self.unnamed_bytes.entry(peer).or_default();
+        if *unnamed_bytes >= MAX_UNNAMED_BYTES
+            || !(context.get_proposer() == Some(peer) || context.get_region_peers().contains(peer))
+        {
+            return false;
+        }
+        *unnamed_bytes += size_of::<Entry>() + body.get_byte_count();
+        self.insert_body(body, context.now);
+        self.use_entry(id, context.now).charged_peer = Some(peer);
+        if verify_ahead {
+            self.verification_queues[1].push_back(id);
+        }
+        true
+    }
+
+    /// Records that a proposal names `id`. Returns whether its body is missing.
+    pub fn name_batch(&mut self, id: BatchId, now: Duration) -> bool {
+        self.use_entry(id, now);
+        let entry = self.entries.get_mut(&id).expect("use_entry has added it");
+        entry.release_charge(&mut self.unnamed_bytes);
+        if !std::mem::replace(&mut entry.is_named, true) && entry.body.is_some() {
+            self.verification_queues[0].push_back(id);
+        }
+        entry.body.is_none()
+    }
+
+    pub(super) fn get_body(&self, id: &BatchId) -> Option<&BatchBody> {
+        self.entries.get(id)?.body.as_ref()
+    }
+
+    pub fn get_verified(&self, ids: &[BatchId]) -> Result<Vec<Batch>, Unusable> {
+        let get_batch = |id| match self.entries.get(id).map(|entry| &entry.state) {
+            Some(State::Verified(batch)) => Ok(batch.clone()),
+            Some(State::Invalid) => Err(Unusable::Invalid),
+            _ => Err(Unusable::NotVerifiedYet),
+        };
+        ids.iter().map(get_batch).collect()
+    }
+
+    /// Returns a stored body, and the record of the peers that this node has sent it to.
+    pub fn get_sendable(&mut self, id: &BatchId) -> Option<(&BatchBody, &mut Transmissions)> {
+        let entry = self.entries.get_mut(id)?;
+        Some((entry.body.as_ref()?, &mut entry.transmissions))
+    }
+
+    pub(super) fn take_unverified(&mut self) -> Option<BatchBody> {
+        loop {
+            let id = (self.verification_queues.iter_mut()).find_map(VecDeque::pop_front)?;
+            if let Some(entry) = self.entries.get_mut(&id)
+                && let (Some(body), State::Unverified) = (&entry.body, &entry.state)
+            {
+                entry.state = State::Verifying;
+                return Some(body.clone());
+            }
+        }
+    }
+
+    pub(super) fn set_result(&mut self, id: &BatchId, batch: Option<Batch>) {
+        if let Some(entry) = self.entries.get_mut(id) {
+            entry.state = batch.map_or(State::Invalid, State::Verified);
+        }
+    }
+
+    /// Bodies outlive terms, but a new proposer starts with fresh limits.
+    pub(super) fn enter_term(&mut self) {
+        for entry in self.entries.values_mut() {
+            entry.release_charge(&mut self.unnamed_bytes);
+            entry.transmissions = Transmissions::default();
+        }
+    }
+
+    pub(super) fn remove_expired(&mut self, context: &Context) {
+        while let Some((used_at, id)) = self.expiry_queue.pop_front_if(|(used_at, _)| {
+            self.byte_count > MAX_STORED_BYTES || context.has_expired(*used_at, RETENTION_TIMEOUT)
+        }) {
+            let mut entry = self
+                .entries
+                .remove(&id)
+                .expect("only this loop removes entries");
+            if entry.used_at > used_at + DELTA {
+                self.expiry_queue.push_back((entry.used_at, id));
+                self.entries.insert(id, entry);
+            } else {
+                entry.release_charge(&mut self.unnamed_bytes);
+                self.byte_count -= entry.get_memory_bytes();
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_requests::{build_context, sign_withdrawal};
+
+    #[test]
+    fn store_body_from_other_region_only_while_proposal_names_it() {
+        let (mut store, mut context) = (BatchStore::default(), build_context(0));
+        let batch = Batch::seal(vec![sign_withdrawal(1)]);
+        let (id, body) = (batch.get_id(), batch.get_body());
+        assert!(!store.receive_body(&context, 1, body, true));
+        assert!(store.name_batch(id, context.now));
+        for _ in 0..2 {
+            assert!(store.receive_body(&context, 1, body, true));
+        }
+        assert_eq!(store.take_unverified().map(|body| body.get_id()), Some(id));
+        assert!(store.take_unverified().is_none());
+        store.set_result(&id, Some(batch.clone()));
+        assert!(store.get_verified(&[id]).is_ok());
+
+        context.now += RETENTION_TIMEOUT;
+        store.remove_expired(&context);
+        assert_eq!(
+            store.get_verified(&[id]).err(),
+            Some(Unusable::NotVerifiedYet)
+        );
+        assert_eq!(store.byte_count, 0);
+    }
+}

@@ -1,0 +1,156 @@
+//! Decodes, deduplicates and verifies batches off the protocol thread.
+
+use std::fmt;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use curlew_table::Table;
+use curlew_types::{Cluster, NodeIndex, Request, WireRequest, verify_requests};
+
+use super::Batch;
+use super::recent_ids::RecentIds;
+use crate::IdMap;
+use crate::message::{Announcement, BatchBody, BatchId};
+use crate::misbehavior::Misbehavior;
+
+/// About one second of the peak load. Older copies are recognized as decided instead.
+const CACHE_GENERATION_BYTES: usize = 6 << 20;
+
+/// Why a batch is verified, and who answers for its content.
+#[derive(Clone, Debug)]
+pub(super) enum Origin {
+    /// A proposal names it, or is expected to.
+    Proposed,
+    Forwarded(NodeIndex),
+    Nacked(NodeIndex),
+    Announced(Box<Announcement>),
+}
+
+/// The requests that this node has recently verified, shared by its jobs.
+#[derive(Clone)]
+pub(super) struct VerifiedCache(Arc<Mutex<RecentIds<Request>>>);
+
+impl VerifiedCache {
+    pub fn new() -> Self {
+        Self(Arc::new(Mutex::new(RecentIds::new(CACHE_GENERATION_BYTES))))
+    }
+
+    fn lock(&self) -> MutexGuard<'_, RecentIds<Request>> {
+        self.0.lock().expect("a panic stops the process")
+    }
+
+    pub fn insert_all<'a>(&self, requests: impl IntoIterator<Item = &'a Request>) {
+        let mut cache = self.lock();
+        for request in requests {
+            cache.insert(
+                request.get_id(),
+                request.clone(),
+                request.get_memory_bytes(),
+            );
+        }
+    }
+}
+
+/// A computation that the driver runs for [`crate::Action::Verify`].
+pub struct VerificationJob {
+    pub(super) cluster: Arc<Cluster>,
+    /// The node's decided table. Requests that it dominates are dropped without verification.
+    pub(super) decided: Table,
+    pub(super) cache: VerifiedCache,
+    pub(super) inputs: Vec<(Origin, BatchBody)>,
+}
+
+/// For each input its id, and a batch of the requests that are not yet decided.
+#[derive(Debug)]
+pub struct VerificationOutput(pub(super) Vec<(Origin, BatchId, Result<Batch, Misbehavior>)>);
+
+impl VerificationJob {
+    pub fn get_byte_count(&self) -> usize {
+        (self.inputs.iter().map(|(_, body)| body.get_byte_count())).sum()
+    }
+
+    pub fn run(self) -> VerificationOutput {
+        let decoded: Vec<_> = (self.inputs.iter())
+            .map(|(_, body)| {
+                let mut requests = body.decode()?;
+                let request_count = requests.len();
+                requests.retain(|request| !request.is_dominated_by(&self.decided));
+                std::io::Result::Ok((requests, request_count))
+            })
+            .collect();
+        // One check spans all batches. Only after a failure does each get its own.
+        let all_requests = decoded.iter().flatten().flat_map(|(requests, _)| requests);
+        let all_verified = self.verify_once(all_requests).ok();
+        let results = (self.inputs.iter().zip(decoded)).map(|((origin, body), decoded)| {
+            let build_batch = || {
+                let (requests, request_count) = decoded?;
+                let verified = match &all_verified {
+                    Some(verified) => verified,
+                    None => &self.verify_once(requests.iter())?,
+                };
+                let requests: Vec<Request> = (requests.iter())
+                    .map(|request| verified[&request.get_id()].clone())
+                    .collect();
+                Ok(if requests.len() == request_count {
+                    Batch::from_parts(body.clone(), requests)
+                } else {
+                    Batch::seal(requests)
+                })
+            };
+            (origin.clone(), body.get_id(), build_batch())
+        });
+        VerificationOutput(results.collect())
+    }
+
+    /// Returns all of `requests` by id. Checks the signatures of those that are not in the cache.
+    fn verify_once<'a>(
+        &self,
+        requests: impl Iterator<Item = &'a WireRequest>,
+    ) -> curlew_types::Result<IdMap<Request>> {
+        let (mut verified, mut unverified) = (IdMap::default(), IdMap::default());
+        let cache = self.cache.lock();
+        for request in requests {
+            let id = request.get_id();
+            if let Some(cached) = cache.get(&id) {
+                verified.insert(id, cached.clone());
+            } else {
+                unverified.insert(id, request.clone());
+            }
+        }
+        drop(cache);
+        let added = verify_requests(unverified.into_values().collect(), &self.cluster)?;
+        self.cache.insert_all(&added);
+        verified.extend(added.into_iter().map(|request| (request.get_id(), request)));
+        Ok(verified)
+    }
+}
+
+impl fmt::Debug for VerificationJob {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_list().entries(&self.inputs).finish()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_requests::{build_context, sign_withdrawal};
+
+    #[test]
+    fn reject_only_forged_batch_and_drop_decided_requests() {
+        let [decided, fresh, other] = [1, 2, 3].map(sign_withdrawal);
+        let mut bytes = other.get_bytes().to_vec();
+        let scalar_index = bytes.len() - 32;
+        bytes[scalar_index] ^= 1;
+        let forged = WireRequest::decode(&bytes).unwrap();
+        let bodies = [[&*decided, &*fresh], [&*fresh, &forged]].map(BatchBody::encode);
+        let job = VerificationJob {
+            cluster: build_context(0).cluster,
+            decided: Table::default().join_records(decided.iter_records()),
+            cache: VerifiedCache::new(),
+            inputs: bodies.map(|body| (Origin::Proposed, body)).into(),
+        };
+        let results = job.run().0;
+        assert_eq!(results[0].2.as_ref().unwrap().get_requests(), [fresh]);
+        assert!(matches!(results[1].2, Err(Misbehavior::Verification(_))));
+    }
+}

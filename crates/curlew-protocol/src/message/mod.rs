@@ -1,0 +1,185 @@
+//! Messages between nodes. Nothing in a decoded message has been verified.
+
+mod announcement;
+mod batch;
+mod envelope;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use curlew_types::{
+    Evidence, Height, NodeSet, PartialCertificate, SignedProposal, TermVote, Vote, WireCertificate,
+    WireRequest, WireTermCertificate, encode_borsh,
+};
+
+pub use self::announcement::Announcement;
+pub use self::batch::{BatchBody, BatchId};
+pub use self::envelope::Envelope;
+use crate::interface::{Priority, Role};
+
+/// Upper bound on the ids, gaps or announcements in one message.
+pub const MAX_LIST_LENGTH: usize = 1024;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    Heartbeat(Box<Heartbeat>),
+    /// An ingress's requests for the proposer of `term_certificate`, which may not have entered its term yet.
+    Forward {
+        term_certificate: WireTermCertificate,
+        batch: BatchBody,
+    },
+    /// Boot requests for the proposer, or a node's own late one for all nodes.
+    BootRequests(Vec<WireRequest>),
+    /// Requests that the proposer may be censoring, from their ingress to all nodes.
+    Announcement {
+        announcement: Announcement,
+        batch: BatchBody,
+    },
+    /// For the proposer: the sender holds these batches, and complains unless they get decided.
+    Offer(Vec<Announcement>),
+    /// Two announcements for one slot, which end their signer's announcements in that term.
+    AnnouncementConflict(Box<[Announcement; 2]>),
+    /// Bodies ahead of their proposal, or the answer to a fetch.
+    Batches(Vec<BatchBody>),
+    Proposal(Box<Proposal>),
+    /// From the proposer of `term`, when it has sent nothing else for a while.
+    KeepAlive {
+        term: u64,
+    },
+    Fetch(Fetch),
+    /// `is_awaited` asks the aggregator for the certificate at once: a request waits at the sender.
+    Vote {
+        vote: Vote,
+        is_awaited: bool,
+    },
+    Nack(Box<Nack>),
+    /// The votes of the sender's region.
+    Partial(PartialCertificate),
+    Certificate(WireCertificate),
+    /// The sender considers the proposer of `term` failed. Its newest certificate is at `height`.
+    Complaint {
+        term: u64,
+        height: Height,
+    },
+    TermVote(TermVote),
+    TermCertificate(WireTermCertificate),
+    Evidence(Box<Evidence>),
+    CatchUp(Box<crate::catch_up::Message>),
+    Envelope(Envelope),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Proposal {
+    /// Its `batch_hash` covers `batch_ids`.
+    pub signed: SignedProposal,
+    pub batch_ids: Vec<BatchId>,
+    /// At most one body, which was not sent ahead.
+    pub batches: Vec<BatchBody>,
+    pub term_certificate: WireTermCertificate,
+    /// The certificate of the sender's decided view.
+    pub certificate: Option<WireCertificate>,
+    /// The proposer asks the receiver to pass the message on to its region.
+    pub is_for_region: bool,
+}
+
+/// Asks for what the sender's chain lacks.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Fetch {
+    /// The proposals above each first height and up to the second, with their batches.
+    pub gaps: Vec<(Height, Height)>,
+    pub batch_ids: Vec<BatchId>,
+}
+
+/// Says what a proposed table lacks of the sender's accepted one.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Nack {
+    /// The certificate of the sender's decided view.
+    pub certificate: Option<WireCertificate>,
+    /// A sample of the missing pending batches.
+    pub batch_ids: Vec<BatchId>,
+    /// Their bodies, if the sender is an aggregator. That usually spares the proposer a fetch.
+    pub batches: Vec<BatchBody>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Heartbeat {
+    pub link: LinkReport,
+    /// Height of the view that the sender holds.
+    pub height: Height,
+    /// The newest certificate that the sender has verified.
+    pub certificate: Option<WireCertificate>,
+    pub term_certificate: Option<WireTermCertificate>,
+    /// The sender's votes for terms above its current one.
+    pub term_votes: Vec<TermVote>,
+    pub is_complaining: bool,
+    /// A later term whose proposer's region would give a lower commit latency.
+    pub preferred_term: Option<u64>,
+    /// For monitoring and error messages only, like `is_sealed`.
+    pub role: Role,
+    pub is_sealed: bool,
+    /// The sender is about to exit, and gives up its roles as proposer and aggregator.
+    pub is_stopping: bool,
+}
+
+/// The part of a heartbeat that describes the sender's links.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct LinkReport {
+    /// The sender has recently received a message over this link.
+    pub is_acknowledged: bool,
+    /// A random value that the receiver returns at once in `echo`.
+    pub probe: Option<u64>,
+    pub echo: Option<u64>,
+    pub peers: NodeSet,
+    /// The sender's median round trip to each region.
+    pub round_trips_ms: Vec<Option<u16>>,
+    pub unix_us: u64,
+}
+
+impl Message {
+    pub fn encode(&self) -> Bytes {
+        encode_borsh(self).into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> std::io::Result<Self> {
+        borsh::from_slice(bytes)
+    }
+
+    pub fn get_priority(&self) -> Priority {
+        match self {
+            // An aggregator's copy stays behind the bodies that were sent ahead.
+            Self::Proposal(proposal) if proposal.is_for_region || !proposal.batches.is_empty() => {
+                Priority::Stream
+            }
+            Self::Forward { .. }
+            | Self::Announcement { .. }
+            | Self::Batches(_)
+            | Self::Nack(_)
+            | Self::CatchUp(_)
+            | Self::Envelope(_) => Priority::Stream,
+            _ => Priority::Control,
+        }
+    }
+
+    /// Returns whether the message may travel in an [`Envelope`]. The forwarder can replay an
+    /// envelope at any time, so messages whose arrival time matters, such as complaints, may not.
+    pub fn may_bypass(&self) -> bool {
+        matches!(
+            self,
+            Self::Forward { .. }
+                | Self::BootRequests(_)
+                | Self::Offer(_)
+                | Self::Batches(_)
+                | Self::Proposal(_)
+                | Self::KeepAlive { .. }
+                | Self::Fetch(_)
+                | Self::Vote { .. }
+                | Self::Nack(_)
+                | Self::Partial(_)
+        )
+    }
+}
+
+/// Returns whether the header at `height` goes from the proposer straight to every node, and each
+/// vote straight back. All other proposals and their votes travel through the aggregators alone.
+pub fn is_direct_height(height: Height) -> bool {
+    height.sequence.is_multiple_of(2)
+}

@@ -1,0 +1,58 @@
+//! The delay bound that all timeouts are multiples of.
+
+use std::time::Duration;
+
+use crate::tuning::{DELTA, FAILED_TERMS_PER_DOUBLING, HOLD_INTERVAL};
+
+/// Doubles without limit while terms fail, so any bounded delay ends in progress. Halves while a term
+/// makes progress, however slowly, so a faulty proposer cannot keep it long.
+#[derive(Default)]
+pub(super) struct DelayBound {
+    failed_term_count: u32,
+    /// The start of the current run of progress, or the last halving within it.
+    progressing_since: Option<Duration>,
+    /// The `(f + 1)`-th longest round trip to a peer.
+    pub quorum_round_trip: Duration,
+}
+
+impl DelayBound {
+    pub fn get_duration(&self) -> Duration {
+        // Leaves a tenth for processing, as `DELTA` does on a link of 180 ms.
+        let measured = self.quorum_round_trip / 2 * 10 / 9;
+        DELTA.max(measured)
+            * 2_u32.saturating_pow(self.failed_term_count / FAILED_TERMS_PER_DOUBLING)
+    }
+
+    pub fn record_term_entry(&mut self, has_failed: bool) {
+        self.failed_term_count += u32::from(has_failed);
+        self.progressing_since = None;
+    }
+
+    pub fn record_progress(&mut self, now: Duration) {
+        let since = self.progressing_since.get_or_insert(now);
+        if now >= *since + HOLD_INTERVAL {
+            *since = now;
+            self.failed_term_count = self
+                .failed_term_count
+                .saturating_sub(FAILED_TERMS_PER_DOUBLING);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn double_after_every_third_failure_and_halve_with_progress() {
+        let mut bound = DelayBound::default();
+        for expected_factor in [1, 1, 2, 2, 2, 4, 4] {
+            bound.record_term_entry(true);
+            assert_eq!(bound.get_duration(), DELTA * expected_factor);
+        }
+        for (interval_count, expected_factor) in [(0, 4), (1, 2), (2, 1), (3, 1)] {
+            bound.record_progress(HOLD_INTERVAL * interval_count);
+            assert_eq!(bound.get_duration(), DELTA * expected_factor);
+        }
+    }
+}

@@ -1,0 +1,253 @@
+//! Decides when the proposer is replaced, and by whom (`docs/protocol.md` section 6).
+
+mod backoff;
+mod elections;
+mod placement;
+
+use std::time::Duration;
+
+use curlew_types::{
+    Candidates, Certificate, Height, NodeIndex, NodeSet, TermCertificate, TermVote,
+};
+
+use self::backoff::DelayBound;
+use self::elections::Elections;
+use self::placement::Placement;
+use crate::LogRecord;
+use crate::context::Context;
+use crate::dissemination::Links;
+use crate::message::Message;
+use crate::outbox::Effect;
+use crate::tuning::{
+    COMPLAINT_INTERVAL, FIRST_PROGRESS_TIMEOUT, FRESHNESS_TIMEOUT, HEARTBEAT_INTERVAL,
+    PROGRESS_TIMEOUT, SILENCE_TIMEOUT,
+};
+
+/// What the other components have observed of the proposer.
+pub(crate) struct Observations {
+    pub heard_at: Option<Duration>,
+    pub has_overdue_request: bool,
+    /// A sealed node votes for no proposer, and an election would compete with the handover.
+    pub is_sealed: bool,
+    /// Height of the newest verified certificate.
+    pub newest_height: Height,
+}
+
+pub(crate) struct Pacemaker {
+    pub placement: Placement,
+    elections: Elections,
+    delay_bound: DelayBound,
+    entered_at: Duration,
+    /// No timer has started before this: the term's entry, or the last time without a quorum.
+    restarted_at: Duration,
+    /// The arrival of the last new, fresh certificate of the current term.
+    progress_at: Option<Duration>,
+    complaint: Option<&'static str>,
+    next_complaint_at: Duration,
+}
+
+/// Returns the term that follows if the current proposer fails.
+fn get_failover_term(context: &Context) -> u64 {
+    context.get_proposer().map_or(1, |proposer| {
+        Candidates::Outside(context.cluster.get_region(proposer))
+            .find_next_term(&context.cluster, context.get_term())
+    })
+}
+
+fn set_term(context: &mut Context, certificate: TermCertificate) {
+    let proposer = certificate.get_proposer(&context.cluster);
+    context.term = Some((certificate, proposer));
+}
+
+impl Pacemaker {
+    pub fn new(context: &mut Context, certificate: Option<TermCertificate>) -> Self {
+        if let Some(certificate) = certificate {
+            set_term(context, certificate);
+        }
+        Self {
+            placement: Placement::new(context.cluster.clone(), context.node),
+            elections: Elections::default(),
+            delay_bound: DelayBound::default(),
+            entered_at: context.now,
+            restarted_at: context.now,
+            progress_at: None,
+            complaint: None,
+            next_complaint_at: context.now,
+        }
+    }
+
+    /// Returns why this node considered the proposer failed at the last poll.
+    pub fn get_complaint(&self) -> Option<&'static str> {
+        self.complaint
+    }
+
+    /// Returns whether certificates of the current term keep arriving.
+    pub fn is_progressing(&self, context: &Context) -> bool {
+        (self.progress_at).is_some_and(|time| !context.has_expired(time, PROGRESS_TIMEOUT))
+    }
+
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.elections.get_share_check_deadline()
+    }
+
+    pub fn list_own_votes(&self, context: &Context) -> Vec<TermVote> {
+        self.elections.list_votes(context.node)
+    }
+
+    /// Records a certificate above all earlier ones.
+    pub fn record_certificate(&mut self, context: &Context, certificate: &Certificate) {
+        if certificate.get_height().term == context.get_term()
+            && certificate.get_age(context.unix_us) <= context.scale_timeout(FRESHNESS_TIMEOUT)
+        {
+            self.progress_at = Some(context.now);
+            self.delay_bound.record_progress(context.now);
+        }
+    }
+
+    pub fn set_quorum_round_trip(&mut self, round_trip: Duration) {
+        self.delay_bound.quorum_round_trip = round_trip;
+    }
+
+    pub fn poll(&mut self, context: &mut Context, links: &Links, observations: &Observations) {
+        context.delay_bound = self.delay_bound.get_duration();
+        self.placement.poll(context, links, self.entered_at);
+        if let Some(term) = self.placement.get_preferred_term() {
+            self.handle_preference(context, context.node, term);
+        }
+        if observations.is_sealed || !links.has_quorum() {
+            (self.restarted_at, self.complaint) = (context.now, None);
+            return;
+        }
+        self.complaint = self.find_complaint(context, links, observations);
+        if let Some(reason) = self
+            .complaint
+            .filter(|_| context.now >= self.next_complaint_at)
+        {
+            self.next_complaint_at = context.now + COMPLAINT_INTERVAL;
+            let (term, height) = (context.get_term(), observations.newest_height);
+            tracing::debug!(term, reason, "complaining about the proposer");
+            (context.outbox).multicast(
+                context.cluster.get_all_nodes(),
+                Message::Complaint { term, height },
+            );
+        }
+    }
+
+    fn find_complaint(
+        &self,
+        context: &Context,
+        links: &Links,
+        observations: &Observations,
+    ) -> Option<&'static str> {
+        let has_expired = |started_at: Option<Duration>, timeout| {
+            context.has_expired(
+                self.restarted_at.max(started_at.unwrap_or_default()),
+                timeout,
+            )
+        };
+        let progress_timeout = self
+            .progress_at
+            .map_or(FIRST_PROGRESS_TIMEOUT, |_| PROGRESS_TIMEOUT);
+        let Some(proposer) = context.get_proposer() else {
+            return Some("no proposer has been elected");
+        };
+        if context.has_evidence(proposer) || context.is_banned(proposer) {
+            Some("the proposer has sent conflicting or invalid messages")
+        } else if links.get_stopping_peers().contains(proposer) {
+            Some("the proposer is stopping")
+        } else if has_expired(observations.heard_at, SILENCE_TIMEOUT) {
+            Some("the proposer is silent")
+        } else if context.now
+            >= self
+                .restarted_at
+                .max(observations.heard_at.unwrap_or_default())
+                + SILENCE_TIMEOUT
+            && !links.get_reachable().contains(proposer)
+        {
+            // No backoff applies: waiting longer cannot help a proposer that no peer has a link to.
+            Some("the proposer is unreachable")
+        } else if has_expired(self.progress_at, progress_timeout) {
+            Some("no fresh certificate has arrived")
+        } else if observations.has_overdue_request && has_expired(None, PROGRESS_TIMEOUT) {
+            Some("an announced request is overdue")
+        } else {
+            None
+        }
+    }
+
+    pub fn handle_complaint(&mut self, context: &Context, node: NodeIndex, term: u64) {
+        if term == context.get_term() {
+            (self.elections).add_supporter(
+                context,
+                node,
+                get_failover_term(context),
+                2 * COMPLAINT_INTERVAL,
+            );
+        }
+    }
+
+    /// Records that `node`, which is in the current term, prefers the region of `term`. That counts
+    /// long enough to lose one of the heartbeats that repeat it.
+    pub fn handle_preference(&mut self, context: &Context, node: NodeIndex, term: u64) {
+        (self.elections).add_supporter(context, node, term, HEARTBEAT_INTERVAL * 23 / 10);
+    }
+
+    pub fn handle_vote(&mut self, context: &Context, vote: TermVote) {
+        self.elections.add_vote(context, vote);
+    }
+
+    /// Signs and combines term votes. Returns the certificate of a term to enter.
+    pub fn advance_elections(&mut self, context: &mut Context) -> Option<TermCertificate> {
+        if let Some(vote) = self.elections.sign_due_vote(context) {
+            (context.outbox).multicast(context.get_other_nodes(), Message::TermVote(vote));
+        }
+        self.elections.combine_votes(context)
+    }
+
+    /// Verifies one term vote if that is due, and returns whether it did.
+    pub fn check_next_share(&mut self, context: &mut Context) -> bool {
+        self.elections.check_next_share(context)
+    }
+
+    /// Makes `certificate`'s term the current one, and restarts every timer.
+    pub fn enter_term(&mut self, context: &mut Context, certificate: TermCertificate) {
+        let (now, term, wire) = (context.now, certificate.get_term(), certificate.to_wire());
+        let proposer = certificate.get_proposer(&context.cluster);
+        tracing::info!(
+            term,
+            proposer,
+            complaint = self.complaint,
+            "entering a new term"
+        );
+        context.counters.term_change_count += 1;
+
+        let has_failed = matches!(
+            Candidates::from_term(&context.cluster, term),
+            Candidates::Outside(_)
+        );
+        self.delay_bound.record_term_entry(has_failed);
+        // A proposer that never proposed was only starting, and says nothing about its region.
+        let failed_proposer = context
+            .get_proposer()
+            .filter(|_| has_failed && self.progress_at.is_some());
+        self.placement.record_term_entry(term, failed_proposer, now);
+        (self.entered_at, self.restarted_at, self.next_complaint_at) = (now, now, now);
+        (self.progress_at, self.complaint) = (None, None);
+        self.elections.enter_term(term);
+        set_term(context, certificate);
+
+        // Proposals and heartbeats carry the certificate to all other nodes.
+        let to =
+            (context.get_region_peers() | NodeSet::from_node(proposer)) & context.get_other_nodes();
+        context.outbox.persist_record(LogRecord::Term(wire.clone()));
+        let message = Message::TermCertificate(wire);
+        context.outbox.push_after_sync(Effect::Send { to, message });
+        context.outbox.push_after_sync(Effect::TermSynced(term));
+        if let Some(evidence) = context.penalties.evidence.get(&proposer) {
+            let message = Message::Evidence(Box::new(evidence.clone()));
+            context
+                .outbox
+                .multicast(context.get_region_peers(), message);
+        }
+    }
+}

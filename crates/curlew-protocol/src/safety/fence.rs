@@ -1,0 +1,145 @@
+//! The restart fence and cold start (`docs/protocol.md` section 7).
+
+use std::time::Duration;
+
+use curlew_table::BootRecord;
+use curlew_types::{Height, NodeIndex, NodeSet};
+use rand::{Rng, RngExt};
+
+use crate::interface::Role;
+
+/// A cold start needs this long without a new certificate, which is longer than a usual failover.
+const COLD_START_TIMEOUT: Duration = Duration::from_secs(2);
+/// The first pass proves that the node's height is fresh, so the second record outranks all earlier ones.
+const REQUIRED_PASS_COUNT: u8 = 2;
+
+pub(crate) enum Step {
+    /// Submit this boot record in place of the previous one.
+    Submit(BootRecord),
+    Passed {
+        was_lost: bool,
+    },
+}
+
+pub(crate) struct Fence {
+    node: NodeIndex,
+    role: Role,
+    /// The highest height that the disk had signed or decided at the start.
+    disk_height: Height,
+    record: Option<BootRecord>,
+    pass_count: u8,
+    cold_start_at: Duration,
+}
+
+impl Fence {
+    pub fn new(node: NodeIndex, is_lost: bool, disk_height: Height, now: Duration) -> Self {
+        let role = if is_lost { Role::Lost } else { Role::Fenced };
+        Self {
+            node,
+            role,
+            disk_height,
+            record: None,
+            pass_count: 0,
+            cold_start_at: now + COLD_START_TIMEOUT,
+        }
+    }
+
+    pub fn get_role(&self) -> Role {
+        self.role
+    }
+
+    /// Compares the submitted record with `decided_record`, this node's record in its decided table.
+    /// `newest_height` is the height of the newest certificate seen.
+    pub fn advance(
+        &mut self,
+        decided_record: Option<BootRecord>,
+        newest_height: Height,
+        rng: &mut impl Rng,
+    ) -> Option<Step> {
+        if self.pass_count == REQUIRED_PASS_COUNT || decided_record < self.record {
+            return None;
+        }
+        if self.record.is_some() && decided_record == self.record {
+            self.pass_count += 1;
+        }
+        if self.pass_count == REQUIRED_PASS_COUNT {
+            let was_lost = std::mem::replace(&mut self.role, Role::Voting) == Role::Lost;
+            return Some(Step::Passed { was_lost });
+        }
+        let record = BootRecord {
+            height: newest_height,
+            nonce: rng.random(),
+        };
+        self.record = Some(record);
+        Some(Step::Submit(record))
+    }
+
+    /// Returns whether a certificate at `height` with `signers` holds a vote that the disk lacks.
+    pub fn is_forgotten_vote(&self, height: Height, signers: NodeSet) -> bool {
+        self.role == Role::Fenced && height > self.disk_height && signers.contains(self.node)
+    }
+
+    pub fn mark_lost(&mut self) {
+        self.role = Role::Lost;
+    }
+
+    /// Restarts the cold start timeout: a new certificate came, or a newer view is arriving.
+    pub fn postpone_cold_start(&mut self, now: Duration) {
+        self.cold_start_at = now + COLD_START_TIMEOUT;
+    }
+
+    pub fn is_cold_start_due(&self, now: Duration) -> bool {
+        self.role == Role::Fenced && now >= self.cold_start_at
+    }
+
+    pub fn start_cold(&mut self) {
+        self.role = Role::Voting;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha12Rng;
+
+    use super::*;
+
+    fn build_height(sequence: u64) -> Height {
+        Height {
+            epoch: 1,
+            term: 1,
+            sequence,
+        }
+    }
+
+    fn expect_record(step: Option<Step>) -> BootRecord {
+        match step {
+            Some(Step::Submit(record)) => record,
+            _ => panic!("expected Step::Submit"),
+        }
+    }
+
+    #[test]
+    fn require_two_exact_records() {
+        let rng = &mut ChaCha12Rng::seed_from_u64(1);
+        let mut fence = Fence::new(0, true, Height::default(), Duration::ZERO);
+        expect_record(fence.advance(None, build_height(1), rng));
+        assert!(fence.advance(None, build_height(2), rng).is_none());
+
+        let from_previous_start = BootRecord {
+            height: build_height(5),
+            nonce: [0; 16],
+        };
+        let first = expect_record(fence.advance(Some(from_previous_start), build_height(6), rng));
+        let second = expect_record(fence.advance(Some(first), build_height(7), rng));
+        assert!(fence.advance(Some(first), build_height(8), rng).is_none());
+        assert_eq!(fence.get_role(), Role::Lost);
+        assert!(!fence.is_cold_start_due(Duration::from_secs(3600)));
+
+        assert!(matches!(
+            fence.advance(Some(second), build_height(9), rng),
+            Some(Step::Passed { was_lost: true })
+        ));
+        assert_eq!(fence.get_role(), Role::Voting);
+    }
+}

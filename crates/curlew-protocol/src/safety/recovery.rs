@@ -1,0 +1,188 @@
+//! Restores a node's durable state from a snapshot and the log.
+
+use std::sync::Arc;
+
+use curlew_table::{Delta, Table};
+use curlew_types::{
+    Cluster, CompressedChange, Hash, RequestId, View, WireRequest, verify_certificate,
+    verify_requests, verify_term_certificate,
+};
+use indexmap::IndexMap;
+
+use super::durable::{Checkpoint, Decided, DurableState, LogRecord, LoggedChange};
+
+/// Recovery joins this many table records at once, since a large join hashes less per record.
+const RECOVERY_JOIN_RECORD_COUNT: usize = 500_000;
+/// A request without its updates takes about the memory of this many records.
+const REQUEST_OVERHEAD_RECORD_COUNT: usize = 4;
+
+/// The log and the snapshot do not describe a state that this node had in this cluster.
+#[derive(Debug, thiserror::Error)]
+pub enum RecoveryError {
+    #[error("the log does not start with a checkpoint")]
+    MissingCheckpoint,
+    #[error("the log's cluster_hash is {actual}, expected {expected} from the cluster file")]
+    OtherCluster { actual: Hash, expected: Hash },
+    #[error(transparent)]
+    Decoding(#[from] curlew_table::Error),
+    #[error(transparent)]
+    Verification(#[from] curlew_types::Error),
+}
+
+/// Replays a log on top of a snapshot. The snapshot may mix any decided tables from the first
+/// checkpoint's to the last adoption's, since join is idempotent.
+pub struct Recovery {
+    cluster: Arc<Cluster>,
+    table: Table,
+    unjoined_requests: Vec<WireRequest>,
+    unjoined_record_count: usize,
+    pending: IndexMap<RequestId, WireRequest>,
+    state: Option<Checkpoint>,
+}
+
+impl Recovery {
+    pub fn new(cluster: Arc<Cluster>, snapshot: Table) -> Self {
+        Self {
+            cluster,
+            table: snapshot,
+            unjoined_requests: Vec::new(),
+            unjoined_record_count: 0,
+            pending: IndexMap::new(),
+            state: None,
+        }
+    }
+
+    pub fn apply_record(&mut self, record: LogRecord) -> Result<(), RecoveryError> {
+        match (record, &mut self.state) {
+            (LogRecord::Checkpoint(mut checkpoint), _) => {
+                self.pending = checkpoint
+                    .pending
+                    .drain(..)
+                    .map(|request| (request.get_id(), request))
+                    .collect();
+                self.state = Some(checkpoint);
+            }
+            (_, None) => return Err(RecoveryError::MissingCheckpoint),
+            (LogRecord::Vote { height, requests }, Some(state)) => {
+                state.signed_height = height;
+                self.pending.extend(
+                    requests
+                        .into_iter()
+                        .map(|request| (request.get_id(), request)),
+                );
+            }
+            (
+                LogRecord::Adoption {
+                    certificate,
+                    change,
+                },
+                Some(state),
+            ) => {
+                let height = certificate.header.height;
+                let is_reset = height >= state.signed_height;
+                state.certificate = Some(certificate);
+                self.apply_change(change)?;
+                if is_reset {
+                    self.pending.clear();
+                }
+            }
+            (LogRecord::Term(certificate), Some(state)) => {
+                state.term_certificate = Some(certificate)
+            }
+            (LogRecord::Lost(is_lost), Some(state)) => state.is_lost = is_lost,
+            (LogRecord::Evidence(evidence), Some(state)) => state.evidence.push(*evidence),
+            (LogRecord::Seal, Some(state)) => state.is_sealed = true,
+            (LogRecord::StartingTable(delta), Some(_)) => {
+                self.table = self.table.join_delta(&delta)
+            }
+            (
+                LogRecord::Epoch {
+                    cluster_hash,
+                    change,
+                    is_lost,
+                },
+                Some(_),
+            ) => {
+                self.join_requests();
+                self.table = change.apply(&self.table);
+                let state = DurableState {
+                    cluster_hash,
+                    is_lost,
+                    ..DurableState::new_genesis(&self.cluster)
+                };
+                self.apply_record(state.to_checkpoint())?;
+            }
+        }
+        Ok(())
+    }
+
+    fn apply_change(&mut self, change: LoggedChange) -> Result<(), RecoveryError> {
+        match change {
+            LoggedChange::Requests {
+                pending_ids,
+                mut requests,
+            } => {
+                // A request of several batches is named once for each, and joined for the first.
+                requests.extend((pending_ids.iter()).filter_map(|id| self.pending.swap_remove(id)));
+                for request in requests {
+                    self.unjoined_record_count +=
+                        request.get_update_count() + REQUEST_OVERHEAD_RECORD_COUNT;
+                    self.unjoined_requests.push(request);
+                }
+                if self.unjoined_record_count >= RECOVERY_JOIN_RECORD_COUNT {
+                    self.join_requests();
+                }
+            }
+            LoggedChange::Delta(delta) => self.table = self.table.join_delta(&delta),
+            LoggedChange::Compressed(parts) => {
+                for bytes in parts.iter() {
+                    let part = Delta::decode(bytes, CompressedChange::PART_RECORD_COUNT)?;
+                    self.table = self.table.join_delta(&part);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn join_requests(&mut self) {
+        let requests = std::mem::take(&mut self.unjoined_requests);
+        self.table
+            .extend(requests.iter().flat_map(WireRequest::iter_records));
+        self.unjoined_record_count = 0;
+    }
+
+    /// Verifies the replayed state: the table's root, and every signature. The state may be of
+    /// an earlier epoch than the cluster's.
+    pub fn finish(mut self) -> Result<DurableState, RecoveryError> {
+        self.join_requests();
+        let state = self.state.ok_or(RecoveryError::MissingCheckpoint)?;
+        let cluster = self.cluster.select_epoch(state.cluster_hash);
+        let (actual, expected) = (state.cluster_hash, cluster.get_hash());
+        if actual != expected {
+            return Err(RecoveryError::OtherCluster { actual, expected });
+        }
+        let table = self.table;
+        let pending = self
+            .pending
+            .into_values()
+            .filter(|request| !request.is_dominated_by(&table))
+            .collect();
+        let decided = match state.certificate {
+            Some(wire) => Decided::Certified(View::new(verify_certificate(wire, cluster)?, table)?),
+            None => Decided::new_starting(cluster, table),
+        };
+        Ok(DurableState {
+            cluster_hash: state.cluster_hash,
+            decided,
+            pending: verify_requests(pending, cluster)?,
+            signed_height: state.signed_height,
+            term_certificate: state
+                .term_certificate
+                .map(|wire| verify_term_certificate(wire, cluster))
+                .transpose()?,
+            is_lost: state.is_lost,
+            is_sealed: state.is_sealed,
+            evidence: state.evidence,
+        })
+    }
+}

@@ -1,0 +1,109 @@
+//! The tuning constants of progress. `docs/protocol.md` lists them and derives latencies from them.
+//!
+//! Times are multiples of the delay bound [`DELTA`]. A node scales each `_TIMEOUT` with its current
+//! bound, which grows with the measured round trips and after failed terms. Intervals do not scale.
+
+use std::time::Duration;
+
+use curlew_types::Cluster;
+
+/// The smallest bound on the one-way delay between two honest nodes, processing included.
+pub const DELTA: Duration = Duration::from_millis(100);
+
+const fn multiply_delta(factor: f64) -> Duration {
+    Duration::from_micros((DELTA.as_micros() as f64 * factor) as u64)
+}
+
+/// Resolution of the timers that are not on the commit path.
+pub const POLL_INTERVAL: Duration = multiply_delta(0.25);
+
+/// The proposer sends every node a direct proposal or a keep-alive at least this often.
+pub const KEEP_ALIVE_INTERVAL: Duration = DELTA;
+/// Interval between proposals without requests, which keep the certified age fresh. A node also
+/// verifies a certificate that no request waits for only this often.
+pub const IDLE_INTERVAL: Duration = multiply_delta(2.5);
+/// After this long without a message from the proposer, a node complains and bypasses the link.
+pub const SILENCE_TIMEOUT: Duration = multiply_delta(2.5);
+/// A node complains after this long without a new certificate.
+pub const PROGRESS_TIMEOUT: Duration = multiply_delta(6.0);
+/// The same for a term's first certificate, which may need a nack and a fetch.
+pub const FIRST_PROGRESS_TIMEOUT: Duration = multiply_delta(9.0);
+/// An ingress announces a request that is undecided this long after it was forwarded.
+pub const LATE_TIMEOUT: Duration = multiply_delta(3.5);
+/// A node complains about a request that is undecided this long after its announcement arrived.
+pub const OVERDUE_TIMEOUT: Duration = multiply_delta(6.5);
+/// A standing complaint is repeated at this interval, and counts for twice as long.
+pub const COMPLAINT_INTERVAL: Duration = multiply_delta(5.0);
+/// A client's request that is undecided after this long is refused as `unavailable`.
+pub const REQUEST_LIFETIME: Duration = multiply_delta(30.0);
+/// A nack or a fetch from the proposer is repeated after this long: one round trip.
+pub const RETRY_TIMEOUT: Duration = multiply_delta(2.0);
+/// The delay that an aggregator may add before the proposer and the region bypass it.
+pub const AGGREGATOR_TIMEOUT: Duration = multiply_delta(0.75);
+/// How long an aggregator waits for the rest of its region's votes. Doubles with each publication.
+pub const PUBLICATION_DELAY: Duration = multiply_delta(0.1);
+/// A chain that is this far behind is repaired from elsewhere, and the proposer's window holds
+/// what was decided in this time.
+pub const LAG_TIMEOUT: Duration = multiply_delta(3.0);
+/// How long batches and proposals stay available to peers.
+pub const RETENTION_TIMEOUT: Duration = multiply_delta(20.0);
+/// A certificate counts as progress if its timestamp is at most this old.
+pub const FRESHNESS_TIMEOUT: Duration = multiply_delta(20.0);
+/// A precaution stays in force at least this long, and this much progress halves the delay bound.
+pub const HOLD_INTERVAL: Duration = multiply_delta(20.0);
+/// The delay bound doubles after this many failed terms.
+pub const FAILED_TERMS_PER_DOUBLING: u32 = 3;
+/// Mean interval at which one more node of a region begins to verify single term votes.
+pub const SHARE_CHECK_INTERVAL: Duration = DELTA;
+/// Interval between heartbeats on a link that is down or unmeasured, and during an election.
+pub const HEARTBEAT_INTERVAL: Duration = multiply_delta(10.0);
+/// Otherwise a node skips intervals, so that it sends about this many heartbeats in each.
+pub const STEADY_HEARTBEAT_COUNT: usize = 24;
+/// How long a region is excluded after its proposer failed. Doubles with each recent failure.
+pub const EXCLUSION_INTERVAL: Duration = multiply_delta(600.0);
+/// Moving the proposer delays the requests in flight, so it must gain at least this much.
+pub const MIN_PLACEMENT_GAIN: Duration = multiply_delta(0.05);
+
+/// Lower bounds on the mean interval between proposals: see [`get_min_tick`].
+const MIN_TICK: Duration = multiply_delta(0.1);
+const TICK_PER_NODE: Duration = Duration::from_micros(125);
+const TICK_PER_HOST_NODE: Duration = Duration::from_micros(375);
+/// An announcement occupies at least this many ticks, which bounds the cluster's message rate.
+pub const TICKS_PER_ANNOUNCEMENT: u32 = 6;
+
+/// A region has this many aggregators while none is proven, and never more.
+pub const MAX_REGION_AGGREGATOR_COUNT: usize = 3;
+/// A message around a cut link takes this many random paths, since a forwarder may be faulty.
+pub const FORWARDER_COUNT: usize = 2;
+
+/// Upper bound on a batch of several requests, and on the input of one verification job.
+pub const MAX_BATCH_BYTES: usize = 64 << 10;
+/// The proposer sends a batch of this size ahead of the tick. A verification job of this size
+/// starts at once, and a smaller one of forwarded requests after [`VERIFICATION_INTERVAL`].
+pub const EFFICIENT_BATCH_BYTES: usize = 8 << 10;
+pub const VERIFICATION_INTERVAL: Duration = multiply_delta(0.01);
+/// Lower bound on the proposer's window of undecided cost: about one second of the peak load.
+pub const MIN_WINDOW_COST: usize = 200_000;
+/// The cost that one proposal adds at most, so that its join delays no keep-alive.
+pub const MAX_PROPOSAL_COST: usize = 32_000;
+/// The bytes per second that all nodes together may announce, and half of what they may nack.
+const REPAIR_BYTES_PER_SECOND: usize = 8 << 20;
+
+/// Returns the shortest mean interval between proposals. Each costs every node a signature and an
+/// fsync, and the nodes of one host share its cores and disk (`journal/104-tick-per-host.md`).
+pub fn get_min_tick(cluster: &Cluster) -> Duration {
+    let nodes = &cluster.get_file().nodes;
+    let mut hosts: Vec<_> = nodes.iter().map(|node| node.peer_address.ip()).collect();
+    hosts.sort_unstable();
+    (hosts.chunk_by(PartialEq::eq))
+        .map(|host_nodes| TICK_PER_HOST_NODE * host_nodes.len() as u32)
+        .fold(
+            MIN_TICK.max(TICK_PER_NODE * nodes.len() as u32),
+            Duration::max,
+        )
+}
+
+/// Returns one node's share of [`REPAIR_BYTES_PER_SECOND`].
+pub fn get_repair_rate(cluster: &Cluster) -> usize {
+    REPAIR_BYTES_PER_SECOND / cluster.get_node_count()
+}

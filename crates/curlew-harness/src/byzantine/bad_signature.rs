@@ -2,17 +2,25 @@
 
 use curlew_protocol::Action;
 use curlew_protocol::catch_up::{self, Reply};
-use curlew_protocol::message::Message;
+use curlew_protocol::message::{BatchBody, Message};
 use curlew_types::{Adoption, Hash, Header, NodeSet, RequestId, TermVote, View};
 use rand::RngExt;
 
-use super::forgery::{forge_adoption, forge_request, sign_proposal, sign_vote};
+use super::forgery::{forge_adoption, forge_request, sign_announcement, sign_proposal, sign_vote};
 use super::{Attack, Context};
 
 /// Few heartbeats are forged: each gets the node banned, and a banned node is given no role.
 const FORGED_HEARTBEAT_PERIOD: u32 = 32;
 
 pub(super) struct BadSignature;
+
+/// Returns `batch` with a forged request in place of its last one.
+fn forge_batch(context: &Context, batch: &BatchBody) -> BatchBody {
+    let mut requests = batch.decode().unwrap_or_default();
+    requests.pop();
+    requests.push(forge_request(context));
+    BatchBody::encode(&requests)
+}
 
 impl Attack for BadSignature {
     fn send_message(&mut self, context: &mut Context, to: NodeSet, mut message: Message) {
@@ -40,25 +48,43 @@ impl Attack for BadSignature {
                 )
                 .share;
             }
-            Message::Forward { requests, .. }
-            | Message::Nack { requests, .. }
-            | Message::Escalation(requests) => {
-                requests.push(forge_request(context));
+            Message::Forward { batch, .. } => *batch = forge_batch(context, batch),
+            Message::Batches(batches) => batches
+                .iter_mut()
+                .for_each(|batch| *batch = forge_batch(context, batch)),
+            Message::BootRequests(requests) => requests.push(forge_request(context)),
+            Message::Nack(nack) => {
+                let batch = BatchBody::encode([&forge_request(context)]);
+                nack.batch_ids.push(batch.get_id());
+                nack.batches.push(batch);
             }
-            // An aggregator's batch no longer matches its hash. A proposer signs the forged batch.
-            Message::Proposal(proposal) if proposal.batch.is_some() => {
-                let mut batch = proposal.batch.take().unwrap_or_default();
-                batch.push(forge_request(context));
-                if proposal.signed.proposer == context.config.node {
-                    **proposal = sign_proposal(
-                        context,
-                        proposal,
-                        proposal.signed.header,
-                        proposal.signed.parent,
-                        batch,
-                    );
+            Message::Announcement {
+                announcement,
+                batch,
+            } => {
+                *batch = forge_batch(context, batch);
+                *announcement = sign_announcement(
+                    context,
+                    announcement.term,
+                    announcement.slot_us.start,
+                    batch,
+                );
+            }
+            Message::Offer(announcements) => announcements
+                .iter_mut()
+                .for_each(|announcement| announcement.slot_us.end += 1),
+            Message::Proposal(proposal) => {
+                let batch = (proposal.batches.first()).map_or_else(
+                    || BatchBody::encode([&forge_request(context)]),
+                    |batch| forge_batch(context, batch),
+                );
+                // An aggregator's body no longer matches its id. A proposer signs the forged batch.
+                let signed = &proposal.signed;
+                if signed.proposer == context.config.node {
+                    **proposal =
+                        sign_proposal(context, proposal, signed.header, signed.parent, batch);
                 } else {
-                    proposal.batch = Some(batch);
+                    proposal.batches = vec![batch];
                 }
             }
             Message::Heartbeat(heartbeat)

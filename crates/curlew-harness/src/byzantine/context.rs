@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_protocol::message::Message;
+use curlew_protocol::message::{Message, Proposal};
 use curlew_protocol::{Action, Event, ReplicaConfig};
 use curlew_types::{Cluster, NodeIndex, NodeSet, RequestId, View};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use super::Control;
 use super::forgery::PermissiveVerifier;
+use super::{Control, OperatorSigner};
 
 pub(super) enum Step {
     /// For the wrapped replica.
@@ -24,7 +24,12 @@ pub(super) struct Context {
     pub config: ReplicaConfig,
     /// The cluster with a verifier that accepts every signature.
     pub permissive_cluster: Cluster,
+    pub operator_signer: Option<OperatorSigner>,
+    pub fresh_request_count: u64,
+    /// The highest proposal since the attack started, without bodies.
+    pub proposal: Option<Proposal>,
     pub now: Duration,
+    pub unix_us: u64,
     pub rng: ChaCha8Rng,
     /// All nodes that are known not to be faulty.
     pub honest_nodes: NodeSet,
@@ -36,10 +41,18 @@ pub(super) struct Context {
 }
 
 impl Context {
-    pub fn new(config: ReplicaConfig, control: Arc<Control>) -> Self {
+    pub fn new(
+        config: ReplicaConfig,
+        control: Arc<Control>,
+        operator_signer: Option<OperatorSigner>,
+    ) -> Self {
         Self {
             permissive_cluster: config.cluster.with_verifier(Arc::new(PermissiveVerifier)),
+            operator_signer,
+            fresh_request_count: 0,
+            proposal: None,
             now: Duration::ZERO,
+            unix_us: 0,
             rng: ChaCha8Rng::from_seed(config.seed),
             honest_nodes: NodeSet::default(),
             control,
@@ -48,6 +61,27 @@ impl Context {
             delay: Duration::ZERO,
             config,
         }
+    }
+
+    pub fn record_proposal(&mut self, message: &Message) {
+        if let Message::Proposal(proposal) = message
+            && (self.proposal.iter())
+                .all(|held| held.signed.header.height < proposal.signed.header.height)
+        {
+            self.proposal = Some(Proposal {
+                batches: Vec::new(),
+                is_for_region: false,
+                ..*proposal.clone()
+            });
+        }
+    }
+
+    pub fn get_proposer(&self) -> Option<NodeIndex> {
+        Some(self.proposal.as_ref()?.signed.proposer)
+    }
+
+    pub fn is_proposer(&self) -> bool {
+        self.get_proposer() == Some(self.config.node)
     }
 
     /// Adds `count` to the report's counter `name`.

@@ -2,7 +2,8 @@
 
 use curlew_protocol::Action;
 use curlew_protocol::catch_up::{self, Reply};
-use curlew_protocol::message::{Message, Proposal};
+use curlew_protocol::message::{BatchBody, Message, Proposal};
+use curlew_protocol::tuning::MAX_BATCH_BYTES;
 use curlew_table::Table;
 use curlew_types::{
     Adoption, Hash, Header, Height, NodeIndex, NodeSet, RequestId, View, Vote, WireRequest,
@@ -20,7 +21,7 @@ pub(super) struct Equivocate {
 }
 
 impl Equivocate {
-    /// Returns a valid proposal at the same height, with every second request of `batch` and a boot record.
+    /// Returns a valid proposal at the same height, with every second request of its body and a boot record.
     fn fork_proposal(&mut self, context: &mut Context, proposal: &Proposal) -> Option<Proposal> {
         let header = proposal.signed.header;
         let base = match &self.fork {
@@ -35,12 +36,10 @@ impl Equivocate {
             .filter(|height| *height == proposal.signed.parent)
             .or(self.view.as_ref().map(View::get_height))
             .filter(|parent| *parent < header.height)?;
-        let mut batch: Vec<WireRequest> = proposal
-            .batch
-            .as_ref()?
-            .iter()
+        let requests = (proposal.batches.iter()).flat_map(|body| body.decode().unwrap_or_default());
+        let mut batch: Vec<WireRequest> = requests
             .step_by(2)
-            .cloned()
+            .filter(|request| request.get_bytes().len() < MAX_BATCH_BYTES / 2)
             .collect();
         batch.push(sign_boot_record(context, header.height));
         let table = base.join_records(batch.iter().flat_map(WireRequest::iter_records));
@@ -49,7 +48,13 @@ impl Equivocate {
             ..header
         };
         self.fork = Some((header.height, table));
-        Some(sign_proposal(context, proposal, header, parent, batch))
+        Some(sign_proposal(
+            context,
+            proposal,
+            header,
+            parent,
+            BatchBody::encode(&batch),
+        ))
     }
 }
 
@@ -129,7 +134,7 @@ impl Attack for Equivocate {
                     .fill_with(|| Some(context.rng.random_range(0..400)));
                 context.count_attack("false_heartbeats", 1);
             }
-            Message::Complaint { .. } | Message::TermVote(_) | Message::Escalation(_) => {
+            Message::Complaint { .. } | Message::TermVote(_) | Message::Announcement { .. } => {
                 to -= second_side
             }
             Message::Evidence(_) => return,

@@ -1,19 +1,19 @@
 //! Sends oversized, conflicting and replayed proposals, nacks and boot records.
 //!
 //! An invalid message gets its sender banned, which ends the flood. So two of three flooding nodes
-//! send only valid messages, and the third adds invalid ones.
-
-use std::collections::VecDeque;
+//! send only valid messages, and the third adds invalid ones. The sustained variant sends only valid
+//! ones, with many more votes.
 
 use curlew_protocol::MAX_MESSAGE_BYTES;
 use curlew_protocol::catch_up::{self, Query};
-use curlew_protocol::message::{Message, Proposal};
+use curlew_protocol::message::{BatchBody, Fetch, Message, Nack, Proposal};
+use curlew_protocol::tuning::MAX_BATCH_BYTES;
 use curlew_table::{KeyRange, Table};
-use curlew_types::{Hash, Header, Height, NodeIndex, NodeSet, WireRequest};
+use curlew_types::{Hash, Header, Height, NodeIndex, NodeSet, WireCertificate, WireRequest};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
-use super::forgery::{sign_boot_record, sign_proposal, sign_vote};
+use super::forgery::{sign_announcement, sign_boot_record, sign_proposal, sign_vote};
 use super::{Attack, Context};
 
 /// How many recorded requests one replayed message holds.
@@ -23,42 +23,48 @@ const RANDOM_TARGET_COUNT: usize = 3;
 /// One round in this many sends a message of the maximum size.
 const OVERSIZED_PERIOD: u64 = 80;
 
+/// In each round of the sustained variant.
+const SUSTAINED_VOTE_COUNT: usize = 100;
+
 #[derive(Default)]
 pub(super) struct Flood {
-    requests: VecDeque<WireRequest>,
-    /// The newest proposal with a batch.
-    proposal: Option<Proposal>,
+    is_sustained: bool,
+    /// The newest proposed requests, each as a batch.
+    batches: Vec<BatchBody>,
     round_count: u64,
+    slot_end_us: u64,
 }
 
 impl Flood {
-    fn record_message(&mut self, message: &Message) {
-        if let Message::Proposal(proposal) = message
-            && let Some(batch) = &proposal.batch
-        {
-            self.requests.extend(
-                batch
-                    .iter()
-                    .filter(|request| request.get_boot_record().is_none())
-                    .cloned(),
-            );
-            self.requests
-                .drain(..self.requests.len().saturating_sub(REPLAYED_REQUEST_COUNT));
-            self.proposal = Some((**proposal).clone());
+    pub fn new(is_sustained: bool) -> Self {
+        Self {
+            is_sustained,
+            ..Self::default()
         }
     }
 
-    pub fn get_proposer(&self) -> Option<NodeIndex> {
-        Some(self.proposal.as_ref()?.signed.proposer)
+    fn record_message(&mut self, message: &Message) {
+        if let Message::Proposal(proposal) = message
+            && let Some(Ok(requests)) = proposal.batches.first().map(BatchBody::decode)
+        {
+            let requests = (requests
+                .iter()
+                .filter(|request| request.get_boot_record().is_none()))
+            .take(REPLAYED_REQUEST_COUNT);
+            self.batches
+                .extend(requests.map(|request| BatchBody::encode([request])));
+            self.batches
+                .drain(..self.batches.len().saturating_sub(REPLAYED_REQUEST_COUNT));
+        }
     }
 
     /// Returns the targets and the valid messages of the next round, each with its counter's name.
-    pub fn start_round(
+    fn start_round(
         &mut self,
         context: &mut Context,
     ) -> Option<(NodeSet, Vec<(&'static str, Message)>)> {
         self.round_count += 1;
-        let proposal = self.proposal.as_ref()?;
+        let proposal = &context.proposal.clone()?;
         let (signed, honest) = (&proposal.signed, context.honest_nodes);
         let mut targets = honest.iter().sample(&mut context.rng, RANDOM_TARGET_COUNT);
         targets.extend(
@@ -71,7 +77,7 @@ impl Flood {
     }
 
     fn build_valid_messages(
-        &self,
+        &mut self,
         context: &mut Context,
         proposal: &Proposal,
     ) -> Vec<(&'static str, Message)> {
@@ -84,6 +90,11 @@ impl Flood {
                 ..header.height
             },
         );
+        let batch = BatchBody::encode([&boot_record]);
+        // Consecutive slots, which run ahead of the clock and never conflict.
+        let start_us = self.slot_end_us.max(context.unix_us);
+        let announcement = sign_announcement(context, header.height.term, start_us, &batch);
+        self.slot_end_us = announcement.slot_us.end;
         let future_height = Height {
             sequence: header.height.sequence + 1000 + self.round_count,
             ..header.height
@@ -105,21 +116,26 @@ impl Flood {
             ),
             (
                 "replayed_nacks",
-                Message::Nack {
-                    certificate: proposal.certificate.clone(),
-                    requests: self.requests.clone().into(),
-                },
+                build_nack(proposal.certificate.clone(), self.batches.clone()),
             ),
-            (
-                "boot_records",
-                Message::Escalation(vec![boot_record.clone()]),
-            ),
+            ("replayed_batches", Message::Batches(self.batches.clone())),
+            ("boot_records", Message::BootRequests(vec![boot_record])),
             (
                 "boot_records",
                 Message::Forward {
                     term_certificate: proposal.term_certificate.clone(),
-                    requests: vec![boot_record],
-                    is_escalated: true,
+                    batch: batch.clone(),
+                },
+            ),
+            (
+                "offers",
+                Message::Offer(vec![announcement.clone(); REPLAYED_REQUEST_COUNT]),
+            ),
+            (
+                "boot_records",
+                Message::Announcement {
+                    announcement,
+                    batch,
                 },
             ),
             (
@@ -137,11 +153,10 @@ impl Flood {
             ),
             (
                 "fetches",
-                Message::FetchProposals {
-                    after: Height::default(),
-                    until: future_height,
-                    held: Vec::new(),
-                },
+                Message::Fetch(Fetch {
+                    gaps: vec![(Height::default(), future_height)],
+                    batch_ids: proposal.batch_ids.clone(),
+                }),
             ),
             (
                 "catch_up_requests",
@@ -151,24 +166,38 @@ impl Flood {
                 "complaints",
                 Message::Complaint {
                     term: header.height.term,
+                    height: Height::default(),
                 },
             ),
         ]
     }
 
     /// Repeats the recorded requests up to just under the transport's limit.
-    fn build_oversized_batch(&self) -> Vec<WireRequest> {
+    fn build_oversized_batches(&self) -> Vec<BatchBody> {
         let mut remaining_bytes = MAX_MESSAGE_BYTES - 4096;
-        let take_request = |request: &WireRequest| {
-            remaining_bytes = remaining_bytes.checked_sub(request.get_bytes().len() + 4)?;
-            Some(request.clone())
-        };
-        self.requests
+        let requests: Vec<_> = self
+            .batches
             .iter()
-            .cycle()
-            .map_while(take_request)
-            .collect()
+            .flat_map(BatchBody::decode)
+            .flatten()
+            .collect();
+        let take_batch = |request: &WireRequest| {
+            let copy_count = (MAX_BATCH_BYTES / BatchBody::measure_request(request)).max(1);
+            let batch = BatchBody::encode(std::iter::repeat_n(request, copy_count));
+            remaining_bytes = remaining_bytes.checked_sub(batch.get_byte_count() + 36)?;
+            Some(batch)
+        };
+        requests.iter().cycle().map_while(take_batch).collect()
     }
+}
+
+fn build_nack(certificate: Option<WireCertificate>, batches: Vec<BatchBody>) -> Message {
+    let batch_ids = batches.iter().map(BatchBody::get_id).collect();
+    Message::Nack(Box::new(Nack {
+        certificate,
+        batch_ids,
+        batches,
+    }))
 }
 
 impl Attack for Flood {
@@ -187,30 +216,31 @@ impl Attack for Flood {
             return;
         };
         let node = context.config.node;
-        if (self.round_count + u64::from(node)).is_multiple_of(OVERSIZED_PERIOD)
-            && let Some(proposal) = &self.proposal
+        if self.is_sustained {
+            let vote = (messages.iter())
+                .find(|(_, message)| matches!(message, Message::Vote { .. }))
+                .cloned();
+            messages.extend(vote.iter().cycle().take(SUSTAINED_VOTE_COUNT).cloned());
+        } else if (self.round_count + u64::from(node)).is_multiple_of(OVERSIZED_PERIOD)
+            && let (Some(proposal), Some(batch)) = (&context.proposal, self.batches.first())
         {
-            let signed = &proposal.signed;
-            let batch = self.build_oversized_batch();
-            if node.is_multiple_of(3) {
+            let (signed, batches) = (&proposal.signed, self.build_oversized_batches());
+            messages.push(if node.is_multiple_of(3) {
                 let header = Header {
                     root: Hash(context.rng.random()),
                     ..signed.header
                 };
-                let conflicting = sign_proposal(context, proposal, header, signed.parent, batch);
-                messages.push((
+                let conflicting = Proposal {
+                    batches,
+                    ..sign_proposal(context, proposal, header, signed.parent, batch.clone())
+                };
+                (
                     "oversized_conflicting_proposals",
                     Message::Proposal(Box::new(conflicting)),
-                ));
+                )
             } else {
-                messages.push((
-                    "oversized_nacks",
-                    Message::Nack {
-                        certificate: None,
-                        requests: batch,
-                    },
-                ));
-            }
+                ("oversized_nacks", build_nack(None, batches))
+            });
         }
         for (name, message) in messages {
             context.count_attack(name, targets.len());

@@ -3,7 +3,8 @@
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 
-use curlew_protocol::message::Proposal;
+use curlew_protocol::message::{Announcement, BatchBody, Proposal};
+use curlew_protocol::tuning::MAX_BATCH_BYTES;
 use curlew_table::{BootRecord, Delta, Prefix, Route, Update};
 use curlew_types::{
     Adoption, BlsSignature, Change, Domain, Header, Height, NodeIndex, NodeSet, OperatorSignature,
@@ -13,6 +14,11 @@ use curlew_types::{
 use rand::RngExt;
 
 use super::Context;
+
+/// The colluding operator withdraws host routes in the benchmarking range of RFC 2544.
+const FIRST_FRESH_ADDRESS: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 0);
+/// For each faulty node.
+const FRESH_PREFIX_COUNT: u64 = 512;
 
 pub(super) fn sign_vote(context: &Context, header: Header) -> Vote {
     Vote::sign(header, context.config.node, &*context.config.signer)
@@ -30,15 +36,60 @@ pub(super) fn sign_boot_record(context: &mut Context, height: Height) -> WireReq
     sign_boot_request(&config.cluster, config.node, &*config.signer, record).to_wire()
 }
 
+/// Returns a valid request that no table dominates yet: a boot request if no operator colludes.
+pub(super) fn sign_fresh_request(context: &mut Context) -> WireRequest {
+    context.fresh_request_count += 1;
+    context.count_attack("fresh_requests", 1);
+    let version = context.unix_us + context.fresh_request_count;
+    let Some(sign_updates) = &context.operator_signer else {
+        let epoch = context.config.cluster.get_epoch();
+        return sign_boot_record(context, Height::new(epoch, u64::MAX, version));
+    };
+    let index = u64::from(context.config.node) * FRESH_PREFIX_COUNT
+        + context.fresh_request_count % FRESH_PREFIX_COUNT;
+    let address = Ipv4Addr::from_bits(FIRST_FRESH_ADDRESS.to_bits() + index as u32);
+    let update = Update {
+        prefix: std::net::IpAddr::V4(address).into(),
+        version,
+        route: None,
+    };
+    sign_updates(&[update])
+}
+
+/// Returns as many fresh requests as fit `max_bytes` and one batch, and at least one.
+pub(super) fn sign_fresh_batch(context: &mut Context, max_bytes: usize) -> BatchBody {
+    let mut requests = vec![sign_fresh_request(context)];
+    let request_count = max_bytes.min(MAX_BATCH_BYTES) / BatchBody::measure_request(&requests[0]);
+    requests.extend((1..request_count).map(|_| sign_fresh_request(context)));
+    BatchBody::encode(&requests)
+}
+
+pub(super) fn sign_announcement(
+    context: &Context,
+    term: u64,
+    start_us: u64,
+    batch: &BatchBody,
+) -> Announcement {
+    let config = &context.config;
+    Announcement::sign(
+        &config.cluster,
+        config.node,
+        term,
+        start_us,
+        batch,
+        &*config.signer,
+    )
+}
+
 /// Returns `template` with other contents, under this node's signature.
 pub(super) fn sign_proposal(
     context: &Context,
     template: &Proposal,
     header: Header,
     parent: Height,
-    batch: Vec<WireRequest>,
+    batch: BatchBody,
 ) -> Proposal {
-    let batch_hash = compute_batch_hash(batch.iter().map(WireRequest::get_id));
+    let batch_hash = compute_batch_hash([batch.get_id()]);
     let signed = SignedProposal::sign(
         header,
         parent,
@@ -49,7 +100,8 @@ pub(super) fn sign_proposal(
     );
     Proposal {
         signed,
-        batch: Some(batch),
+        batch_ids: vec![batch.get_id()],
+        batches: vec![batch],
         ..template.clone()
     }
 }

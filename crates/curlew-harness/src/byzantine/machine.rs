@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use curlew_protocol::message::Message;
 use curlew_protocol::{Action, Event, Now, Replica, ReplicaConfig, StateMachine, Status};
-use curlew_types::NodeSet;
+use curlew_table::Update;
+use curlew_types::{NodeSet, WireRequest};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +22,9 @@ pub struct AttackConfig {
     /// The nodes that turn faulty together. They do not attack each other.
     pub faulty_nodes: NodeSet,
 }
+
+/// Signs in the name of an operator that colludes with the faulty nodes.
+pub type OperatorSigner = Arc<dyn Fn(&[Update]) -> WireRequest + Send + Sync>;
 
 /// Shared between a faulty node and whoever runs it.
 #[derive(Default)]
@@ -55,10 +59,15 @@ pub struct FaultyNode {
 }
 
 impl FaultyNode {
-    pub fn new(replica: Replica, config: ReplicaConfig, control: Arc<Control>) -> Self {
+    pub fn new(
+        replica: Replica,
+        config: ReplicaConfig,
+        control: Arc<Control>,
+        operator_signer: Option<OperatorSigner>,
+    ) -> Self {
         Self {
             replica,
-            context: Context::new(config, control),
+            context: Context::new(config, control, operator_signer),
             attack: None,
             next_attack_at: Duration::MAX,
         }
@@ -78,18 +87,15 @@ impl StateMachine for FaultyNode {
             self.next_attack_at = now.monotonic;
             attack_config.behavior.build_attack()
         });
-        context.now = now.monotonic;
+        (context.now, context.unix_us) = (now.monotonic, now.unix_us);
         match event {
             Event::Message { from, bytes } => {
                 if let Ok(message) = Message::decode(&bytes) {
+                    context.record_proposal(&message);
                     attack.receive_message(context, from, message);
                 }
             }
-            Event::Submit(requests) => {
-                for request in requests {
-                    attack.receive_request(context, request);
-                }
-            }
+            Event::Submit(requests) => attack.receive_requests(context, requests),
             event => context.deliver_event(event),
         }
         if now.monotonic >= self.next_attack_at {
@@ -126,11 +132,9 @@ impl StateMachine for FaultyNode {
 fn intercept_action(attack: &mut dyn Attack, context: &mut Context, action: Action) {
     match action {
         Action::Send { to, bytes, .. } => {
-            attack.send_message(
-                context,
-                to,
-                Message::decode(&bytes).expect("a replica sends only valid encodings"),
-            );
+            let message = Message::decode(&bytes).expect("a replica sends only valid encodings");
+            context.record_proposal(&message);
+            attack.send_message(context, to, message);
         }
         Action::Publish(adoption) => attack.publish_view(context, adoption),
         Action::Reply {

@@ -4,6 +4,7 @@
 //! [`Attack`] that drops, delays, rewrites and adds to everything that the replica receives and sends.
 
 mod bad_signature;
+mod collude;
 mod context;
 mod equivocate;
 mod flood;
@@ -12,8 +13,9 @@ mod machine;
 pub mod process;
 mod silent;
 mod slow;
+mod split_announcements;
 mod stale_read;
-mod sustained_flood;
+mod trickle;
 mod withhold;
 
 use curlew_protocol::message::Message;
@@ -22,7 +24,7 @@ use curlew_types::{Adoption, NodeIndex, NodeSet, Request, RequestId, View};
 use serde::{Deserialize, Serialize};
 
 use self::context::Context;
-pub use self::machine::{AttackConfig, Control, FaultyNode};
+pub use self::machine::{AttackConfig, Control, FaultyNode, OperatorSigner};
 
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, clap::ValueEnum,
@@ -37,10 +39,14 @@ pub enum Behavior {
     StaleRead,
     Slow,
     SustainedFlood,
+    Oscillate,
+    SplitAnnouncements,
+    Trickle,
+    Collude,
 }
 
 impl Behavior {
-    /// One behavior of each kind: `SustainedFlood` is a variant of `Flood`.
+    /// The basic behaviors, which `mixed` combines.
     pub const ALL: [Self; 7] = [
         Self::Silent,
         Self::Equivocate,
@@ -56,11 +62,15 @@ impl Behavior {
             Self::Silent => Box::new(silent::Silent),
             Self::Equivocate => Box::<equivocate::Equivocate>::default(),
             Self::Withhold => Box::new(withhold::Withhold),
-            Self::Flood => Box::<flood::Flood>::default(),
+            Self::Flood => Box::new(flood::Flood::new(false)),
             Self::BadSignature => Box::new(bad_signature::BadSignature),
             Self::StaleRead => Box::<stale_read::StaleRead>::default(),
-            Self::Slow => Box::<slow::Slow>::default(),
-            Self::SustainedFlood => Box::<sustained_flood::SustainedFlood>::default(),
+            Self::Slow => Box::new(slow::Slow::new(false)),
+            Self::SustainedFlood => Box::new(flood::Flood::new(true)),
+            Self::Oscillate => Box::new(slow::Slow::new(true)),
+            Self::SplitAnnouncements => Box::<split_announcements::SplitAnnouncements>::default(),
+            Self::Trickle => Box::<trickle::Trickle>::default(),
+            Self::Collude => Box::<collude::Collude>::default(),
         }
     }
 }
@@ -71,8 +81,8 @@ trait Attack: Send {
         context.deliver_message(from, &message);
     }
 
-    fn receive_request(&mut self, context: &mut Context, request: Request) {
-        context.deliver_event(Event::Submit(vec![request]));
+    fn receive_requests(&mut self, context: &mut Context, requests: Vec<Request>) {
+        context.deliver_event(Event::Submit(requests));
     }
 
     fn send_message(&mut self, context: &mut Context, to: NodeSet, message: Message) {

@@ -33,7 +33,7 @@ pub fn run_faulty_node(config_path: PathBuf) -> Result<()> {
     Ok(run_node_with(
         config,
         Hooks::new(move |replica, config| {
-            Box::new(FaultyNode::new(replica, config, control.clone()))
+            Box::new(FaultyNode::new(replica, config, control.clone(), None))
         }),
     )?)
 }

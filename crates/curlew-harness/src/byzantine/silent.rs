@@ -12,8 +12,8 @@ impl Attack for Silent {
         context.count_attack("ignored_messages", 1);
     }
 
-    fn receive_request(&mut self, context: &mut Context, _: Request) {
-        context.count_attack("ignored_requests", 1);
+    fn receive_requests(&mut self, context: &mut Context, requests: Vec<Request>) {
+        context.count_attack("ignored_requests", requests.len());
     }
 
     fn send_message(&mut self, context: &mut Context, to: NodeSet, _: Message) {

@@ -1,15 +1,16 @@
 //! Does everything, as late as each timeout allows, and never helps to replace a proposer.
 //!
-//! As proposer it holds requests longer and longer until honest nodes begin to complain. So it uses
-//! whatever time they grant, including delayed offers and their extension budgets.
+//! As proposer it ignores requests until they are announced, and then holds them longer and longer
+//! until honest nodes begin to complain. So it uses whatever time they grant. The oscillating variant
+//! holds nothing while an ingress announces at once, so that it gets the ingress's timeout back.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use curlew_protocol::catch_up::{self, Reply};
-use curlew_protocol::message::Message;
-use curlew_protocol::timeouts::{
-    ESCALATION_TIMEOUT, OVERDUE_TIMEOUT, REQUEST_TIMEOUT, VOTE_ALLOWANCE,
+use curlew_protocol::message::{BatchBody, Message};
+use curlew_protocol::tuning::{
+    AGGREGATOR_TIMEOUT, COMPLAINT_INTERVAL, LATE_TIMEOUT, OVERDUE_TIMEOUT, REQUEST_LIFETIME,
 };
 use curlew_protocol::{Action, Event};
 use curlew_types::{Adoption, NodeIndex, NodeSet, Request, RequestId, View};
@@ -27,28 +28,59 @@ const RECEIPT_LATENCY: Duration = Duration::from_millis(480);
 /// The extra delay of requests grows by this much per `ATTACK_INTERVAL` while few nodes complain.
 const DELAY_INCREMENT: Duration = Duration::from_millis(2);
 const DELAY_DECREMENT: Duration = Duration::from_millis(6);
-/// A node repeats a standing complaint within this time.
-const COMPLAINT_LIFETIME: Duration = Duration::from_millis(600);
 
 #[derive(Default)]
 pub(super) struct Slow {
+    oscillates: bool,
     submission_times: BTreeMap<RequestId, Duration>,
     /// Messages with requests, each with its sender and its due time without `extra_delay`.
     held_messages: Vec<(NodeIndex, Message, Duration)>,
     extra_delay: Duration,
     complaint_times: BTreeMap<NodeIndex, Duration>,
+    /// The arrival of the first request of each recently forwarded batch.
+    forward_times: BTreeMap<RequestId, Duration>,
+    /// Until then no message is held.
+    honest_until: Duration,
+}
+
+fn list_request_ids(batch: &BatchBody) -> Vec<RequestId> {
+    let requests = batch.decode().unwrap_or_default();
+    requests.iter().map(|request| request.get_id()).collect()
 }
 
 impl Slow {
+    pub fn new(oscillates: bool) -> Self {
+        Self {
+            oscillates,
+            ..Self::default()
+        }
+    }
+
     fn adjust_extra_delay(&mut self, context: &Context) {
         self.complaint_times
-            .retain(|_, time| context.now < *time + COMPLAINT_LIFETIME);
-        let is_proposer = (self.held_messages.iter())
-            .any(|(_, message, _)| matches!(message, Message::Forward { .. }));
-        if self.complaint_times.len() * 2 > context.honest_nodes.len() {
+            .retain(|_, time| context.now < *time + 2 * COMPLAINT_INTERVAL);
+        if self.complaint_times.len() * 4 > context.honest_nodes.len() {
             self.extra_delay = self.extra_delay.saturating_sub(DELAY_DECREMENT);
-        } else if is_proposer {
+        } else if context.is_proposer()
+            && context.now >= self.honest_until
+            && !self.held_messages.is_empty()
+        {
             self.extra_delay += DELAY_INCREMENT;
+        }
+    }
+
+    fn detect_immediate_announcement(&mut self, now: Duration, message: &Message) {
+        match message {
+            Message::Forward { batch, .. } => {
+                (self.forward_times).extend(list_request_ids(batch).first().map(|id| (*id, now)))
+            }
+            Message::Announcement { batch, .. }
+                if (list_request_ids(batch).iter())
+                    .any(|id| self.forward_times.contains_key(id)) =>
+            {
+                self.honest_until = now + LATE_TIMEOUT
+            }
+            _ => {}
         }
     }
 }
@@ -58,12 +90,12 @@ impl Attack for Slow {
         if matches!(message, Message::Complaint { .. }) {
             self.complaint_times.insert(from, context.now);
         }
+        if self.oscillates {
+            self.detect_immediate_announcement(context.now, &message);
+        }
         let delay = match &message {
-            Message::Forward {
-                is_escalated: false,
-                ..
-            } => ESCALATION_TIMEOUT + OVERDUE_TIMEOUT - CERTIFICATION_TIME,
-            Message::Forward { .. } | Message::Escalation(_) => {
+            Message::Forward { .. } => REQUEST_LIFETIME,
+            Message::Announcement { .. } | Message::Offer(_) | Message::BootRequests(_) => {
                 OVERDUE_TIMEOUT - CERTIFICATION_TIME
             }
             _ => return context.deliver_message(from, &message),
@@ -73,9 +105,13 @@ impl Attack for Slow {
             .push((from, message, context.now + delay));
     }
 
-    fn receive_request(&mut self, context: &mut Context, request: Request) {
-        self.submission_times.insert(request.get_id(), context.now);
-        context.deliver_event(Event::Submit(vec![request]));
+    fn receive_requests(&mut self, context: &mut Context, requests: Vec<Request>) {
+        (self.submission_times).extend(
+            requests
+                .iter()
+                .map(|request| (request.get_id(), context.now)),
+        );
+        context.deliver_event(Event::Submit(requests));
     }
 
     fn send_message(&mut self, context: &mut Context, to: NodeSet, mut message: Message) {
@@ -88,10 +124,10 @@ impl Attack for Slow {
             }
             Message::Vote { .. } => VOTE_DELAY,
             Message::Proposal(proposal) if proposal.signed.proposer != context.config.node => {
-                VOTE_ALLOWANCE / 3
+                AGGREGATOR_TIMEOUT / 3
             }
-            Message::Partial(_) => VOTE_ALLOWANCE / 3,
-            Message::Certificate(_) | Message::Relay(_) => CERTIFICATION_TIME,
+            Message::Partial(_) => AGGREGATOR_TIMEOUT / 3,
+            Message::Certificate(_) | Message::Envelope(_) => CERTIFICATION_TIME,
             Message::CatchUp(message)
                 if matches!(
                     **message,
@@ -129,9 +165,15 @@ impl Attack for Slow {
 
     fn handle_timer(&mut self, context: &mut Context) {
         self.submission_times
-            .retain(|_, time| context.now < *time + REQUEST_TIMEOUT);
+            .retain(|_, time| context.now < *time + REQUEST_LIFETIME);
+        self.forward_times
+            .retain(|_, time| context.now < *time + LATE_TIMEOUT / 2);
         self.adjust_extra_delay(context);
-        let due_time = context.now.saturating_sub(self.extra_delay);
+        let due_time = if context.now < self.honest_until {
+            Duration::MAX
+        } else {
+            context.now.saturating_sub(self.extra_delay)
+        };
         for (from, message, _) in self
             .held_messages
             .extract_if(.., |(.., time)| *time <= due_time)

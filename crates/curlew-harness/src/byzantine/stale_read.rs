@@ -19,7 +19,7 @@ impl Attack for StaleRead {
                 heartbeat.certificate.as_mut()
             }
             Message::Proposal(proposal) => proposal.certificate.as_mut(),
-            Message::Nack { certificate, .. } => certificate.as_mut(),
+            Message::Nack(nack) => nack.certificate.as_mut(),
             Message::Certificate(certificate) => Some(certificate),
             Message::CatchUp(message) => match &mut **message {
                 catch_up::Message::Reply {

@@ -2,7 +2,7 @@
 
 use curlew_protocol::Event;
 use curlew_protocol::catch_up::{self, Reply};
-use curlew_protocol::message::Message;
+use curlew_protocol::message::{BatchBody, Message};
 use curlew_types::{Adoption, Author, NodeIndex, NodeSet, Request, WireRequest};
 
 use super::{Attack, Context};
@@ -20,28 +20,51 @@ fn is_starved(node: NodeIndex) -> bool {
     node.is_multiple_of(3)
 }
 
+fn has_censored_request(batch: &BatchBody) -> bool {
+    batch.decode().unwrap_or_default().iter().any(is_censored)
+}
+
+/// Gives the replica the other requests of `batch`, as if `from` had forwarded only those.
+fn forward_uncensored(context: &mut Context, from: NodeIndex, batch: &BatchBody) {
+    let mut requests = batch.decode().unwrap_or_default();
+    let censored_count = requests
+        .extract_if(.., |request| is_censored(request))
+        .count();
+    context.count_attack("censored_requests", censored_count);
+    if let Some(proposal) = context.proposal.as_ref().filter(|_| !requests.is_empty()) {
+        let message = Message::Forward {
+            term_certificate: proposal.term_certificate.clone(),
+            batch: BatchBody::encode(&requests),
+        };
+        context.deliver_message(from, &message);
+    }
+}
+
 impl Attack for Withhold {
     fn receive_message(&mut self, context: &mut Context, from: NodeIndex, mut message: Message) {
-        if let Message::Forward { requests, .. }
-        | Message::Nack { requests, .. }
-        | Message::Escalation(requests) = &mut message
-        {
-            context.count_attack(
-                "censored_requests",
-                requests
-                    .extract_if(.., |request| is_censored(request))
-                    .count(),
-            );
+        match &mut message {
+            Message::Forward { batch, .. } | Message::Announcement { batch, .. }
+                if has_censored_request(batch) =>
+            {
+                return forward_uncensored(context, from, batch);
+            }
+            Message::Offer(_) => return,
+            Message::BootRequests(requests) => requests.retain(|request| !is_censored(request)),
+            Message::Nack(nack) => nack.batches.retain(|batch| !has_censored_request(batch)),
+            Message::Batches(batches) if context.is_proposer() => {
+                batches.retain(|batch| !has_censored_request(batch))
+            }
+            _ => {}
         }
         context.deliver_message(from, &message);
     }
 
-    fn receive_request(&mut self, context: &mut Context, request: Request) {
-        if is_censored(&request) {
-            context.count_attack("censored_requests", 1);
-        } else {
-            context.deliver_event(Event::Submit(vec![request]));
-        }
+    fn receive_requests(&mut self, context: &mut Context, mut requests: Vec<Request>) {
+        let censored_count = requests
+            .extract_if(.., |request| is_censored(request))
+            .count();
+        context.count_attack("censored_requests", censored_count);
+        context.deliver_event(Event::Submit(requests));
     }
 
     fn send_message(&mut self, context: &mut Context, to: NodeSet, mut message: Message) {
@@ -70,7 +93,7 @@ impl Attack for Withhold {
             }
             Message::Complaint { .. }
             | Message::TermVote(_)
-            | Message::Relay(_)
+            | Message::Envelope(_)
             | Message::Evidence(_) => to,
             _ => honest.iter().filter(|node| is_starved(*node)).collect(),
         };

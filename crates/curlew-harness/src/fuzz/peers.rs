@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use curlew_protocol::message::{Envelope, Message};
+use curlew_protocol::message::{Announcement, BatchBody, Envelope, Message, Nack};
 use curlew_protocol::{Action, Event, Now, Replica, ReplicaConfig, StateMachine, Status};
 use curlew_types::{
     Author, NodeIndex, NodeSet, Request, SignedProposal, TermVote, Vote, WireRequest,
@@ -14,7 +14,7 @@ use curlew_types::{
 use parking_lot::Mutex;
 
 use super::{PART_SEPARATOR, decode_canonical, split_parts};
-use crate::simulator::{Config, DiskFault, Fault, MachineFactory, Simulator, build_update};
+use crate::simulator::{Config, DiskFault, Fault, Keys, MachineFactory, Simulator, build_update};
 
 /// The larger cluster has regions of two nodes, and so aggregators and catch-up relays.
 const NODE_COUNTS: [NodeIndex; 2] = [4, 10];
@@ -87,6 +87,13 @@ impl EditingNode {
         }
     }
 
+    fn sign_batch(&self, batch: &mut BatchBody) {
+        if let Ok(mut requests) = batch.decode() {
+            self.sign_boot_requests(&mut requests);
+            *batch = BatchBody::encode(&requests);
+        }
+    }
+
     fn sign_message(&self, message: &mut Message) {
         let (cluster, signer) = (&self.config.cluster, &*self.config.signer);
         let sign_term_vote =
@@ -97,15 +104,37 @@ impl EditingNode {
             }
             Message::TermVote(vote) => sign_term_vote(vote),
             Message::Vote { vote, .. } => *vote = Vote::sign(vote.header, vote.node, signer),
-            Message::Forward { requests, .. }
-            | Message::Escalation(requests)
-            | Message::Nack { requests, .. } => self.sign_boot_requests(requests),
+            Message::BootRequests(requests) => self.sign_boot_requests(requests),
+            Message::Forward { batch, .. } => self.sign_batch(batch),
+            Message::Announcement {
+                announcement,
+                batch,
+            } => {
+                self.sign_batch(batch);
+                announcement.batch_id = batch.get_id();
+                announcement.update_signature(cluster, signer);
+            }
+            Message::Offer(announcements) => (announcements.iter_mut())
+                .filter(|announcement| announcement.node == self.config.node)
+                .for_each(|announcement| announcement.update_signature(cluster, signer)),
+            Message::Nack(nack) => {
+                for (id, batch) in nack.batch_ids.iter_mut().zip(&mut nack.batches) {
+                    self.sign_batch(batch);
+                    *id = batch.get_id();
+                }
+            }
             Message::Proposal(proposal) => {
                 let signed = &mut proposal.signed;
-                if let Some(batch) = &mut proposal.batch {
-                    self.sign_boot_requests(batch);
-                    signed.batch_hash = compute_batch_hash(batch.iter().map(WireRequest::get_id));
+                for (id, batch) in proposal
+                    .batch_ids
+                    .iter_mut()
+                    .rev()
+                    .zip(&mut proposal.batches)
+                {
+                    self.sign_batch(batch);
+                    *id = batch.get_id();
                 }
+                signed.batch_hash = compute_batch_hash(proposal.batch_ids.iter().copied());
                 *signed = SignedProposal::sign(
                     signed.header,
                     signed.parent,
@@ -115,11 +144,11 @@ impl EditingNode {
                     signer,
                 );
             }
-            Message::Relay(envelope) => {
+            Message::Envelope(envelope) => {
                 *envelope = Envelope::sign(
                     cluster,
                     envelope.origin,
-                    envelope.destination,
+                    envelope.destinations,
                     &envelope.payload,
                     signer,
                 )
@@ -180,7 +209,7 @@ fn run_scenario(simulator: &mut Simulator, subject: NodeIndex) -> Result<()> {
         simulator.run_for(Duration::from_secs(if index == 0 { 3 } else { 1 }))?;
         for node in [subject, neighbor, ingress] {
             let request = sign_request(simulator, index, node)?;
-            simulator.submit_request(node, &request, index == 1);
+            simulator.submit_request(node, &request);
         }
         simulator.run_for(Duration::from_secs(1))?;
     }
@@ -217,7 +246,7 @@ pub fn build_message_seeds() -> Result<Vec<Vec<u8>>> {
         });
         run_scenario(&mut simulator, subject)?;
     }
-    // Honest nodes on reliable links send neither of these.
+    // Honest nodes on reliable links send none of these.
     let evidence =
         super::signed::build_evidence().map(|evidence| Message::Evidence(evidence.into()));
     let request = sign_request(
@@ -225,13 +254,24 @@ pub fn build_message_seeds() -> Result<Vec<Vec<u8>>> {
         0,
         0,
     )?;
-    let nack = Message::Nack {
+    let (keys, batch) = (
+        Keys::new(NODE_COUNTS[0].into(), 0, false)?,
+        BatchBody::encode([&*request]),
+    );
+    let announcements = [0, 1].map(|start_us| {
+        Announcement::sign(&keys.cluster, 0, 1, start_us, &batch, &*keys.get_signer(0))
+    });
+    let nack = Nack {
         certificate: None,
-        requests: vec![request.to_wire()],
+        batch_ids: vec![batch.get_id()],
+        batches: vec![batch],
     };
     let unsent = evidence
         .into_iter()
-        .chain([nack])
+        .chain([
+            Message::Nack(Box::new(nack)),
+            Message::AnnouncementConflict(Box::new(announcements)),
+        ])
         .map(|message| message.encode().to_vec());
     Ok(messages.lock().values().cloned().chain(unsent).collect())
 }

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use curlew_protocol::message::Message;
+use clap::ValueEnum;
+use curlew_protocol::message::{Announcement, BatchBody, Message, Nack};
 use curlew_protocol::{
     Action, DurableState, Event, Now, Replica, ReplicaConfig, StateMachine, Status,
 };
@@ -13,6 +14,7 @@ use curlew_types::{
     Height, NodeSet, Signature, TermVote, Vote, WireRequest, sign_boot_request, sign_request_with,
     verify_request,
 };
+use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -25,10 +27,15 @@ pub(super) fn choose_behavior(faulty_nodes: NodeSet, rng: &mut ChaCha8Rng) -> Ma
         0 => Arc::new(build_unconditional_voter),
         1 => Arc::new(build_forger),
         _ => loop {
-            let behavior = Behavior::ALL[rng.random_range(0..Behavior::ALL.len())];
+            let behavior = *Behavior::value_variants()
+                .choose(rng)
+                .expect("there are behaviors");
             // A flood sends megabytes per second, which makes its seeds slow.
-            if behavior != Behavior::Flood || (faulty_nodes.len() <= 2 && rng.random_ratio(1, 100))
-            {
+            let is_flood = matches!(
+                behavior,
+                Behavior::Flood | Behavior::SustainedFlood | Behavior::Collude
+            );
+            if !is_flood || (faulty_nodes.len() <= 2 && rng.random_ratio(1, 100)) {
                 break build_attack_factory(AttackConfig {
                     behavior,
                     faulty_nodes,
@@ -42,11 +49,12 @@ pub(super) fn choose_behavior(faulty_nodes: NodeSet, rng: &mut ChaCha8Rng) -> Ma
 pub fn build_attack_factory(attack_config: AttackConfig) -> MachineFactory {
     let control = Arc::new(Control::default());
     control.start_attack(attack_config);
-    Arc::new(move |_, config, state, now| {
+    Arc::new(move |keys, config, state, now| {
         Box::new(FaultyNode::new(
             Replica::new(config.clone(), state, now),
             config,
             control.clone(),
+            Some(keys.build_colluding_signer()),
         ))
     })
 }
@@ -84,7 +92,7 @@ fn build_unconditional_voter(
                         },
                     )]
                 }
-                Message::Complaint { term } => {
+                Message::Complaint { term, .. } => {
                     let vote = TermVote::sign(cluster, term.saturating_add(1), *node, &**signer);
                     vec![build_send(
                         cluster.get_all_nodes(),
@@ -108,7 +116,7 @@ fn build_forger(
     let (keys, mut rng) = (keys.clone(), ChaCha8Rng::from_seed(config.seed));
     Box::new(Reactor {
         replica: Replica::new(config.clone(), state, now),
-        react: move |replica: &mut Replica, now, message| {
+        react: move |replica: &mut Replica, now: Now, message| {
             if !matches!(message, Message::Proposal(_) | Message::Vote { .. })
                 || !rng.random_ratio(1, 30)
             {
@@ -122,18 +130,30 @@ fn build_forger(
                     .map(submit)
                     .unwrap_or_default();
             };
-            let requests = vec![request];
-            let message = match rng.random_range(0..3) {
+            let batch = BatchBody::encode([&request]);
+            let message = match rng.random_range(0..5) {
                 0 => Message::Forward {
                     term_certificate: proposal.term_certificate,
-                    requests,
-                    is_escalated: rng.random(),
+                    batch,
                 },
-                1 => Message::Nack {
+                1 => Message::Nack(Box::new(Nack {
                     certificate: None,
-                    requests,
+                    batch_ids: vec![batch.get_id()],
+                    batches: vec![batch],
+                })),
+                2 => Message::BootRequests(vec![request]),
+                3 => Message::Batches(vec![batch]),
+                _ => Message::Announcement {
+                    announcement: Announcement::sign(
+                        &config.cluster,
+                        config.node,
+                        proposal.term_certificate.term,
+                        now.unix_us,
+                        &batch,
+                        &*config.signer,
+                    ),
+                    batch,
                 },
-                _ => Message::Escalation(requests),
             };
             vec![build_send(config.cluster.get_all_nodes(), &message)]
         },

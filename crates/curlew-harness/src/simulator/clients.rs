@@ -10,7 +10,6 @@ use curlew_types::{Request, View, verify_request};
 use rand::RngExt;
 
 use super::engine::Task;
-use super::keys::OPERATOR_COUNT;
 use super::{ProcessIndex, Simulator};
 
 /// Interval at which a waiting client checks its reply, and repeats a refused request.
@@ -36,7 +35,7 @@ pub fn build_update(prefix_index: u32, version: u64, metric: Option<u32>) -> Upd
 impl Simulator {
     /// Signs `updates` as a random operator. The oracle treats every other operator request as forged.
     pub fn sign_updates(&mut self, updates: &[Update]) -> Result<Request> {
-        let operator_id = self.rng.random_range(0..OPERATOR_COUNT);
+        let operator_id = self.rng.random_range(0..self.keys.get_colluding_operator());
         self.sign_updates_as(operator_id, updates)
     }
 
@@ -53,7 +52,7 @@ impl Simulator {
         Ok(request)
     }
 
-    pub fn submit_request(&mut self, ingress: ProcessIndex, request: &Request, _escalate: bool) {
+    pub fn submit_request(&mut self, ingress: ProcessIndex, request: &Request) {
         if matches!(self.get_reply(request), Some(Err(_))) {
             self.replies.remove(&request.get_id());
         }
@@ -75,7 +74,7 @@ impl Simulator {
     ) -> Result<View> {
         let deadline = self.now + timeout;
         self.awaited_reply = Some((ingress, request.get_id()));
-        self.submit_request(ingress, request, false);
+        self.submit_request(ingress, request);
         loop {
             self.run_for(RETRY_INTERVAL)?;
             let reply = self.get_reply(request);
@@ -91,7 +90,7 @@ impl Simulator {
                 "no receipt from process {ingress} within {timeout:?}, last reply {reply:?}\n{self}"
             );
             if reply.is_some() {
-                self.submit_request(ingress, request, false);
+                self.submit_request(ingress, request);
             }
         }
     }

@@ -18,6 +18,7 @@ const TIMER_LATENCY: Duration = Duration::from_micros(50);
 /// More consecutive immediate timer events than this are a busy loop.
 const MAX_IMMEDIATE_TIMER_COUNT: u32 = 2_000;
 const MAX_JOB_DELAY: Duration = Duration::from_millis(20);
+const MAX_VERIFICATION_DELAY: Duration = Duration::from_millis(1);
 const MAX_SNAPSHOT_CHUNK_DELAY: Duration = Duration::from_millis(200);
 
 /// The result of an event, which takes effect once the event's cost is spent.
@@ -79,6 +80,14 @@ impl Simulator {
                 let (output, cost) = costs::measure_cost(|| job.run());
                 let task = Task::Deliver(Box::new(Event::JobFinished(output)));
                 self.run_after_work(index, Pool::Jobs, cost, task)?;
+            }
+            Task::Verify(job) => {
+                let (output, cost) = costs::measure_cost(|| {
+                    costs::charge_time(costs::DECODED_BYTE * job.get_byte_count() as u32);
+                    job.run()
+                });
+                let task = Task::Deliver(Box::new(Event::Verified(output)));
+                self.run_after_work(index, Pool::Verification, cost, task)?;
             }
             Task::ReportLink { peer, generation } => self.report_link(index, peer, generation)?,
             Task::FetchStartingTable => self.fetch_starting_table(index),
@@ -206,6 +215,7 @@ impl Simulator {
                 }
                 Action::Persist(record) => running.unsynced_records.push(record),
                 Action::Publish(adoption) => running.published = Some(adoption.view),
+                Action::Unpublish => running.published = None,
                 Action::Reply {
                     request_ids,
                     result,
@@ -227,11 +237,12 @@ impl Simulator {
                     self.seal_replies.insert(node, (*reply, view));
                 }
                 Action::RunJob(job) => {
-                    let delay = match self.config.resources {
-                        Some(_) => Duration::ZERO,
-                        None => self.draw_delay(MAX_JOB_DELAY),
-                    };
+                    let delay = self.draw_job_delay(MAX_JOB_DELAY);
                     self.schedule_task(index, delay, Task::RunJob(Box::new(job)));
+                }
+                Action::Verify(job) => {
+                    let delay = self.draw_job_delay(MAX_VERIFICATION_DELAY);
+                    self.schedule_task(index, delay, Task::Verify(job));
                 }
                 Action::GrantWindow(peer) => self.grant_window(index, peer),
                 Action::Disconnect { peer, duration, .. } => self.ban_node(index, peer, duration),
@@ -240,6 +251,11 @@ impl Simulator {
         self.schedule_sync(index);
         self.schedule_timer(index);
         Ok(())
+    }
+
+    /// Where jobs have no cost, a random delay reorders their results.
+    fn draw_job_delay(&mut self, max_delay: Duration) -> Duration {
+        self.draw_delay(max_delay * u32::from(self.config.resources.is_none()))
     }
 
     pub(super) fn schedule_timer(&mut self, index: ProcessIndex) {

@@ -13,19 +13,19 @@ use curlew_node::storage::{Storage, StorageOptions};
 use curlew_protocol::catch_up::Job;
 use curlew_protocol::{
     DurableState, Event, Now, Priority, Refusal, ReplicaConfig, Role, StateMachine, Status,
+    VerificationJob,
 };
 use curlew_testnet::Topology;
-use curlew_types::{Height, NodeIndex, NodeSet, OperatorId, Request, RequestId, SealReply, View};
+use curlew_types::{Height, NodeIndex, NodeSet, Request, RequestId, SealReply, View};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::api::Response;
 use super::driver::EventOutput;
-use super::keys::OPERATOR_COUNT;
 use super::network::Network;
 use super::oracle::Oracle;
 use super::process::{Process, Running};
-use super::{Keys, ProcessIndex, Resources, SimulatedDisk};
+use super::{Keys, Operators, ProcessIndex, Resources, SimulatedDisk};
 
 /// Builds the state machine of a faulty node at each start, usually a wrapper around `Replica::new`.
 pub type MachineFactory =
@@ -40,8 +40,7 @@ pub struct Config {
     pub round_trips_ms: Option<RangeInclusive<u64>>,
     /// Replaces the random round trips.
     pub topology: Option<Topology>,
-    /// By default 4.
-    pub operator_count: Option<OperatorId>,
+    pub operators: Operators,
     /// `None` makes processor time and bandwidth free.
     pub resources: Option<Resources>,
     /// Uses the production storage sizes, and only the checks that copy no table.
@@ -101,6 +100,7 @@ pub(super) enum Task {
     SyncLog,
     WriteSnapshotChunk,
     RunJob(Box<Job>),
+    Verify(VerificationJob),
     ReportLink {
         peer: ProcessIndex,
         generation: u64,
@@ -138,7 +138,7 @@ impl Simulator {
     pub fn new(config: Config) -> Result<Self> {
         let keys = Keys::with_operators(
             config.node_count,
-            config.operator_count.unwrap_or(OPERATOR_COUNT),
+            config.operators,
             config.seed,
             config.has_real_signatures,
         )?;
@@ -158,7 +158,11 @@ impl Simulator {
             )?;
             processes.push(Process::new(node, disk));
         }
-        let mut oracle = Oracle::new(&keys.cluster, !config.has_large_tables);
+        let mut oracle = Oracle::new(
+            &keys.cluster,
+            keys.get_colluding_operator(),
+            !config.has_large_tables,
+        );
         for node in config.twins.iter().chain(config.behaviors.keys().copied()) {
             oracle.mark_faulty(node)?;
         }
@@ -199,6 +203,7 @@ impl Simulator {
         {
             let ((time, _), (process, start_count, task)) = entry.remove_entry();
             self.now = time;
+            self.oracle.set_time(time);
             if self.get_process(process).start_count == start_count {
                 self.run_task(process, task).with_context(|| {
                     format!(
@@ -209,6 +214,7 @@ impl Simulator {
             }
         }
         self.now = end;
+        self.oracle.set_time(end);
         Ok(())
     }
 
@@ -250,6 +256,10 @@ impl Simulator {
 
     pub fn get_time(&self) -> Duration {
         self.now
+    }
+
+    pub fn read_clocks(&self, process: ProcessIndex) -> Now {
+        self.processes[usize::from(process)].read_clocks(self.now)
     }
 
     pub fn get_keys(&self) -> &Keys {

@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use curlew_node::storage::{Disk, LOG_FILE_NAMES, SNAPSHOT_FILE_NAME};
+use curlew_protocol::Event;
 use curlew_types::NodeSet;
 use rand::RngExt;
 
+use super::engine::Task;
 use super::process::DEFAULT_MAX_SYNC_DELAY;
 use super::{LinkQuality, ProcessIndex, SimulatedDisk, Simulator};
 use crate::byzantine::{AttackConfig, Behavior};
@@ -26,6 +28,8 @@ pub enum Fault {
     PowerLoss,
     /// Starts the processes that are stopped.
     Start,
+    /// Tells the processes that they are about to exit. They keep running.
+    Stop,
     Pause,
     Resume,
     /// Takes the copy that [`DiskFault::Old`] installs.
@@ -113,6 +117,7 @@ impl Simulator {
                 self.get_process(index).disk.lose_power();
             }
             Fault::Start => self.start_process(index)?,
+            Fault::Stop => self.run_task(index, Task::Deliver(Box::new(Event::Stop)))?,
             Fault::Pause => {
                 if let Some(running) = self.get_running(index) {
                     running.deferred_tasks.get_or_insert_default();

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use curlew_table::{Table, Update};
-use curlew_types::genesis::{Generated, Spec, generate_cluster};
+use curlew_types::genesis::{DEFAULT_MAX_UPDATES_PER_SECOND, Generated, Spec, generate_cluster};
 use curlew_types::{
     BlsSignature, Cluster, ClusterFile, Domain, Header, Height, NodeIndex, NodeSet, OperatorId,
     OperatorSignature, PartialCertificate, Signature, Signer, Verifier, View, Vote, WireRequest,
@@ -17,10 +17,26 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::resources::costs::{self, charge_time};
+use crate::byzantine::OperatorSigner;
 
-pub(super) const OPERATOR_COUNT: OperatorId = 4;
 /// In the checksum scheme, lower author numbers are nodes.
 const FIRST_OPERATOR_AUTHOR: u32 = 1 << 16;
+
+/// The honest operators of a cluster.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Operators {
+    pub count: OperatorId,
+    pub max_updates_per_second: u32,
+}
+
+impl Default for Operators {
+    fn default() -> Self {
+        Self {
+            count: 4,
+            max_updates_per_second: DEFAULT_MAX_UPDATES_PER_SECOND,
+        }
+    }
+}
 
 #[derive(Clone)]
 pub struct Keys {
@@ -33,16 +49,16 @@ pub struct Keys {
 impl Keys {
     /// Operators may update every IPv4 prefix and no IPv6 prefix. With checksums, `seed` selects the proposer order.
     pub fn new(node_count: usize, seed: u64, has_real_signatures: bool) -> Result<Self> {
-        Self::with_operators(node_count, OPERATOR_COUNT, seed, has_real_signatures)
+        Self::with_operators(node_count, Operators::default(), seed, has_real_signatures)
     }
 
     pub(super) fn with_operators(
         node_count: usize,
-        operator_count: OperatorId,
+        operators: Operators,
         seed: u64,
         has_real_signatures: bool,
     ) -> Result<Self> {
-        let generated = generate_cached_cluster(node_count, operator_count)?;
+        let generated = generate_cached_cluster(node_count, operators)?;
         let quorum = generated.cluster.get_quorum();
         let scheme = (!has_real_signatures).then_some(ChecksumScheme {
             seed,
@@ -97,6 +113,19 @@ impl Keys {
         }?)
     }
 
+    /// Returns the last operator, whose key the faulty nodes hold. All lower ones are honest.
+    pub(super) fn get_colluding_operator(&self) -> OperatorId {
+        self.generated.operator_keys.len() as OperatorId - 1
+    }
+
+    pub(super) fn build_colluding_signer(&self) -> OperatorSigner {
+        let keys = self.clone();
+        Arc::new(move |updates| {
+            (keys.sign_request(keys.get_colluding_operator(), updates))
+                .expect("the updates are well-formed")
+        })
+    }
+
     /// Signs `table` with every node's key, for tests that run no replicas.
     pub fn certify_table(&self, height: Height, table: Table) -> Result<View> {
         let header = Header {
@@ -126,18 +155,16 @@ impl Keys {
 }
 
 /// Key generation costs more than a simulation, so all seeds of one `node_count` share their keys.
-fn generate_cached_cluster(
-    node_count: usize,
-    operator_count: OperatorId,
-) -> Result<Arc<Generated>> {
-    static CLUSTERS: Mutex<BTreeMap<(usize, OperatorId), Arc<Generated>>> =
+fn generate_cached_cluster(node_count: usize, operators: Operators) -> Result<Arc<Generated>> {
+    static CLUSTERS: Mutex<BTreeMap<(usize, Operators), Arc<Generated>>> =
         Mutex::new(BTreeMap::new());
     let mut clusters = CLUSTERS.lock();
-    if let Some(generated) = clusters.get(&(node_count, operator_count)) {
+    if let Some(generated) = clusters.get(&(node_count, operators)) {
         return Ok(generated.clone());
     }
     let spec = Spec {
-        operator_count: operator_count as usize,
+        operator_count: operators.count as usize + 1,
+        max_updates_per_second: operators.max_updates_per_second,
         operator_scopes: vec!["0.0.0.0/0".parse()?],
         ..Spec::new(node_count)
     };
@@ -145,7 +172,7 @@ fn generate_cached_cluster(
         &spec,
         &mut ChaCha8Rng::seed_from_u64(node_count as u64),
     )?);
-    clusters.insert((node_count, operator_count), generated.clone());
+    clusters.insert((node_count, operators), generated.clone());
     Ok(generated)
 }
 

@@ -148,6 +148,7 @@ impl Simulator {
                     replica,
                     config,
                     process.attack_control.clone(),
+                    Some(self.keys.build_colluding_signer()),
                 ))
             }
         };

@@ -4,16 +4,16 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use curlew_harness::simulator::{Config, Fault, Simulator, build_update};
-use curlew_protocol::message::{Message, Proposal};
+use curlew_protocol::message::{BatchBody, Message, Proposal};
 use curlew_types::{
     Header, Height, NodeIndex, NodeSet, SignedProposal, TermVote, View, WireRequest,
     compute_batch_hash,
 };
 
 use crate::{
-    COMMIT_TIMEOUT, SECOND, build_large_updates, certify_term, commit_update, get_counters,
-    get_region_peers, get_term, heal_and_converge, restart_nodes, select_others, sign_boot_record,
-    start_cluster,
+    Announcer, COMMIT_TIMEOUT, SECOND, build_large_updates, certify_term, commit_update,
+    find_failover_term, get_region_peers, get_term, heal_and_converge, restart_nodes,
+    select_others, sign_boot_record, start_cluster,
 };
 
 /// Kills the idle `proposer`, so that the test can propose in its name. Returns its decided view.
@@ -28,7 +28,8 @@ fn take_over_proposer(simulator: &mut Simulator, proposer: NodeIndex) -> Result<
     Ok(view)
 }
 
-/// Builds a valid proposal of `base` joined with `batch`, in `base`'s term.
+/// Builds a valid proposal of `base` joined with `batch`, in `base`'s term. Each request is a
+/// body of its own, and the message holds the last one.
 fn build_proposal(
     simulator: &Simulator,
     proposer: NodeIndex,
@@ -52,7 +53,11 @@ fn build_proposal(
         root,
         ..*base.get_certificate().get_header()
     };
-    let batch_hash = compute_batch_hash(batch.iter().map(WireRequest::get_id));
+    let mut bodies: Vec<_> = batch
+        .iter()
+        .map(|request| BatchBody::encode([request]))
+        .collect();
+    let batch_hash = compute_batch_hash(bodies.iter().map(BatchBody::get_id));
     Message::Proposal(Box::new(Proposal {
         is_for_region: false,
         signed: SignedProposal::sign(
@@ -65,7 +70,8 @@ fn build_proposal(
         ),
         term_certificate: certify_term(simulator, height.term).to_wire(),
         certificate: Some(base.get_certificate().to_wire()),
-        batch: Some(batch.to_vec()),
+        batch_ids: bodies.iter().map(BatchBody::get_id).collect(),
+        batches: bodies.pop().into_iter().collect(),
     }))
 }
 
@@ -133,8 +139,10 @@ fn replace_proposer_that_censors_one_request() -> Result<()> {
         let request = simulator.sign_updates(&[build_update(1, 1, Some(1))])?;
         // The proposer and its accomplices ignore the request, so every honest node must complain.
         simulator.set_message_filter(move |_, to, message| match message {
-            Message::Forward { .. } | Message::Nack { .. } if to == proposer => None,
-            Message::Escalation(_) if faulty.contains(to) => None,
+            Message::Forward { .. } | Message::Nack(_) | Message::Offer(_) if to == proposer => {
+                None
+            }
+            Message::Announcement { .. } if faulty.contains(to) => None,
             _ => Some(Duration::ZERO),
         });
         assert!(
@@ -189,6 +197,7 @@ fn certify_after_proposer_leaves_different_pending_requests_at_each_node() -> Re
 fn reunite_nodes_that_restart_in_different_terms() -> Result<()> {
     let (mut simulator, proposer) = start_cluster(Config::new(4, 3))?;
     let ([ahead, behind], term) = (select_others(&simulator, proposer), get_term(&simulator));
+    let next_term = find_failover_term(&simulator);
     take_over_proposer(&mut simulator, proposer)?;
     // Only one node collects a quorum of term votes, and the others hear nothing but its complaints.
     simulator.set_message_filter(move |from, _, message| {
@@ -199,7 +208,7 @@ fn reunite_nodes_that_restart_in_different_terms() -> Result<()> {
     restart_nodes(&mut simulator, honest, Fault::PowerLoss)?;
     assert_eq!(
         [ahead, behind].map(|node| simulator.get_status(node).map(|status| status.term)),
-        [Some(term + 1), Some(term)]
+        [Some(next_term), Some(term)]
     );
     heal_and_converge(&mut simulator).map(drop)
 }
@@ -255,7 +264,7 @@ fn continue_in_next_term_after_maximum_sequence() -> Result<()> {
 }
 
 #[test]
-fn keep_honest_proposer_under_flood_of_escalated_boot_records() -> Result<()> {
+fn keep_honest_proposer_under_flood_of_late_boot_records() -> Result<()> {
     let (mut simulator, proposer) = start_cluster(Config::new(16, 5))?;
     let ([restarted, flooders @ ..], term) = (
         select_others::<6>(&simulator, proposer),
@@ -269,7 +278,7 @@ fn keep_honest_proposer_under_flood_of_escalated_boot_records() -> Result<()> {
             simulator.inject_message(
                 node,
                 simulator.get_keys().cluster.get_all_nodes() - NodeSet::from_node(proposer),
-                &Message::Escalation(vec![request]),
+                &Message::BootRequests(vec![request]),
             )?;
         }
         simulator.run_for(SECOND / 50)?;
@@ -316,10 +325,10 @@ fn commit_through_ingress_that_alone_has_banned_proposer() -> Result<()> {
 }
 
 #[test]
-fn offer_escalated_requests_that_only_previous_term_proposed() -> Result<()> {
+fn forward_requests_that_only_previous_term_proposed() -> Result<()> {
     let (mut simulator, proposer) = start_cluster(Config::new(16, 8))?;
     let base = take_over_proposer(&mut simulator, proposer)?;
-    let term = get_term(&simulator);
+    let next_term = find_failover_term(&simulator);
     let mut requests = Vec::new();
     for node in simulator.get_honest_nodes().iter() {
         let request = simulator.sign_updates(&[build_update(node.into(), 1, Some(1))])?;
@@ -334,13 +343,18 @@ fn offer_escalated_requests_that_only_previous_term_proposed() -> Result<()> {
         edit_proposal(&simulator, &mut message, |header, _| {
             header.timestamp_us = u64::MAX
         });
-        for message in [message, Message::Escalation(vec![request.to_wire()])] {
-            simulator.inject_message(proposer, NodeSet::from_node(node), &message)?;
-        }
+        simulator.inject_message(proposer, NodeSet::from_node(node), &message)?;
+        Announcer::default().announce_requests(
+            &mut simulator,
+            proposer,
+            node,
+            &[request.to_wire()],
+        )?;
+        simulator.submit_request(node, &request);
         requests.push(request);
     }
     simulator.run_for(3 * SECOND)?;
-    assert_eq!(get_term(&simulator), term + 1);
+    assert_eq!(get_term(&simulator), next_term);
     let [node] = select_others(&simulator, proposer);
     let table = simulator
         .get_published_view(node)
@@ -355,25 +369,37 @@ fn offer_escalated_requests_that_only_previous_term_proposed() -> Result<()> {
 }
 
 #[test]
-fn ban_proposer_that_pads_batches_with_decided_requests() -> Result<()> {
+fn neither_verify_nor_keep_decided_requests_that_proposer_pads_batches_with() -> Result<()> {
     let (mut simulator, proposer) = start_cluster(Config::new(64, 9))?;
     let node = (get_region_peers(&simulator, proposer).iter().next()).context("no region peer")?;
-    let request = simulator.sign_updates(&build_large_updates(1, 1, 100))?;
-    simulator.commit_request(node, &request, COMMIT_TIMEOUT)?;
-    let batch = vec![request.to_wire(); (3 << 20) / request.get_bytes().len()];
+    simulator.commit_updates(node, &build_large_updates(1, u64::MAX, 100), COMMIT_TIMEOUT)?;
     let base = take_over_proposer(&mut simulator, proposer)?;
     // The term lasts until the batches have arrived.
     simulator.set_message_filter(|_, _, message| {
-        matches!(message, Message::Proposal(_)).then_some(Duration::ZERO)
+        matches!(message, Message::Proposal(_) | Message::Batches(_)).then_some(Duration::ZERO)
     });
-    // A peer's burst allowance is 8 MiB.
-    for (sequence, expected_ban_count) in (1_000..).zip([0, 0, 1]) {
+    let signature_count = simulator.get_usage(node).operator_signature_count;
+    for sequence in 1_000..1_003 {
+        let (mut batch, mut byte_count) = (Vec::new(), 0);
+        while byte_count < 3 << 20 {
+            let version = sequence * 1_000 + batch.len() as u64;
+            let request = simulator.sign_updates(&build_large_updates(1, version, 100))?;
+            let message = Message::Batches(vec![BatchBody::encode([&*request])]);
+            simulator.inject_message(proposer, NodeSet::from_node(node), &message)?;
+            byte_count += request.get_bytes().len();
+            batch.push(request.to_wire());
+        }
         let proposal = build_proposal(&simulator, proposer, &base, sequence, &batch);
         simulator.inject_message(proposer, NodeSet::from_node(node), &proposal)?;
         simulator.run_for(SECOND / 2)?;
+        let status = simulator.get_status(node).context("no status")?;
         assert_eq!(
-            get_counters(&simulator, node).disconnect_count,
-            expected_ban_count
+            (status.signed_height.sequence, status.pending_request_count),
+            (sequence, 0)
+        );
+        assert_eq!(
+            simulator.get_usage(node).operator_signature_count,
+            signature_count
         );
     }
     Ok(())

@@ -46,7 +46,7 @@ fn certify_only_on_side_with_80_keys_when_39_run_twice() -> Result<()> {
     )?;
 
     let minority_request = simulator.sign_updates(&[build_update(1, 1, Some(1))])?;
-    simulator.submit_request(honest[80], &minority_request, false);
+    simulator.submit_request(honest[80], &minority_request);
     commit_update(&mut simulator, honest[0], TIMEOUT)?;
     simulator.wait_until(TIMEOUT, |simulator| {
         simulator.get_reply(&minority_request).is_some()
@@ -73,7 +73,7 @@ fn commit_with_exactly_quorum_and_not_with_one_less() -> Result<()> {
         simulator.run_for(SECOND)?;
         let before = (simulator.get_certifiable_height(), get_term(&simulator));
         let request = simulator.sign_updates(&[build_update(1, 1, Some(1))])?;
-        simulator.submit_request(1, &request, false);
+        simulator.submit_request(1, &request);
         simulator.run_for(4 * SECOND)?;
         assert!(matches!(
             simulator.get_reply(&request),
@@ -198,7 +198,7 @@ fn keep_withdrawal_after_snapshot_restart_and_replayed_announcement() -> Result<
     )?;
     restart_nodes(&mut simulator, all, Fault::PowerLoss)?;
     all.iter()
-        .for_each(|node| simulator.submit_request(node, &announcement, true));
+        .for_each(|node| simulator.submit_request(node, &announcement));
     heal_and_converge(&mut simulator)?;
     for node in all.iter() {
         let entry = simulator
@@ -405,7 +405,7 @@ fn relay_around_cut_between_ingress_and_proposer_regions() -> Result<()> {
     let status = simulator
         .get_status(ingress)
         .context("the ingress has stopped")?;
-    assert!(status.counters.relayed_message_count > 0);
+    assert!(status.counters.bypassed_message_count > 0);
     Ok(())
 }
 
@@ -481,7 +481,7 @@ fn refuse_overload_without_term_change_while_peer_stops_reading() -> Result<()> 
     let mut requests = Vec::new();
     for version in 1..=30 {
         let request = simulator.sign_updates(&vec![build_update(1, version, Some(1)); 5_000])?;
-        simulator.submit_request(ingress, &request, false);
+        simulator.submit_request(ingress, &request);
         requests.push(request);
     }
     simulator.run_for(COMMIT_TIMEOUT)?;

@@ -6,37 +6,42 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use curlew_harness::simulator::{Config, Fault, Simulator, build_update};
 use curlew_protocol::Refusal;
-use curlew_protocol::message::Message;
+use curlew_protocol::message::{BatchBody, Message};
 use curlew_types::{Height, NodeIndex, NodeSet, TermVote};
 
 use crate::{
-    COMMIT_TIMEOUT, SECOND, TIMEOUT, build_large_updates, certify_term, commit_update,
-    get_counters, get_region_peers, get_term, heal_and_converge, select_others, sign_boot_record,
-    start_cluster,
+    Announcer, COMMIT_TIMEOUT, SECOND, TIMEOUT, build_large_updates, certify_term, commit_update,
+    find_failover_term, get_counters, get_region_peers, get_term, heal_and_converge, select_others,
+    sign_boot_record, start_cluster,
 };
+
+fn is_for_proposer(message: &Message) -> bool {
+    matches!(message, Message::Forward { .. } | Message::Offer(_))
+}
 
 fn delay_forwards(simulator: &mut Simulator, sender: NodeIndex, delay: Duration) {
     simulator.set_message_filter(move |from, _, message| {
-        let is_delayed = from == sender && matches!(message, Message::Forward { .. });
+        let is_delayed = from == sender && is_for_proposer(message);
         Some(if is_delayed { delay } else { Duration::ZERO })
     });
 }
 
 #[test]
-fn keep_honest_forwarder_of_escalated_boot_records_connected() -> Result<()> {
+fn keep_honest_forwarder_of_announced_boot_records_connected() -> Result<()> {
     let (mut simulator, proposer) = start_cluster(Config::new(64, 1))?;
+    let mut announcer = Announcer::default();
     let [forwarder, faulty @ ..] = select_others::<22>(&simulator, proposer);
     let term = get_term(&simulator);
     for second in 0..40 {
         for node in faulty {
             let sign_record =
                 |sequence| sign_boot_record(&simulator, node, Height::new(1, term + 1, sequence));
-            let requests = (second * 70..).take(70).map(sign_record).collect();
-            simulator.inject_message(
-                node,
-                NodeSet::from_node(forwarder),
-                &Message::Escalation(requests),
-            )?;
+            let requests: Vec<_> = (second * 70..).take(70).map(sign_record).collect();
+            announcer.announce_requests(&mut simulator, node, forwarder, &requests)?;
+            for request in requests {
+                let message = Message::BootRequests(vec![request]);
+                simulator.inject_message(node, NodeSet::from_node(forwarder), &message)?;
+            }
         }
         simulator.run_for(SECOND)?;
     }
@@ -45,8 +50,9 @@ fn keep_honest_forwarder_of_escalated_boot_records_connected() -> Result<()> {
 }
 
 #[test]
-fn keep_honest_forwarder_of_already_proposed_escalations_connected() -> Result<()> {
+fn keep_honest_forwarder_of_already_proposed_announcements_connected() -> Result<()> {
     let (mut simulator, proposer) = start_cluster(Config::new(64, 2))?;
+    let mut announcer = Announcer::default();
     let [forwarder, faulty @ ..] = select_others::<22>(&simulator, proposer);
     let term = get_term(&simulator);
     delay_forwards(&mut simulator, forwarder, SECOND / 2);
@@ -55,17 +61,13 @@ fn keep_honest_forwarder_of_already_proposed_escalations_connected() -> Result<(
         for node in faulty {
             let updates = build_large_updates(u32::from(node) + 1, version, 42);
             let request = simulator.sign_updates(&updates)?;
-            simulator.inject_message(
-                node,
-                NodeSet::from_node(forwarder),
-                &Message::Escalation(vec![request.to_wire()]),
-            )?;
+            announcer.announce_requests(&mut simulator, node, forwarder, &[request.to_wire()])?;
             requests.push(request);
         }
         // The requests reach the proposer while the forwarder's copies are in flight.
         simulator.run_for(3 * SECOND / 10)?;
         for request in &requests {
-            simulator.submit_request(proposer, request, false);
+            simulator.submit_request(proposer, request);
         }
     }
     assert_eq!(get_term(&simulator), term);
@@ -75,7 +77,7 @@ fn keep_honest_forwarder_of_already_proposed_escalations_connected() -> Result<(
 #[test]
 fn accept_late_requests_for_missed_term_as_proposer() -> Result<()> {
     let (mut simulator, proposer) = start_cluster(Config::new(16, 3))?;
-    let missed_term = get_term(&simulator) + 1;
+    let missed_term = find_failover_term(&simulator);
     let absent = certify_term(&simulator, missed_term).get_proposer(&simulator.get_keys().cluster);
     let [first, second] = select_others(&simulator, proposer);
     let ingress = if first == absent { second } else { first };
@@ -93,32 +95,32 @@ fn accept_late_requests_for_missed_term_as_proposer() -> Result<()> {
 }
 
 #[test]
-fn keep_term_when_each_node_alone_gets_an_escalation() -> Result<()> {
-    escalate_to_each_node_alone(Config::new(120, 4), Duration::ZERO, 1)
+fn keep_term_when_each_node_alone_gets_an_announcement() -> Result<()> {
+    announce_to_each_node_alone(Config::new(120, 4), Duration::ZERO, 1)
 }
 
-/// The proposer meets a deadline that starts at the offer, and no earlier one. The first request
-/// exhausts the quota of immediate offers.
+/// Each offer waits 250 ms at the proposer, and all round trips are the longest.
 #[test]
-fn keep_term_of_busy_proposer_when_each_node_alone_gets_an_escalation() -> Result<()> {
+fn keep_term_of_busy_proposer_when_each_node_alone_gets_an_announcement() -> Result<()> {
     let config = Config {
         round_trips_ms: Some(180..=180),
         ..Config::new(120, 4)
     };
-    escalate_to_each_node_alone(config, SECOND / 4, 150)
+    announce_to_each_node_alone(config, SECOND / 4, 150)
 }
 
-fn escalate_to_each_node_alone(
+fn announce_to_each_node_alone(
     config: Config,
     forward_delay: Duration,
     first_update_count: u32,
 ) -> Result<()> {
     let (mut simulator, proposer) = start_cluster(config)?;
+    let mut announcer = Announcer::default();
     let faulty: [_; 39] = select_others(&simulator, proposer);
     let honest = simulator.get_honest_nodes() - NodeSet::from_iter(faulty);
     let term = get_term(&simulator);
     simulator.set_message_filter(move |_, _, message| {
-        Some(forward_delay * u32::from(matches!(message, Message::Forward { .. })))
+        Some(forward_delay * u32::from(is_for_proposer(message)))
     });
     for version in 1..=10 {
         let update_count = if version == 1 { first_update_count } else { 1 };
@@ -128,9 +130,15 @@ fn escalate_to_each_node_alone(
                 version,
                 update_count,
             ))?;
-            let escalation = Message::Escalation(vec![request.to_wire()]);
-            simulator.inject_message(sender, NodeSet::from_node(target), &escalation)?;
-            simulator.inject_message(sender, honest, &Message::Complaint { term })?;
+            announcer.announce_requests(&mut simulator, sender, target, &[request.to_wire()])?;
+            simulator.inject_message(
+                sender,
+                honest,
+                &Message::Complaint {
+                    term,
+                    height: Height::default(),
+                },
+            )?;
         }
         simulator.run_for(3 * SECOND / 10)?;
     }
@@ -140,8 +148,9 @@ fn escalate_to_each_node_alone(
 }
 
 #[test]
-fn keep_lagging_node_connected_when_decided_requests_are_escalated_to_it() -> Result<()> {
+fn keep_lagging_node_connected_when_decided_requests_are_announced_to_it() -> Result<()> {
     let (mut simulator, proposer) = start_cluster(Config::new(64, 5))?;
+    let mut announcer = Announcer::default();
     let [lagging, faulty @ ..] = select_others::<10>(&simulator, proposer);
     simulator.set_message_filter(move |_, to, message| {
         let is_dropped =
@@ -153,8 +162,7 @@ fn keep_lagging_node_connected_when_decided_requests_are_escalated_to_it() -> Re
     for node in faulty {
         let request =
             simulator.sign_updates(&build_large_updates(1, u64::from(node) + 1, 5_000))?;
-        let escalation = Message::Escalation(vec![request.to_wire()]);
-        simulator.inject_message(node, NodeSet::from_node(lagging), &escalation)?;
+        announcer.announce_requests(&mut simulator, node, lagging, &[request.to_wire()])?;
     }
     simulator.run_for(SECOND)?;
     assert_eq!(get_counters(&simulator, proposer).disconnect_count, 0);
@@ -162,21 +170,20 @@ fn keep_lagging_node_connected_when_decided_requests_are_escalated_to_it() -> Re
 }
 
 #[test]
-fn escalate_on_time_after_escalation_to_ingress_alone() -> Result<()> {
+fn announce_on_time_after_announcement_to_ingress_alone() -> Result<()> {
     let (mut simulator, proposer) = start_cluster(Config::new(16, 6))?;
+    let mut announcer = Announcer::default();
     let [ingress] = select_others(&simulator, proposer);
-    simulator.set_message_filter(|_, _, message| {
-        (!matches!(message, Message::Forward { .. })).then_some(Duration::ZERO)
-    });
-    let previous_count = get_counters(&simulator, ingress).escalated_request_count;
+    simulator
+        .set_message_filter(|_, _, message| (!is_for_proposer(message)).then_some(Duration::ZERO));
+    let previous_count = get_counters(&simulator, ingress).announced_request_count;
     let request = simulator.sign_updates(&[build_update(1, 1, Some(1))])?;
-    simulator.submit_request(ingress, &request, false);
+    simulator.submit_request(ingress, &request);
     simulator.run_for(SECOND / 5)?;
-    let escalation = Message::Escalation(vec![request.to_wire()]);
-    simulator.inject_message(proposer, NodeSet::from_node(ingress), &escalation)?;
+    announcer.announce_requests(&mut simulator, proposer, ingress, &[request.to_wire()])?;
     simulator.run_for(SECOND / 5)?;
     assert_eq!(
-        get_counters(&simulator, ingress).escalated_request_count,
+        get_counters(&simulator, ingress).announced_request_count,
         previous_count + 1
     );
     Ok(())
@@ -190,39 +197,38 @@ fn propose_request_whose_first_sender_is_banned() -> Result<()> {
     let (keys, to) = (simulator.get_keys().clone(), NodeSet::from_node(proposer));
     // The rest happens within the tick that this request starts.
     let first = simulator.sign_updates(&[build_update(1, 1, Some(1))])?;
-    simulator.submit_request(proposer, &first, false);
+    simulator.submit_request(proposer, &first);
     let request = simulator.sign_updates(&[build_update(2, 1, Some(1))])?;
     let forward = Message::Forward {
         term_certificate: certify_term(&simulator, get_term(&simulator)).to_wire(),
-        requests: vec![request.to_wire()],
-        is_escalated: false,
+        batch: BatchBody::encode([&*request]),
     };
     simulator.inject_message(faulty, to, &forward)?;
     simulator.run_for(Duration::from_millis(3))?;
-    simulator.submit_request(proposer, &request, false);
+    simulator.submit_request(proposer, &request);
     let invalid_vote = TermVote::sign(&keys.cluster, 0, proposer, &*keys.get_signer(faulty));
     simulator.inject_message(faulty, to, &Message::TermVote(invalid_vote))?;
-    simulator.run_for(curlew_protocol::timeouts::ESCALATION_TIMEOUT)?;
+    simulator.run_for(3 * SECOND / 10)?;
     assert_eq!(simulator.get_statistics().counts["bans"], 1);
     assert!(matches!(simulator.get_reply(&request), Some(Ok(_))));
     Ok(())
 }
 
 #[test]
-fn keep_honest_forwarder_of_large_escalations_connected() -> Result<()> {
+fn keep_honest_forwarder_of_large_announcements_connected() -> Result<()> {
     let (mut simulator, proposer) = start_cluster(Config::new(64, 8))?;
+    let mut announcer = Announcer::default();
     let [forwarder, faulty @ ..] = select_others::<10>(&simulator, proposer);
     delay_forwards(&mut simulator, forwarder, SECOND / 2);
     let mut requests = Vec::new();
     for node in faulty {
         let request = simulator.sign_updates(&build_large_updates(node.into(), 1, 5_000))?;
-        let escalation = Message::Escalation(vec![request.to_wire()]);
-        simulator.inject_message(node, NodeSet::from_node(forwarder), &escalation)?;
+        announcer.announce_requests(&mut simulator, node, forwarder, &[request.to_wire()])?;
         requests.push((node, request));
     }
     simulator.run_for(3 * SECOND / 10)?;
     for (node, request) in requests {
-        simulator.submit_request(node, &request, false);
+        simulator.submit_request(node, &request);
     }
     simulator.run_for(SECOND)?;
     assert_eq!(get_counters(&simulator, proposer).disconnect_count, 0);
@@ -240,15 +246,17 @@ fn admit_quiet_operator_while_another_holds_twice_the_limit() -> Result<()> {
             .map(|index| build_update(index, version, Some(1)))
             .collect();
         let request = simulator.sign_updates_as(operator_id, &updates)?;
-        simulator.submit_request(ingress, &request, false);
+        simulator.submit_request(ingress, &request);
         simulator.run_for(SECOND / 100).map(|()| request)
     };
     // The limit grows with the throughput, and falls below what is queued once commits stop.
     for index in 0..400 {
         if index == 300 {
             simulator.set_message_filter(move |from, _, message| {
-                let has_requests =
-                    matches!(message, Message::Forward { .. } | Message::Escalation(_));
+                let has_requests = matches!(
+                    message,
+                    Message::Forward { .. } | Message::Announcement { .. }
+                );
                 (from != ingress || !has_requests).then_some(Duration::ZERO)
             });
         }

@@ -11,16 +11,18 @@ mod seeds;
 mod storage;
 mod timeouts;
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use curlew_harness::simulator::{Config, Fault, Simulator, build_update};
 use curlew_protocol::Counters;
+use curlew_protocol::message::{Announcement, BatchBody, Message};
 use curlew_table::{BootRecord, Route, Update};
 use curlew_types::{
-    Height, NodeIndex, NodeSet, TermCertificate, TermVote, View, WireRequest, combine_term_votes,
-    sign_boot_request,
+    Candidates, Height, NodeIndex, NodeSet, TermCertificate, TermVote, View, WireRequest,
+    combine_term_votes, sign_boot_request,
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -42,6 +44,52 @@ fn get_term(simulator: &Simulator) -> u64 {
     simulator
         .get_term_and_proposer()
         .map_or(0, |(term, _)| term)
+}
+
+/// Returns the term that follows if the current proposer fails.
+fn find_failover_term(simulator: &Simulator) -> u64 {
+    let (term, proposer) = simulator
+        .get_term_and_proposer()
+        .expect("there is a proposer");
+    let cluster = &simulator.get_keys().cluster;
+    Candidates::Outside(cluster.get_region(proposer)).find_next_term(cluster, term)
+}
+
+/// Announces in the name of faulty nodes, in consecutive slots so that each announcement counts.
+#[derive(Default)]
+struct Announcer {
+    slot_ends_us: BTreeMap<NodeIndex, u64>,
+}
+
+impl Announcer {
+    fn announce_requests(
+        &mut self,
+        simulator: &mut Simulator,
+        from: NodeIndex,
+        to: NodeIndex,
+        requests: &[WireRequest],
+    ) -> Result<()> {
+        let (keys, batch) = (simulator.get_keys(), BatchBody::encode(requests));
+        let slot_end_us = self.slot_ends_us.entry(from).or_default();
+        let start_us = simulator.read_clocks(to).unix_us.max(*slot_end_us);
+        let announcement = Announcement::sign(
+            &keys.cluster,
+            from,
+            get_term(simulator),
+            start_us,
+            &batch,
+            &*keys.get_signer(from),
+        );
+        *slot_end_us = announcement.slot_us.end;
+        simulator.inject_message(
+            from,
+            NodeSet::from_node(to),
+            &Message::Announcement {
+                announcement,
+                batch,
+            },
+        )
+    }
 }
 
 fn get_counters(simulator: &Simulator, node: NodeIndex) -> Counters {

@@ -18,7 +18,7 @@ fn run_load(simulator: &mut Simulator, request_count: u64) -> Result<()> {
     for index in 0..request_count {
         let prefix_index = simulator.get_time().as_millis() as u32;
         let request = simulator.sign_updates(&[build_update(prefix_index, 1, Some(1))])?;
-        simulator.submit_request((index % 4) as u16, &request, false);
+        simulator.submit_request((index % 4) as u16, &request);
         simulator.run_for(Duration::from_millis(10))?;
     }
     Ok(())

@@ -11,7 +11,10 @@ use curlew_harness::simulator::{Config, Fault, Simulator, build_update};
 use curlew_protocol::message::Message;
 use curlew_types::NodeSet;
 
-use crate::{COMMIT_TIMEOUT, SECOND, build_large_updates, get_counters, get_term, start_cluster};
+use crate::{
+    COMMIT_TIMEOUT, SECOND, build_large_updates, find_failover_term, get_counters, get_term,
+    start_cluster,
+};
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(25);
 
@@ -25,7 +28,7 @@ fn measure_latencies(simulator: &mut Simulator, request_count: usize) -> Result<
         if let Some((index, &node)) = submissions.next() {
             let update = build_update(index, now.as_micros() as u64, Some(1));
             let request = simulator.sign_updates(&[update])?;
-            simulator.submit_request(node, &request, false);
+            simulator.submit_request(node, &request);
             pending.push((request, now));
         }
         let committed = pending.extract_if(.., |(request, _)| {
@@ -43,30 +46,31 @@ fn measure_latencies(simulator: &mut Simulator, request_count: usize) -> Result<
 }
 
 #[test]
-fn keep_term_and_rarely_escalate_with_long_round_trips() -> Result<()> {
+fn keep_term_and_rarely_announce_with_long_round_trips() -> Result<()> {
     for round_trips_ms in [100..=300, 300..=300, 150..=450, 450..=450] {
         let (mut simulator, proposer) = start_cluster(Config {
             round_trips_ms: Some(round_trips_ms.clone()),
             ..Config::new(16, 1)
         })?;
-        let count_escalations = |simulator: &Simulator| -> u64 {
+        let count_announcements = |simulator: &Simulator| -> u64 {
             (simulator.get_honest_nodes().iter())
-                .map(|node| get_counters(simulator, node).escalated_request_count)
+                .map(|node| get_counters(simulator, node).announced_request_count)
                 .sum()
         };
-        let (term, previous_count) = (get_term(&simulator), count_escalations(&simulator));
+        let (term, previous_count) = (get_term(&simulator), count_announcements(&simulator));
         let latencies = measure_latencies(&mut simulator, 200)?;
-        let escalation_count = count_escalations(&simulator) - previous_count;
+        let announcement_count = count_announcements(&simulator) - previous_count;
         println!(
-            "{round_trips_ms:?}: {escalation_count} escalations, median {:?}",
+            "{round_trips_ms:?}: {announcement_count} announcements, median {:?}",
             latencies[100]
         );
-        assert!(escalation_count <= 10);
+        assert!(announcement_count <= 10);
         assert_eq!(get_term(&simulator), term);
 
+        let next_term = find_failover_term(&simulator);
         simulator.apply_fault(NodeSet::from_node(proposer), Fault::Kill)?;
         simulator.run_for(5 * SECOND)?;
-        assert_eq!(get_term(&simulator), term + 1);
+        assert_eq!(get_term(&simulator), next_term);
     }
     Ok(())
 }
@@ -109,10 +113,7 @@ fn commit_in_time_under_proposer_that_releases_requests_in_bursts() -> Result<()
         let time_to_release = Rc::new(Cell::new(Duration::ZERO));
         let delay = time_to_release.clone();
         simulator.set_message_filter(move |_, to, message| match message {
-            Message::Forward {
-                is_escalated: false,
-                ..
-            } if to == proposer => Some(delay.get()),
+            Message::Forward { .. } if to == proposer => Some(delay.get()),
             _ => Some(Duration::ZERO),
         });
         let nodes = Vec::from(simulator.get_honest_nodes());
@@ -122,7 +123,7 @@ fn commit_in_time_under_proposer_that_releases_requests_in_bursts() -> Result<()
             let request_count = if time_ms == 0 { burst_count } else { 2 };
             for (index, &node) in submissions.by_ref().take(request_count) {
                 let request = simulator.sign_updates(&build_large_updates(index, 1, 53))?;
-                simulator.submit_request(node, &request, false);
+                simulator.submit_request(node, &request);
                 pending.push((request, time_ms));
             }
             simulator.run_for(Duration::from_millis(50))?;

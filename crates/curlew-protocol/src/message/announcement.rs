@@ -42,9 +42,13 @@ impl Announcement {
             batch_id: batch.get_id(),
             signature: Signature([0; 64]),
         };
-        let message = announcement.encode_signed_bytes(cluster);
-        announcement.signature = signer.sign_message(Domain::Announcement, &message);
+        announcement.update_signature(cluster, signer);
         announcement
+    }
+
+    pub fn update_signature(&mut self, cluster: &Cluster, signer: &dyn Signer) {
+        let message = self.encode_signed_bytes(cluster);
+        self.signature = signer.sign_message(Domain::Announcement, &message);
     }
 
     pub(crate) fn is_authentic(&self, cluster: &Cluster) -> bool {

@@ -13,7 +13,7 @@ use curlew_types::Height;
 use self::clients::{Clients, OPERATOR_COUNT};
 pub use self::report::{LoadReport, Window};
 pub use self::scenario::Scenario;
-use super::{Config, Resources, Simulator};
+use super::{Config, Operators, Resources, Simulator};
 
 /// Allows for the cold start, and for the proposer's move to the best region.
 const STARTUP_DURATION: Duration = Duration::from_secs(10);
@@ -57,7 +57,10 @@ pub struct LoadOptions {
 
 pub fn run_load(options: LoadOptions) -> Result<LoadReport> {
     let mut simulator = Simulator::new(Config {
-        operator_count: Some(OPERATOR_COUNT),
+        operators: Operators {
+            count: OPERATOR_COUNT,
+            ..Operators::default()
+        },
         topology: Some(Topology::default()),
         resources: Some(options.resources),
         has_large_tables: !options.checks_safety,

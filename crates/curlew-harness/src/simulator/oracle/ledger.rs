@@ -1,6 +1,7 @@
 //! The cluster-wide safety check: all headers that could be certified form one chain.
 
 use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use curlew_types::{Hash, Header, Height, NodeIndex, NodeSet};
@@ -9,6 +10,7 @@ use super::model::ModelTable;
 
 struct Tally {
     voters: NodeSet,
+    first_vote_at: Duration,
     /// The height of the highest receipt at the time of the first vote.
     receipt_height: Height,
 }
@@ -17,7 +19,9 @@ pub struct Ledger {
     pub faulty_nodes: NodeSet,
     pub max_faulty_count: usize,
     pub receipt_height: Height,
-    quorum: usize,
+    pub quorum: usize,
+    /// The simulated time.
+    pub now: Duration,
     /// The table of every root that an honest node has voted for.
     tables: HashMap<Hash, ModelTable>,
     tallies: BTreeMap<Header, Tally>,
@@ -45,6 +49,7 @@ impl Ledger {
             max_faulty_count,
             receipt_height: Height::default(),
             quorum,
+            now: Duration::ZERO,
             tables: HashMap::new(),
             tallies: BTreeMap::new(),
             certifiable: BTreeMap::new(),
@@ -88,6 +93,7 @@ impl Ledger {
             .or_insert_with(|| accepted.clone());
         let tally = Tally {
             voters: NodeSet::default(),
+            first_vote_at: self.now,
             receipt_height: self.receipt_height,
         };
         self.tallies
@@ -96,6 +102,10 @@ impl Ledger {
             .voters
             .insert(node);
         self.check_tally(header)
+    }
+
+    pub fn get_first_vote_time(&self, header: &Header) -> Duration {
+        (self.tallies.get(header)).map_or(Duration::ZERO, |tally| tally.first_vote_at)
     }
 
     pub fn has_vote(&self, node: NodeIndex, header: &Header) -> bool {
@@ -109,6 +119,7 @@ impl Ledger {
             Tally {
                 voters,
                 receipt_height,
+                ..
             },
             height,
         ) = (&self.tallies[header], header.height);

@@ -9,19 +9,19 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use curlew_protocol::message::Message;
+use curlew_protocol::message::{BatchBody, Message};
 use curlew_protocol::{Action, DurableState, LogRecord, MAX_MESSAGE_BYTES, Now};
 use curlew_table::{BootRecord, NodeKey, Table};
 use curlew_types::{
-    Adoption, Author, Cluster, Header, Height, NodeIndex, NodeSet, PartialCertificate, RequestId,
-    View, WireRequest,
+    Adoption, Author, Cluster, Header, Height, NodeIndex, NodeSet, OperatorId, PartialCertificate,
+    RequestId, View, WireRequest,
 };
 
 use ledger::Ledger;
 pub(super) use ledger::derive_thresholds;
 use model::ModelTable;
 
-/// A cold start needs this long without a fresh certificate (`docs/protocol.md` section 7).
+/// A cold start needs this long without a new certificate (`docs/protocol.md` section 7).
 const COLD_START_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How a node came to vote after its start.
@@ -37,8 +37,6 @@ struct RunState {
     accepted: ModelTable,
     signed_height: Height,
     is_lost: bool,
-    /// The number of the record that set `is_lost`, or 0 if the node started that way.
-    lost_record_number: u64,
     record_count: u64,
     synced_count: u64,
     /// For each logged vote, its record number and the accepted table.
@@ -67,9 +65,27 @@ struct NodeState {
     run: RunState,
     disk: DiskState,
     boot_records: BTreeSet<BootRecord>,
+    /// The time of the first vote for the node's decided view.
+    view_voted_at: Duration,
+    /// When the node last replaced a view that was `COLD_START_TIMEOUT` old.
+    stall_ended_at: Duration,
+}
+
+impl NodeState {
+    fn record_view(&mut self, voted_at: Duration, now: Duration) {
+        if now >= std::mem::replace(&mut self.view_voted_at, voted_at) + COLD_START_TIMEOUT {
+            self.stall_ended_at = now;
+        }
+    }
+
+    fn has_stalled_since(&self, time: Duration, now: Duration) -> bool {
+        self.stall_ended_at >= time || now >= self.view_voted_at + COLD_START_TIMEOUT
+    }
 }
 
 pub(super) struct Oracle {
+    /// Faulty nodes may sign any request in this operator's name.
+    colluding_operator: OperatorId,
     ledger: Ledger,
     nodes: Vec<NodeState>,
     authorized_requests: HashMap<RequestId, ModelTable>,
@@ -80,14 +96,17 @@ pub(super) struct Oracle {
 }
 
 impl Oracle {
-    pub fn new(cluster: &Cluster, checks_tables: bool) -> Self {
+    pub fn new(cluster: &Cluster, colluding_operator: OperatorId, checks_tables: bool) -> Self {
         let nodes = cluster.get_all_nodes().iter().map(|node| NodeState {
             key: cluster.get_node(node).identity_key,
             run: RunState::default(),
             disk: DiskState::default(),
             boot_records: BTreeSet::new(),
+            view_voted_at: Duration::ZERO,
+            stall_ended_at: Duration::ZERO,
         });
         Self {
+            colluding_operator,
             ledger: Ledger::new(cluster.get_node_count()),
             nodes: nodes.collect(),
             authorized_requests: HashMap::new(),
@@ -99,9 +118,11 @@ impl Oracle {
 
     /// Checks the epoch of `cluster` from now on. All processes are stopped.
     pub fn begin_epoch(&mut self, cluster: &Cluster, starting_table: &Table) {
-        let faulty_nodes = self.ledger.faulty_nodes;
+        let Ledger {
+            faulty_nodes, now, ..
+        } = self.ledger;
         self.ledger = Ledger::new(cluster.get_node_count());
-        self.ledger.faulty_nodes = faulty_nodes;
+        (self.ledger.faulty_nodes, self.ledger.now) = (faulty_nodes, now);
         self.starting_height = cluster.get_starting_height();
         self.starting_table = ModelTable::default();
         self.starting_table.join_records(starting_table.iter());
@@ -114,6 +135,10 @@ impl Oracle {
                 ..DiskState::default()
             };
         }
+    }
+
+    pub fn set_time(&mut self, now: Duration) {
+        self.ledger.now = now;
     }
 
     pub fn get_faulty_nodes(&self) -> NodeSet {
@@ -175,6 +200,11 @@ impl Oracle {
         if self.ledger.faulty_nodes.contains(node) || !self.checks_tables {
             return Ok(());
         }
+        let voted_at = (state.decided.get_view()).map_or(Duration::ZERO, |view| {
+            self.ledger
+                .get_first_vote_time(view.get_certificate().get_header())
+        });
+        self.nodes[usize::from(node)].record_view(voted_at, self.ledger.now);
         let NodeState { run, disk, .. } = &mut self.nodes[usize::from(node)];
         let (height, signed_height) = (state.decided.get_height(), state.signed_height);
         let mut accepted = match state.decided.get_view() {
@@ -233,6 +263,24 @@ impl Oracle {
             "fence: the node votes {:?} after its start, with fence_pass_count {fence_pass_count} and is_lost {is_lost}",
             now.monotonic
         );
+        let Ledger {
+            faulty_nodes,
+            quorum,
+            now: time,
+            ..
+        } = self.ledger;
+        let earliest_at = time - now.monotonic + COLD_START_TIMEOUT;
+        let stalled_count = ((0..).zip(&self.nodes))
+            .filter(|(peer, state)| {
+                *peer == node
+                    || faulty_nodes.contains(*peer)
+                    || state.has_stalled_since(earliest_at, time)
+            })
+            .count();
+        ensure!(
+            stalled_count >= quorum,
+            "fence: a cold start while only {stalled_count} nodes have lacked a new view, expected {quorum}"
+        );
         Ok(Admission::ColdStart)
     }
 
@@ -246,6 +294,7 @@ impl Oracle {
             Action::Persist(record) => self.check_record(node, record, now)?,
             Action::Send { bytes, .. } => self.check_message(node, bytes)?,
             Action::Publish(adoption) => self.check_publication(node, adoption)?,
+            Action::Unpublish => self.nodes[usize::from(node)].run.published = None,
             Action::Reply {
                 request_ids,
                 result: Ok(view),
@@ -324,7 +373,11 @@ impl Oracle {
                     "blame: an undamaged disk is reported as old"
                 );
                 let run = &mut self.nodes[index].run;
-                (run.is_lost, run.lost_record_number) = (*is_lost, run.record_count);
+                run.is_lost = *is_lost;
+                ensure!(
+                    !run.is_lost || run.published.is_none(),
+                    "fence: a node keeps serving its view after it finds its disk old"
+                );
             }
             LogRecord::StartingTable(_) => {
                 let run = &mut self.nodes[index].run;
@@ -349,6 +402,7 @@ impl Oracle {
                         .boot_records
                         .contains(&record)
             }
+            (Author::Operator(id), _) if id == self.colluding_operator => true,
             _ => self.authorized_requests.contains_key(&request.get_id()),
         };
         ensure!(
@@ -367,6 +421,14 @@ impl Oracle {
             "a message has {} bytes, expected at most {MAX_MESSAGE_BYTES}",
             bytes.len()
         );
+        // A proposer's own boot records first leave it in a batch.
+        let decode_batches = |batches: &[BatchBody]| {
+            batches
+                .iter()
+                .flat_map(BatchBody::decode)
+                .flatten()
+                .collect()
+        };
         let (signed, requests) = match Message::decode(bytes)
             .context("an honest node sent an undecodable message")?
         {
@@ -374,15 +436,12 @@ impl Oracle {
             Message::Partial(signed) | Message::Certificate(signed) => (Some(signed), Vec::new()),
             Message::Heartbeat(heartbeat) => (heartbeat.certificate, Vec::new()),
             Message::Proposal(proposal) => {
-                (proposal.certificate, proposal.batch.unwrap_or_default())
+                (proposal.certificate, decode_batches(&proposal.batches))
             }
-            Message::Nack {
-                certificate,
-                requests,
-                ..
-            } => (certificate, requests),
-            Message::Forward { requests, .. } | Message::Escalation(requests) => (None, requests),
-            Message::Relay(envelope) if envelope.origin == node => {
+            Message::Batches(batches) => (None, decode_batches(&batches)),
+            Message::Nack(nack) => (nack.certificate, Vec::new()),
+            Message::BootRequests(requests) => (None, requests),
+            Message::Envelope(envelope) if envelope.origin == node => {
                 return self.check_message(node, &envelope.payload);
             }
             _ => return Ok(()),
@@ -452,9 +511,8 @@ impl Oracle {
             "read order: published height {height} after height {}",
             disk.published_height
         );
-        // A node that finds its disk to be old may still release the views that it adopted earlier.
         ensure!(
-            !run.is_lost || run.adoptions[&height] < run.lost_record_number,
+            !run.is_lost,
             "fence: a node with a lost disk published height {height}"
         );
         disk.published_height = height;

@@ -22,8 +22,10 @@ const THREAD_SIGNATURE_COUNT: u32 = 160;
 const MAX_VERIFICATION_THREAD_COUNT: u32 = 4;
 
 const EVENT: Duration = Duration::from_micros(5);
-/// Decoding, hashing and deduplication.
-const RECEIVED_BYTE: Duration = Duration::from_nanos(20);
+/// Copying and hashing.
+const RECEIVED_BYTE: Duration = Duration::from_nanos(1);
+/// Decoding requests, and looking them up in a table and a map.
+pub const DECODED_BYTE: Duration = Duration::from_nanos(20);
 const REQUEST_BOOKKEEPING: Duration = Duration::from_micros(4);
 const UPDATE_JOIN: Duration = Duration::from_nanos(4_500);
 /// At the sender and again at the receiver.

@@ -94,17 +94,17 @@ impl Simulator {
         cost: impl Into<Cost>,
         task: Task,
     ) -> Result<()> {
-        let Some(queues) = self.get_queues(index) else {
-            return self.run_task(index, task);
-        };
         let cost = cost.into();
-        queues.processor.push_work(pool, cost, task);
         let usage = &mut self.get_process(index).usage;
         usage.processor_time += cost.processor_time;
         usage.operator_signature_count += cost.operator_signature_count;
         if matches!(pool, Pool::Protocol) {
             usage.protocol_thread_time += cost.elapsed_time;
         }
+        let Some(queues) = self.get_queues(index) else {
+            return self.run_task(index, task);
+        };
+        queues.processor.push_work(pool, cost, task);
         self.schedule_processor_poll(index);
         Ok(())
     }
@@ -276,7 +276,7 @@ impl Simulator {
     }
 }
 
-/// What a process has consumed in all its runs. Only `received_bytes` counts without [`Resources`].
+/// What a process has consumed in all its runs.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Usage {
     pub processor_time: Duration,

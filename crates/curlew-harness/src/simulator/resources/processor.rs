@@ -11,11 +11,18 @@ pub enum Pool {
     Protocol,
     Mesh,
     Api,
+    Verification,
     Jobs,
 }
 
 /// The thread count and the Linux scheduler weight of each [`Pool`].
-const POOLS: [(usize, f64); 4] = [(1, 1024.0), (1, 1024.0), (2, 1024.0), (3, 335.0)];
+const POOLS: [(usize, f64); 5] = [
+    (1, 1024.0),
+    (1, 1024.0),
+    (2, 1024.0),
+    (4, 1024.0),
+    (3, 335.0),
+];
 
 struct Work<T> {
     remaining_s: f64,

@@ -188,7 +188,7 @@ impl Schedule {
                 .map(|index| build_update(index * 7, 1, Some(index)))
                 .collect();
             let request = self.simulator.sign_updates(&updates)?;
-            self.submit_to_random_process(request, false);
+            self.submit_to_random_process(request);
         }
         let kind_count = self.rng.random_range(1..=FAULT_KINDS.len());
         let kinds = FAULT_KINDS.into_iter().sample(&mut self.rng, kind_count);
@@ -257,7 +257,7 @@ impl Schedule {
             if self.rng.random_ratio(1, 8)
                 && let Some(request) = self.requests.choose(&mut self.rng)
             {
-                self.submit_to_random_process(request.clone(), true);
+                self.submit_to_random_process(request.clone());
                 continue;
             }
             let (rng, seconds) = (&mut self.rng, self.simulator.get_time().as_secs());
@@ -271,15 +271,15 @@ impl Schedule {
                 })
                 .collect();
             let request = self.simulator.sign_updates(&updates)?;
-            self.submit_to_random_process(request, false);
+            self.submit_to_random_process(request);
         }
     }
 
-    fn submit_to_random_process(&mut self, request: Request, escalate: bool) {
+    fn submit_to_random_process(&mut self, request: Request) {
         let ingress = self
             .rng
             .random_range(0..self.simulator.processes.len() as NodeIndex);
-        self.simulator.submit_request(ingress, &request, escalate);
+        self.simulator.submit_request(ingress, &request);
         self.requests.push(request);
     }
 

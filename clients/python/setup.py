@@ -10,10 +10,10 @@ subprocess.run(
         sys.executable,
         "-m",
         "grpc_tools.protoc",
-        "--proto_path=../../crates/curlew-client/proto",
+        "--proto_path=proto",
         "--python_out=src",
         "--pyi_out=src",
-        *(f"curlew/v1/{name}.proto" for name in ("monitor", "updates", "views")),
+        *(f"curlew/v1/{name}.proto" for name in ("epochs", "monitor", "updates", "views")),
     ],
     check=True,
 )

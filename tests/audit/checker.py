@@ -234,7 +234,7 @@ class Checker:
     def _check_complete_view(self, read: TableRead, proof: Proof, epoch: int) -> None:
         table = proof.records
         # The read named every submitted prefix, so a pruned subtree holds only other keys.
-        paths = [path for path in proof.pruned_paths if not path.startswith(BOOT_RECORD_PATH)]
+        paths = [path for path in proof.pruned_hashes if not path.startswith(BOOT_RECORD_PATH)]
         self._check("authorized", not paths, read, f"unsubmitted keys below paths {paths}")
         for promise, minimum_table in (
             ("saved", self._saved_table),

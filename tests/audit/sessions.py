@@ -8,7 +8,6 @@ import random
 import sys
 from collections.abc import Callable, Coroutine
 from contextlib import closing, suppress
-from dataclasses import replace
 from functools import cache, partial
 from ipaddress import IPv4Network, ip_address, ip_network
 from pathlib import Path
@@ -104,7 +103,7 @@ class Sessions:
             *map(self._run_relay_session, self._deployment.relays),
             self._run_command_line_session(),
             self._run_watch_session(),
-            self._run_in_each_epoch(self._run_python_client_session),
+            self._run_python_client_session(),
             self._run_in_each_epoch(self._run_timed_writer),
         ]
 
@@ -260,7 +259,7 @@ class Sessions:
     async def _run_in_each_epoch(
         self, run_client: Callable[[], Coroutine[None, None, None]]
     ) -> None:
-        """Restarts a Python client after each epoch change, since it works in one epoch."""
+        """Restarts `run_client` after each epoch change, which may expire its signed requests."""
         async with asyncio.TaskGroup() as task_group:
             while True:
                 cluster, task = self._deployment.cluster, task_group.create_task(run_client())
@@ -270,7 +269,7 @@ class Sessions:
 
     async def _run_python_client_session(self) -> None:
         config = ClientConfig.load(self._deployment.config_path)
-        async with Client(replace(config, cluster=self._deployment.cluster)) as client:
+        async with Client(config) as client:
             while True:
                 prefix, start_us = self._random.choice(CONTENDED_PREFIXES), get_time_us()
                 with suppress(RequestError):

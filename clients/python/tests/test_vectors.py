@@ -1,6 +1,9 @@
 """Checks the client against the test vectors, which it reads from docs/."""
 
+import json
 import re
+import time
+import tomllib
 from dataclasses import replace
 from ipaddress import ip_address, ip_network
 from pathlib import Path
@@ -10,7 +13,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from curlew import Entry, Receipt, Route, VerificationError
 from curlew.certificate import verify_certificate
-from curlew.cluster import Cluster
+from curlew.cluster import CLUSTER_TAG, Cluster, _encode_cluster
 from curlew.encoding import compute_hash, encode_bytes
 from curlew.request import OperatorKey
 from curlew.table import Proof
@@ -81,3 +84,42 @@ def test_proof_shows_presence_and_absence_only_where_it_covers():
     assert proof.get_entry(ip_network("10.48.0.0/16")) is None
     with pytest.raises(VerificationError, match="does not cover"):
         proof.get_entry(ip_network("10.1.0.0/16"))
+
+
+def test_signer_refuses_impossible_next_hops():
+    def sign_route(next_hop):
+        route = Route((ip_address("10.0.0.1"), ip_address(next_hop)))
+        return OPERATOR_KEY.sign_request(
+            CLUSTER, [replace(RECEIPT.request.updates[0], route=route)]
+        )
+
+    vectors = json.loads((DOCS / "vectors/next-hops.json").read_text())
+    for next_hop in vectors["possible"]:
+        sign_route(next_hop).verify(CLUSTER)
+    for next_hop in vectors["impossible"]:
+        with pytest.raises(ValueError, match="next hop is"):
+            sign_route(next_hop)
+
+
+def test_age_grows_under_a_slow_clock(monkeypatch):
+    certificate = verify_certificate(RECEIPT.certificate, CLUSTER)
+    monkeypatch.setattr(time, "time_ns", lambda: (certificate.timestamp_us - 60_000_000) * 1000)
+    monkeypatch.setattr(time, "monotonic_ns", lambda: certificate.first_seen_ns + 7 * 10**9)
+    assert verify_certificate(RECEIPT.certificate, CLUSTER).get_age_ms() == 7000
+
+
+def test_successor_signed_only_by_its_own_administrator_is_refused():
+    key = OPERATOR_KEY.secret.public_key().public_bytes_raw().hex()
+    fields = tomllib.loads((DOCS / "vectors/cluster.toml").read_text()) | {
+        "epoch": CLUSTER.epoch + 1,
+        "previous_hash": CLUSTER.cluster_hash.hex(),
+        "administrator_keys": [key],
+        "administrator_threshold": 1,
+        "signatures": [],
+    }
+    # The hash omits the two empty lists at the end.
+    signature = OPERATOR_KEY.secret.sign(CLUSTER_TAG + compute_hash(_encode_cluster(fields)[:-8]))
+    fields["signatures"] = [{"public_key": key, "signature": signature.hex()}]
+    assert Cluster.decode(_encode_cluster(fields)).epoch == CLUSTER.epoch + 1
+    with pytest.raises(VerificationError, match="0 valid signatures"):
+        Cluster.decode(_encode_cluster(fields), CLUSTER)

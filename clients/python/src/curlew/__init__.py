@@ -1,12 +1,15 @@
 """A Curlew client that trusts the cluster file and no node."""
 
-from curlew.client import Client, Commit, Read, RequestError
+from curlew.client import ChangeResult, Client, Commit, Read, TableUpdate
 from curlew.config import ClientConfig
 from curlew.encoding import VerificationError
+from curlew.pool import RequestError
 from curlew.receipt import Receipt
 from curlew.table import Entry, Route
+from curlew.trie import Table
 
 __all__ = [
+    "ChangeResult",
     "Client",
     "ClientConfig",
     "Commit",
@@ -15,5 +18,7 @@ __all__ = [
     "Receipt",
     "RequestError",
     "Route",
+    "Table",
+    "TableUpdate",
     "VerificationError",
 ]

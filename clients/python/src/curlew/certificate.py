@@ -33,15 +33,27 @@ class Certificate:
     root: bytes
     signers: tuple[int, ...]
     data: bytes = field(repr=False)
+    first_seen_ns: int = field(default_factory=time.monotonic_ns, repr=False, compare=False)
 
     def get_age_ms(self) -> int:
-        return max(0, time.time_ns() // 1000 - self.timestamp_us) // 1000
+        """Returns at least the time since the first verification, even if the clock is slow."""
+        elapsed_us = (time.monotonic_ns() - self.first_seen_ns) // 1000
+        return max(elapsed_us, time.time_ns() // 1000 - self.timestamp_us) // 1000
+
+
+def read_unverified_height(data: bytes) -> Height:
+    if len(data) != CERTIFICATE.size:
+        raise VerificationError(f"certificate size is {len(data)}, expected {CERTIFICATE.size}")
+    return Height(*HEADER.unpack_from(data)[1:4])
+
+
+def verify_certificate(data: bytes, cluster: Cluster) -> Certificate:
+    """Verifies a certificate of the epoch of `cluster`, or of one that it was derived from."""
+    return _verify_in_epoch(data, cluster.select_epoch(read_unverified_height(data).epoch))
 
 
 @lru_cache(maxsize=MAX_CACHED_CERTIFICATE_COUNT)
-def verify_certificate(data: bytes, cluster: Cluster) -> Certificate:
-    if len(data) != CERTIFICATE.size:
-        raise VerificationError(f"certificate size is {len(data)}, expected {CERTIFICATE.size}")
+def _verify_in_epoch(data: bytes, cluster: Cluster) -> Certificate:
     header, bitmap, signature_bytes = CERTIFICATE.unpack(data)
     cluster_hash, epoch, term, sequence, timestamp_us, root = HEADER.unpack(header)
     if cluster_hash != cluster.cluster_hash:

@@ -1,34 +1,34 @@
-"""Verified writes and monotonic reads, with failover between nodes."""
+"""Verified writes and monotonic reads."""
 
 import asyncio
-import random
+import itertools
 import time
-from collections.abc import Callable, Coroutine, Mapping, Sequence
+from collections.abc import AsyncGenerator, Callable, Coroutine, Mapping, Sequence
+from contextlib import aclosing
 from dataclasses import dataclass
-from typing import Generic, Self, TypeVar
+from typing import Generic, Self
 
-from curlew.certificate import Certificate, Height, verify_certificate
+from curlew.batcher import Batcher
+from curlew.certificate import Certificate, Height
 from curlew.config import ClientConfig
-from curlew.connection import CALL_ERRORS, Connection
-from curlew.encoding import VerificationError
+from curlew.connection import Connection
+from curlew.encoding import T, VerificationError
+from curlew.follower import Follower
+from curlew.pool import RequestError
 from curlew.receipt import Outcome, Receipt
-from curlew.request import Request, Update
+from curlew.request import OperatorKey, Request, Update
+from curlew.session import Session, encode_height
 from curlew.table import Address, Entry, Prefix, Proof, Route
+from curlew.trie import Table
 from curlew.v1.updates_pb2 import SubmitRequest
 from curlew.v1.views_pb2 import GetEntriesRequest, LookupAddressRequest, ProofResponse, ViewHeight
 
-T = TypeVar("T")
+Change = tuple[Prefix, Route | None]
 
-# A call goes to one more node after each failure, and after this long without an answer.
-FAILOVER_DELAY_S = 0.5
-
-
-class RequestError(Exception):
-    """No node gave a valid answer. A write that ends this way may still be decided."""
-
-    def __init__(self, errors_by_node: dict[int, Exception]) -> None:
-        super().__init__("; ".join(f"node {i}: {error!r}" for i, error in errors_by_node.items()))
-        self.errors_by_node = errors_by_node
+# Exceeds the branches and the leaf on the path to one key.
+MAX_PROOF_SIZE_PER_KEY = 32 << 10
+# A larger proof is verified in a thread, so that one node's reply cannot stall other calls.
+MAX_INLINE_PROOF_SIZE = 256 << 10
 
 
 @dataclass(frozen=True)
@@ -44,125 +44,194 @@ class Commit:
     certificate: Certificate
 
 
-class Client:
-    """Reads are at or above `minimum_height`, which every read and receipt raises.
+@dataclass(frozen=True)
+class ChangeResult:
+    """`commit` also covers the other changes of the same request."""
 
-    `timeout_s` bounds the call to each node.
-    """
+    outcome: Outcome
+    commit: Commit
+
+
+@dataclass(frozen=True)
+class TableUpdate:
+    """`changes` has the new route of each prefix whose route differs from the previous update's."""
+
+    table: Table
+    changes: dict[Prefix, Route | None]
+    certificate: Certificate
+
+
+async def run_verification(verify: Callable[[], T], proof: bytes, key_count: int) -> T:
+    if len(proof) > MAX_PROOF_SIZE_PER_KEY * (key_count + 1):
+        raise VerificationError(f"proof size {len(proof)} is too large for {key_count} keys")
+    return await asyncio.to_thread(verify) if len(proof) > MAX_INLINE_PROOF_SIZE else verify()
+
+
+class Client(Session):
+    """With `fresh`, a read includes every receipt that existed at its start, and needs a quorum."""
 
     def __init__(self, config: ClientConfig, timeout_s: float = 5.0) -> None:
-        self.config = config
-        self.timeout_s = timeout_s
-        self.minimum_height = Height()
-        nodes = config.cluster.nodes
-        self.connections = [
-            Connection(address, node.identity_key, config.credential_file)
-            for address, node in zip(config.node_addresses, nodes, strict=True)
-        ]
-        self._node_order = sorted(
-            range(len(nodes)), key=lambda i: (nodes[i].region != config.region, random.random())
+        super().__init__(config, timeout_s)
+        # A write without a receipt may still be decided, so a later write must outrank it.
+        self._undecided_versions: dict[Prefix, int] = {}
+        self._batcher: Batcher[Change, Request, Commit] = Batcher(
+            self._sign_changes, self._submit_own_request
         )
+        self._followers: set[Follower] = set()
 
     async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        for connection in self.connections:
-            connection.close()
+        await self.close()
+
+    async def close(self) -> None:
+        await self._batcher.close()
+        for follower in list(self._followers):
+            await follower.close()
+        await super().close()
 
     async def submit_changes(self, changes: Mapping[Prefix, Route | None]) -> Commit:
         """Commits `changes` atomically, with versions above the entries that it reads first."""
-        if self.config.operator_key is None:
-            raise ValueError("the client configuration has no operator_key_file")
-        entries = (await self.get_entries(list(changes))).value
-        now_us = time.time_ns() // 1000
-        updates = [
-            Update(prefix, max(now_us, entry.version + 1 if entry else 0), route)
-            for (prefix, route), entry in zip(changes.items(), entries, strict=True)
-        ]
-        request = self.config.operator_key.sign_request(self.config.cluster, updates)
-        return await self.submit_request(request)
+        return await self._submit_own_request(await self._sign_changes(list(changes.items())))
+
+    async def submit_change(self, prefix: Prefix, route: Route | None) -> ChangeResult:
+        """Commits one change, in one signed request with those of concurrent calls.
+
+        Of two concurrent changes of a prefix, that of the later call wins.
+        """
+        # An invalid change would make the nodes refuse its whole request.
+        if route:
+            route.check_next_hops()
+        operator_id = self._get_operator_key().operator_id
+        if not self.config.cluster.is_in_scope(operator_id, prefix):
+            # A later epoch may have widened the scopes.
+            await self.get_entries([prefix])
+            if not self.config.cluster.is_in_scope(operator_id, prefix):
+                raise ValueError(f"prefix {prefix} is out of scope for operator_id {operator_id}")
+        commit, index = await self._batcher.submit_item((prefix, route))
+        return ChangeResult(commit.outcomes[index], commit)
 
     async def submit_request(self, request: Request) -> Commit:
-        request_bytes = request.encode()
-        first_connection = self.connections[self._node_order[0]]
-        cluster = self.config.cluster
+        request_bytes, attempt_counter = request.encode(), itertools.count()
 
         async def call_node(connection: Connection) -> Commit:
-            escalate = connection is not first_connection
+            escalate = next(attempt_counter) > 0
             reply = await connection.submit(SubmitRequest(request=request_bytes, escalate=escalate))
-            receipt = Receipt(request, reply.certificate, reply.proof)
-            outcomes = receipt.verify(cluster)
-            certificate = verify_certificate(reply.certificate, cluster)
-            self.minimum_height = max(self.minimum_height, certificate.height)
+            certificate = await self.verify_certificate(connection, reply.certificate, Height())
+            receipt, cluster = Receipt(request, reply.certificate, reply.proof), self.config.cluster
+            outcomes = await run_verification(
+                lambda: receipt.verify(cluster), receipt.proof, len(request.updates)
+            )
             return Commit(receipt, outcomes, certificate)
 
-        return await self._call_with_failover(call_node)
+        commit = await self.call_with_failover(call_node)
+        await self.record_height(commit.certificate.height, is_durable=False)
+        return commit
 
-    async def get_entries(self, prefixes: Sequence[Prefix]) -> Read[list[Entry | None]]:
+    async def get_entries(
+        self, prefixes: Sequence[Prefix], *, fresh: bool = False
+    ) -> Read[list[Entry | None]]:
         return await self._read_with_proof(
             lambda connection, height: connection.get_entries(
                 GetEntriesRequest(prefixes=map(str, prefixes), minimum_height=height)
             ),
             lambda proof: [proof.get_entry(prefix) for prefix in prefixes],
+            len(prefixes),
+            fresh,
         )
 
-    async def lookup_address(self, address: Address) -> Read[tuple[Prefix, Entry] | None]:
+    async def lookup_address(
+        self, address: Address, *, fresh: bool = False
+    ) -> Read[tuple[Prefix, Entry] | None]:
         return await self._read_with_proof(
             lambda connection, height: connection.lookup_address(
                 LookupAddressRequest(address=str(address), minimum_height=height)
             ),
             lambda proof: proof.find_longest_match(address),
+            address.max_prefixlen,
+            fresh,
         )
+
+    async def read_table(self, *, fresh: bool = False) -> Read[Table]:
+        """Downloads the whole table of one certified view."""
+        async with aclosing(self.watch_table(fresh=fresh)) as updates:
+            update = await anext(updates)
+        return Read(update.table, update.certificate)
+
+    async def watch_table(self, *, fresh: bool = False) -> AsyncGenerator[TableUpdate, None]:
+        """Yields the current view, without `changes`, and then later views.
+
+        A slow consumer gets merged changes. After a second without a new view, the last one is
+        repeated, so that the consumer sees its age. Only the first update can raise `RequestError`.
+        """
+        follower = Follower(self, await self.find_minimum_height(fresh=fresh))
+        self._followers.add(follower)
+        try:
+            table, certificate = await follower.wait_for_view()
+            changes: dict[Prefix, Route | None] = {}
+            while True:
+                await self.record_height(certificate.height, is_durable=True)
+                yield TableUpdate(table, changes, certificate)
+                previous_table = table
+                table, certificate = await follower.wait_for_view()
+                changes = await asyncio.to_thread(table.find_changes, previous_table)
+        finally:
+            self._followers.discard(follower)
+            await follower.close()
+
+    def _get_operator_key(self) -> OperatorKey:
+        if self.config.operator_key is None:
+            raise ValueError("the client configuration has no operator_key_file")
+        return self.config.operator_key
+
+    async def _sign_changes(self, changes: Sequence[Change]) -> Request:
+        key, prefixes = self._get_operator_key(), [prefix for prefix, _ in changes]
+        # These may be decided, and removed, before the read below returns without them.
+        earlier_versions = [self._undecided_versions.get(prefix, 0) for prefix in prefixes]
+        entries = (await self.get_entries(prefixes)).value
+        cluster, now_us = self.config.cluster, time.time_ns() // 1000
+        updates = []
+        for (prefix, route), entry, version in zip(changes, entries, earlier_versions, strict=True):
+            # Rank starts with the epoch, so any version outranks an entry of an earlier one.
+            if entry and entry.epoch == cluster.epoch:
+                version = max(version, entry.version)
+            version = max(now_us, max(version, self._undecided_versions.get(prefix, 0)) + 1)
+            self._undecided_versions[prefix] = version
+            updates.append(Update(prefix, min(version, 2**64 - 1), route))
+        return key.sign_request(cluster, updates)
+
+    async def _submit_own_request(self, request: Request) -> Commit:
+        """Signs the changes of `request` again if its epoch has expired meanwhile."""
+        try:
+            commit = await self.submit_request(request)
+        except RequestError:
+            if request.epoch >= self.config.cluster.minimum_request_epoch:
+                raise
+            changes = [(update.prefix, update.route) for update in request.updates]
+            return await self._submit_own_request(await self._sign_changes(changes))
+        for update in request.updates:
+            if self._undecided_versions.get(update.prefix) == update.version:
+                del self._undecided_versions[update.prefix]
+        return commit
 
     async def _read_with_proof(
         self,
         fetch_proof: Callable[[Connection, ViewHeight], Coroutine[None, None, ProofResponse]],
         extract_value: Callable[[Proof], T],
+        key_count: int,
+        fresh: bool,
     ) -> Read[T]:
-        minimum_height = self.minimum_height
+        height = await self.find_minimum_height(fresh=fresh)
 
         async def call_node(connection: Connection) -> Read[T]:
-            reply = await fetch_proof(connection, ViewHeight(**minimum_height._asdict()))
-            certificate = verify_certificate(reply.certificate, self.config.cluster)
-            if certificate.height < minimum_height:
-                raise VerificationError(f"{certificate.height} is below {minimum_height}")
-            value = extract_value(Proof(reply.proof, certificate.root))
-            self.minimum_height = max(self.minimum_height, certificate.height)
+            reply = await fetch_proof(connection, encode_height(height))
+            certificate = await self.verify_certificate(connection, reply.certificate, height)
+            value = await run_verification(
+                lambda: extract_value(Proof(reply.proof, certificate.root)), reply.proof, key_count
+            )
             return Read(value, certificate)
 
-        return await self._call_with_failover(call_node)
-
-    async def _call_with_failover(
-        self, call_node: Callable[[Connection], Coroutine[None, None, T]]
-    ) -> T:
-        async def call_with_timeout(node: int) -> T:
-            async with asyncio.timeout(self.timeout_s):
-                return await call_node(self.connections[node])
-
-        untried_nodes = list(self._node_order)
-        pending_calls: dict[asyncio.Task[T], int] = {}
-        errors: dict[int, Exception] = {}
-        try:
-            while untried_nodes or pending_calls:
-                if untried_nodes:
-                    node = untried_nodes.pop(0)
-                    pending_calls[asyncio.create_task(call_with_timeout(node))] = node
-                finished_calls, _ = await asyncio.wait(
-                    pending_calls, timeout=FAILOVER_DELAY_S, return_when=asyncio.FIRST_COMPLETED
-                )
-                for call in finished_calls:
-                    node = pending_calls.pop(call)
-                    try:
-                        result = call.result()
-                    except (*CALL_ERRORS, VerificationError) as error:
-                        errors[node] = error
-                    else:
-                        self._node_order.remove(node)
-                        self._node_order.insert(0, node)
-                        return result
-            raise RequestError(errors)
-        finally:
-            for call in pending_calls:
-                call.cancel()
-            await asyncio.gather(*pending_calls, return_exceptions=True)
+        read = await self.call_with_failover(call_node)
+        await self.record_height(read.certificate.height, is_durable=True)
+        return read

@@ -2,7 +2,7 @@
 
 import struct
 import tomllib
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from ipaddress import ip_address, ip_network
 from pathlib import Path
 from typing import Any, Self
@@ -11,6 +11,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from py_arkworks_bls12381 import G2Point
 
 from curlew.encoding import (
+    Reader,
     VerificationError,
     check_format_version,
     compute_hash,
@@ -18,9 +19,11 @@ from curlew.encoding import (
     encode_list,
     is_signature_valid,
 )
-from curlew.table import Prefix, encode_key
+from curlew.table import KEY_SIZES, Prefix, decode_key, encode_key
 
 CLUSTER_TAG = b"CURLEW-V1-CLUSTER:"
+BLS_PUBLIC_KEY_SIZE = 192
+BLS_SIGNATURE_SIZE = 96
 
 
 @dataclass(frozen=True)
@@ -36,12 +39,6 @@ class Operator:
     public_key: bytes
     scopes: list[Prefix]
 
-    def is_in_scope(self, prefix: Prefix) -> bool:
-        return any(
-            prefix.network_address in scope and prefix.prefixlen >= scope.prefixlen
-            for scope in self.scopes
-        )
-
 
 @dataclass(frozen=True, eq=False)
 class Cluster:
@@ -51,6 +48,9 @@ class Cluster:
     minimum_request_epoch: int
     nodes: list[Node]
     operators: dict[int, Operator]
+    administrator_keys: list[bytes]
+    administrator_threshold: int
+    previous: "Cluster | None" = field(repr=False)
 
     @property
     def max_faulty_count(self) -> int:
@@ -60,34 +60,77 @@ class Cluster:
     def quorum(self) -> int:
         return (len(self.nodes) + self.max_faulty_count) // 2 + 1
 
+    def is_in_scope(self, operator_id: int, prefix: Prefix) -> bool:
+        return operator_id in self.operators and any(
+            prefix.network_address in scope and prefix.prefixlen >= scope.prefixlen
+            for scope in self.operators[operator_id].scopes
+        )
+
+    def select_epoch(self, epoch: int) -> "Cluster":
+        """Returns the file of `epoch`, or the nearest one in the chain that ends with this file."""
+        cluster = self
+        while cluster.epoch > epoch and cluster.previous:
+            cluster = cluster.previous
+        return cluster
+
     @classmethod
     def load(cls, path: Path) -> Self:
         fields = tomllib.loads(path.read_text(encoding="utf-8"))
         check_format_version("cluster file", fields["format_version"])
-        cluster_hash = compute_hash(_encode_cluster(fields))
-        _verify_signatures(fields, cluster_hash)
-        return cls(
-            cluster_hash,
-            bytes.fromhex(fields["cluster_id"]),
-            fields["epoch"],
-            fields["minimum_request_epoch"],
-            [
-                Node(
-                    fields["regions"][node["region"]],
-                    node["api_address"],
-                    Ed25519PublicKey.from_public_bytes(bytes.fromhex(node["identity_key"])),
-                    _decode_vote_key(bytes.fromhex(node["vote_key"])),
-                )
-                for node in fields["nodes"]
-            ],
-            {
-                operator["id"]: Operator(
-                    bytes.fromhex(operator["public_key"]),
-                    [ip_network(scope) for scope in operator["scopes"]],
-                )
-                for operator in fields["operators"]
-            },
-        )
+        return cls.decode(_encode_cluster(fields))
+
+    @classmethod
+    def decode(cls, data: bytes, previous: "Cluster | None" = None) -> Self:
+        """Verifies the canonical bytes `data`, as the successor of `previous` if that is given."""
+        reader = Reader(data)
+        check_format_version("cluster file", reader.read_unsigned(4))
+        cluster_id, epoch = reader.read_bytes(32), reader.read_unsigned(8)
+        previous_hash, _starting_root = reader.read_optional_bytes(32), reader.read_bytes(32)
+        minimum_request_epoch, _max_entry_count = reader.read_unsigned(8), reader.read_unsigned(8)
+        regions = reader.read_list(reader.read_sized_bytes)
+        _authorities, _revoked = reader.read_list(reader.read_sized_bytes), reader.read_arrays(32)
+        keys, threshold = reader.read_arrays(32), reader.read_unsigned(4)
+        _beacon = reader.read_bytes(BLS_PUBLIC_KEY_SIZE), reader.read_arrays(BLS_PUBLIC_KEY_SIZE)
+        node_fields = reader.read_list(lambda: _read_node_fields(reader))
+        operator_fields = reader.read_list(lambda: _read_operator_fields(reader))
+        unhashed_size = reader.remaining_size
+        if _encrypted_shares := reader.read_list(reader.read_sized_bytes):
+            unhashed_size = reader.remaining_size
+        cluster_hash = compute_hash(data[: len(data) - unhashed_size])
+        signatures = dict(reader.read_list(lambda: (reader.read_bytes(32), reader.read_bytes(64))))
+        if previous:
+            previous._check_successor(cluster_id, epoch, previous_hash, minimum_request_epoch)
+            previous_signers = previous.administrator_keys, previous.administrator_threshold
+            _verify_signatures(cluster_hash, signatures, *previous_signers)
+        _verify_signatures(cluster_hash, signatures, keys, threshold)
+        nodes = [
+            Node(
+                regions[region].decode(),
+                api_address,
+                Ed25519PublicKey.from_public_bytes(identity_key),
+                _decode_vote_key(vote_key),
+            )
+            for region, api_address, identity_key, vote_key in node_fields
+        ]
+        operators = {
+            operator_id: Operator(public_key, list(map(decode_key, scopes)))
+            for operator_id, public_key, scopes in operator_fields
+        }
+        epochs = epoch, minimum_request_epoch
+        return cls(cluster_hash, cluster_id, *epochs, nodes, operators, keys, threshold, previous)
+
+    def _check_successor(
+        self, cluster_id: bytes, epoch: int, previous_hash: bytes | None, minimum_request_epoch: int
+    ) -> None:
+        checks: list[tuple[str, object, list[object]]] = [
+            ("cluster_id", cluster_id.hex(), [self.cluster_id.hex()]),
+            ("epoch", epoch, [self.epoch + 1]),
+            ("previous_hash", previous_hash and previous_hash.hex(), [self.cluster_hash.hex()]),
+            ("minimum_request_epoch", minimum_request_epoch, [self.minimum_request_epoch, epoch]),
+        ]
+        for name, value, expected in checks:
+            if value not in expected:
+                raise VerificationError(f"{name} is {value}, expected one of {expected}")
 
 
 def split_address(address: str) -> tuple[str, int]:
@@ -100,22 +143,43 @@ def _decode_vote_key(key: bytes) -> G2Point:
     return G2Point.from_xy_bytes_be(key[48:96] + key[:48] + key[144:] + key[96:144])
 
 
-def _verify_signatures(fields: dict[str, Any], cluster_hash: bytes) -> None:
-    signers = {
-        item["public_key"]
-        for item in fields.get("signatures", [])
-        if item["public_key"] in fields["administrator_keys"]
-        and is_signature_valid(
-            bytes.fromhex(item["public_key"]),
-            CLUSTER_TAG + cluster_hash,
-            bytes.fromhex(item["signature"]),
-        )
-    }
-    if len(signers) < fields["administrator_threshold"]:
+def _verify_signatures(
+    cluster_hash: bytes, signatures: dict[bytes, bytes], keys: list[bytes], threshold: int
+) -> None:
+    valid_count = sum(
+        is_signature_valid(key, CLUSTER_TAG + cluster_hash, signatures[key])
+        for key in signatures.keys() & keys
+    )
+    if valid_count < threshold:
         raise VerificationError(
-            f"cluster file has {len(signers)} valid signatures, expected at least "
-            f"administrator_threshold {fields['administrator_threshold']}"
+            f"cluster file has {valid_count} valid signatures, expected at least "
+            f"administrator_threshold {threshold}"
         )
+
+
+def _read_address(reader: Reader) -> str:
+    address = ip_address(reader.read_bytes(16 if reader.read_byte() else 4))
+    host = f"[{address}]" if address.version == 6 else address
+    return f"{host}:{reader.read_unsigned(2)}"
+
+
+def _read_node_fields(reader: Reader) -> tuple[int, str, bytes, bytes]:
+    _name, region = reader.read_sized_bytes(), reader.read_unsigned(8)
+    _peer_address, api_address = _read_address(reader), _read_address(reader)
+    identity_key, vote_key = reader.read_bytes(32), reader.read_bytes(BLS_PUBLIC_KEY_SIZE)
+    _proof, _boot_nonce = reader.read_bytes(BLS_SIGNATURE_SIZE), reader.read_optional_bytes(16)
+    return region, api_address, identity_key, vote_key
+
+
+def _read_operator_fields(reader: Reader) -> tuple[int, bytes, list[bytes]]:
+    def read_scope() -> bytes:
+        kind = reader.read_bytes(1)
+        return kind + reader.read_bytes(KEY_SIZES[kind != b"\0"] - 1)
+
+    operator_id, _name = reader.read_unsigned(4), reader.read_sized_bytes()
+    public_key, scopes = reader.read_bytes(32), reader.read_list(read_scope)
+    _max_updates_per_second = reader.read_unsigned(4)
+    return operator_id, public_key, scopes
 
 
 def _encode_hex_option(text: str | None) -> bytes:
@@ -158,7 +222,7 @@ def _encode_operator(operator: dict[str, Any]) -> bytes:
 
 
 def _encode_cluster(fields: dict[str, Any]) -> bytes:
-    encrypted_shares = fields.get("encrypted_beacon_shares")
+    signatures = [item["public_key"] + item["signature"] for item in fields.get("signatures", [])]
     return (
         struct.pack("<I", fields["format_version"])
         + bytes.fromhex(fields["cluster_id"])
@@ -175,5 +239,6 @@ def _encode_cluster(fields: dict[str, Any]) -> bytes:
         + _encode_hex_arrays(fields["beacon"]["share_keys"])
         + encode_list([_encode_node(node) for node in fields["nodes"]])
         + encode_list([_encode_operator(operator) for operator in fields["operators"]])
-        + (_encode_hex_lists(encrypted_shares) if encrypted_shares else b"")
+        + _encode_hex_lists(fields.get("encrypted_beacon_shares", []))
+        + _encode_hex_arrays(signatures)
     )

@@ -1,7 +1,7 @@
 """The client configuration file (docs/command-line.md)."""
 
 import tomllib
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Self
 
@@ -16,6 +16,7 @@ class ClientConfig:
     operator_key: OperatorKey | None
     region: str | None
     node_addresses: list[str]
+    state_directory: Path
 
     @classmethod
     def load(cls, path: Path | str) -> Self:
@@ -29,4 +30,19 @@ class ClientConfig:
             OperatorKey.load(directory / key_file) if key_file else None,
             fields.get("region"),
             fields.get("node_addresses") or [node.api_address for node in cluster.nodes],
+            directory / fields.get("state_directory", "state"),
         )
+
+    def move_to_epoch(self, cluster: Cluster) -> Self:
+        """Keeps the configured address of each node whose key and `api_address` are unchanged."""
+        addresses = {
+            (node.identity_key.public_bytes_raw(), node.api_address): address
+            for node, address in zip(self.cluster.nodes, self.node_addresses, strict=True)
+        }
+        node_addresses = [
+            addresses.get(
+                (node.identity_key.public_bytes_raw(), node.api_address), node.api_address
+            )
+            for node in cluster.nodes
+        ]
+        return replace(self, cluster=cluster, node_addresses=node_addresses)

@@ -1,18 +1,34 @@
 """A gRPC connection to a node or relay. It authenticates the server, but not its answers."""
 
 import ssl
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 from pathlib import Path
+from typing import Generic, TypeVar
 
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
-from google.protobuf.message import DecodeError
-from grpclib.client import Channel, UnaryUnaryMethod
+from google.protobuf.message import DecodeError, Message
+from grpclib.client import Channel, Stream
+from grpclib.config import Configuration
+from grpclib.const import Cardinality
 from grpclib.exceptions import GRPCError, ProtocolError, StreamTerminatedError
 from h2.exceptions import H2Error
 
 from curlew.cluster import split_address
-from curlew.v1 import monitor_pb2, updates_pb2, views_pb2
+from curlew.v1 import epochs_pb2, monitor_pb2, updates_pb2, views_pb2
+
+Reply = TypeVar("Reply", bound=Message)
+
+# Limits on a reply: a proof of many prefixes; a lookup, chunk, cluster file or status; any other.
+MAX_PROOF_REPLY_SIZE = 64 << 20
+MAX_FILE_REPLY_SIZE = 4 << 20
+MAX_OTHER_REPLY_SIZE = 64 << 10
+# The window of the connection exceeds that of a stream, so an unread stream blocks no other.
+CHANNEL_CONFIG = Configuration(
+    http2_connection_window_size=16 << 20, http2_stream_window_size=4 << 20
+)
 
 # What a call raises if the node refuses, is unreachable or violates the protocol.
 CALL_ERRORS = (GRPCError, OSError, StreamTerminatedError, ProtocolError, H2Error, DecodeError)
@@ -42,6 +58,42 @@ def build_tls_context(
     return context
 
 
+class Method(Generic[Reply]):
+    """A gRPC method with one request, whose replies have at most `max_size` bytes each."""
+
+    def __init__(self, channel: Channel, name: str, reply_type: type[Reply], max_size: int) -> None:
+        self._channel = channel
+        self._path = f"/curlew.v1.{name}"
+        self._reply_type = reply_type
+        self._max_size = max_size
+
+    async def __call__(self, request: Message, *, timeout: float | None = None) -> Reply:
+        async with self.open_stream(request, timeout) as stream:
+            reply = await stream.recv_message()
+        if reply is None:
+            raise ProtocolError(f"{self._path} ended without a reply")
+        return reply
+
+    @asynccontextmanager
+    async def open_stream(
+        self, request: Message, timeout_s: float | None = None
+    ) -> AsyncIterator[Stream[Message, Reply]]:
+        async with self._channel.request(
+            self._path, Cardinality.UNARY_STREAM, Message, self._reply_type, timeout=timeout_s
+        ) as stream:
+            await stream.send_message(request, end=True)
+            # grpclib has no size limit, and would buffer the 4 GiB that a length prefix can state.
+            receive_data = stream._stream.recv_data
+
+            async def receive_bounded_data(size: int) -> bytes:
+                if size > self._max_size:
+                    raise ProtocolError(f"reply size is {size}, expected at most {self._max_size}")
+                return await receive_data(size)
+
+            stream._stream.recv_data = receive_bounded_data  # type: ignore[method-assign]
+            yield stream
+
+
 class Connection:
     """Connects on the first call and after a failure. Create it inside an event loop."""
 
@@ -49,30 +101,38 @@ class Connection:
         self, address: str, identity_key: CertificatePublicKeyTypes, credential_file: Path
     ) -> None:
         context = build_tls_context(credential_file, identity_key)
-        self._channel = Channel(*split_address(address), ssl=context)
-        self.submit = UnaryUnaryMethod(
-            self._channel,
-            "/curlew.v1.Updates/Submit",
-            updates_pb2.SubmitRequest,
-            updates_pb2.SubmitResponse,
+        self._channel = channel = Channel(
+            *split_address(address), ssl=context, config=CHANNEL_CONFIG
         )
-        self.get_entries = UnaryUnaryMethod(
-            self._channel,
-            "/curlew.v1.Views/GetEntries",
-            views_pb2.GetEntriesRequest,
-            views_pb2.ProofResponse,
+        self.submit = Method(
+            channel, "Updates/Submit", updates_pb2.SubmitResponse, MAX_PROOF_REPLY_SIZE
         )
-        self.lookup_address = UnaryUnaryMethod(
-            self._channel,
-            "/curlew.v1.Views/LookupAddress",
-            views_pb2.LookupAddressRequest,
-            views_pb2.ProofResponse,
+        self.get_entries = Method(
+            channel, "Views/GetEntries", views_pb2.ProofResponse, MAX_PROOF_REPLY_SIZE
         )
-        self.get_status = UnaryUnaryMethod(
-            self._channel,
-            "/curlew.v1.Monitor/GetStatus",
-            monitor_pb2.GetStatusRequest,
-            monitor_pb2.NodeStatus,
+        self.lookup_address = Method(
+            channel, "Views/LookupAddress", views_pb2.ProofResponse, MAX_FILE_REPLY_SIZE
+        )
+        self.get_certificate = Method(
+            channel, "Views/GetCertificate", views_pb2.GetCertificateResponse, MAX_OTHER_REPLY_SIZE
+        )
+        self.subscribe = Method(
+            channel, "Views/Subscribe", views_pb2.ViewUpdate, MAX_OTHER_REPLY_SIZE
+        )
+        self.get_chunk = Method(
+            channel, "Views/GetChunk", views_pb2.GetChunkResponse, MAX_FILE_REPLY_SIZE
+        )
+        self.end_transfer = Method(
+            channel, "Views/EndTransfer", views_pb2.EndTransferResponse, MAX_OTHER_REPLY_SIZE
+        )
+        self.get_cluster_file = Method(
+            channel,
+            "ClusterFiles/GetClusterFile",
+            epochs_pb2.GetClusterFileResponse,
+            MAX_FILE_REPLY_SIZE,
+        )
+        self.get_status = Method(
+            channel, "Monitor/GetStatus", monitor_pb2.NodeStatus, MAX_FILE_REPLY_SIZE
         )
 
     def close(self) -> None:

@@ -2,10 +2,13 @@
 
 import hashlib
 import struct
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from typing import TypeVar
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+T = TypeVar("T")
 
 FORMAT_VERSION = 1
 MAX_ONE_BYTE_INTEGER = 247
@@ -62,13 +65,30 @@ class Reader:
         return len(self._data) - self._offset
 
     def read_bytes(self, size: int) -> bytes:
-        if not 0 <= size <= self.remaining_size:
+        data = self._data[self._offset : self._offset + size]
+        if len(data) != size:
             raise VerificationError(f"field size is {size}, expected 0 to {self.remaining_size}")
         self._offset += size
-        return self._data[self._offset - size : self._offset]
+        return data
 
     def read_byte(self) -> int:
         return self.read_bytes(1)[0]
+
+    def read_unsigned(self, size: int) -> int:
+        """Reads a Borsh integer of `size` bytes."""
+        return int.from_bytes(self.read_bytes(size), "little")
+
+    def read_sized_bytes(self) -> bytes:
+        return self.read_bytes(self.read_unsigned(4))
+
+    def read_optional_bytes(self, size: int) -> bytes | None:
+        return self.read_bytes(size) if self.read_byte() else None
+
+    def read_list(self, read_item: Callable[[], T]) -> list[T]:
+        return [read_item() for _ in range(self.read_unsigned(4))]
+
+    def read_arrays(self, size: int) -> list[bytes]:
+        return self.read_list(lambda: self.read_bytes(size))
 
     def read_integer(self) -> int:
         first_byte = self.read_byte()

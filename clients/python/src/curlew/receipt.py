@@ -45,8 +45,9 @@ class Receipt:
 
     def verify(self, cluster: Cluster) -> list[Outcome]:
         """Returns the outcome of each update."""
-        proof = Proof(self.proof, verify_certificate(self.certificate, cluster).root)
-        self.request.verify(cluster)
+        certificate = verify_certificate(self.certificate, cluster)
+        proof = Proof(self.proof, certificate.root)
+        self.request.verify(cluster.select_epoch(certificate.height.epoch))
         outcomes: list[Outcome] = []
         for key, value in self.request.build_records():
             proven_value = proof.get_value(key)

@@ -95,7 +95,7 @@ class Request:
         ):
             raise VerificationError(f"request is not signed by operator_id {self.operator_id}")
         for update in self.updates:
-            if not operator.is_in_scope(update.prefix):
+            if not cluster.is_in_scope(self.operator_id, update.prefix):
                 raise VerificationError(
                     f"prefix {update.prefix} is out of scope for operator_id {self.operator_id}"
                 )
@@ -115,4 +115,7 @@ class OperatorKey:
 
     def sign_request(self, cluster: Cluster, updates: Iterable[Update]) -> Request:
         request = Request(cluster.epoch, self.operator_id, tuple(updates), b"")
+        for update in request.updates:
+            if update.route:
+                update.route.check_next_hops()
         return replace(request, signature=self.secret.sign(request.build_signed_message(cluster)))

@@ -17,8 +17,10 @@ Prefix = IPv4Network | IPv6Network
 
 MAX_NEXT_HOP_COUNT = 8
 MAX_DIGIT_COUNT = 131
+BOOT_KIND = 2
+MAX_KEY_SIZE = 33
 # By the key's first byte: IPv4 prefix, IPv6 prefix, boot record.
-KEY_SIZES = {0: 6, 1: 18, 2: 33}
+KEY_SIZES = {0: 6, 1: 18, BOOT_KIND: MAX_KEY_SIZE}
 
 
 @dataclass(frozen=True)
@@ -33,6 +35,16 @@ class Route:
             )
         if not 0 <= self.metric < 2**32:
             raise ValueError(f"metric is {self.metric}, expected 0 to {2**32 - 1}")
+
+    def check_next_hops(self) -> None:
+        """Refuses an address that no router can have. Only signers apply this rule."""
+        for next_hop in self.next_hops:
+            address = getattr(next_hop, "ipv4_mapped", None) or next_hop
+            is_reserved = address.version == 4 and not 0 < address.packed[0] < 240
+            if address.is_unspecified or address.is_loopback or address.is_multicast or is_reserved:
+                raise ValueError(
+                    f"next hop is {next_hop}, expected the unicast address of a router"
+                )
 
 
 @dataclass(frozen=True)
@@ -70,22 +82,32 @@ def encode_key(prefix: Prefix) -> bytes:
     return bytes([prefix.version == 6]) + prefix.network_address.packed + bytes([prefix.prefixlen])
 
 
+def decode_key(key: bytes) -> Prefix:
+    return (IPv6Network if key[0] else IPv4Network)((key[1:-1], key[-1]))
+
+
+def split_record(record: bytes) -> tuple[bytes, bytes]:
+    """Splits `key || value`."""
+    key_size = KEY_SIZES[record[0]]
+    return record[:key_size], record[key_size:]
+
+
 def format_bits(data: bytes) -> str:
-    return "".join(f"{byte:08b}" for byte in data)
+    return bin(int.from_bytes(b"\1" + data))[3:]
 
 
 class Proof:
     """The part of a table that a proof discloses. The constructor verifies it against `root`.
 
-    `records` maps keys to values. `pruned_paths` holds the leading key bits of each undisclosed
-    subtree. Every other key is absent from the table.
+    `records` maps keys to values. `pruned_hashes` maps the leading key bits of each undisclosed
+    subtree to its hash. Every other key is absent from the table.
     """
 
     def __init__(self, data: bytes, root: bytes) -> None:
         self.records: dict[bytes, bytes] = {}
-        self.pruned_paths: set[str] = set()
+        self.pruned_hashes: dict[str, bytes] = {}
         reader = Reader(data)
-        size = int.from_bytes(reader.read_bytes(4), "little")
+        size = reader.read_unsigned(4)
         if size != reader.remaining_size:
             raise VerificationError(f"proof size is {size}, expected {reader.remaining_size}")
         check_format_version("proof", reader.read_byte())
@@ -100,7 +122,7 @@ class Proof:
         if key in self.records:
             return self.records[key]
         bits = format_bits(key)
-        if any(bits[:size] in self.pruned_paths for size in range(0, len(bits) + 1, 2)):
+        if any(bits[:size] in self.pruned_hashes for size in range(0, len(bits) + 1, 2)):
             raise VerificationError(f"proof does not cover key {key.hex()}")
         return b""
 
@@ -124,8 +146,7 @@ class Proof:
             case 1:
                 return self._read_leaf(reader.read_bytes(reader.read_integer()))
             case 2:
-                self.pruned_paths.add(path)
-                return reader.read_bytes(32)
+                return self.pruned_hashes.setdefault(path, reader.read_bytes(32))
             case tag:
                 raise VerificationError(f"proof node tag is {tag}, expected 0 to 2")
 

@@ -1,0 +1,76 @@
+"""Gathers the items of concurrent callers into batches, without a timer."""
+
+import asyncio
+from collections import deque
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Generic, TypeVar
+
+from curlew.pool import cancel_tasks
+
+Item = TypeVar("Item")
+Prepared = TypeVar("Prepared")
+Result = TypeVar("Result")
+
+MAX_BATCH_SIZE = 1000
+MAX_CONCURRENT_BATCH_COUNT = 8
+
+
+class Batcher(Generic[Item, Prepared, Result]):
+    """Runs `prepare` for one batch at a time, in the order of the items, and `submit` concurrently.
+
+    A batch holds the items that arrived while the previous one was being prepared.
+    """
+
+    def __init__(
+        self,
+        prepare: Callable[[Sequence[Item]], Awaitable[Prepared]],
+        submit: Callable[[Prepared], Awaitable[Result]],
+    ) -> None:
+        self._prepare = prepare
+        self._submit = submit
+        self._queue: deque[tuple[Item, asyncio.Future[tuple[Result, int]]]] = deque()
+        self._prepare_lock = asyncio.Lock()
+        self._workers: list[asyncio.Task[None]] = []
+
+    async def submit_item(self, item: Item) -> tuple[Result, int]:
+        """Returns the result of the batch, and the index of `item` in it."""
+        future: asyncio.Future[tuple[Result, int]] = asyncio.get_running_loop().create_future()
+        self._queue.append((item, future))
+        self._workers = [worker for worker in self._workers if not worker.done()]
+        if len(self._workers) < MAX_CONCURRENT_BATCH_COUNT:
+            self._workers.append(asyncio.create_task(self._run_worker()))
+        return await future
+
+    async def close(self) -> None:
+        while self._queue:
+            self._queue.pop()[1].cancel()
+        await cancel_tasks(self._workers)
+
+    async def _run_worker(self) -> None:
+        while self._queue:
+            await self._run_batch()
+
+    async def _run_batch(self) -> None:
+        items: list[Item] = []
+        futures = []
+        try:
+            async with self._prepare_lock:
+                while self._queue and len(items) < MAX_BATCH_SIZE:
+                    item, future = self._queue.popleft()
+                    if not future.cancelled():
+                        items.append(item)
+                        futures.append(future)
+                if not items:
+                    return
+                prepared = await self._prepare(items)
+            result = await self._submit(prepared)
+            for index, future in enumerate(futures):
+                if not future.done():
+                    future.set_result((result, index))
+        except Exception as error:
+            for future in futures:
+                if not future.done():
+                    future.set_exception(error)
+        finally:
+            for future in futures:
+                future.cancel()

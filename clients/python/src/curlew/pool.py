@@ -1,0 +1,142 @@
+"""The connections to one epoch's nodes, and the order in which calls try them."""
+
+import asyncio
+import random
+import time
+from collections.abc import Callable, Collection, Coroutine, Iterable
+from contextlib import suppress
+from typing import Any
+
+from grpclib.exceptions import GRPCError
+
+from curlew.config import ClientConfig
+from curlew.connection import Connection
+from curlew.encoding import T, VerificationError
+
+NodeCall = Callable[[Connection], Coroutine[None, None, T]]
+
+# A call goes to one more node after each failure, and after this long without an answer.
+FAILOVER_DELAY_S = 0.5
+# Outside its region, a client probes that region at intervals that double between these values.
+MIN_PROBE_INTERVAL_S = 1.0
+MAX_PROBE_INTERVAL_S = 8.0
+# Characters of one node's error that a message repeats, since a faulty node chooses the text.
+MAX_ERROR_LENGTH = 300
+
+
+class RequestError(Exception):
+    """No node gave a valid answer. A write that ends this way may still be decided."""
+
+    def __init__(self, errors_by_node: dict[int, Exception]) -> None:
+        messages = (f"node {node}: {error!r}" for node, error in errors_by_node.items())
+        super().__init__("; ".join(message[:MAX_ERROR_LENGTH] for message in messages))
+        self.errors_by_node = errors_by_node
+
+
+async def cancel_tasks(tasks: Iterable[asyncio.Task[Any]]) -> None:
+    tasks = list(tasks)
+    for task in tasks:
+        task.cancel()
+    await asyncio.gather(*tasks, return_exceptions=True)
+
+
+class NodePool:
+    def __init__(self, config: ClientConfig) -> None:
+        self._config = config
+        nodes = config.cluster.nodes
+        self.connections = [self.open_connection(node) for node in range(len(nodes))]
+        self._remote_nodes = {i for i, node in enumerate(nodes) if node.region != config.region}
+        self._node_order = sorted(
+            range(len(nodes)), key=lambda node: (node in self._remote_nodes, random.random())
+        )
+        self._probes: list[asyncio.Task[None]] = []
+        self._probe_interval_s = MIN_PROBE_INTERVAL_S
+        self._next_probe_s = 0.0
+
+    def open_connection(self, node: int) -> Connection:
+        config = self._config
+        identity_key = config.cluster.nodes[node].identity_key
+        return Connection(config.node_addresses[node], identity_key, config.credential_file)
+
+    async def close(self) -> None:
+        await cancel_tasks(self._probes)
+        for connection in self.connections:
+            connection.close()
+
+    async def call_node(self, node: int, call: NodeCall[T], timeout_s: float) -> T:
+        try:
+            async with asyncio.timeout(timeout_s):
+                return await call(self.connections[node])
+        except (GRPCError, VerificationError):
+            raise
+        except Exception:
+            # After a timeout or a protocol violation, the state of the connection is unknown.
+            self.connections[node].close()
+            raise
+
+    async def call_with_failover(
+        self,
+        call: NodeCall[T],
+        timeout_s: float,
+        excluded_nodes: Collection[int] = (),
+        failover_delay_s: float = FAILOVER_DELAY_S,
+    ) -> tuple[int, T]:
+        """Returns the first node for which `call` returns, and the result. Later calls start there.
+
+        Every exception is a failure of its node: a hostile reply can make the TLS, HTTP/2 and gRPC
+        libraries raise any type.
+        """
+        untried_nodes = [node for node in self._node_order if node not in excluded_nodes]
+        preferred_node = self._node_order[0]
+        pending_calls: dict[asyncio.Task[T], int] = {}
+        errors: dict[int, Exception] = {}
+        try:
+            while untried_nodes or pending_calls:
+                # Doubling the number of silent nodes leaves a silent region in a few steps.
+                for node in untried_nodes[: max(1, len(pending_calls))]:
+                    untried_nodes.remove(node)
+                    pending_calls[asyncio.create_task(self.call_node(node, call, timeout_s))] = node
+                finished_calls, _ = await asyncio.wait(
+                    pending_calls,
+                    timeout=failover_delay_s if untried_nodes else None,
+                    return_when=asyncio.FIRST_COMPLETED,
+                )
+                for task in finished_calls:
+                    node = pending_calls.pop(task)
+                    try:
+                        result = task.result()
+                    except Exception as error:
+                        errors[node] = error
+                        continue
+                    if node != preferred_node:
+                        self._node_order.remove(node)
+                        self._node_order.insert(0, node)
+                    return node, result
+            raise RequestError(errors)
+        finally:
+            await cancel_tasks(pending_calls)
+
+    def has_nearer_node(self, node: int) -> bool:
+        """Returns whether `node` is in another region, while calls start in the client's own."""
+        return node in self._remote_nodes and self._node_order[0] not in self._remote_nodes
+
+    def probe_own_region(self, probe: NodeCall[object], timeout_s: float) -> None:
+        """If calls start in another region, tries `probe` on this region in the background."""
+        now_s = time.monotonic()
+        if (
+            self._node_order[0] not in self._remote_nodes
+            or now_s < self._next_probe_s
+            or not all(task.done() for task in self._probes)
+        ):
+            return
+        # A node that answers probes but no other call must not delay a call every second.
+        is_repeated = now_s < self._next_probe_s + MAX_PROBE_INTERVAL_S
+        doubled_interval_s = min(2 * self._probe_interval_s, MAX_PROBE_INTERVAL_S)
+        self._probe_interval_s = doubled_interval_s if is_repeated else MIN_PROBE_INTERVAL_S
+        self._next_probe_s = now_s + self._probe_interval_s
+
+        async def run_probe() -> None:
+            with suppress(RequestError):
+                await self.call_with_failover(probe, timeout_s, self._remote_nodes)
+
+        self._probes = [asyncio.create_task(run_probe())]

@@ -1,0 +1,192 @@
+"""What a client knows about its cluster: the newest epoch and the highest height."""
+
+import asyncio
+import time
+from collections.abc import Collection
+from contextlib import suppress
+
+from curlew.certificate import Certificate, Height, read_unverified_height, verify_certificate
+from curlew.cluster import Cluster
+from curlew.config import ClientConfig
+from curlew.connection import Connection
+from curlew.encoding import T, VerificationError
+from curlew.pool import NodeCall, NodePool, RequestError, cancel_tasks
+from curlew.state import StateDirectory
+from curlew.v1.epochs_pb2 import GetClusterFileRequest
+from curlew.v1.views_pb2 import GetCertificateRequest, ViewHeight
+
+# Limit on asking all nodes for a later cluster file after a call has failed.
+EPOCH_POLL_TIMEOUT_S = 1.0
+# Pause between attempts while the nodes of a new epoch connect to each other.
+RETRY_INTERVAL_S = 0.1
+
+
+def encode_height(height: Height) -> ViewHeight:
+    return ViewHeight(**height._asdict())
+
+
+class Session:
+    """Reads are at or above `minimum_height`, which every read and receipt raises.
+
+    `timeout_s` bounds the call to each node. `config.cluster` is the newest verified epoch.
+    """
+
+    def __init__(self, config: ClientConfig, timeout_s: float = 5.0) -> None:
+        self._state = StateDirectory(config.state_directory, config.cluster.cluster_id)
+        self.config = config.move_to_epoch(self._state.load_newest_cluster(config.cluster))
+        self.timeout_s = timeout_s
+        self.minimum_height = Height()
+        self._written_height = self._synced_height = Height()
+        self.pool = NodePool(self.config)
+        # Calls may still be using these. The nodes close their connections at an epoch change.
+        self._earlier_pools: list[NodePool] = []
+
+    @property
+    def connections(self) -> list[Connection]:
+        return self.pool.connections
+
+    async def close(self) -> None:
+        for pool in (*self._earlier_pools, self.pool):
+            await pool.close()
+
+    async def verify_certificate(
+        self, connection: Connection, data: bytes, minimum_height: Height
+    ) -> Certificate:
+        """Verifies `data`, after fetching its epoch's cluster file from `connection` if needed."""
+        while self.config.cluster.epoch < read_unverified_height(data).epoch:
+            await self._fetch_next_epoch(connection, self.config.cluster)
+        certificate = verify_certificate(data, self.config.cluster)
+        if certificate.height < minimum_height:
+            raise VerificationError(f"{certificate.height} is below {minimum_height}")
+        return certificate
+
+    async def fetch_certificate(self, connection: Connection, height: Height) -> Certificate:
+        request = GetCertificateRequest(minimum_height=encode_height(height))
+        reply = await connection.get_certificate(request)
+        return await self.verify_certificate(connection, reply.certificate, height)
+
+    def probe_own_region(self) -> None:
+        self.pool.probe_own_region(
+            lambda connection: self.fetch_certificate(connection, self.minimum_height),
+            self.timeout_s,
+        )
+
+    async def call_with_failover(
+        self, call: NodeCall[T], excluded_nodes: Collection[int] = ()
+    ) -> T:
+        """Like `NodePool.call_with_failover`, but continues in the next epoch if there is one."""
+        first_pool, deadline_s = self.pool, time.monotonic() + self.timeout_s
+        self.probe_own_region()
+        while True:
+            pool = self.pool
+            try:
+                return (await pool.call_with_failover(call, self.timeout_s, excluded_nodes))[1]
+            except RequestError:
+                if self.pool is pool:
+                    await self._poll_epoch()
+                if self.pool is pool and (pool is first_pool or time.monotonic() > deadline_s):
+                    raise
+            excluded_nodes = ()
+            await asyncio.sleep(RETRY_INTERVAL_S)
+
+    async def find_minimum_height(self, *, fresh: bool) -> Height:
+        """Returns the lowest height that a read which starts now may have."""
+        record = self._state.read_height()
+        if fresh or not record.is_complete:
+            await self.read_fresh_certificate()
+        return max(self.minimum_height, record.height)
+
+    async def record_height(self, height: Height, *, is_durable: bool) -> None:
+        self.minimum_height = max(self.minimum_height, height)
+        if is_durable and height > self._synced_height:
+            await asyncio.to_thread(self._state.raise_height, height, is_durable=True)
+            self._synced_height = max(self._synced_height, height)
+        elif height > self._written_height:
+            self._state.raise_height(height, is_durable=False)
+        self._written_height = max(self._written_height, height)
+
+    async def read_fresh_certificate(self) -> Certificate:
+        """Reads a certificate at or above every receipt that existed at the start, by no clock.
+
+        Later reads are at or above it. Raises `RequestError` unless a quorum of nodes is voting.
+        """
+        while True:
+            pool = self.pool
+            try:
+                certificate = await self._find_fresh_certificate(pool, self.config.cluster)
+                break
+            except RequestError:
+                if self.pool is pool:
+                    await self._poll_epoch()
+                if self.pool is pool:
+                    raise
+        height = certificate.height
+        self.minimum_height = max(self.minimum_height, height)
+        await asyncio.to_thread(self._state.raise_height, height, is_durable=True, is_fresh=True)
+        return certificate
+
+    async def _find_fresh_certificate(self, pool: NodePool, cluster: Cluster) -> Certificate:
+        """Any quorum includes an honest signer of each earlier certificate of its epoch."""
+        signed_heights: dict[Connection, Height] = {}
+        errors: dict[int, Exception] = {
+            node: TimeoutError(f"a fresh read needs {cluster.quorum} voting nodes")
+            for node in range(len(cluster.nodes))
+        }
+
+        async def fetch_report(connection: Connection) -> Certificate:
+            reply = await connection.get_certificate(GetCertificateRequest())
+            certificate = await self.verify_certificate(connection, reply.certificate, Height())
+            signed = reply.signed_height
+            if signed.epoch != cluster.epoch:
+                raise VerificationError(f"the node has no signed_height in epoch {cluster.epoch}")
+            signed_heights.setdefault(
+                connection, Height(signed.epoch, signed.term, signed.sequence)
+            )
+            return certificate
+
+        async def poll_node(node: int) -> Certificate | None:
+            while self.pool is pool:
+                try:
+                    certificate = await pool.call_node(node, fetch_report, self.timeout_s)
+                    covered_count = sum(map(certificate.height.__ge__, signed_heights.values()))
+                    if covered_count >= cluster.quorum:
+                        return certificate
+                except Exception as error:
+                    errors[node] = error
+                await asyncio.sleep(RETRY_INTERVAL_S)
+            return None
+
+        tasks = [asyncio.create_task(poll_node(node)) for node in errors]
+        try:
+            finished_tasks, _ = await asyncio.wait(
+                tasks, timeout=self.timeout_s, return_when=asyncio.FIRST_COMPLETED
+            )
+        finally:
+            await cancel_tasks(tasks)
+        if finished_tasks and (certificate := finished_tasks.pop().result()):
+            return certificate
+        raise RequestError(errors)
+
+    async def _poll_epoch(self) -> None:
+        """Nodes that have left the cluster serve no view, but hold the next cluster file."""
+        cluster = self.config.cluster
+        with suppress(RequestError, TimeoutError):
+            async with asyncio.timeout(EPOCH_POLL_TIMEOUT_S):
+                await self.pool.call_with_failover(
+                    lambda connection: self._fetch_next_epoch(connection, cluster),
+                    self.timeout_s,
+                    failover_delay_s=0,
+                )
+
+    async def _fetch_next_epoch(self, connection: Connection, cluster: Cluster) -> None:
+        request = GetClusterFileRequest(epoch=cluster.epoch + 1)
+        async with asyncio.timeout(self.timeout_s):
+            reply = await connection.get_cluster_file(request)
+        if not reply.cluster_file:
+            raise VerificationError(f"the node has no cluster file of epoch {cluster.epoch + 1}")
+        if self.config.cluster is cluster:
+            successor = Cluster.decode(reply.cluster_file, cluster)
+            self._state.store_cluster_file(successor.epoch, reply.cluster_file)
+            self._earlier_pools.append(self.pool)
+            self.config = self.config.move_to_epoch(successor)
+            self.pool = NodePool(self.config)

@@ -1,0 +1,103 @@
+"""The state directory, which this client shares with the command line and the Rust client."""
+
+import fcntl
+import os
+import struct
+import tempfile
+import zlib
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple, Self
+
+from curlew.certificate import Height
+from curlew.cluster import Cluster
+from curlew.encoding import FORMAT_VERSION, VerificationError
+
+HEIGHT = struct.Struct("<QQQ")
+HEIGHT_OFFSET = 40
+RECORD_SIZE = HEIGHT_OFFSET + HEIGHT.size
+
+
+class HeightRecord(NamedTuple):
+    height: Height
+    # False from the loss of the file's contents until the next fresh read.
+    is_complete: bool
+
+    def encode(self) -> bytes:
+        payload = HEIGHT.pack(*self.height)
+        magic = b"CURLEWHT" if self.is_complete else b"CURLEWLB"
+        headers = (
+            struct.pack("<8sI", magic, FORMAT_VERSION),
+            struct.pack("<8sQI", b"CURLEWFR", len(payload), zlib.crc32(payload)),
+        )
+        return b"".join(item + struct.pack("<I", zlib.crc32(item)) for item in headers) + payload
+
+    @classmethod
+    def decode(cls, data: bytes) -> Self | None:
+        """Returns None if `data` is damaged."""
+        height = Height(*HEIGHT.unpack_from(data.ljust(RECORD_SIZE, b"\0"), HEIGHT_OFFSET))
+        record = cls(height, data.startswith(b"CURLEWHT"))
+        return record if record.encode() == data or not any(data) else None
+
+
+class StateDirectory:
+    """Holds the highest height that any process has seen, and the verified later cluster files."""
+
+    def __init__(self, path: Path, cluster_id: bytes) -> None:
+        self._path = path
+        self._height_path = path / f"{cluster_id.hex()}.height"
+        path.mkdir(mode=0o700, parents=True, exist_ok=True)
+
+    def read_height(self) -> HeightRecord:
+        if not self._height_path.exists():
+            self._create_file(self._height_path, HeightRecord(Height(), True).encode())
+        with self._height_path.open("rb", buffering=0) as file:
+            fcntl.flock(file, fcntl.LOCK_SH)
+            return self._decode_record(file.read(RECORD_SIZE))
+
+    def raise_height(self, height: Height, *, is_durable: bool, is_fresh: bool = False) -> None:
+        self.read_height()
+        with self._height_path.open("r+b", buffering=0) as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            record = self._decode_record(file.read(RECORD_SIZE))
+            record = HeightRecord(max(record.height, height), record.is_complete or is_fresh)
+            os.pwrite(file.fileno(), record.encode(), 0)
+            fcntl.flock(file, fcntl.LOCK_UN)
+            if is_durable:
+                os.fsync(file)
+
+    def load_newest_cluster(self, cluster: Cluster) -> Cluster:
+        """The chain ends at a file that is missing or invalid, which a later fetch replaces."""
+        with suppress(FileNotFoundError, VerificationError):
+            while True:
+                data = self._get_cluster_path(cluster.epoch + 1).read_bytes()
+                cluster = Cluster.decode(data, cluster)
+        return cluster
+
+    def store_cluster_file(self, epoch: int, data: bytes) -> None:
+        self._get_cluster_path(epoch).unlink(missing_ok=True)
+        self._create_file(self._get_cluster_path(epoch), data)
+
+    def _get_cluster_path(self, epoch: int) -> Path:
+        return self._path / f"epoch-{epoch}.borsh"
+
+    def _decode_record(self, data: bytes) -> HeightRecord:
+        if record := HeightRecord.decode(data):
+            return record
+        raise OSError(
+            f"{self._height_path} is damaged: truncate the file to 0 bytes, "
+            "and the next read restores it from a quorum"
+        )
+
+    def _create_file(self, path: Path, data: bytes) -> None:
+        """Creates `path` atomically and durably, unless it exists."""
+        with tempfile.NamedTemporaryFile(dir=self._path) as file, suppress(FileExistsError):
+            file.write(data)
+            file.flush()
+            os.fsync(file)
+            os.link(file.name, path)
+        descriptor = os.open(self._path, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)

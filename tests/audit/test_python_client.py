@@ -1,0 +1,277 @@
+"""Checks the Python client against real nodes, of which the nearest is behind a faulty proxy."""
+
+import asyncio
+import functools
+import itertools
+import struct
+import time
+from contextlib import AsyncExitStack, aclosing, suppress
+from dataclasses import replace
+from ipaddress import ip_address, ip_network
+
+import pytest
+from grpclib import GRPCError, Status
+
+from audit.deployment import Deployment, run_successfully
+from audit.faulty_proxy import run_proxy, wait_forever
+from audit.processes import TIMEOUT_S
+from audit.test_api import ROUTE, retry_write
+from curlew import Client, ClientConfig, RequestError, Route, VerificationError
+from curlew.cluster import Cluster
+from curlew.v1.epochs_pb2 import GetClusterFileRequest
+
+pytestmark = pytest.mark.xdist_group("second_worker")
+
+PREFIXES = ip_network("10.0.0.0/8").subnets(new_prefix=24)
+OTHER_ROUTE = Route((ip_address("192.0.2.2"),))
+
+
+@pytest.fixture(scope="module")
+def runner():
+    with asyncio.Runner() as runner:
+        yield runner
+
+
+@pytest.fixture(scope="module")
+def deployment(runner, tmp_path_factory):
+    deployment = Deployment(tmp_path_factory.mktemp("client") / "testnet")
+    try:
+        runner.run(deployment.start())
+        yield deployment
+    finally:
+        runner.run(deployment.stop())
+
+
+@pytest.fixture
+def proxy(runner, deployment, tmp_path):
+    config = replace(ClientConfig.load(deployment.config_path), state_directory=tmp_path)
+    stack, key_path = AsyncExitStack(), deployment.directory / "nodes/0/keys.toml"
+    yield runner.run(stack.enter_async_context(run_proxy(config, key_path)))
+    runner.run(stack.aclose())
+
+
+def run_in_event_loop(test):
+    """Runs `test` in the loop of the `runner` fixture."""
+
+    @functools.wraps(test)
+    def run_test(**arguments):
+        asyncio.get_event_loop().run_until_complete(
+            asyncio.wait_for(test(**arguments), 2 * TIMEOUT_S)
+        )
+
+    return run_test
+
+
+async def write_routes(client, changes):
+    return await retry_write(lambda: client.submit_changes(changes))
+
+
+async def collect_changes(updates, commit):
+    changes = {}
+    async for update in updates:
+        changes |= update.changes
+        if update.certificate.height >= commit.certificate.height:
+            return changes
+
+
+def build_raw_answer(body, headers=((":status", "200"),), trailers=()):
+    async def answer_call(stream):
+        await stream._stream.send_headers([*headers, ("content-type", "application/grpc")])
+        await stream._stream.send_data(body)
+        await stream._stream.send_headers([("grpc-status", "0"), *trailers], end_stream=True)
+        await wait_forever(stream)
+
+    return answer_call
+
+
+async def refuse_call(_):
+    raise GRPCError(Status.UNAVAILABLE, "refused by the proxy")
+
+
+@pytest.mark.parametrize(
+    "answer_call",
+    [
+        pytest.param(build_raw_answer(b""), id="no_message"),
+        pytest.param(build_raw_answer(b"\1\0\0\0\0"), id="compressed"),
+        pytest.param(build_raw_answer(b"\0\0"), id="truncated_header"),
+        pytest.param(build_raw_answer(b"\0\0\0\0\x09a"), id="truncated_message"),
+        pytest.param(build_raw_answer(b"\0\0\0\0\1\xff"), id="invalid_protobuf"),
+        pytest.param(build_raw_answer(bytes(10)), id="two_empty_messages"),
+        pytest.param(build_raw_answer(bytes(5), headers=()), id="no_http_status"),
+        pytest.param(build_raw_answer(bytes(5), trailers=[("a-bin", "a")]), id="invalid_base64"),
+        pytest.param(build_raw_answer(bytes(5), trailers=[("a", "\xff")]), id="invalid_ascii"),
+        pytest.param(wait_forever, id="silence"),
+    ],
+)
+@run_in_event_loop
+async def test_client_fails_over_after_malformed_reply(proxy, answer_call):
+    prefix, proxy.answer_call = next(PREFIXES), answer_call
+    async with Client(proxy.config) as client:
+        commit = await write_routes(client, {prefix: ROUTE})
+    async with Client(proxy.config) as client:
+        replay = await retry_write(lambda: client.submit_request(commit.receipt.request))
+    assert commit.outcomes == replay.outcomes == ["applied"]
+    assert proxy.call_counts["get_entries"] and proxy.call_counts["submit"]
+
+
+@run_in_event_loop
+async def test_connection_refuses_oversized_reply_before_buffering_it(proxy):
+    proxy.answer_call = build_raw_answer(struct.pack(">BI", 0, 2**32 - 1))
+    async with Client(proxy.config) as client:
+        with pytest.raises(Exception, match="reply size is 4294967295"):
+            await client.connections[0].get_cluster_file(GetClusterFileRequest(epoch=1))
+
+
+@run_in_event_loop
+async def test_calls_and_watch_return_to_own_region(proxy, monkeypatch):
+    monkeypatch.setattr("curlew.follower.MIN_REMOTE_DURATION_S", 0)
+    prefix, proxy.answer_call = next(PREFIXES), refuse_call
+    async with Client(proxy.config) as client, aclosing(client.watch_table()) as updates:
+        await anext(updates)
+        proxy.answer_call = None
+        proxy.call_counts.clear()
+        while not (proxy.call_counts["subscribe"] and proxy.call_counts["get_entries"] >= 10):
+            await client.get_entries([prefix])
+
+
+@pytest.mark.parametrize("contents", [None, b"", bytes(64)], ids=["intact", "empty", "zeroed"])
+@run_in_event_loop
+async def test_new_client_does_not_read_backward(proxy, contents):
+    prefix, replies = next(PREFIXES), []
+
+    async def replay_first_reply(reply):
+        replies.append(reply.SerializeToString())
+        reply.ParseFromString(replies[0])
+
+    proxy.reply_hooks["get_entries"] = replay_first_reply
+    async with Client(proxy.config) as client:
+        await write_routes(client, {prefix: ROUTE})
+    if contents is not None:
+        next(proxy.config.state_directory.glob("*.height")).write_bytes(contents)
+    async with Client(proxy.config, TIMEOUT_S) as client:
+        assert (await client.get_entries([prefix])).value[0].route == ROUTE
+    assert len(replies) >= 2
+
+
+@run_in_event_loop
+async def test_client_shares_height_file_with_command_line(deployment):
+    command = ("route", "export", "--config", deployment.config_path)
+    output = await run_successfully(*command)
+    async with Client(ClientConfig.load(deployment.config_path)) as client:
+        assert list(await client.find_minimum_height(fresh=False)) == output["height"]
+        commit = await write_routes(client, {next(PREFIXES): ROUTE})
+    assert (await run_successfully(*command))["height"] >= list(commit.certificate.height)
+
+
+@run_in_event_loop
+async def test_fresh_read_needs_quorum(proxy):
+    # The proxy has the key of node 0, so the handshakes for nodes 5 and above fail.
+    addresses = proxy.config.node_addresses
+    addresses = addresses[:5] + addresses[:1] * (len(addresses) - 5)
+    async with Client(replace(proxy.config, node_addresses=addresses), timeout_s=2) as client:
+        with pytest.raises(RequestError):
+            await client.get_entries([next(PREFIXES)], fresh=True)
+
+
+@run_in_event_loop
+async def test_concurrent_changes_share_signature(proxy):
+    prefixes = list(itertools.islice(PREFIXES, 1500))
+    async with Client(proxy.config, TIMEOUT_S) as client:
+
+        async def submit_all():
+            changes = [(prefixes[0], OTHER_ROUTE), *((prefix, ROUTE) for prefix in prefixes)]
+            calls = asyncio.gather(*itertools.starmap(client.submit_change, changes))
+            with pytest.raises(ValueError, match=r"next hop is 127\.0\.0\.1"):
+                await client.submit_change(prefixes[1], Route((ip_address("127.0.0.1"),)))
+            return await calls
+
+        results = await retry_write(submit_all)
+    assert [result.outcome for result in results] == ["superseded"] + ["applied"] * 1500
+    assert len({result.commit.receipt.request.signature for result in results}) == 2
+
+
+@run_in_event_loop
+async def test_cancellation_outranks_undecided_write_of_fast_clock(proxy, monkeypatch):
+    prefix, requests, fast_time_ns = next(PREFIXES), [], time.time_ns() + 3600 * 10**9
+
+    async def lose_request(request):
+        requests.append(request)
+        raise RequestError({})
+
+    async with Client(proxy.config) as client:
+        with monkeypatch.context() as patch, suppress(RequestError):
+            patch.setattr(client, "submit_request", lose_request)
+            patch.setattr(time, "time_ns", lambda: fast_time_ns)
+            await client.submit_changes({prefix: ROUTE})
+        await write_routes(client, {prefix: None})
+        commit = await retry_write(lambda: client.submit_request(requests[0]))
+    assert commit.outcomes == ["superseded"]
+
+
+async def truncate_chunk(reply):
+    reply.chunk = reply.chunk[:-1]
+
+
+async def omit_later_chunks(reply):
+    reply.chunk = b"\xff" * 33 + reply.chunk[33:]
+
+
+@run_in_event_loop
+async def test_table_equals_export_despite_faulty_chunks(proxy, deployment):
+    ipv6_prefixes = ip_network("2001:db8::/32").subnets(new_prefix=47)
+    prefixes = [*itertools.islice(PREFIXES, 6000), *itertools.islice(ipv6_prefixes, 3000)]
+    async with Client(proxy.config, TIMEOUT_S) as client:
+        await write_routes(client, dict.fromkeys([*prefixes, ip_network("::/0")], ROUTE))
+        await write_routes(client, {prefixes[0]: None})
+    output = await run_successfully(
+        "route", "export", "--fresh", "--config", deployment.config_path
+    )
+    expected = [(item["prefix"], item["next_hops"]) for item in output["routes"]]
+    for hooks in ({}, {"get_chunk": truncate_chunk}, {"get_chunk": omit_later_chunks}):
+        proxy.reply_hooks = hooks
+        async with Client(proxy.config) as client:
+            routes = (await client.read_table()).value.iter_routes()
+        assert [(str(key), list(map(str, route.next_hops))) for key, route in routes] == expected
+    assert proxy.call_counts["get_chunk"]
+
+
+async def omit_delta(reply):
+    reply.delta_part = b""
+
+
+async def claim_huge_delta(reply):
+    reply.delta_part = b"\1\xfb\xff\xff\xff\xff"
+
+
+@pytest.mark.parametrize("hook", [None, omit_delta, claim_huge_delta, wait_forever, refuse_call])
+@run_in_event_loop
+async def test_watch_reports_every_change_despite_faulty_source(proxy, hook):
+    withdrawn, changed, unchanged, added = itertools.islice(PREFIXES, 4)
+    expected = {withdrawn: None, changed: OTHER_ROUTE, added: ROUTE}
+    async with Client(proxy.config) as client, aclosing(client.watch_table()) as updates:
+        await write_routes(client, dict.fromkeys([withdrawn, changed, unchanged], ROUTE))
+        assert (await anext(updates)).table.get_entry(changed).route == ROUTE
+        proxy.reply_hooks["subscribe"] = hook
+        commit = await write_routes(client, expected | {unchanged: ROUTE})
+        assert await collect_changes(updates, commit) == expected
+
+
+@run_in_event_loop
+async def test_client_follows_epoch_changes(proxy, deployment):
+    withdrawn, added = itertools.islice(PREFIXES, 2)
+    async with Client(proxy.config) as client, Client(proxy.config) as watcher:
+        first_commit = await write_routes(client, {withdrawn: ROUTE})
+        updates = watcher.watch_table()
+        await anext(updates)
+        await write_routes(client, {withdrawn: None})
+        for epoch in (2, 3):
+            await deployment.change_epoch(f"{epoch:064}", collects_tombstones=epoch == 3)
+        commit = await write_routes(client, {added: ROUTE})
+        assert (commit.receipt.request.epoch, commit.outcomes) == (3, ["applied"])
+        assert await collect_changes(updates, commit) == {withdrawn: None, added: ROUTE}
+        assert first_commit.receipt.verify(client.config.cluster) == ["applied"]
+    async with Client(proxy.config) as client:
+        assert client.config.cluster.cluster_hash == deployment.cluster.cluster_hash
+        reply = await client.connections[0].get_cluster_file(GetClusterFileRequest(epoch=3))
+    with pytest.raises(VerificationError, match="epoch is 3"):
+        Cluster.decode(reply.cluster_file, proxy.config.cluster)

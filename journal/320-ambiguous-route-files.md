@@ -32,3 +32,12 @@ so different routes for a prefix are an error that names both lines.
 
 The rule is in the signers, not in request validity: stored requests must stay valid, and nodes of two versions must agree. `Route::new` cannot hold it either,
 since decoders call it. Rust and Python test against one file, `docs/vectors/next-hops.json`.
+
+## Check
+
+For up to six peers of each of 27 MRT files (RIS and RouteViews data, bgpdump's `test_data` and mrtparse's samples), `route diff` against an empty table gave
+the same result as the released reader. No UPDATE of those peers was treated as a withdrawal. The `bgpdump -m` text gave the same routes too, or was refused:
+BIRD's appended dump, its two unmarked ADD-PATH logs, and OpenBGPD's `table-mp`, of which bgpdump prints nothing.
+
+Of 61 generated variants of a CSV file and 21 of a JSON file, none was misread. Three refusals were of unambiguous forms, which are now accepted: a note of several
+lines, and JSON metrics written as `10.0` or `"10"`.

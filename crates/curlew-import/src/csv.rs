@@ -9,10 +9,12 @@ use curlew_table::{Prefix, Route};
 use super::lines::{Line, Lines};
 use super::route_list::RouteList;
 use super::{
-    FileFormat, MAX_QUOTED_CHARACTERS, RouteFile, parse_address, parse_integer, quote_value,
+    FileFormat, MAX_QUOTED_CHARACTERS, RouteFile, parse_address, parse_metric, quote_value,
 };
 
 const DELIMITERS: [char; 3] = [',', ';', '\t'];
+/// Further lines of a row whose quoted fields contain line endings.
+const MAX_CONTINUATION_LINE_COUNT: usize = 32;
 /// The search for a header ends after this many bytes of title lines.
 const MAX_TITLE_BYTES: usize = 64 << 10;
 
@@ -63,19 +65,40 @@ impl Layout {
         }
     }
 
-    fn split_fields(&mut self, line: &str) -> Result<Vec<String>> {
+    /// A quoted field continues in `later_lines`, unless one looks like a row: the quote might then
+    /// be unclosed, and hide that row.
+    fn read_fields(
+        &mut self,
+        line: &Line,
+        later_lines: impl Iterator<Item = Result<Line>>,
+    ) -> Result<Vec<String>> {
+        let mut later_lines = later_lines.take(MAX_CONTINUATION_LINE_COUNT);
+        let mut text = line.text.clone();
+        loop {
+            if let Some(fields) = self.split_fields(&text) {
+                return Ok(fields);
+            }
+            let next_line = (later_lines.next().transpose()?)
+                .filter(|next_line| !has_prefix_value(&next_line.text))
+                .context("a quoted field does not end before the next row")?;
+            text = format!("{text}\n{}", next_line.text);
+        }
+    }
+
+    /// Returns `None` if `line` ends inside a quoted field.
+    fn split_fields(&mut self, line: &str) -> Option<Vec<String>> {
+        self.parser.reset();
         let line = format!("{line}\n");
         let (mut input, mut output) = (line.as_bytes(), vec![0; line.len()]);
         let mut fields = Vec::new();
         loop {
             let (result, read_count, written_count) = self.parser.read_field(input, &mut output);
-            // A field of several lines could be an unclosed quote that hides the rows after it.
             let ReadFieldResult::Field { record_end } = result else {
-                bail!("a quoted field does not end on its line");
+                return None;
             };
             fields.push(String::from_utf8_lossy(&output[..written_count]).into_owned());
             if record_end {
-                return Ok(fields);
+                return Some(fields);
             }
             input = &input[read_count..];
         }
@@ -193,11 +216,12 @@ pub(super) fn read_rows(input: impl BufRead, default_route: Option<&Route>) -> R
     let mut lines = Lines::new(input);
     let (mut layout, first_rows) = detect_layout(&mut lines)?;
     let (mut routes, mut previous_field_count) = (RouteList::default(), 0);
-    let mut read_row = |line: &Line| {
+    let mut lines = first_rows.into_iter().map(Ok).chain(lines);
+    let mut read_row = |line: &Line, later_lines: &mut dyn Iterator<Item = Result<Line>>| {
         if is_comment(line, Some(&layout)) || layout.header.as_ref() == Some(&line.text) {
             return Ok(());
         }
-        let mut fields = layout.split_fields(&line.text)?;
+        let mut fields = layout.read_fields(line, later_lines)?;
         remove_comment_fields(&mut fields, &layout.columns);
         let Some((prefix, route)) = parse_row(&fields, &layout.columns, default_route)? else {
             return Ok(());
@@ -212,9 +236,8 @@ pub(super) fn read_rows(input: impl BufRead, default_route: Option<&Route>) -> R
         previous_field_count = fields.len();
         routes.add_route(prefix, route, "line", line.number)
     };
-    for line in first_rows.into_iter().map(Ok).chain(lines) {
-        let line = line?;
-        read_row(&line).with_context(|| line.format_position())?;
+    while let Some(line) = lines.next().transpose()? {
+        read_row(&line, &mut lines).with_context(|| line.format_position())?;
     }
     Ok(routes.into_route_file(FileFormat::Csv))
 }
@@ -262,13 +285,8 @@ fn parse_row(
         quote_value(prefix)
     );
     let prefix: Prefix = prefix.parse()?;
-    // pandas writes `10.0` in a column that has empty cells. Three zeros could be a thousands group.
-    let metric = match metric.split_once('.') {
-        Some((integer, "0" | "00")) if !integer.is_empty() => integer,
-        _ => metric,
-    };
     let metric = (!metric.is_empty())
-        .then(|| parse_integer("metric", metric))
+        .then(|| parse_metric(metric))
         .transpose()?;
     let route = if next_hops.is_empty() {
         let route = default_route.with_context(|| {

@@ -5,11 +5,12 @@ use std::net::IpAddr;
 
 use anyhow::{Context, Result, bail, ensure};
 use curlew_table::{Prefix, Route};
-use serde::Deserialize;
-use serde::de::IgnoredAny;
+use serde::de::{Error, IgnoredAny};
+use serde::{Deserialize, Deserializer};
+use serde_json::Value;
 
 use super::route_list::RouteList;
-use super::{FileFormat, RouteFile};
+use super::{FileFormat, RouteFile, parse_metric};
 
 /// The largest document: about 25 million routes.
 const MAX_DOCUMENT_BYTES: u64 = 2 << 30;
@@ -27,13 +28,22 @@ struct Export {
 struct RowFields {
     prefix: Prefix,
     next_hops: Vec<IpAddr>,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "deserialize_metric")]
     metric: u32,
     /// The importing operator signs with its own identifier and versions.
     #[serde(default, rename = "operator_id")]
     _operator_id: IgnoredAny,
     #[serde(default, rename = "version")]
     _version: IgnoredAny,
+}
+
+/// Accepts what a CSV file may hold, as a number or a string.
+fn deserialize_metric<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u32, D::Error> {
+    let text = match Value::deserialize(deserializer)? {
+        Value::String(text) => text,
+        value => value.to_string(),
+    };
+    parse_metric(&text).map_err(D::Error::custom)
 }
 
 /// Validated during deserialization, so that an error has a line number.

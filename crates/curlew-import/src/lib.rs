@@ -225,6 +225,14 @@ fn parse_integer(name: &str, text: &str) -> Result<u32> {
     parse_field(name, text, "an integer from 0 to 4294967295")
 }
 
+fn parse_metric(text: &str) -> Result<u32> {
+    // pandas writes `10.0` in a column that has empty cells. Three zeros could be a thousands group.
+    match text.split_once('.') {
+        Some((integer, "0" | "00")) if !integer.is_empty() => parse_integer("metric", integer),
+        _ => parse_integer("metric", text),
+    }
+}
+
 /// Names the compression format in a decoder's errors.
 struct Decompressor<R>(&'static str, R);
 

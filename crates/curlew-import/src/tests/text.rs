@@ -115,6 +115,14 @@ fn read_json_export() {
         {"prefix": "10.0.0.0/8", "next_hops": ["192.0.2.2"], "metric": 5}]"#;
     assert_routes(list, &EXPECTED);
     assert_routes(
+        list.replace(": 7", ": 7.0").replace(": 5", ": \"5\""),
+        &EXPECTED,
+    );
+    assert_error(
+        list.replace(": 7", ": 7.5"),
+        &["metric is \"7.5\"", "line 1"],
+    );
+    assert_routes(
         format!("\u{feff}{{\"height\": [1, 0, 4], \"routes\": {list}}}"),
         &EXPECTED,
     );
@@ -219,6 +227,12 @@ fn ignore_comments_of_any_content() {
     assert_routes(
         "note,prefix,next_hop\n# a comment, not a row\n#1,1.0.0.0/8,192.0.2.1\n",
         &["1.0.0.0/8 192.0.2.1 0"],
+    );
+    let text = "prefix,next_hop,note\n1.0.0.0/8,192.0.2.1,\"first\nsecond\"\n";
+    assert_routes(text, &["1.0.0.0/8 192.0.2.1 0"]);
+    assert_error(
+        text.replace("second", "2.0.0.0/8,192.0.2.1,19"),
+        &["line 2", "quoted field"],
     );
     assert_error("1.0.0.0/8,192.0.2.1,####\n", &["metric is"]);
     assert_error("1.0.0.0/8,192.0.2.1 #2,5\n", &["next_hop is"]);

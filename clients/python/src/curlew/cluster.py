@@ -48,9 +48,9 @@ class Cluster:
     minimum_request_epoch: int
     nodes: list[Node]
     operators: dict[int, Operator]
-    administrator_keys: list[bytes]
-    administrator_threshold: int
-    previous: "Cluster | None" = field(repr=False)
+    administrator_keys: list[bytes] = field(default_factory=list)
+    administrator_threshold: int = 1
+    previous: "Cluster | None" = field(default=None, repr=False)
 
     @property
     def max_faulty_count(self) -> int:

@@ -31,9 +31,9 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// A connection is closed if a ping has no answer after this long.
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(3);
-/// Multiplies both for followers. They leave a silent source once another has a newer view, so a
+/// Multiplies both for followers and request streams. They leave a silent node by themselves, so a
 /// short timeout would only close working connections under overload.
-const LOW_PRIORITY_KEEPALIVE_FACTOR: u32 = 4;
+const SLOW_KEEPALIVE_FACTOR: u32 = 4;
 /// HTTP/2 receive window of one call: 186 Mbit/s at a round trip of 180 ms.
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 /// HTTP/2 receive window of one connection.
@@ -51,6 +51,7 @@ pub struct Connector {
     nodes: NodeSet,
     region: RegionIndex,
     is_low_priority: bool,
+    keepalive_factor: u32,
 }
 
 impl Connector {
@@ -79,6 +80,7 @@ impl Connector {
             chain: ClusterChain::new(Arc::clone(&cluster)),
             certificates: Arc::default(),
             is_low_priority: false,
+            keepalive_factor: 1,
             cluster,
             credential,
             addresses: addresses.into(),
@@ -118,6 +120,13 @@ impl Connector {
     pub(crate) fn with_low_priority(self) -> Self {
         Self {
             is_low_priority: true,
+            ..self.with_slow_keepalive()
+        }
+    }
+
+    pub(crate) fn with_slow_keepalive(self) -> Self {
+        Self {
+            keepalive_factor: SLOW_KEEPALIVE_FACTOR,
             ..self
         }
     }
@@ -206,20 +215,20 @@ impl Connector {
     /// Returns a new channel that connects at its first call, and again after a failure.
     /// Panics if `node` is out of range.
     pub fn connect_node(&self, node: NodeIndex) -> Result<Channel> {
-        Ok(build_endpoint(self.is_low_priority)
+        Ok(build_endpoint(self.keepalive_factor)
             .connect_with_connector_lazy(self.build_node_dialer(node)?))
     }
 
     /// Like [`Self::connect_node`], for an edge relay at `address` (`HOST:PORT`) that serves other relays.
     pub fn connect_relay(&self, address: impl ToString) -> Result<Channel> {
         let dialer = self.build_dialer(address.to_string(), ServerIdentity::Relay)?;
-        Ok(build_endpoint(self.is_low_priority).connect_with_connector_lazy(dialer))
+        Ok(build_endpoint(self.keepalive_factor).connect_with_connector_lazy(dialer))
     }
 
     /// Like [`Self::connect_node`], for a node that this epoch need not list.
     pub fn connect_identity(&self, address: SocketAddr, identity_key: NodeKey) -> Result<Channel> {
         let dialer = self.build_dialer(address.to_string(), ServerIdentity::Node(identity_key))?;
-        Ok(build_endpoint(self.is_low_priority).connect_with_connector_lazy(dialer))
+        Ok(build_endpoint(self.keepalive_factor).connect_with_connector_lazy(dialer))
     }
 
     /// Like [`Self::connect_node`], but completes the handshakes first.
@@ -227,7 +236,7 @@ impl Connector {
         let dialer = self
             .build_node_dialer(node)
             .map_err(|error| tonic::Status::from_error(error.into()))?;
-        build_endpoint(self.is_low_priority)
+        build_endpoint(self.keepalive_factor)
             .connect_with_connector(dialer)
             .await
             .map_err(|error| tonic::Status::from_error(error.into()))
@@ -290,20 +299,15 @@ async fn open_stream(address: String, config: Arc<rustls::ClientConfig>) -> io::
         })
 }
 
-fn build_endpoint(is_low_priority: bool) -> Endpoint {
-    let factor = if is_low_priority {
-        LOW_PRIORITY_KEEPALIVE_FACTOR
-    } else {
-        1
-    };
+fn build_endpoint(keepalive_factor: u32) -> Endpoint {
     let (tasks, driver) = TaskGroup::new();
     tokio::spawn(Repoll::new(driver));
     // The dialer does TLS. An `https` URI here would make tonic add a second layer.
     Endpoint::from_static("http://curlew")
         .origin(Uri::from_static("https://curlew"))
         .executor(tasks)
-        .http2_keep_alive_interval(KEEPALIVE_INTERVAL * factor)
-        .keep_alive_timeout(KEEPALIVE_TIMEOUT * factor)
+        .http2_keep_alive_interval(KEEPALIVE_INTERVAL * keepalive_factor)
+        .keep_alive_timeout(KEEPALIVE_TIMEOUT * keepalive_factor)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
 }

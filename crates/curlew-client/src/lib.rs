@@ -16,8 +16,8 @@ mod writer;
 
 pub use client::failure::sanitize_message;
 pub use client::{
-    Client, Commit, MAX_SUBMISSION_COUNT, Read, RouteChange, SUBMIT_TIMEOUT, ViewWatch,
-    get_unix_time_us,
+    BatchCommit, BatchWriter, Client, Commit, MAX_SUBMISSION_COUNT, Read, RouteChange,
+    SUBMIT_TIMEOUT, ViewWatch, get_unix_time_us,
 };
 pub use config::ClientConfig;
 pub use connection::Connector;

@@ -12,6 +12,30 @@ pub const COORDINATOR_TOKEN_KEY: &str = "curlew-coordinator-bin";
 /// prefixes each lie in a different leaf.
 pub const MAX_RESPONSE_BYTES: usize = 64 << 20;
 
+/// Most requests in one [`SubmitStreamRequest`].
+pub const MAX_MESSAGE_REQUEST_COUNT: usize = 128;
+/// Requests or proofs share a stream message up to this size.
+const MAX_SHARED_MESSAGE_BYTES: usize = 256 << 10;
+
+/// Groups `items` into the contents of stream messages, in their order.
+pub fn split_into_messages(
+    items: impl Iterator<Item = TaggedBytes>,
+) -> impl Iterator<Item = Vec<TaggedBytes>> {
+    let mut items = items.peekable();
+    std::iter::from_fn(move || {
+        let mut message = vec![items.next()?];
+        let mut byte_count = message[0].bytes.len();
+        while message.len() < MAX_MESSAGE_REQUEST_COUNT
+            && let Some(item) =
+                items.next_if(|item| byte_count + item.bytes.len() <= MAX_SHARED_MESSAGE_BYTES)
+        {
+            byte_count += item.bytes.len();
+            message.push(item);
+        }
+        Some(message)
+    })
+}
+
 impl From<curlew_table::Height> for ViewHeight {
     fn from(height: curlew_table::Height) -> Self {
         Self {

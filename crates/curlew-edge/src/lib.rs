@@ -17,4 +17,4 @@ pub use relay::{
     ForwardingPath, ForwardingTable, KernelConfig, KernelStatus, Relay, RelayConfig, Resolution,
     RouteMatch, Store, run_edge,
 };
-pub use server::{GrpcServer, ServerMetrics, ServerOptions, add_health_service};
+pub use server::{ConnectionId, GrpcServer, ServerMetrics, ServerOptions, add_health_service};

@@ -142,11 +142,7 @@ impl Driver {
             Action::Reply {
                 request_ids,
                 result,
-            } => {
-                for request_id in request_ids {
-                    self.shared.pending_replies.send_reply(request_id, &result)
-                }
-            }
+            } => self.shared.pending_replies.send_reply(request_ids, result),
             Action::AnswerSeal(reply) => {
                 // Without a receiver, the call has timed out and will be repeated.
                 self.shared.seal_replies.send(reply).ok();

@@ -112,7 +112,7 @@ impl Host {
         };
         let driver = self.build_driver(cluster.clone(), node, &keys, storage, state)?;
         let shared = driver.shared.clone();
-        let _api_server = self.start_api(&cluster, &keys, Participant::Member(shared.clone()))?;
+        let api_server = self.start_api(&cluster, &keys, Participant::Member(shared.clone()))?;
         let driver_thread = spawn_thread("protocol", move || Ok(driver.run()))?;
         let runtime = self.start_http(http::build_router(shared.clone()))?;
         let epoch = cluster.get_epoch();
@@ -134,6 +134,9 @@ impl Host {
         let end = self
             .signals
             .run_until_signal(self.chain.wait_for_epoch_after(cluster.get_epoch()));
+        if end.is_none() {
+            api_server.drain_writers();
+        }
         shared.inbox.close();
         let stopped = driver_thread.join().expect("a panic stops the process");
         Ok(end.map(|()| stopped))

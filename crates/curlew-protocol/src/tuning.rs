@@ -7,8 +7,7 @@ use std::time::Duration;
 
 use curlew_types::Cluster;
 
-/// The smallest bound on the one-way delay between two honest nodes, processing included.
-pub const DELTA: Duration = Duration::from_millis(100);
+pub use curlew_types::DELTA;
 
 const fn multiply_delta(factor: f64) -> Duration {
     Duration::from_micros((DELTA.as_micros() as f64 * factor) as u64)

@@ -70,6 +70,9 @@ pub type RequestId = Hash;
 /// Maximum number of nodes in a cluster: the width of a [`NodeSet`].
 pub const MAX_NODE_COUNT: usize = 256;
 
+/// Δ: the smallest bound on the one-way delay between two honest nodes, processing included.
+pub const DELTA: std::time::Duration = std::time::Duration::from_millis(100);
+
 /// Returns the borsh encoding of `value`.
 pub fn encode_borsh(value: &impl borsh::BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("writing to a Vec cannot fail")

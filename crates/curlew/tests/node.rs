@@ -7,14 +7,14 @@ use std::process::Command;
 
 use common::{PROGRAM, TIMEOUT, fetch_http, wait_until};
 use curlew_client::Connector;
-use curlew_client::proto::SubmitRequest;
 use curlew_client::proto::updates_client::UpdatesClient;
+use curlew_client::proto::{SubmitRequest, SubmitStreamRequest, TaggedBytes};
 use curlew_table::{Prefix, Route, Update};
 use curlew_testnet::{
     DiskState, Fault, PortBlock, RegionRef, StartOptions, Supervisor, Testnet, TestnetSpec,
     reserve_port_block,
 };
-use curlew_types::{MAX_REQUEST_UPDATE_COUNT, OperatorKey, sign_request};
+use curlew_types::{MAX_REQUEST_UPDATE_COUNT, OperatorKey, Receipt, WireRequest, sign_request};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tonic::Code;
@@ -112,6 +112,94 @@ fn charge_rate_limit_only_for_authentic_undecided_requests() {
     );
     wait_until(|| fixture.submit_bytes(&request) == Code::Ok);
     wait_until(|| fixture.submit_bytes(&fixture.sign_updates(&other_key, 1_000, 2)) == Code::Ok);
+}
+
+#[test]
+fn answer_each_streamed_request_once_and_drain_on_sigterm() {
+    let fixture = Fixture::start();
+    let key = &fixture.testnet.load_operator_keys().unwrap()[0];
+    let mut requests = vec![
+        b"malformed".to_vec(),
+        fixture.sign_updates(&OperatorKey::generate(0, &mut rand::rng()), 1, 1),
+    ];
+    requests.extend((1..=300).map(|version| fixture.sign_updates(key, 1, version)));
+    wait_until(|| fixture.submit_bytes(&requests[100]) == Code::Ok);
+    let connector = Connector::from_config(&fixture.testnet.get_client_config(0), Some(0)).unwrap();
+    let (sender, messages) = futures::channel::mpsc::unbounded();
+    let send_requests = |tags: std::ops::Range<usize>| {
+        let tagged = tags.map(|tag| TaggedBytes {
+            tag: tag as u64,
+            bytes: requests[tag].clone().into(),
+        });
+        sender
+            .unbounded_send(SubmitStreamRequest {
+                requests: tagged.collect(),
+            })
+            .unwrap();
+    };
+    let run_stream = async {
+        let mut updates = UpdatesClient::new(connector.connect_node(0).unwrap());
+        let oversized = SubmitStreamRequest {
+            requests: vec![TaggedBytes::default(); 129],
+        };
+        let mut responses = updates
+            .submit_stream(futures::stream::iter([oversized]))
+            .await
+            .unwrap()
+            .into_inner();
+        assert!(responses.message().await.unwrap().unwrap().credit > 0);
+        assert_eq!(
+            responses.message().await.unwrap_err().code(),
+            Code::InvalidArgument
+        );
+
+        [0..128, 128..256, 256..302]
+            .into_iter()
+            .for_each(send_requests);
+        let mut responses = updates.submit_stream(messages).await.unwrap().into_inner();
+        let (mut codes, mut certificate) = (vec![None; requests.len()], Vec::new());
+        while codes.contains(&None) {
+            let response = responses.message().await.unwrap().unwrap();
+            if !response.certificate.is_empty() {
+                assert_ne!(response.certificate, certificate);
+                certificate = response.certificate.to_vec();
+            }
+            for TaggedBytes { tag, bytes } in response.proofs {
+                let receipt = Receipt {
+                    request: WireRequest::decode(&requests[tag as usize]).unwrap(),
+                    certificate: borsh::from_slice(&certificate).unwrap(),
+                    proof: borsh::from_slice(&bytes).unwrap(),
+                };
+                receipt.verify(fixture.testnet.get_cluster()).unwrap();
+                assert_eq!(codes[tag as usize].replace(Code::Ok), None);
+            }
+            for refusal in response.refusals {
+                for tag in refusal.tags.into_iter().map(|tag| tag as usize) {
+                    match refusal.code.into() {
+                        Code::Unavailable => send_requests(tag..tag + 1),
+                        code => assert_eq!(codes[tag].replace(code), None),
+                    }
+                }
+            }
+        }
+        assert_eq!(
+            codes[..2],
+            [Some(Code::InvalidArgument), Some(Code::PermissionDenied)]
+        );
+        assert_eq!(codes[2..], [Some(Code::Ok); 300]);
+
+        let terminate = || {
+            fixture
+                .testnet
+                .apply_fault(&Fault::Terminate { nodes: vec![0] })
+        };
+        tokio::task::block_in_place(terminate).unwrap();
+        assert!(responses.message().await.unwrap().unwrap().is_draining);
+    };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime
+        .block_on(async { tokio::time::timeout(TIMEOUT, run_stream).await })
+        .unwrap();
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The client: signs, submits, fails over, reads and verifies. It trusts the cluster file and no node.
 
 mod attempts;
+mod batch_writer;
 pub(crate) mod certificates;
 mod epochs;
 pub(crate) mod failure;
@@ -17,6 +18,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+pub use batch_writer::{BatchCommit, BatchWriter};
 use bytes::Bytes;
 use certificates::run_computation;
 use curlew_table::{Entry, Prefix, Proof, Route, Update};
@@ -77,14 +79,13 @@ impl Client {
     fn from_parts(connector: Connector, floor: Arc<HeightFloor>) -> Self {
         let cluster = connector.get_cluster();
         let region_nodes = cluster.get_region_nodes(connector.get_region());
-        let build_selector =
-            || NodeSelector::new(connector.get_nodes(), region_nodes, Instant::now());
+        let selector = NodeSelector::new(connector.get_nodes(), region_nodes, Instant::now());
         Self(Arc::new(SharedState {
             pool: ConnectionPool::new(connector.clone()),
             floor,
             versions: Mutex::default(),
-            submits: SubmitState::new(build_selector()),
-            reads: ReadState::new(build_selector()),
+            submits: SubmitState::default(),
+            reads: ReadState::new(selector),
             epochs: EpochState::default(),
             connector,
         }))

@@ -14,13 +14,68 @@ use tonic::{Response, Status};
 use super::failure::{FailureKind, NodeFailure};
 use crate::Connector;
 
-struct Connection {
+type SharedChannel = Shared<BoxFuture<'static, Result<Channel, NodeFailure>>>;
+
+pub struct Connection {
+    connector: Connector,
+    node: NodeIndex,
     /// All callers share one handshake. tonic's lazy channel would instead give each queued call
     /// its own connect timeout, one after the other.
-    channel: Shared<BoxFuture<'static, Result<Channel, NodeFailure>>>,
+    channel: SharedChannel,
     is_broken: AtomicBool,
     has_answered: AtomicBool,
     credential_rejection: OnceCell<Option<String>>,
+}
+
+impl Connection {
+    pub fn open(connector: Connector, node: NodeIndex) -> Self {
+        let dialer = connector.clone();
+        let channel = async move { Ok(dialer.dial_node(node).await?) }
+            .boxed()
+            .shared();
+        // The handshake completes even if every caller is cancelled.
+        tokio::spawn(channel.clone());
+        Self {
+            connector,
+            node,
+            channel,
+            is_broken: false.into(),
+            has_answered: false.into(),
+            credential_rejection: OnceCell::new(),
+        }
+    }
+
+    pub fn wait_for_channel(&self) -> SharedChannel {
+        self.channel.clone()
+    }
+
+    pub async fn run_call<T, F>(&self, call: impl FnOnce(Channel) -> F) -> Result<T, NodeFailure>
+    where
+        F: Future<Output = Result<Response<T>, Status>>,
+    {
+        match call(self.wait_for_channel().await?)
+            .await
+            .map_err(NodeFailure::from)
+        {
+            Err(failure) if failure.kind == FailureKind::Unreachable => {
+                self.is_broken.store(true, Ordering::Relaxed);
+                if self.has_answered.load(Ordering::Relaxed) {
+                    return Err(failure);
+                }
+                let rejection = self
+                    .credential_rejection
+                    .get_or_init(|| self.connector.find_credential_rejection(self.node));
+                Err(match Box::pin(rejection).await {
+                    Some(reason) => NodeFailure::new(FailureKind::Unauthorized, reason),
+                    None => failure,
+                })
+            }
+            result => {
+                self.has_answered.store(true, Ordering::Relaxed);
+                result.map(Response::into_inner)
+            }
+        }
+    }
 }
 
 pub struct ConnectionPool {
@@ -48,32 +103,7 @@ impl ConnectionPool {
     where
         F: Future<Output = Result<Response<T>, Status>>,
     {
-        let connection = self.get_connection(node);
-        let channel = connection.channel.clone().await?;
-        match call(channel).await.map_err(NodeFailure::from) {
-            Err(failure) if failure.kind == FailureKind::Unreachable => {
-                connection.is_broken.store(true, Ordering::Relaxed);
-                if connection.has_answered.load(Ordering::Relaxed) {
-                    return Err(failure);
-                }
-                let rejection = connection
-                    .credential_rejection
-                    .get_or_init(|| self.connector.find_credential_rejection(node));
-                Err(match Box::pin(rejection).await {
-                    Some(reason) => NodeFailure::new(FailureKind::Unauthorized, reason),
-                    None => failure,
-                })
-            }
-            result => {
-                connection.has_answered.store(true, Ordering::Relaxed);
-                result.map(Response::into_inner)
-            }
-        }
-    }
-
-    /// Starts the handshake with `node` unless it is connected.
-    pub fn open_connection(&self, node: NodeIndex) {
-        self.get_connection(node);
+        self.get_connection(node).run_call(call).await
     }
 
     fn get_connection(&self, node: NodeIndex) -> Arc<Connection> {
@@ -82,19 +112,8 @@ impl ConnectionPool {
             connection.is_broken.load(Ordering::Relaxed)
                 || matches!(connection.channel.peek(), Some(Err(_)))
         });
-        Arc::clone(slot.get_or_insert_with(|| {
-            let connector = self.connector.clone();
-            let channel = async move { Ok(connector.dial_node(node).await?) }
-                .boxed()
-                .shared();
-            // The handshake completes even if every caller is cancelled.
-            tokio::spawn(channel.clone());
-            Arc::new(Connection {
-                channel,
-                is_broken: false.into(),
-                has_answered: false.into(),
-                credential_rejection: OnceCell::new(),
-            })
-        }))
+        Arc::clone(
+            slot.get_or_insert_with(|| Arc::new(Connection::open(self.connector.clone(), node))),
+        )
     }
 }

@@ -1,13 +1,8 @@
-//! Chooses nodes from their recent latency and failures. Time is an argument.
+//! Chooses nodes for reads from their recent latency and failures. Time is an argument.
 //!
 //! A node that fails or is slow gets no request that depends on it. It gets occasional probes:
 //! copies of requests that also go to a healthy node, so testing it costs no latency.
-//!
-//! Submissions stay with the ingress that works, since each further node may be faulty, and a faulty
-//! one can answer every probe.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use curlew_types::{NodeIndex, NodeSet};
@@ -26,25 +21,10 @@ const SLOW_FACTOR: f64 = 1.25;
 const SLOW_MARGIN: Duration = Duration::from_millis(50);
 /// Other regions are probed while no node answers faster than this.
 const REMOTE_PROBE_LATENCY: Duration = Duration::from_millis(450);
-/// Divided by the node count, the request cost in flight at one ingress above which the next one is used.
-/// It is half of what a node always admits.
-const CLUSTER_IN_FLIGHT_COST: usize = 120_000;
-
-/// This many alternatives stay the same, so that connections to them can be kept open. The others
-/// are random, since each node can escalate only a small part of a busy client's requests.
-pub const STANDBY_NODE_COUNT: usize = 4;
-
-/// Counts a request's cost as in flight at an ingress until it is dropped.
-pub struct IngressLoad(Arc<AtomicUsize>, usize);
-
-impl Drop for IngressLoad {
-    fn drop(&mut self) {
-        self.0.fetch_sub(self.1, Ordering::Relaxed);
-    }
-}
+/// This many alternatives stay the same, so that their connections are reused. The others are random.
+const STANDBY_NODE_COUNT: usize = 4;
 
 struct NodeHealth {
-    in_flight_cost: Arc<AtomicUsize>,
     /// Moving average of the latency, and the time of its last sample.
     estimate: Option<(Duration, Instant)>,
     is_failing: bool,
@@ -62,17 +42,15 @@ pub struct NodeSelector {
     nodes: NodeSet,
     local_nodes: NodeSet,
     health: Vec<NodeHealth>,
-    /// All nodes in order of preference, which is random at first.
-    ingress_order: Vec<NodeIndex>,
+    /// All nodes in random order.
+    node_order: Vec<NodeIndex>,
     remote_probed_at: Instant,
-    compared_at: Instant,
 }
 
 impl NodeSelector {
     /// `nodes` is not empty. Those that are in `region_nodes` are preferred.
     pub fn new(nodes: NodeSet, region_nodes: NodeSet, now: Instant) -> Self {
         let build_health = |_| NodeHealth {
-            in_flight_cost: Arc::default(),
             estimate: None,
             is_failing: false,
             failed_at: None,
@@ -80,14 +58,13 @@ impl NodeSelector {
             selected_at: now,
         };
         let index_count = nodes.iter().last().map_or(0, |node| usize::from(node) + 1);
-        let mut ingress_order: Vec<_> = nodes.iter().collect();
-        ingress_order.shuffle(&mut rand::rng());
+        let mut node_order: Vec<_> = nodes.iter().collect();
+        node_order.shuffle(&mut rand::rng());
         Self {
             nodes,
             local_nodes: nodes & region_nodes,
             health: (0..index_count).map(build_health).collect(),
-            ingress_order,
-            compared_at: now,
+            node_order,
             remote_probed_at: now,
         }
     }
@@ -99,44 +76,8 @@ impl NodeSelector {
         self.add_probe(primary, healthy, now)
     }
 
-    /// Selects the first healthy node that has room for a request of `cost`, or else the least
-    /// loaded one. That may be a slow local node: one early receipt, as for a retry, makes all others seem slow.
-    pub fn select_ingress(&mut self, cost: usize, now: Instant) -> (Selection, IngressLoad) {
-        let healthy = self.find_healthy_nodes(now);
-        self.demote_nodes(self.filter_nodes(self.nodes - healthy, |health| !health.is_failing));
-        let candidates = self.find_candidates(healthy);
-        let limit = CLUSTER_IN_FLIGHT_COST / self.nodes.len();
-        let get_counter = |node: NodeIndex| &self.health[usize::from(node)].in_flight_cost;
-        let get_load = |node| get_counter(node).load(Ordering::Relaxed) + cost;
-        let usable = candidates | self.filter_nodes(self.local_nodes, |health| !health.is_failing);
-        let order = self.ingress_order.iter().copied();
-        let primary = (order.clone())
-            .find(|&node| candidates.contains(node) && get_load(node) <= limit.max(cost))
-            .or_else(|| {
-                order
-                    .filter(|&node| usable.contains(node))
-                    .min_by_key(|&node| get_load(node))
-            })
-            .expect("nodes is not empty");
-        get_counter(primary).fetch_add(cost, Ordering::Relaxed);
-        let load = IngressLoad(get_counter(primary).clone(), cost);
-
-        let mut selection = self.add_probe(primary, healthy, now);
-        // Only another node's latency shows whether the ingress is slow.
-        if selection.probe.is_none() && now - self.compared_at >= PROBE_INTERVAL {
-            self.compared_at = now;
-            selection.probe = choose_node(candidates - NodeSet::from_node(primary));
-        }
-        (selection, load)
-    }
-
-    /// Moves `nodes` behind all other nodes as ingress.
-    pub fn demote_nodes(&mut self, nodes: NodeSet) {
-        self.ingress_order.sort_by_key(|&node| nodes.contains(node));
-    }
-
     /// Returns the latency above which a node is slow, if any node has a recent estimate.
-    pub fn find_latency_limit(&self, now: Instant) -> Option<Duration> {
+    fn find_latency_limit(&self, now: Instant) -> Option<Duration> {
         Some(self.find_best_latency(now)?.mul_f64(SLOW_FACTOR) + SLOW_MARGIN)
     }
 
@@ -189,7 +130,7 @@ impl NodeSelector {
     /// Returns up to `count` nodes outside `excluded`, failing ones last. If `count` is above
     /// 1, one of them is from the client's region, which is all that an isolated client can reach.
     pub fn select_alternatives(&self, count: usize, excluded: NodeSet) -> Vec<NodeIndex> {
-        let mut nodes = self.ingress_order.clone();
+        let mut nodes = self.node_order.clone();
         nodes.retain(|&node| !excluded.contains(node));
         let is_failing = |node: &NodeIndex| self.health[usize::from(*node)].is_failing;
         nodes.sort_by_key(is_failing);
@@ -240,13 +181,6 @@ impl NodeSelector {
         health.failed_at = Some(now);
     }
 
-    /// Whether `node` gave a latency sample during the last `duration`.
-    pub fn has_answered_within(&self, node: NodeIndex, duration: Duration, now: Instant) -> bool {
-        self.health[usize::from(node)]
-            .estimate
-            .is_some_and(|(_, sampled_at)| now - sampled_at < duration)
-    }
-
     fn filter_nodes(&self, nodes: NodeSet, predicate: impl Fn(&NodeHealth) -> bool) -> NodeSet {
         nodes
             .iter()
@@ -294,46 +228,6 @@ mod tests {
             selector.select_primary(later + PROBE_INTERVAL * 2).probe,
             Some(1)
         );
-    }
-
-    #[test]
-    fn keep_one_ingress_until_it_is_full_or_demoted() {
-        let now = Instant::now();
-        let mut selector = build_selector(now);
-        let first = selector.select_ingress(100, now).0.primary;
-        let held: Vec<_> = (0..76).map(|_| selector.select_ingress(100, now)).collect();
-        assert!(
-            held[..75]
-                .iter()
-                .all(|(selection, _)| selection.primary == first)
-        );
-        let second = held[75].0.primary;
-        assert!(second != first && second < 3);
-        drop(held);
-        assert_eq!(selector.select_ingress(100, now).0.primary, first);
-
-        selector.demote_nodes(NodeSet::from_node(first));
-        selector.record_success(first, Some(Duration::from_millis(200)), now);
-        assert_eq!(selector.select_ingress(100, now).0.primary, second);
-    }
-
-    #[test]
-    fn use_slow_nodes_once_fast_one_is_full() {
-        let now = Instant::now();
-        let mut selector = build_selector(now);
-        for (node, latency_ms) in [(0, 2), (1, 300)] {
-            selector.record_success(node, Some(Duration::from_millis(latency_ms)), now);
-        }
-        selector.record_failure(2, now);
-        let held: Vec<_> = (0..200)
-            .map(|_| selector.select_ingress(100, now))
-            .collect();
-        let nodes: Vec<_> = held
-            .iter()
-            .map(|(selection, _)| selection.primary)
-            .collect();
-        assert_eq!(nodes[..150], [[0; 75], [1; 75]].concat());
-        assert!(!nodes.contains(&2));
     }
 
     #[test]

@@ -9,14 +9,13 @@ use std::time::{Duration, Instant};
 use curlew_client::tls::ClientAuthority;
 use curlew_client::{Client, Commit, Error, MAX_SUBMISSION_COUNT, Result};
 use curlew_table::{Prefix, Route};
-use curlew_types::{NodeSet, OperatorKey, Outcome};
+use curlew_types::{OperatorKey, Outcome};
 use futures::future::join_all;
 use mock::{Behavior, MockCluster};
 use tonic::Code;
 
 /// f = 5 nodes, which include the client's whole region.
 const FAULTY_NODES: [usize; 5] = [0, 8, 1, 2, 3];
-const FAILOVER_DELAY: Duration = Duration::from_millis(500);
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 fn get_prefix() -> Prefix {
@@ -67,22 +66,18 @@ async fn succeed_despite_faulty_region() {
         Code::Unavailable,
         Code::InvalidArgument,
         Code::Internal,
+        Code::ResourceExhausted,
     ]
-    .map(Behavior::Refuse);
+    .map(|code| [Behavior::Refuse(code), Behavior::RefuseStream(code)]);
     let lies = [
         Behavior::Silent,
         Behavior::Stale,
         Behavior::ForgedCertificate,
         Behavior::WrongProof,
     ];
-    for behavior in refusals.into_iter().chain(lies) {
+    for behavior in refusals.into_iter().flatten().chain(lies) {
         check_faulty_nodes(&FAULTY_NODES, behavior).await;
     }
-    check_faulty_nodes(
-        &FAULTY_NODES[..4],
-        Behavior::Refuse(Code::ResourceExhausted),
-    )
-    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -124,7 +119,7 @@ async fn keep_working_ingress_and_avoid_failing_one() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn escalate_only_after_first_refusal() {
+async fn report_unavailable_after_trying_all_regions() {
     let mock = MockCluster::start().await;
     mock.set_behavior(0..16, Behavior::Refuse(Code::Unavailable));
     let error = submit_route(&mock.open_client(), &mock.generated.operator_keys[0], 0)
@@ -135,61 +130,78 @@ async fn escalate_only_after_first_refusal() {
         "{error}"
     );
     let submissions = mock.submissions.lock();
-    assert!(matches!(submissions[0], (0 | 8, false, _)));
-    assert!(submissions[1..].iter().all(|(_, escalate, _)| *escalate));
-    assert_eq!(
-        submissions
-            .iter()
-            .map(|(node, ..)| *node)
-            .collect::<NodeSet>()
-            .len(),
-        16
-    );
-    assert_eq!(submissions.len(), 16);
+    assert!(matches!(submissions[0], (0 | 8, _)));
+    let regions: HashSet<_> = submissions.iter().map(|(node, _)| node % 8).collect();
+    assert_eq!(regions.len(), 8);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn limit_retries_under_overload() {
-    let mock = MockCluster::start().await;
-    mock.set_behavior(0..16, Behavior::Refuse(Code::ResourceExhausted));
-    let client = mock.open_client();
-    let started_at = Instant::now();
-    // A client cannot tell a late refusal from a silent ingress, and correctly fails over.
-    let submit_until_refused = async |_| {
-        let request = client
-            .sign_changes(&mock.generated.operator_keys[0], &[(get_prefix(), None)])
-            .unwrap();
-        let (request_id, submitted_at) = (request.get_id(), Instant::now());
-        let error = client.submit_request(request).await.unwrap_err();
-        (submitted_at.elapsed() < FAILOVER_DELAY).then(|| {
-            assert!(matches!(error, Error::Overloaded(_)), "{error}");
-            request_id
-        })
-    };
-    let mut timely_ids = HashSet::new();
-    while timely_ids.len() < 500 {
-        assert!(started_at.elapsed() < TIMEOUT, "timeout after {TIMEOUT:?}");
-        timely_ids.extend(
-            join_all((0..50).map(&submit_until_refused))
-                .await
-                .into_iter()
-                .flatten(),
+async fn limit_retries_under_overload_and_outage() {
+    for (code, request_count, burst_count) in [
+        (Code::ResourceExhausted, 500, 20),
+        (Code::Unavailable, 1500, 3000),
+    ] {
+        let mock = MockCluster::start().await;
+        mock.set_behavior(0..16, Behavior::Refuse(code));
+        let (client, key) = (mock.open_client(), &mock.generated.operator_keys[0]);
+        let started_at = Instant::now();
+        for result in
+            join_all((0..request_count).map(|metric| submit_route(&client, key, metric))).await
+        {
+            assert!(
+                matches!(
+                    (code, &result),
+                    (Code::ResourceExhausted, Err(Error::Overloaded(_)))
+                        | (Code::Unavailable, Err(Error::Unavailable(_)))
+                ),
+                "{code:?}: {result:?}"
+            );
+        }
+        let sent_count = mock.submissions.lock().len();
+        let limit =
+            request_count + burst_count + (22.0 * started_at.elapsed().as_secs_f64()) as u32;
+        assert!(
+            sent_count <= limit as usize,
+            "{code:?}: sent_count is {sent_count}, expected at most {limit}"
         );
     }
+}
 
-    let mut submissions = mock.submissions.lock();
-    // Only the escalations of late requests are exempt from the retry limit.
-    submissions.retain(|(_, escalate, request_id)| !escalate || timely_ids.contains(request_id));
-    assert!(submissions.iter().all(|(_, escalate, _)| !escalate));
-    let request_ids: HashSet<_> = submissions.iter().map(|(.., id)| *id).collect();
-    assert!(request_ids.is_superset(&timely_ids));
-    // A burst of 20 retries, then 20 retries and one probe of each of 2 local nodes per second.
-    let max_retry_count = 20 + (22.0 * started_at.elapsed().as_secs_f64()).ceil() as usize;
-    let retry_count = submissions.len() - request_ids.len();
-    assert!(
-        retry_count <= max_retry_count,
-        "retry_count is {retry_count}, expected at most {max_retry_count}"
-    );
+#[tokio::test(flavor = "multi_thread")]
+async fn gather_concurrent_changes_and_fail_invalid_call_alone() {
+    let mock = MockCluster::start().await;
+    let client = mock.open_client();
+    let writer = client.open_batch_writer(mock.generated.operator_keys[0].clone());
+    let submit_metric = |metric| {
+        let route = Route::new(&["192.0.2.1".parse().unwrap()], metric).unwrap();
+        let own_prefix = format!("11.{metric}.0.0/16").parse().unwrap();
+        let changes = vec![
+            (own_prefix, Some(route.clone())),
+            (get_prefix(), Some(route)),
+        ];
+        writer.submit_changes(if metric == 9 { Vec::new() } else { changes })
+    };
+    let mut request_ids = HashSet::new();
+    for (metric, result) in (0..).zip(join_all((0..30).map(submit_metric)).await) {
+        if metric == 9 {
+            assert!(matches!(*result.unwrap_err(), Error::InvalidRequest(_)));
+            continue;
+        }
+        let part = result.unwrap();
+        let request = &part.commit.receipt.request;
+        let update = request.iter_updates().nth(part.update_range.start).unwrap();
+        assert_eq!(update.route.unwrap().get_metric(), metric);
+        assert!(matches!(part.get_outcomes(), [Outcome::Applied, _]));
+        request_ids.insert(request.get_id());
+    }
+    assert!(request_ids.len() < 10, "{request_ids:?}");
+    let entry = client
+        .read_prefix(get_prefix())
+        .await
+        .unwrap()
+        .value
+        .unwrap();
+    assert_eq!(entry.route.unwrap().get_metric(), 29);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -207,30 +219,11 @@ async fn refuse_submissions_past_the_limit() {
     }
     let error = client.submit_request(request.clone()).await.unwrap_err();
     assert!(
-        matches!(&error, Error::Unavailable(message) if message.contains("8192 submissions")),
+        matches!(&error, Error::Unavailable(message) if message.contains("131072 submissions")),
         "{error}"
     );
     running.pop();
     assert!(futures::poll!(Box::pin(client.submit_request_until(request, deadline))).is_pending());
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn limit_failover_calls_during_outage() {
-    let mock = MockCluster::start().await;
-    mock.set_behavior(0..16, Behavior::Refuse(Code::Unavailable));
-    let (client, key) = (mock.open_client(), &mock.generated.operator_keys[0]);
-    let (started_at, request_count) = (Instant::now(), 1500);
-    for _ in 0..request_count / 100 {
-        let results = join_all((0..100).map(|metric| submit_route(&client, key, metric))).await;
-        assert!((results.iter()).all(|result| matches!(result, Err(Error::Unavailable(_)))));
-    }
-    // Without a limit, each request would go to all 16 nodes.
-    let failover_call_count = mock.submissions.lock().len().saturating_sub(request_count);
-    let limit = MAX_SUBMISSION_COUNT.get() as usize + started_at.elapsed().as_millis() as usize + 1;
-    assert!(
-        failover_call_count <= limit,
-        "{failover_call_count} > {limit}"
-    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

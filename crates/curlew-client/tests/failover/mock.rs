@@ -14,20 +14,23 @@ use curlew_types::{
     Header, Height, NodeIndex, PartialCertificate, RequestId, View, Vote, WireRequest,
     encode_borsh, verify_certificate, verify_request,
 };
-use futures::StreamExt;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 use tonic::transport::Server;
 use tonic::transport::server::TcpIncoming;
-use tonic::{Code, Request, Response, Status};
+use tonic::{Code, Request, Response, Status, Streaming};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Behavior {
     Honest,
     Silent,
     Refuse(Code),
+    /// Refuses a whole request stream, not each of its requests.
+    RefuseStream(Code),
     /// Answers from the empty first view, whose certificate is valid and a minute old.
     Stale,
     /// Answers with a valid proof under a header that no node signed.
@@ -42,8 +45,8 @@ pub struct MockCluster {
     state_directory: TempDir,
     views: Mutex<Vec<View>>,
     behaviors: Mutex<Vec<Behavior>>,
-    /// The node, the `escalate` flag and the request id of each submission received.
-    pub submissions: Mutex<Vec<(NodeIndex, bool, RequestId)>>,
+    /// The node and the request id of each submission received.
+    pub submissions: Mutex<Vec<(NodeIndex, RequestId)>>,
 }
 
 impl MockCluster {
@@ -144,6 +147,7 @@ impl MockCluster {
     }
 }
 
+#[derive(Clone)]
 struct MockNode {
     mock: Arc<MockCluster>,
     node: NodeIndex,
@@ -165,7 +169,9 @@ impl MockNode {
         match self.get_behavior() {
             Behavior::Honest => {}
             Behavior::Silent => std::future::pending().await,
-            Behavior::Refuse(code) => return Err(Status::new(code, "mock \u{1b}[2J refusal")),
+            Behavior::Refuse(code) | Behavior::RefuseStream(code) => {
+                return Err(Status::new(code, "mock \u{1b}[2J refusal"));
+            }
             Behavior::Stale => {
                 (certificate, table) = (first.get_certificate().to_wire(), first.get_table())
             }
@@ -178,19 +184,13 @@ impl MockNode {
             routes: Vec::new(),
         })
     }
-}
 
-type Reply<T> = Result<Response<T>, Status>;
-
-#[tonic::async_trait]
-impl Updates for MockNode {
-    async fn submit(&self, request: Request<SubmitRequest>) -> Reply<SubmitResponse> {
-        let SubmitRequest { request, escalate } = request.into_inner();
-        let request = WireRequest::decode(&request).unwrap();
+    async fn commit_request(&self, bytes: &[u8]) -> Result<ProofResponse, Status> {
+        let request = WireRequest::decode(bytes).unwrap();
         self.mock
             .submissions
             .lock()
-            .push((self.node, escalate, request.get_id()));
+            .push((self.node, request.get_id()));
         let request = verify_request(request, &self.mock.generated.cluster)
             .map_err(|error| Status::permission_denied(error.to_string()))?;
         if matches!(
@@ -201,12 +201,62 @@ impl Updates for MockNode {
                 table.join_records(request.iter_records())
             });
         }
-        let ProofResponse {
-            certificate, proof, ..
-        } = self
-            .build_response(|table| table.prove_prefixes(request.iter_prefixes()))
-            .await?;
-        Ok(Response::new(SubmitResponse { certificate, proof }))
+        self.build_response(|table| table.prove_prefixes(request.iter_prefixes()))
+            .await
+    }
+
+    async fn answer_request(
+        self,
+        TaggedBytes { tag, bytes }: TaggedBytes,
+    ) -> Result<SubmitStreamResponse, Status> {
+        let mut response = SubmitStreamResponse {
+            credit: 24_750,
+            ..Default::default()
+        };
+        match self.commit_request(&bytes).await {
+            Ok(ProofResponse {
+                certificate, proof, ..
+            }) => {
+                response.certificate = certificate;
+                response.proofs.push(TaggedBytes { tag, bytes: proof });
+            }
+            Err(status) => response.refusals.push(TaggedRefusal {
+                tags: vec![tag],
+                code: status.code().into(),
+                message: status.message().into(),
+            }),
+        }
+        Ok(response)
+    }
+}
+
+type Reply<T> = Result<Response<T>, Status>;
+
+#[tonic::async_trait]
+impl Updates for MockNode {
+    type SubmitStreamStream = BoxStream<'static, Result<SubmitStreamResponse, Status>>;
+
+    async fn submit(&self, _: Request<SubmitRequest>) -> Reply<SubmitResponse> {
+        Err(Status::unimplemented("Submit"))
+    }
+
+    async fn submit_stream(
+        &self,
+        call: Request<Streaming<SubmitStreamRequest>>,
+    ) -> Reply<Self::SubmitStreamStream> {
+        if let Behavior::RefuseStream(code) = self.get_behavior() {
+            return Err(Status::new(code, "mock refusal"));
+        }
+        let node = self.clone();
+        let requests = call
+            .into_inner()
+            .map_ok(|message| stream::iter(message.requests).map(Ok))
+            .try_flatten();
+        Ok(Response::new(
+            requests
+                .and_then(move |request| node.clone().answer_request(request))
+                .boxed(),
+        ))
     }
 }
 

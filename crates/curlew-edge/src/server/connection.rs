@@ -210,6 +210,10 @@ impl Acceptor {
     }
 }
 
+/// Distinguishes open connections. An extension of each request outside the `Views` service.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct ConnectionId(pub u64);
+
 /// Runs the calls of one connection.
 #[derive(Clone)]
 struct Executor(Arc<ConnectionState>);
@@ -272,6 +276,8 @@ impl Executor {
         let acceptor = &self.0.acceptor;
         if !request.uri().path().starts_with(VIEWS_PATH_PREFIX) {
             self.0.is_writer.store(true, Ordering::Relaxed);
+            let connection = ConnectionId(Arc::as_ptr(&self.0).addr() as u64);
+            request.extensions_mut().insert(connection);
             return acceptor.routes.clone().oneshot(request).boxed();
         }
         request.extensions_mut().insert(Arc::clone(&self.0.peer));

@@ -25,6 +25,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 
+pub use self::connection::ConnectionId;
 use self::connection::{Acceptor, Budgets};
 use self::feed::Feed;
 use self::handshake::Handshaker;

@@ -1,13 +1,18 @@
 //! The gRPC API. `curlew_edge` adds the `Views` service, which runs on threads of lower priority.
 
+mod admitted_requests;
 mod epochs;
+mod ingress;
 mod monitor;
 mod pending_replies;
 mod rate_limits;
+mod request_queue;
 mod request_verifier;
+mod responses;
 mod updates;
 
 use std::net::TcpListener;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_client::chain::ClusterChain;
@@ -21,6 +26,7 @@ use curlew_types::MAX_REQUEST_BYTES;
 use tokio::runtime::Runtime;
 
 pub(crate) use self::epochs::{EpochsService, Participant};
+use self::ingress::Ingress;
 use self::monitor::MonitorService;
 pub(crate) use self::monitor::build_node_status;
 pub(crate) use self::pending_replies::PendingReplies;
@@ -30,7 +36,7 @@ use crate::http::{check_reads, check_writes};
 use crate::starting_table::StartingTableService;
 use crate::threads::build_runtime;
 
-/// Threads that verify requests and build receipts.
+/// Threads that serve writers' connections.
 const MAX_API_THREAD_COUNT: usize = 2;
 
 /// The largest request with its protobuf framing.
@@ -38,6 +44,7 @@ const MAX_SUBMIT_BYTES: usize = MAX_REQUEST_BYTES + 64;
 
 /// Dropping this value stops the server.
 pub(crate) struct ApiServer {
+    ingress: Option<Arc<Ingress>>,
     _server: GrpcServer,
     _runtime: Runtime,
 }
@@ -56,8 +63,10 @@ impl ApiServer {
         let runtime = build_runtime("api", MAX_API_THREAD_COUNT, 0)?;
         let _context = runtime.enter();
         let mut publisher = ViewPublisher::new();
+        let mut ingress = None;
         if let Participant::Member(shared) = epochs.participant {
-            let updates = UpdatesServer::new(UpdatesService::new(shared.clone()));
+            let ingress = ingress.insert(Ingress::start(shared.clone())?);
+            let updates = UpdatesServer::new(UpdatesService(ingress.clone()));
             routes = routes
                 .add_service(updates.max_decoding_message_size(MAX_SUBMIT_BYTES))
                 .add_service(StartingTableService::build_server(shared.clone()))
@@ -74,7 +83,20 @@ impl ApiServer {
         Ok(Self {
             _server: server.map_err(Error::ApiServer)?,
             _runtime: runtime,
+            ingress,
         })
+    }
+
+    /// Sends writers to other nodes, and blocks until their admitted requests are answered, for about
+    /// 1 s at most. The protocol thread must still run.
+    pub fn drain_writers(&self) {
+        self.ingress.iter().for_each(|ingress| ingress.drain());
+    }
+}
+
+impl Drop for ApiServer {
+    fn drop(&mut self) {
+        self.ingress.iter().for_each(|ingress| ingress.stop());
     }
 }
 

@@ -1,118 +1,152 @@
-//! Verifies the requests of concurrent calls in batches, which halves the cost of a signature. Their
-//! calls then continue together, and share the wake-ups of the protocol and mesh threads.
+//! Decodes clients' requests, and verifies their signatures in batches.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use curlew_types::{Cluster, Request, WireRequest, verify_request, verify_requests};
-use tokio::sync::{mpsc, oneshot};
+use curlew_types::{Author, Cluster, Request, WireRequest, verify_request, verify_requests};
+use tonic::{Code, Status};
 
-/// Most requests in the queue. A further call verifies its request itself.
-const MAX_QUEUED_REQUEST_COUNT: usize = 1024;
-/// Most requests in one batch, which occupies a worker for about a millisecond.
-const MAX_BATCH_REQUEST_COUNT: usize = 64;
-/// Requests accumulate this long after a batch that was not full. An idle verifier starts at once.
-const BATCH_INTERVAL: Duration = Duration::from_millis(2);
+use super::admitted_requests::Candidate;
+use super::request_queue::Submission;
+use super::responses::Waiter;
 
-/// The sender is dropped if any request of the batch is invalid.
-type Job = (WireRequest, oneshot::Sender<Request>);
+pub(super) type Refusals = Vec<(Waiter, Arc<Status>)>;
 
-#[derive(Clone)]
-pub(super) struct RequestVerifier {
-    cluster: Arc<Cluster>,
-    jobs: mpsc::Sender<Job>,
+fn convert_request_error(error: curlew_types::Error) -> Arc<Status> {
+    use curlew_types::Error::{Expired, FutureEpoch};
+    let code = match error {
+        FutureEpoch { .. } | Expired { .. } => Code::FailedPrecondition,
+        _ if error.is_unauthorized() => Code::PermissionDenied,
+        _ => Code::InvalidArgument,
+    };
+    Arc::new(Status::new(code, error.to_string()))
 }
 
-impl RequestVerifier {
-    /// Starts a task on the current runtime. It ends when the last clone is dropped.
-    pub fn start(cluster: Arc<Cluster>) -> Self {
-        let (jobs, receiver) = mpsc::channel(MAX_QUEUED_REQUEST_COUNT);
-        tokio::spawn(verify_batches(receiver, cluster.clone()));
-        Self { cluster, jobs }
+/// Returns the well-formed requests of operators, and adds the others to `refusals`.
+pub(super) fn decode_submission(submission: Submission, refusals: &mut Refusals) -> Vec<Candidate> {
+    let Submission {
+        requests,
+        responder,
+        received_at,
+    } = submission;
+    let mut candidates = Vec::with_capacity(requests.len());
+    for tagged in requests {
+        let waiter = Waiter {
+            responder: responder.clone(),
+            tag: tagged.tag,
+            received_at,
+        };
+        match WireRequest::decode(&tagged.bytes).map(|request| (request.get_author(), request)) {
+            Ok((Author::Operator(operator), request)) => candidates.push(Candidate {
+                waiter,
+                operator,
+                request,
+            }),
+            Ok((author, _)) => {
+                let message = format!("request author is {author}, expected an operator");
+                refusals.push((waiter, Arc::new(Status::permission_denied(message))));
+            }
+            Err(error) => refusals.push((waiter, convert_request_error(error))),
+        }
     }
-
-    /// Has the same result as [`verify_request`], whatever else is in the batch.
-    pub async fn verify_request(&self, request: WireRequest) -> curlew_types::Result<Request> {
-        let (sender, receiver) = oneshot::channel();
-        self.jobs.try_send((request.clone(), sender)).ok();
-        (receiver.await).or_else(|_| verify_request(request, &self.cluster))
-    }
+    candidates
 }
 
-async fn verify_batches(mut receiver: mpsc::Receiver<Job>, cluster: Arc<Cluster>) {
-    let mut jobs = Vec::new();
-    while receiver.recv_many(&mut jobs, MAX_BATCH_REQUEST_COUNT).await > 0 {
-        let is_full = jobs.len() == MAX_BATCH_REQUEST_COUNT;
-        let (requests, senders): (Vec<_>, Vec<_>) = jobs.drain(..).unzip();
-        let verified = verify_requests(requests, &cluster).unwrap_or_default();
-        for (sender, request) in senders.into_iter().zip(verified) {
-            sender.send(request).ok();
-        }
-        if is_full {
-            tokio::task::yield_now().await;
-        } else {
-            tokio::time::sleep(BATCH_INTERVAL).await;
+/// Returns the valid `candidates`, and adds the others to `refusals`.
+pub(super) fn verify_candidates(
+    candidates: Vec<Candidate>,
+    cluster: &Cluster,
+    refusals: &mut Refusals,
+) -> Vec<(Candidate, Request)> {
+    let requests = candidates.iter().map(|candidate| candidate.request.clone());
+    if let Ok(requests) = verify_requests(requests.collect(), cluster) {
+        return candidates.into_iter().zip(requests).collect();
+    }
+    let mut verified = Vec::new();
+    for candidate in candidates {
+        match verify_request(candidate.request.clone(), cluster) {
+            Ok(request) => verified.push((candidate, request)),
+            Err(error) => refusals.push((candidate.waiter, convert_request_error(error))),
         }
     }
+    verified
 }
 
 #[cfg(test)]
 mod tests {
-    use std::pin::pin;
-    use std::task::{Context, Poll, Waker};
+    use std::time::{Duration, Instant};
 
+    use curlew_client::proto::TaggedBytes;
     use curlew_table::Update;
     use curlew_types::genesis::{Generated, Spec, generate_cluster};
     use curlew_types::sign_request;
 
     use super::*;
+    use crate::api::admitted_requests::AdmittedRequests;
+    use crate::api::responses::Responder;
 
-    fn sign_withdrawal(generated: &Generated, version: u64) -> WireRequest {
-        let update = Update {
-            prefix: "192.0.2.0/24".parse().unwrap(),
-            version,
-            route: None,
-        };
-        sign_request(&generated.cluster, &generated.operator_keys[0], &[update]).unwrap()
-    }
-
-    #[tokio::test]
-    async fn verify_without_waiting_once_the_queue_is_full() {
-        let generated = generate_cluster(&Spec::new(4), &mut rand::rng()).unwrap();
-        let request = sign_withdrawal(&generated, 1);
-        let verifier = RequestVerifier::start(Arc::new(generated.cluster));
-        // This test never yields, so the verifier's task does not run.
-        for queued_count in 0..=MAX_QUEUED_REQUEST_COUNT {
-            let call = pin!(verifier.verify_request(request.clone()));
-            let result = call.poll(&mut Context::from_waker(Waker::noop()));
-            assert_eq!(
-                matches!(result, Poll::Ready(Ok(_))),
-                queued_count == MAX_QUEUED_REQUEST_COUNT
-            );
-        }
-    }
-
-    #[tokio::test]
-    async fn refuse_only_the_invalid_requests_of_a_batch() {
-        let generated = generate_cluster(&Spec::new(4), &mut rand::rng()).unwrap();
-        let verifier = RequestVerifier::start(Arc::new(generated.cluster.clone()));
-        let mut calls = tokio::task::JoinSet::new();
-        for version in 1..=4 * MAX_BATCH_REQUEST_COUNT as u64 {
-            let signed = sign_withdrawal(&generated, version);
-            let (mut bytes, is_valid) = (signed.get_bytes().to_vec(), version % 100 != 0);
+    /// Returns 400 requests of operator 0, tagged from 1.
+    fn build_candidates(generated: &Generated, is_forged: fn(u64) -> bool) -> Vec<Candidate> {
+        let build_request = |tag| {
+            let update = Update {
+                prefix: "192.0.2.0/24".parse().unwrap(),
+                version: tag,
+                route: None,
+            };
+            let signed = sign_request(&generated.cluster, &generated.operator_keys[0], &[update]);
+            let mut bytes = signed.unwrap().get_bytes().to_vec();
             let scalar_index = bytes.len() - 32;
-            bytes[scalar_index] ^= u8::from(!is_valid);
-            let (request, verifier) = (WireRequest::decode(&bytes).unwrap(), verifier.clone());
-            calls.spawn(async move {
-                let expected = is_valid.then(|| request.get_id());
-                let verified = verifier.verify_request(request).await.ok();
-                assert_eq!(
-                    verified.map(|request| request.get_id()),
-                    expected,
-                    "version {version}"
-                );
-            });
+            bytes[scalar_index] ^= u8::from(is_forged(tag));
+            TaggedBytes {
+                tag,
+                bytes: bytes.into(),
+            }
+        };
+        let submission = Submission {
+            requests: (1..=400).map(build_request).collect(),
+            responder: Responder::new().0,
+            received_at: Instant::now(),
+        };
+        decode_submission(submission, &mut Vec::new())
+    }
+
+    #[test]
+    fn refuse_only_the_invalid_requests_of_a_batch() {
+        let generated = generate_cluster(&Spec::new(4), &mut rand::rng()).unwrap();
+        let (candidates, mut refusals) = (
+            build_candidates(&generated, |tag| tag % 150 == 0),
+            Vec::new(),
+        );
+        let verified = verify_candidates(candidates, &generated.cluster, &mut refusals);
+        let codes: Vec<_> = refusals
+            .iter()
+            .map(|(waiter, status)| (waiter.tag, status.code()))
+            .collect();
+        assert_eq!(codes, [150, 300].map(|tag| (tag, Code::PermissionDenied)));
+        assert_eq!(verified.len(), 398);
+        assert!(
+            verified
+                .iter()
+                .all(|(candidate, request)| candidate.request == **request)
+        );
+    }
+
+    #[test]
+    fn charge_operator_only_for_verified_requests() {
+        let generated = generate_cluster(&Spec::new(4), &mut rand::rng()).unwrap();
+        let (mut admitted, now) = (AdmittedRequests::new(120), Duration::ZERO);
+        let mut forged = build_candidates(&generated, |_| true);
+        let mut authentic = build_candidates(&generated, |_| false);
+        assert_eq!(admitted.remove_excess(&mut forged, now).len(), 100);
+        assert_eq!(admitted.remove_excess(&mut authentic, now).len(), 100);
+        for candidate in authentic {
+            assert!(matches!(admitted.insert(candidate, now), Ok(true)));
         }
-        calls.join_all().await;
+        // In a full window, only copies of admitted requests reach the verification.
+        assert_eq!(admitted.remove_excess(&mut forged, now).len(), 300);
+        let mut copies = build_candidates(&generated, |_| false);
+        assert_eq!(admitted.remove_excess(&mut copies, now).len(), 100);
+        assert!(matches!(admitted.insert(copies.remove(0), now), Ok(false)));
+        assert_eq!(admitted.list_expired(now).len(), 0);
+        assert_eq!(admitted.list_expired(Duration::from_secs(5)).len(), 300);
     }
 }

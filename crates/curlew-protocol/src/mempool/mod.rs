@@ -3,6 +3,7 @@
 //! Whatever fails, a request's bytes reach a node a bounded number of times in each term, and its
 //! signature is verified once, on another thread.
 
+mod admission;
 mod batch;
 mod boot_requests;
 mod censorship;
@@ -21,6 +22,7 @@ use std::time::Duration;
 
 use curlew_types::{Change, Cluster, Height, NodeIndex, NodeSet, Request};
 
+pub use self::admission::{Admission, AdmissionPermit};
 pub(crate) use self::batch::Batch;
 use self::boot_requests::BootRequests;
 use self::censorship::CensorshipMonitor;

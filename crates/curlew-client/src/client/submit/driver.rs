@@ -1,0 +1,251 @@
+//! The task that connects a client's [`Dispatcher`] to its callers, its streams and the clock.
+
+use std::collections::{BTreeMap, HashMap};
+use std::pin::pin;
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll};
+
+use curlew_types::{NodeIndex, Outcome, WireRequest};
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use futures::stream::{BoxStream, FuturesUnordered, SelectAll};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep_until, timeout};
+use tonic::Status;
+
+use super::dispatcher::{Command, Dispatcher};
+use super::stream::{RequestStream, StreamEvent};
+use super::timeouts::{FAILOVER_TIMEOUT, SUBMIT_TIMEOUT};
+use super::{Commit, Tag};
+use crate::client::failure::NodeFailure;
+use crate::client::{Client, SharedState};
+use crate::proto::{SubmitStreamResponse, TaggedBytes};
+use crate::{Connector, Result};
+
+/// Most responses between two runs of the timers, so that a node cannot stop those by flooding.
+const MAX_RESPONSE_BATCH_SIZE: usize = 64;
+
+type Verification = (NodeIndex, Result<Vec<(Tag, Commit)>, NodeFailure>);
+
+pub struct Submission {
+    pub request: WireRequest,
+    pub deadline: Instant,
+    pub result: oneshot::Sender<Result<Commit>>,
+}
+
+pub struct Driver {
+    /// Weak, so that dropping the client ends this task.
+    client: Weak<SharedState>,
+    connector: Connector,
+    dispatcher: Dispatcher,
+    submissions: mpsc::UnboundedReceiver<Submission>,
+    next_tag: Tag,
+    callers: HashMap<Tag, oneshot::Sender<Result<Commit>>>,
+    streams: BTreeMap<NodeIndex, RequestStream>,
+    events: SelectAll<BoxStream<'static, StreamEvent>>,
+    verifications: FuturesUnordered<BoxFuture<'static, Verification>>,
+    next_cleanup_at: Instant,
+    next_epoch_poll_at: Instant,
+}
+
+impl Driver {
+    /// Starts a task on the current runtime. It ends with the client, or when its epoch has ended
+    /// and none of that epoch's nodes commits.
+    pub fn start(client: &Client) -> mpsc::UnboundedSender<Submission> {
+        let ((sender, submissions), now) = (mpsc::unbounded_channel(), Instant::now());
+        let connector = client.0.connector.clone();
+        let driver = Self {
+            client: Arc::downgrade(&client.0),
+            dispatcher: Dispatcher::new(connector.clone(), &mut rand::rng(), now),
+            connector,
+            submissions,
+            next_tag: 0,
+            callers: HashMap::new(),
+            streams: BTreeMap::new(),
+            events: SelectAll::new(),
+            verifications: FuturesUnordered::new(),
+            next_cleanup_at: now,
+            next_epoch_poll_at: now,
+        };
+        tokio::spawn(driver.run());
+        sender
+    }
+
+    async fn run(mut self) {
+        let mut timer = pin!(sleep_until(Instant::now()));
+        let poll_step = |context: &mut Context| {
+            if !self.receive_submissions(context)
+                || (self.dispatcher.is_unavailable() && self.connector.is_outdated())
+            {
+                return Poll::Ready(());
+            }
+            let mut is_ready = self.receive_responses(context);
+            let now = Instant::now();
+            is_ready |= self.execute_commands(now);
+            self.run_maintenance(now);
+            if let Some(deadline) = self.dispatcher.get_deadline(now) {
+                // A timer that is too early costs less than a reset for each request.
+                if deadline < timer.deadline() || timer.is_elapsed() {
+                    timer.as_mut().reset(deadline);
+                }
+                is_ready |= timer.as_mut().poll(context).is_ready();
+            }
+            if is_ready {
+                context.waker().wake_by_ref();
+            }
+            Poll::Pending
+        };
+        // Each step is bounded. tokio's budget would let new submissions starve the responses.
+        tokio::task::unconstrained(std::future::poll_fn(poll_step)).await;
+    }
+
+    /// Returns `false` once the client is dropped.
+    fn receive_submissions(&mut self, context: &mut Context) -> bool {
+        let now = Instant::now();
+        for _ in 0..=self.submissions.len() {
+            match self.submissions.poll_recv(context) {
+                Poll::Ready(Some(Submission {
+                    request,
+                    deadline,
+                    result,
+                })) => {
+                    self.dispatcher
+                        .submit_request(self.next_tag, request, deadline, now);
+                    self.callers.insert(self.next_tag, result);
+                    self.next_tag += 1;
+                }
+                Poll::Ready(None) => return false,
+                Poll::Pending => return true,
+            }
+        }
+        context.waker().wake_by_ref();
+        true
+    }
+
+    /// Returns whether more responses may be ready.
+    fn receive_responses(&mut self, context: &mut Context) -> bool {
+        let (mut event_count, now) = (0, Instant::now());
+        while event_count < MAX_RESPONSE_BATCH_SIZE
+            && let Poll::Ready(Some((node, event))) = self.events.poll_next_unpin(context)
+        {
+            event_count += 1;
+            match event {
+                Ok(None) => self.dispatcher.handle_connection(node, now),
+                Ok(Some(response)) => self.handle_response(node, response, now),
+                Err(failure) => self.close_stream(node, failure, now),
+            }
+        }
+        while let Poll::Ready(Some((node, result))) = self.verifications.poll_next_unpin(context) {
+            let commits = result.map_err(|failure| self.close_stream(node, failure, now));
+            for (tag, commit) in commits.unwrap_or_default() {
+                self.dispatcher.handle_receipt(
+                    node,
+                    tag,
+                    commit.outcomes.contains(&Outcome::Applied),
+                    now,
+                );
+                self.send_result(tag, Ok(commit));
+            }
+        }
+        event_count == MAX_RESPONSE_BATCH_SIZE
+    }
+
+    fn close_stream(&mut self, node: NodeIndex, failure: NodeFailure, now: Instant) {
+        tracing::debug!(node, reason = failure.message, "closed a request stream");
+        self.streams.remove(&node);
+        self.dispatcher.close_stream(node, failure, now);
+    }
+
+    fn send_result(&mut self, tag: Tag, result: Result<Commit>) {
+        if let Some(caller) = self.callers.remove(&tag) {
+            caller.send(result).ok();
+        }
+    }
+
+    fn handle_response(&mut self, node: NodeIndex, response: SubmitStreamResponse, now: Instant) {
+        self.dispatcher
+            .handle_credit(node, response.credit as usize, response.is_draining, now);
+        for refusal in response.refusals {
+            let failure = Status::new(refusal.code.into(), refusal.message).into();
+            for tag in refusal.tags {
+                self.dispatcher.handle_refusal(node, tag, &failure, now);
+            }
+        }
+        let (Some(stream), Some(client)) = (
+            self.streams.get_mut(&node),
+            self.client.upgrade().map(Client),
+        ) else {
+            return;
+        };
+        if !response.certificate.is_empty() {
+            stream.certificate = response.certificate;
+        }
+        let accept_proof = |TaggedBytes { tag, bytes }| {
+            Some((tag, self.dispatcher.accept_proof(node, tag)?, bytes))
+        };
+        let proofs: Vec<_> = response
+            .proofs
+            .into_iter()
+            .filter_map(accept_proof)
+            .collect();
+        if !proofs.is_empty() {
+            let certificate = stream.certificate.clone();
+            self.verifications.push(Box::pin(async move {
+                // A node can name a later epoch and then withhold its cluster file.
+                let result = timeout(
+                    SUBMIT_TIMEOUT,
+                    client.verify_receipts(node, certificate, proofs),
+                )
+                .await;
+                (node, result.unwrap_or(Ok(Vec::new())))
+            }));
+        }
+    }
+
+    /// Returns whether it opened a stream, whose events have not been polled yet.
+    fn execute_commands(&mut self, now: Instant) -> bool {
+        let mut has_opened = false;
+        for command in self.dispatcher.poll_commands(now) {
+            match command {
+                Command::Open(node) => {
+                    let (stream, events) = RequestStream::open(&self.connector, node);
+                    self.streams.insert(node, stream);
+                    self.events.push(events);
+                    has_opened = true;
+                }
+                Command::Send(node, tag, request) => {
+                    if let Some(stream) = self.streams.get_mut(&node) {
+                        stream.unsent.push(TaggedBytes {
+                            tag,
+                            bytes: request.get_bytes().clone(),
+                        });
+                    }
+                }
+                Command::Close(node) => drop(self.streams.remove(&node)),
+                Command::Fail(tag, error) => self.send_result(tag, Err(error)),
+            }
+        }
+        self.streams
+            .values_mut()
+            .for_each(RequestStream::flush_requests);
+        has_opened
+    }
+
+    fn run_maintenance(&mut self, now: Instant) {
+        if now >= self.next_cleanup_at {
+            self.next_cleanup_at = now + FAILOVER_TIMEOUT;
+            for (tag, _) in self.callers.extract_if(|_, caller| caller.is_closed()) {
+                self.dispatcher.cancel_request(tag);
+            }
+        }
+        // Removed nodes commit nothing, but they hold the next cluster file.
+        if now >= self.next_epoch_poll_at
+            && self.dispatcher.is_unavailable()
+            && let Some(client) = self.client.upgrade().map(Client)
+        {
+            let deadline = now + 2 * FAILOVER_TIMEOUT;
+            self.next_epoch_poll_at = deadline;
+            tokio::spawn(async move { client.poll_epochs(deadline).await });
+        }
+    }
+}

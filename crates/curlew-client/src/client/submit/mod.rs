@@ -1,0 +1,122 @@
+//! Submission of requests over streams, with failover (`docs/api.md`).
+
+mod dispatcher;
+mod driver;
+mod nodes;
+mod primary;
+mod requests;
+mod stream;
+mod stream_state;
+#[cfg(test)]
+mod tests;
+mod timeouts;
+
+use std::num::NonZeroU32;
+
+use curlew_types::{Certificate, DELTA, NodeIndex, Outcome, Receipt, WireRequest};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::time::Instant;
+
+use self::driver::{Driver, Submission};
+pub use self::timeouts::SUBMIT_TIMEOUT;
+use self::timeouts::{FAILOVER_TIMEOUT, compute_size_delay};
+use super::Client;
+use super::floor::Durability;
+use crate::{Error, Result};
+
+/// Most submissions that one client runs at once. It bounds the client's memory.
+pub const MAX_SUBMISSION_COUNT: NonZeroU32 = NonZeroU32::new(1 << 17).unwrap();
+
+/// Identifies a submission within one client, on all its streams.
+type Tag = u64;
+
+/// A verified receipt.
+#[derive(Clone, Debug)]
+pub struct Commit {
+    pub receipt: Receipt,
+    pub certificate: Certificate,
+    /// One per update, in request order.
+    pub outcomes: Vec<Outcome>,
+    /// The node that sent the receipt.
+    pub node: NodeIndex,
+}
+
+/// What all submissions of one client share.
+pub struct SubmitState {
+    permits: Semaphore,
+    driver: Mutex<Option<mpsc::UnboundedSender<Submission>>>,
+}
+
+impl Default for SubmitState {
+    fn default() -> Self {
+        Self {
+            permits: Semaphore::new(MAX_SUBMISSION_COUNT.get() as usize),
+            driver: Mutex::default(),
+        }
+    }
+}
+
+impl Client {
+    /// Submits `request` and verifies its receipt, within about [`SUBMIT_TIMEOUT`].
+    ///
+    /// After [`Error::Unavailable`] or [`Error::Overloaded`], wait and submit the same request again.
+    pub async fn submit_request(&self, request: WireRequest) -> Result<Commit> {
+        let timeout = SUBMIT_TIMEOUT + compute_size_delay(&request);
+        self.submit_request_until(request, Instant::now() + timeout)
+            .await
+    }
+
+    /// Like [`Self::submit_request`], but fails at `deadline` at the latest.
+    pub async fn submit_request_until(
+        &self,
+        request: WireRequest,
+        deadline: Instant,
+    ) -> Result<Commit> {
+        // Not `Overloaded`: submissions also accumulate while no quorum is reachable.
+        let _permit = (self.0.submits.permits.try_acquire()).map_err(|_| {
+            Error::Unavailable(format!(
+                "this client already runs its maximum of {MAX_SUBMISSION_COUNT} submissions"
+            ))
+        })?;
+        let client = self.get_newest();
+        let mut result = client.submit_in_epoch(request.clone(), deadline).await;
+        // An epoch change closes all connections, and its nodes refuse until they reach a quorum.
+        while matches!(result, Err(Error::Unavailable(_) | Error::Refused(_)))
+            && Instant::now() + DELTA < deadline
+            && Box::pin(client.poll_epochs(deadline.min(Instant::now() + FAILOVER_TIMEOUT))).await
+        {
+            Box::pin(tokio::time::sleep(DELTA)).await;
+            result = self
+                .get_newest()
+                .submit_in_epoch(request.clone(), deadline)
+                .await;
+        }
+        result
+    }
+
+    async fn submit_in_epoch(&self, request: WireRequest, deadline: Instant) -> Result<Commit> {
+        let (result, receiver) = oneshot::channel();
+        {
+            let mut driver = self.0.submits.driver.lock();
+            driver.take_if(|driver| driver.is_closed());
+            let driver = driver.get_or_insert_with(|| Driver::start(self));
+            driver
+                .send(Submission {
+                    request,
+                    deadline,
+                    result,
+                })
+                .ok();
+        }
+        let commit = receiver.await.map_err(|_| {
+            Error::Unavailable("the epoch or the runtime of this submission has ended".into())
+        })??;
+        // Later reads must include this commit.
+        self.0
+            .floor
+            .raise_height(commit.certificate.get_height(), Durability::Written)
+            .await?;
+        Ok(commit)
+    }
+}

@@ -1,0 +1,141 @@
+//! The requests that this node has given to the protocol, and the calls that wait for them.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::time::Duration;
+
+use curlew_protocol::{Admission, AdmissionPermit};
+use curlew_types::{DELTA, OperatorId, RequestId, WireRequest};
+
+use super::responses::Waiter;
+
+/// The protocol replies within about 3 s. This timeout covers a protocol thread that is stalled.
+pub(super) const REPLY_TIMEOUT: Duration = DELTA.saturating_mul(50);
+/// Most concurrent submissions of one request. Only the first takes a part of the window.
+const MAX_WAITER_COUNT: usize = 16;
+
+/// A well-formed request that names `operator` as its author.
+pub(super) struct Candidate {
+    pub waiter: Waiter,
+    pub operator: OperatorId,
+    pub request: WireRequest,
+}
+
+struct AdmittedRequest {
+    request: WireRequest,
+    permit: AdmissionPermit,
+    admitted_at: Duration,
+    waiters: Vec<Waiter>,
+}
+
+pub(super) struct AdmittedRequests {
+    admission: Admission,
+    requests: HashMap<RequestId, AdmittedRequest>,
+}
+
+impl AdmittedRequests {
+    pub fn new(node_count: usize) -> Self {
+        Self {
+            admission: Admission::new(node_count),
+            requests: HashMap::new(),
+        }
+    }
+
+    pub fn get_credit(&self) -> usize {
+        self.admission.get_credit()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.requests.is_empty()
+    }
+
+    pub fn contains_request(&self, request: &WireRequest) -> bool {
+        self.requests.contains_key(&request.get_id())
+    }
+
+    /// Removes the unverified `candidates` that exceed the window. Charges nothing for the others, so
+    /// a forged request never occupies the share of the operator that it names.
+    pub fn remove_excess(
+        &mut self,
+        candidates: &mut Vec<Candidate>,
+        now: Duration,
+    ) -> Vec<Candidate> {
+        let mut permits = Vec::new();
+        let is_excess = |Candidate {
+                             operator, request, ..
+                         }: &mut Candidate| {
+            !self.contains_request(request)
+                && (self.admission.try_admit(*operator, request.get_cost(), now))
+                    .map(|permit| permits.push(permit))
+                    .is_none()
+        };
+        let excess = candidates.extract_if(.., is_excess).collect();
+        permits
+            .into_iter()
+            .for_each(|permit| self.admission.cancel(permit));
+        excess
+    }
+
+    /// Returns whether the verified `candidate` is a new request, or its waiter if there is no capacity.
+    pub fn insert(&mut self, candidate: Candidate, now: Duration) -> Result<bool, Waiter> {
+        let Candidate {
+            waiter,
+            operator,
+            request,
+        } = candidate;
+        match self.requests.entry(request.get_id()) {
+            Entry::Occupied(entry) => {
+                let waiters = &mut entry.into_mut().waiters;
+                waiters.retain(|waiter| !waiter.responder.is_closed());
+                if waiters.len() >= MAX_WAITER_COUNT {
+                    return Err(waiter);
+                }
+                waiters.push(waiter);
+                Ok(false)
+            }
+            Entry::Vacant(entry) => {
+                let Some(permit) = self.admission.try_admit(operator, request.get_cost(), now)
+                else {
+                    return Err(waiter);
+                };
+                entry.insert(AdmittedRequest {
+                    request,
+                    permit,
+                    admitted_at: now,
+                    waiters: vec![waiter],
+                });
+                Ok(true)
+            }
+        }
+    }
+
+    /// Returns the waiters of `request_ids`. `decided_at` is `None` if they were refused.
+    pub fn remove_requests(
+        &mut self,
+        request_ids: &[RequestId],
+        decided_at: Option<Duration>,
+    ) -> Vec<(Waiter, WireRequest)> {
+        let mut waiters = Vec::with_capacity(request_ids.len());
+        for admitted in request_ids.iter().filter_map(|id| self.requests.remove(id)) {
+            match decided_at {
+                Some(time) => self.admission.complete(admitted.permit, time),
+                None => self.admission.cancel(admitted.permit),
+            }
+            waiters.extend(
+                admitted
+                    .waiters
+                    .into_iter()
+                    .map(|waiter| (waiter, admitted.request.clone())),
+            );
+        }
+        waiters
+    }
+
+    pub fn list_expired(&self, now: Duration) -> Vec<RequestId> {
+        let expired = self
+            .requests
+            .iter()
+            .filter(|(_, admitted)| now >= admitted.admitted_at + REPLY_TIMEOUT);
+        expired.map(|(id, _)| *id).collect()
+    }
+}

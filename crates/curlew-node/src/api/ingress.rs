@@ -1,0 +1,319 @@
+//! The threads between the `Updates` service and the protocol thread.
+//!
+//! Verifier threads take batches from the queue, refuse what exceeds the admission window, verify the
+//! rest and submit it. One more thread turns the protocol's replies into receipts.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use curlew_edge::ConnectionId;
+use curlew_protocol::{Event, Refusal};
+use curlew_types::{DELTA, Height, Request, RequestId, View, WireRequest};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
+use tonic::Status;
+
+use super::admitted_requests::{AdmittedRequests, Candidate, REPLY_TIMEOUT};
+use super::rate_limits::RateLimits;
+use super::request_queue::{RequestQueue, Submission};
+use super::request_verifier::{Refusals, decode_submission, verify_candidates};
+use super::responses::{Waiter, send_receipts, send_refusals};
+use crate::Error;
+use crate::shared::Shared;
+use crate::threads::spawn_thread;
+
+const MAX_VERIFIER_THREAD_COUNT: usize = 4;
+/// The proof of a request with more updates is built on a blocking thread, so it delays no small one.
+const MAX_INLINE_UPDATE_COUNT: usize = 256;
+/// A node without a new view for this long cannot tell overload from the loss of its quorum.
+const STALE_VIEW_TIMEOUT: Duration = DELTA.saturating_mul(5);
+/// Limit on the wait for admitted requests when the node stops.
+const DRAIN_TIMEOUT: Duration = DELTA.saturating_mul(10);
+
+pub(super) struct Ingress {
+    shared: Arc<Shared>,
+    queue: RequestQueue,
+    admitted: Mutex<AdmittedRequests>,
+    /// A copy of the credit in `admitted`.
+    credit: AtomicUsize,
+    rate_limits: RateLimits,
+    /// The published height, and when it last changed.
+    progress: Mutex<(Option<Height>, Instant)>,
+    pub draining: CancellationToken,
+    stopped: CancellationToken,
+}
+
+impl Ingress {
+    /// Starts threads that run until [`Self::stop`]. Must be called within the API's runtime.
+    pub fn start(shared: Arc<Shared>) -> Result<Arc<Self>, Error> {
+        let admitted = AdmittedRequests::new(shared.cluster.get_node_count());
+        let ingress = Arc::new(Self {
+            shared,
+            queue: RequestQueue::default(),
+            credit: admitted.get_credit().into(),
+            admitted: Mutex::new(admitted),
+            rate_limits: RateLimits::default(),
+            progress: Mutex::new((None, Instant::now())),
+            draining: CancellationToken::new(),
+            stopped: CancellationToken::new(),
+        });
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        for _ in 0..core_count.min(MAX_VERIFIER_THREAD_COUNT) {
+            let ingress = ingress.clone();
+            spawn_thread("admission", move || {
+                while let Some(batch) = ingress.queue.pop_batch() {
+                    ingress.process_batch(batch);
+                }
+                Ok(())
+            })?;
+        }
+        let (receiver, runtime) = (ingress.clone(), Handle::current());
+        spawn_thread("receipts", move || {
+            receiver.process_replies(&runtime);
+            Ok(())
+        })?;
+        Ok(ingress)
+    }
+
+    pub fn stop(&self) {
+        self.queue.close();
+        self.stopped.cancel();
+    }
+
+    /// Refuses new requests, tells every stream so, and blocks until the admitted ones are answered.
+    pub fn drain(&self) {
+        self.draining.cancel();
+        let deadline = Instant::now() + DRAIN_TIMEOUT;
+        let mut is_finished = false;
+        while !is_finished {
+            is_finished = self.admitted.lock().is_empty() || Instant::now() >= deadline;
+            // The last interval lets the final responses leave the process.
+            std::thread::sleep(DELTA / 2);
+        }
+    }
+
+    pub fn get_credit(&self) -> u64 {
+        self.credit.load(Ordering::Relaxed) as u64
+    }
+
+    /// Each request gets exactly one answer through the submission's responder.
+    pub fn submit_requests(&self, connection: ConnectionId, submission: Submission) {
+        if let Err(Submission {
+            requests,
+            responder,
+            received_at,
+        }) = self.queue.push_submission(connection, submission)
+        {
+            let reason = "this connection's queue of unverified requests is full";
+            let status = self.convert_refusal(Refusal::Overloaded(reason.into()));
+            let waiters = requests.iter().map(|request| Waiter {
+                responder: responder.clone(),
+                tag: request.tag,
+                received_at,
+            });
+            send_refusals(
+                &self.shared.metrics,
+                waiters.map(|waiter| (waiter, status.clone())).collect(),
+            );
+        }
+    }
+
+    /// Returns why this node admits no request at all.
+    fn find_outage(&self) -> Option<String> {
+        if self.draining.is_cancelled() {
+            return Some("this node is stopping".into());
+        }
+        let (status, quorum) = (self.shared.get_status(), self.shared.cluster.get_quorum());
+        let reachable_count = status.protocol.reachable.len();
+        // Before an epoch's first view, the protocol decides whether requests wait for its peers.
+        (reachable_count < quorum && status.protocol.view.is_some()).then(|| {
+            format!("this node reaches {reachable_count} nodes, fewer than the quorum of {quorum}")
+        })
+    }
+
+    fn measure_view_age(&self) -> Duration {
+        let mut progress = self.progress.lock();
+        let height = self
+            .shared
+            .publisher
+            .get_view()
+            .map(|view| view.get_height());
+        if height != progress.0 {
+            *progress = (height, Instant::now());
+        }
+        height.map_or(Duration::MAX, |_| progress.1.elapsed())
+    }
+
+    fn convert_refusal(&self, refusal: Refusal) -> Arc<Status> {
+        Arc::new(match refusal {
+            Refusal::Unavailable(reason) => Status::unavailable(reason),
+            Refusal::Overloaded(_) if self.measure_view_age() > STALE_VIEW_TIMEOUT => {
+                Status::unavailable(format!(
+                    "this node has seen no new certificate for {STALE_VIEW_TIMEOUT:?}"
+                ))
+            }
+            Refusal::Overloaded(reason) => self
+                .find_outage()
+                .map_or(Status::resource_exhausted(reason), Status::unavailable),
+            Refusal::TableFull { .. } => Status::failed_precondition(refusal.to_string()),
+        })
+    }
+
+    fn refuse_excess(&self, waiters: Vec<Waiter>, outage: Option<String>) {
+        if !waiters.is_empty() {
+            let reason = "this node's admission window, or the operator's share of it, is full";
+            let status = self.convert_refusal(
+                outage.map_or(Refusal::Overloaded(reason.into()), Refusal::Unavailable),
+            );
+            send_refusals(
+                &self.shared.metrics,
+                waiters
+                    .into_iter()
+                    .map(|waiter| (waiter, status.clone()))
+                    .collect(),
+            );
+        }
+    }
+
+    fn process_batch(&self, batch: Vec<Submission>) {
+        let (view, outage) = (self.shared.publisher.get_view(), self.find_outage());
+        let is_decided = |request: &WireRequest| {
+            view.as_ref()
+                .is_some_and(|view| request.is_dominated_by(view.get_table()))
+        };
+        let (mut refusals, mut decided, mut groups) = (Vec::new(), Vec::new(), Vec::new());
+        for submission in batch {
+            let mut group = decode_submission(submission, &mut refusals);
+            // A decided request takes no capacity, or anyone who holds a receipt could replay its
+            // request to exhaust the operator's share and rate limit.
+            decided.extend(group.extract_if(.., |candidate| is_decided(&candidate.request)));
+            groups.push(group);
+        }
+
+        // Each message is tested alone, so forged requests displace none of another call.
+        let excess: Vec<_> = if outage.is_some() {
+            groups.drain(..).flatten().collect()
+        } else {
+            let (mut admitted, now) = (self.admitted.lock(), self.shared.clock.get_now().monotonic);
+            groups
+                .iter_mut()
+                .flat_map(|group| admitted.remove_excess(group, now))
+                .collect()
+        };
+        self.refuse_excess(
+            excess
+                .into_iter()
+                .map(|candidate| candidate.waiter)
+                .collect(),
+            outage,
+        );
+
+        let candidates = groups.into_iter().flatten().collect();
+        let verified = verify_candidates(candidates, &self.shared.cluster, &mut refusals);
+        self.admit_requests(verified, &mut refusals);
+        if let Some(view) = view.filter(|_| !decided.is_empty()) {
+            let verified = verify_candidates(decided, &self.shared.cluster, &mut refusals);
+            let requests = verified
+                .into_iter()
+                .map(|(candidate, _)| (candidate.waiter, candidate.request));
+            send_receipts(&self.shared.metrics, &view, requests.collect());
+        }
+        send_refusals(&self.shared.metrics, refusals);
+    }
+
+    fn admit_requests(&self, verified: Vec<(Candidate, Request)>, refusals: &mut Refusals) {
+        let (mut requests, mut excess) = (Vec::with_capacity(verified.len()), Vec::new());
+        let (mut admitted, now) = (self.admitted.lock(), self.shared.clock.get_now().monotonic);
+        for (candidate, request) in verified {
+            if !admitted.contains_request(&request)
+                && let Err(refusal) = self.check_rate_limit(&candidate)
+            {
+                refusals.push((candidate.waiter, self.convert_refusal(refusal)));
+                continue;
+            }
+            match admitted.insert(candidate, now) {
+                Ok(is_new) => requests.extend(is_new.then_some(request)),
+                Err(waiter) => excess.push(waiter),
+            }
+        }
+        self.credit.store(admitted.get_credit(), Ordering::Relaxed);
+        drop(admitted);
+        if !requests.is_empty() {
+            self.shared.inbox.push_event(Event::Submit(requests));
+        }
+        self.refuse_excess(excess, None);
+    }
+
+    fn check_rate_limit(
+        &self,
+        Candidate {
+            operator, request, ..
+        }: &Candidate,
+    ) -> Result<(), Refusal> {
+        let rate = (self.shared.cluster.get_operator(*operator))
+            .map_or(0, |operator| operator.max_updates_per_second);
+        if self
+            .rate_limits
+            .try_admit(*operator, rate, request.get_update_count())
+        {
+            return Ok(());
+        }
+        Err(Refusal::Overloaded(format!(
+            "operator_id {operator} exceeds max_updates_per_second {rate}"
+        )))
+    }
+
+    fn process_replies(&self, runtime: &Handle) {
+        while !self.stopped.is_cancelled() {
+            let deadline = Instant::now() + DELTA;
+            while Instant::now() < deadline
+                && let Some((request_ids, result)) =
+                    self.shared.pending_replies.receive_reply(deadline)
+            {
+                self.answer_requests(&request_ids, result, runtime);
+            }
+            self.measure_view_age();
+            let expired = self
+                .admitted
+                .lock()
+                .list_expired(self.shared.clock.get_now().monotonic);
+            let reason = format!("the request was not decided within {REPLY_TIMEOUT:?}");
+            self.answer_requests(&expired, Err(Refusal::Unavailable(reason)), runtime);
+        }
+    }
+
+    fn answer_requests(
+        &self,
+        request_ids: &[RequestId],
+        result: Result<View, Refusal>,
+        runtime: &Handle,
+    ) {
+        let decided_at = result
+            .is_ok()
+            .then(|| self.shared.clock.get_now().monotonic);
+        let mut requests = self
+            .admitted
+            .lock()
+            .remove_requests(request_ids, decided_at);
+        match result {
+            Ok(view) => {
+                for large in requests.extract_if(.., |(_, request)| {
+                    request.get_update_count() > MAX_INLINE_UPDATE_COUNT
+                }) {
+                    let (metrics, view) = (self.shared.metrics.clone(), view.clone());
+                    runtime.spawn_blocking(move || send_receipts(&metrics, &view, vec![large]));
+                }
+                send_receipts(&self.shared.metrics, &view, requests);
+            }
+            Err(refusal) => {
+                let status = self.convert_refusal(refusal);
+                let refusals = requests
+                    .into_iter()
+                    .map(|(waiter, _)| (waiter, status.clone()));
+                send_refusals(&self.shared.metrics, refusals.collect());
+            }
+        }
+    }
+}

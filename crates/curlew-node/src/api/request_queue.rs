@@ -1,0 +1,168 @@
+//! The queue of unverified requests. It forms batches, and serves connections in round-robin order,
+//! since a request's operator is only a claim until its signature is verified.
+
+use std::collections::{HashMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use curlew_client::proto::{MAX_MESSAGE_REQUEST_COUNT, TaggedBytes};
+use curlew_edge::ConnectionId;
+use parking_lot::{Condvar, Mutex};
+
+use super::responses::Responder;
+
+/// Requests accumulate this long between batches that are not full, which halves the cost of a
+/// signature. An idle queue starts at once.
+const BATCH_INTERVAL: Duration = Duration::from_millis(2);
+/// Charged for each request in addition to its length: the bytes that cost as much as a signature.
+const REQUEST_OVERHEAD_BYTES: usize = 1 << 10;
+const FULL_BATCH_BYTES: usize = MAX_MESSAGE_REQUEST_COUNT * REQUEST_OVERHEAD_BYTES;
+/// A connection may add a message while its queue is shorter than the unused part of this budget.
+const MAX_QUEUED_BYTES: usize = 128 << 20;
+
+/// The requests of one gRPC message.
+pub(super) struct Submission {
+    pub requests: Vec<TaggedBytes>,
+    pub responder: Responder,
+    pub received_at: Instant,
+}
+
+impl Submission {
+    fn count_bytes(&self) -> usize {
+        self.requests
+            .iter()
+            .map(|request| request.bytes.len() + REQUEST_OVERHEAD_BYTES)
+            .sum()
+    }
+}
+
+#[derive(Default)]
+struct ConnectionQueue {
+    submissions: VecDeque<Submission>,
+    queued_bytes: usize,
+}
+
+#[derive(Default)]
+struct State {
+    connections: HashMap<ConnectionId, ConnectionQueue>,
+    /// The keys of `connections`, in the order of service.
+    schedule: VecDeque<ConnectionId>,
+    queued_bytes: usize,
+    next_batch_at: Option<Instant>,
+    is_closed: bool,
+}
+
+impl State {
+    fn pop_submission(&mut self) -> Option<Submission> {
+        let connection = self.schedule.pop_front()?;
+        let queue = self.connections.get_mut(&connection)?;
+        let submission = queue.submissions.pop_front()?;
+        queue.queued_bytes -= submission.count_bytes();
+        self.queued_bytes -= submission.count_bytes();
+        if queue.submissions.is_empty() {
+            self.connections.remove(&connection);
+        } else {
+            self.schedule.push_back(connection);
+        }
+        Some(submission)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct RequestQueue {
+    state: Mutex<State>,
+    batch_ready: Condvar,
+}
+
+impl RequestQueue {
+    /// Returns `submission` if the queue of `connection` is full.
+    pub fn push_submission(
+        &self,
+        connection: ConnectionId,
+        submission: Submission,
+    ) -> Result<(), Submission> {
+        let (byte_count, state) = (submission.count_bytes(), &mut *self.state.lock());
+        let own_bytes = state
+            .connections
+            .get(&connection)
+            .map(|queue| queue.queued_bytes);
+        if state.queued_bytes + own_bytes.unwrap_or(0) >= MAX_QUEUED_BYTES {
+            return Err(submission);
+        }
+        state.queued_bytes += byte_count;
+        // Otherwise a thread already waits for `next_batch_at`.
+        if state.schedule.is_empty() || state.queued_bytes >= FULL_BATCH_BYTES {
+            self.batch_ready.notify_one();
+        }
+        if own_bytes.is_none() {
+            state.schedule.push_back(connection);
+        }
+        let queue = state.connections.entry(connection).or_default();
+        queue.queued_bytes += byte_count;
+        queue.submissions.push_back(submission);
+        Ok(())
+    }
+
+    /// Blocks until a batch is due. Returns `None` once the queue is closed.
+    pub fn pop_batch(&self) -> Option<Vec<Submission>> {
+        let mut state = self.state.lock();
+        loop {
+            match state.next_batch_at {
+                _ if state.is_closed => return None,
+                _ if state.schedule.is_empty() => self.batch_ready.wait(&mut state),
+                Some(time) if state.queued_bytes < FULL_BATCH_BYTES && Instant::now() < time => {
+                    self.batch_ready.wait_until(&mut state, time);
+                }
+                _ => break,
+            }
+        }
+        state.next_batch_at = Some(Instant::now() + BATCH_INTERVAL);
+        let (initial_bytes, mut batch) = (state.queued_bytes, Vec::new());
+        while initial_bytes - state.queued_bytes < FULL_BATCH_BYTES
+            && let Some(submission) = state.pop_submission()
+        {
+            batch.push(submission);
+        }
+        if !state.schedule.is_empty() {
+            self.batch_ready.notify_one();
+        }
+        Some(batch)
+    }
+
+    pub fn close(&self) {
+        self.state.lock().is_closed = true;
+        self.batch_ready.notify_all();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use curlew_types::MAX_REQUEST_BYTES;
+
+    use super::*;
+
+    #[test]
+    fn serve_other_connection_beside_full_queue() {
+        let (queue, bytes) = (
+            RequestQueue::default(),
+            Bytes::from(vec![0; MAX_REQUEST_BYTES]),
+        );
+        let push_request = |tag| {
+            let submission = Submission {
+                requests: vec![TaggedBytes {
+                    tag,
+                    bytes: bytes.clone(),
+                }],
+                responder: Responder::new().0,
+                received_at: Instant::now(),
+            };
+            queue.push_submission(ConnectionId(tag), submission).is_ok()
+        };
+        assert_eq!((0..100).take_while(|_| push_request(1)).count(), 42);
+        assert!(push_request(2));
+        let tags = [(); 3].map(|()| queue.pop_batch().unwrap()[0].requests[0].tag);
+        assert_eq!(tags, [1, 2, 1]);
+        queue.close();
+        assert!(queue.pop_batch().is_none());
+    }
+}

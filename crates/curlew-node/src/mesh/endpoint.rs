@@ -5,6 +5,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use quinn_proto::{Connection, ConnectionHandle, EndpointEvent, Transmit, VarInt};
 
+use super::link::Link;
 use super::socket::Socket;
 
 /// A connection that is registered with the [`Endpoint`] until [`Endpoint::close_connection`].
@@ -31,11 +32,11 @@ pub(super) struct Endpoint {
 
 impl Endpoint {
     pub fn send_packets(&mut self, transmit: &Transmit) {
-        self.socket.send_packets(transmit, &mut self.buffer);
+        self.socket.send_packets(transmit, &self.buffer);
+        self.buffer.clear();
     }
 
-    /// Sends everything that the connection has ready. Returns the time of its next timer.
-    pub fn flush_connection(&mut self, quic: &mut QuicConnection, now: Instant) -> Option<Instant> {
+    fn exchange_events(&mut self, quic: &mut QuicConnection) {
         let QuicConnection { handle, connection } = quic;
         while let Some(event) = connection.poll_endpoint_events() {
             // `close_connection` releases the handle, so it is not reused while its owner lives.
@@ -45,6 +46,25 @@ impl Endpoint {
                 connection.handle_event(response);
             }
         }
+    }
+
+    /// Like [`Self::flush_connection`], under the link's rules for urgent and repeated packets.
+    pub fn flush_link(&mut self, link: &mut Link, now: Instant) -> Option<Instant> {
+        self.exchange_events(&mut link.quic);
+        let send = |transmit: &Transmit, buffer: &[u8]| self.socket.send_packets(transmit, buffer);
+        link.flush_packets(
+            now,
+            self.socket.get_max_segment_count(),
+            &mut self.buffer,
+            send,
+        );
+        link.quic.connection.poll_timeout()
+    }
+
+    /// Sends everything that the connection has ready. Returns the time of its next timer.
+    pub fn flush_connection(&mut self, quic: &mut QuicConnection, now: Instant) -> Option<Instant> {
+        self.exchange_events(quic);
+        let connection = &mut quic.connection;
         let max_segment_count = self.socket.get_max_segment_count();
         while let Some(transmit) =
             connection.poll_transmit(now, max_segment_count, &mut self.buffer)

@@ -4,13 +4,14 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use prometheus_client::metrics::counter::Counter;
-use quinn_proto::{ConnectionError, Dir, Event, StreamEvent};
+use quinn_proto::{ConnectionError, Dir, Event, StreamEvent, StreamId, Transmit};
 
 use super::Class;
+use super::congestion::{Congestion, CongestionState, DATAGRAM_BYTES};
 use super::endpoint::QuicConnection;
 use super::outbox::{Outbox, reset_stream};
 use super::probe::SessionId;
-use super::reassembly::{Reassembly, Violation};
+use super::reassembly::{Reassembly, StreamContent, Violation};
 
 /// Once an acknowledgment is this much later than the round trip, every tick sends a ping. That
 /// overrides QUIC's exponential retransmission backoff.
@@ -21,10 +22,18 @@ const DOWN_TIMEOUT: Duration = Duration::from_millis(1000);
 
 /// A smoothed round trip this far above the minimum is reset. Acknowledgments delayed by a pause
 /// or a one-way cut inflate it, which would slow pacing and retransmission long afterwards.
-const MAX_ROUND_TRIP_INFLATION: Duration = Duration::from_millis(100);
+const MAX_ROUND_TRIP_INFLATION: Duration = Duration::from_millis(250);
 
 /// Of the 25 ms acknowledgment delay, the first 5 ms are left for a reply to carry it.
 const ACK_TIMER_SLACK: Duration = Duration::from_millis(20);
+
+/// Datagrams per tick that may carry control messages and pings past a full congestion window.
+/// QUIC fills them up with other data, so they must be limited.
+const MAX_BYPASS_DATAGRAM_COUNT: usize = 16;
+
+/// On a lossy path, new messages that fit in this many bytes of datagrams are sent twice. The peer's
+/// QUIC drops the second copy. A retransmission would take more than a round trip.
+const MAX_REPEATED_BYTES: usize = 2 * DATAGRAM_BYTES;
 
 /// A link that probes have resumed this often without any QUIC acknowledgment is dialed anew.
 const MAX_FAILURE_COUNT: u32 = 3;
@@ -44,26 +53,46 @@ pub(super) struct Link {
     pub session: SessionId,
     pub outbox: Outbox,
     pub reassembly: Reassembly,
+    congestion: Congestion,
+    /// The stream of the peer's newest announcement, and its flow-control window in bytes.
+    peer_window: (Option<StreamId>, u32),
+    /// `None` if the last announcement may have been discarded.
+    announced_window_bytes: Option<u32>,
+    /// Datagrams that have bypassed the congestion window in this tick.
+    bypass_datagram_count: usize,
+    has_unsent_ping: bool,
     is_up: bool,
     ack_frame_count: u64,
     /// The last proof that packets travel in both directions.
     confirmed_at: Instant,
     /// When the first ping after `confirmed_at` was sent.
     pinged_at: Option<Instant>,
+    /// When to send the ping that follows the handshake. `quinn-proto` can lose its acknowledgment
+    /// timer during a handshake, and then acknowledges nothing until it sends a packet of its own.
+    first_ping_at: Option<Instant>,
     /// When the last message arrived.
     received_at: Option<Instant>,
+    /// The time between the last two arrivals of messages.
+    receive_interval: Duration,
     /// How often the link has gone down since its last acknowledgment.
     failure_count: u32,
 }
 
 impl Link {
-    pub fn new(quic: QuicConnection, now: Instant) -> Self {
+    /// Both ends start with a flow-control window of `window_bytes`.
+    pub fn new(quic: QuicConnection, window_bytes: u32, now: Instant) -> Self {
         let mut session = [0; 8];
         quic.connection
             .crypto_session()
             .export_keying_material(&mut session, b"EXPERIMENTAL curlew session id", &[])
             .expect("an established TLS session exports keying material");
         Self {
+            congestion: Congestion::from_connection(&quic.connection),
+            peer_window: (None, window_bytes),
+            announced_window_bytes: Some(window_bytes),
+            bypass_datagram_count: 0,
+            has_unsent_ping: false,
+            first_ping_at: Some(now + quic.connection.rtt() + PING_DELAY),
             quic,
             session: SessionId::from_le_bytes(session),
             outbox: Outbox::default(),
@@ -73,6 +102,7 @@ impl Link {
             confirmed_at: now,
             pinged_at: None,
             received_at: None,
+            receive_interval: Duration::MAX,
             failure_count: 0,
         }
     }
@@ -82,12 +112,13 @@ impl Link {
     }
 
     /// How early the connection's timer may fire. With nothing in flight it can only be a delayed
-    /// acknowledgment, which then shares a wake-up with other work.
+    /// acknowledgment, which then shares a wake-up with other work. While messages arrive often, the
+    /// last one before the timer provides that wake-up.
     pub fn get_timer_slack(&self) -> Duration {
         let is_idle =
             self.is_up && self.pinged_at.is_none() && self.outbox.get_oldest_time().is_none();
         if is_idle {
-            ACK_TIMER_SLACK
+            ACK_TIMER_SLACK.min(self.receive_interval)
         } else {
             Duration::ZERO
         }
@@ -103,12 +134,14 @@ impl Link {
     /// Brings the link up after a probe has made a round trip.
     pub fn resume_traffic(&mut self, now: Instant) {
         if !self.is_up {
+            // The packets that a cut lost say nothing about the capacity of the path.
+            *self.congestion.lock_state() = CongestionState::new(now);
             self.confirm_path(now);
             self.send_ping(now);
         }
     }
 
-    /// Processes the connection's events, and passes each complete message to `deliver`.
+    /// Processes the connection's timers and events, and passes each complete message to `deliver`.
     pub fn process_events(
         &mut self,
         now: Instant,
@@ -117,6 +150,8 @@ impl Link {
         if self.failure_count > MAX_FAILURE_COUNT {
             return Err(LinkError::Unresponsive);
         }
+        let timer_time = now + self.get_timer_slack();
+        self.quic.connection.handle_timeout(timer_time);
         let ack_frame_count = self.quic.connection.stats().frame_rx.acks;
         if std::mem::replace(&mut self.ack_frame_count, ack_frame_count) != ack_frame_count
             && self.is_up
@@ -126,9 +161,18 @@ impl Link {
         }
         let connection = &mut self.quic.connection;
         let mut read_stream = |connection: &mut _, id| -> Result<(), Violation> {
-            if let Some((class, payload)) = self.reassembly.read_stream(connection, id)? {
-                self.received_at = Some(now);
-                deliver(class, payload);
+            match self.reassembly.read_stream(connection, id)? {
+                Some(StreamContent::Message(class, payload)) => {
+                    if let Some(previous) = self.received_at.replace(now).filter(|time| *time < now)
+                    {
+                        self.receive_interval = now - previous;
+                    }
+                    deliver(class, payload);
+                }
+                Some(StreamContent::Window(window_bytes)) => {
+                    self.peer_window = self.peer_window.max((Some(id), window_bytes));
+                }
+                None => {}
             }
             Ok(())
         };
@@ -141,16 +185,68 @@ impl Link {
                     }
                 }
                 Event::Stream(StreamEvent::Readable { id }) => read_stream(connection, id)?,
-                Event::Stream(StreamEvent::Finished { id }) => self.outbox.remove_stream(id),
+                Event::Stream(StreamEvent::Finished { id }) => self.outbox.remove_stream(id, now),
                 Event::Stream(StreamEvent::Stopped { id, .. }) => {
                     reset_stream(connection, id);
-                    self.outbox.remove_stream(id);
+                    self.announced_window_bytes = None;
+                    self.outbox.remove_stream(id, now);
                 }
                 _ => {}
             }
         }
-        self.outbox.write_messages(connection);
         Ok(())
+    }
+
+    /// Sets the peer's flow-control window. A window of 0 is temporary, and is not announced.
+    pub fn set_receive_window(&mut self, window_bytes: u32, now: Instant) {
+        self.quic.connection.set_receive_window(window_bytes.into());
+        if self.is_up
+            && window_bytes > 0
+            && self.announced_window_bytes.replace(window_bytes) != Some(window_bytes)
+        {
+            self.outbox.announce_window(window_bytes, now);
+        }
+    }
+
+    /// Writes queued messages, and passes packets to `send` in groups of up to `max_segment_count`.
+    pub fn flush_packets(
+        &mut self,
+        now: Instant,
+        max_segment_count: usize,
+        buffer: &mut Vec<u8>,
+        mut send: impl FnMut(&Transmit, &[u8]),
+    ) {
+        let written_bytes = self
+            .outbox
+            .write_messages(&mut self.quic.connection, self.peer_window.1);
+        // A quarter of each datagram is allowed for headers and acknowledgments.
+        let urgent_datagram_count = written_bytes[Class::Control.get_index()]
+            .div_ceil(DATAGRAM_BYTES * 3 / 4)
+            .max(std::mem::take(&mut self.has_unsent_ping).into());
+        let mut should_repeat = written_bytes.iter().any(|&byte_count| byte_count > 0)
+            && self.congestion.lock_state().is_lossy(now);
+        let mut send_group = |segment_count| {
+            let transmit = self
+                .quic
+                .connection
+                .poll_transmit(now, segment_count, buffer)?;
+            send(&transmit, buffer);
+            if std::mem::take(&mut should_repeat) && transmit.size <= MAX_REPEATED_BYTES {
+                send(&transmit, buffer);
+            }
+            buffer.clear();
+            Some(transmit.size)
+        };
+        let sent_bytes: usize = std::iter::from_fn(|| send_group(max_segment_count)).sum();
+        // Urgent data goes first, so it is in the full datagrams. A shorter one may only acknowledge.
+        let bypass_count = urgent_datagram_count
+            .saturating_sub(sent_bytes / DATAGRAM_BYTES)
+            .min(MAX_BYPASS_DATAGRAM_COUNT - self.bypass_datagram_count);
+        if bypass_count > 0 {
+            self.congestion.lock_state().is_bypassed = true;
+            self.bypass_datagram_count += (0..bypass_count).map_while(|_| send_group(1)).count();
+            self.congestion.lock_state().is_bypassed = false;
+        }
     }
 
     /// Expires messages, pings an unresponsive peer, or takes the link down. Returns whether it
@@ -161,11 +257,13 @@ impl Link {
         now: Instant,
         dropped_messages: &Counter,
     ) -> bool {
+        self.bypass_datagram_count = 0;
         let connection = &mut self.quic.connection;
         let expired_count = self.outbox.expire_messages(connection, now);
         dropped_messages.inc_by(expired_count);
+        self.announced_window_bytes.take_if(|_| expired_count > 0);
         if connection.rtt() > connection.min_rtt() + MAX_ROUND_TRIP_INFLATION {
-            connection.path_changed(now);
+            self.congestion.reset_round_trip(connection, now);
         }
         let sent_at = self
             .outbox
@@ -178,9 +276,11 @@ impl Link {
             _ if !self.is_up => return expired_count > 0,
             Some(time) if now - time.max(self.confirmed_at) >= round_trip + DOWN_TIMEOUT => {
                 self.is_up = false;
+                self.announced_window_bytes = None;
                 self.failure_count += 1;
                 dropped_messages.inc_by(self.outbox.discard_messages(connection));
             }
+            _ if self.first_ping_at.take_if(|time| now >= *time).is_some() => self.send_ping(now),
             Some(time) if now - time >= round_trip + PING_DELAY => self.send_ping(now),
             None if now - self.confirmed_at >= keep_alive_interval => self.send_ping(now),
             _ => return expired_count > 0,
@@ -196,6 +296,7 @@ impl Link {
 
     fn send_ping(&mut self, now: Instant) {
         self.quic.connection.ping();
+        self.has_unsent_ping = true;
         self.pinged_at.get_or_insert(now);
     }
 }

@@ -8,10 +8,13 @@
 //! handshake starts only if they show that the two sides no longer share a session.
 
 pub(crate) mod address;
+mod congestion;
 mod endpoint;
 mod handshakes;
 mod link;
 mod outbox;
+#[cfg(test)]
+mod path_tests;
 mod peer;
 pub(crate) mod probe;
 mod quic_config;
@@ -41,6 +44,10 @@ use crate::threads::spawn_thread;
 const MAX_QUEUED_COMMAND_COUNT: usize = 1024;
 
 pub(crate) const CLASS_COUNT: usize = 3;
+
+/// Starts a stream that announces its sender's flow-control window, as a little-endian `u32`. QUIC
+/// does not expose the remaining credit, and the peer needs to reserve some for control messages.
+const WINDOW_TAG: u8 = CLASS_COUNT as u8;
 
 /// The wire form of a [`Priority`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -7,17 +7,20 @@ use bytes::Bytes;
 use quinn_proto::{Connection, Dir, StreamId, VarInt, WriteError};
 
 use super::quic_config::MAX_STREAM_COUNT;
-use super::{CLASS_COUNT, Class};
+use super::{CLASS_COUNT, Class, WINDOW_TAG};
 use crate::inbox::MESSAGE_OVERHEAD_BYTES;
 
 /// Unacknowledged bytes of one class above which new messages are dropped. A broadcast payload is
 /// shared between peers.
-const MAX_BACKLOG_BYTES: [usize; CLASS_COUNT] = [1 << 20, 6 << 20, 2 << 20];
+const MAX_BACKLOG_BYTES: [usize; CLASS_COUNT] = [1 << 20, 27 << 18, 2 << 20];
 
 /// A class whose oldest message has been unacknowledged for this long is congested.
 const CONGESTION_AGE: Duration = Duration::from_secs(1);
 
-/// Backlog limit of a congested class. A peer that stops reading holds this much per class.
+/// A congested class holds about what it delivers in this time, which keeps a slow path busy.
+const CONGESTED_BACKLOG_DURATION: Duration = Duration::from_millis(800);
+
+/// Least backlog limit of a congested class. A peer that stops reading holds this much per class.
 pub(super) const CONGESTED_BACKLOG_BYTES: usize = 32 << 10;
 
 /// A class whose oldest message has been unacknowledged for this long is discarded.
@@ -26,9 +29,17 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(5);
 /// The oldest bulk message alone is kept this long, so that a chunk crosses a slow link.
 const BULK_SEND_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// A class is written to QUIC only while the connection has fewer unacknowledged bytes than this,
-/// which reserves flow-control and congestion window for the classes above it.
-const SEND_WINDOW_BYTES: [u64; CLASS_COUNT] = [9 << 18, 2 << 20, 1 << 20];
+/// A class is written to QUIC only while the unacknowledged bytes are below this many sixteenths of
+/// the peer's flow-control window. QUIC returns credit in eighths of it, and the rest is reserved
+/// for the classes above.
+const SEND_WINDOW_SIXTEENTHS: [u64; CLASS_COUNT] = [u32::MAX as u64, 13, 11];
+
+/// Bounds those send windows.
+const MAX_SEND_WINDOW_BYTES: [u64; CLASS_COUNT] = [5 << 20, 4 << 20, 1 << 20];
+
+/// The QUIC stream priorities of each class. Each message gets a lower one than the message before
+/// it, so the messages of a class complete in order, and a higher class interrupts them.
+const CLASS_PRIORITY_COUNT: i32 = 1 << 29;
 
 /// The same reservation for concurrent streams.
 const STREAM_LIMITS: [usize; CLASS_COUNT] = [
@@ -45,14 +56,16 @@ struct Message {
 #[derive(Default)]
 struct ClassQueue {
     /// Messages that have no stream yet.
-    unopened: VecDeque<(Message, Bytes)>,
+    unopened: VecDeque<(Message, [Bytes; 2])>,
     /// The stream being written, with its unwritten class byte and payload.
     unwritten: Option<(StreamId, [Bytes; 2])>,
     /// Messages that have a stream. Stream identifiers ascend, so the first is the oldest.
     opened: BTreeMap<StreamId, Message>,
     backlog_bytes: usize,
-    /// Set by a timeout, and cleared when the peer has acknowledged the whole backlog.
-    has_timed_out: bool,
+    /// The last timeout, or refusal for congestion, while the class is congested.
+    congested_at: Option<Instant>,
+    /// The last delivery, and the exponentially decaying sum of delivered bytes at that time.
+    deliveries: Option<(Instant, usize)>,
 }
 
 #[derive(Default)]
@@ -70,13 +83,39 @@ impl ClassQueue {
         self.get_oldest_time().is_some_and(|time| now - time > age)
     }
 
-    fn remove_stream(&mut self, id: StreamId) {
-        if let Some(message) = self.opened.remove(&id) {
-            self.backlog_bytes -= message.charged_bytes;
-            self.has_timed_out &= self.backlog_bytes > 0;
-            self.unwritten
-                .take_if(|(unwritten_id, _)| *unwritten_id == id);
+    fn get_delivered_bytes(&self, now: Instant) -> usize {
+        self.deliveries.map_or(0, |(time, byte_count)| {
+            let decay = (-(now - time).div_duration_f64(CONGESTED_BACKLOG_DURATION)).exp();
+            (byte_count as f64 * decay) as usize
+        })
+    }
+
+    fn admit_message(&mut self, class: Class, now: Instant) -> bool {
+        if (self.congested_at.is_some() || self.is_older_than(CONGESTION_AGE, now))
+            && self.backlog_bytes >= CONGESTED_BACKLOG_BYTES.max(self.get_delivered_bytes(now))
+        {
+            self.congested_at = Some(now);
+            return false;
         }
+        self.backlog_bytes < MAX_BACKLOG_BYTES[class.get_index()]
+    }
+
+    fn push_stream(&mut self, tag: u8, payload: Bytes, now: Instant) {
+        let message = Message {
+            queued_at: now,
+            charged_bytes: payload.len() + MESSAGE_OVERHEAD_BYTES,
+        };
+        self.backlog_bytes += message.charged_bytes;
+        let tag = Bytes::from_static(&[0, 1, 2, WINDOW_TAG][tag.into()..=tag.into()]);
+        self.unopened.push_back((message, [tag, payload]));
+    }
+
+    fn remove_stream(&mut self, id: StreamId) -> Option<Message> {
+        let message = self.opened.remove(&id)?;
+        self.backlog_bytes -= message.charged_bytes;
+        self.unwritten
+            .take_if(|(unwritten_id, _)| *unwritten_id == id);
+        Some(message)
     }
 
     fn discard_messages(&mut self, connection: &mut Connection) -> u64 {
@@ -109,31 +148,34 @@ impl ClassQueue {
             return None;
         }
         let id = connection.streams().open(Dir::Uni)?;
+        let sequence = (id.index() % CLASS_PRIORITY_COUNT as u64) as i32;
         connection
             .send_stream(id)
-            .set_priority(-(index as i32))
+            .set_priority(-(index as i32 * CLASS_PRIORITY_COUNT + sequence))
             .ok();
-        let (message, payload) = self.unopened.pop_front()?;
+        let (message, chunks) = self.unopened.pop_front()?;
         self.opened.insert(id, message);
-        Some((id, [Bytes::from_static(&[0, 1, 2][index..=index]), payload]))
+        Some((id, chunks))
     }
 
-    fn write_messages(&mut self, class: Class, connection: &mut Connection) {
+    fn write_messages(&mut self, class: Class, connection: &mut Connection) -> usize {
+        let mut written_bytes = 0;
         while let Some((id, mut chunks)) = self
             .unwritten
             .take()
             .or_else(|| self.open_stream(class, connection))
         {
-            connection.set_send_window(SEND_WINDOW_BYTES[class.get_index()]);
             let mut stream = connection.send_stream(id);
             let first_unwritten = usize::from(chunks[0].is_empty());
-            match stream.write_chunks(&mut chunks[first_unwritten..]) {
+            let result = stream.write_chunks(&mut chunks[first_unwritten..]);
+            written_bytes += result.as_ref().map_or(0, |written| written.bytes);
+            match result {
                 Ok(_) if chunks.iter().all(Bytes::is_empty) => {
                     stream.finish().ok();
                 }
                 Ok(_) | Err(WriteError::Blocked) => {
                     self.unwritten = Some((id, chunks));
-                    return;
+                    break;
                 }
                 Err(WriteError::Stopped(_) | WriteError::ClosedStream) => {
                     reset_stream(connection, id);
@@ -141,6 +183,7 @@ impl ClassQueue {
                 }
             }
         }
+        written_bytes
     }
 }
 
@@ -153,38 +196,43 @@ impl Outbox {
     /// Returns whether the message was accepted.
     pub fn push_message(&mut self, class: Class, payload: &Bytes, now: Instant) -> bool {
         let queue = &mut self.queues[class.get_index()];
-        let charged_bytes = payload.len() + MESSAGE_OVERHEAD_BYTES;
-        let max_backlog_bytes = if queue.has_timed_out || queue.is_older_than(CONGESTION_AGE, now) {
-            CONGESTED_BACKLOG_BYTES
-        } else {
-            MAX_BACKLOG_BYTES[class.get_index()]
-        };
-        if queue.backlog_bytes >= max_backlog_bytes {
-            return false;
+        let is_accepted = queue.admit_message(class, now);
+        if is_accepted {
+            queue.push_stream(class as u8, payload.clone(), now);
         }
-        queue.backlog_bytes += charged_bytes;
-        queue.unopened.push_back((
-            Message {
-                queued_at: now,
-                charged_bytes,
-            },
-            payload.clone(),
-        ));
-        true
+        is_accepted
     }
 
-    /// Hands as much to `connection` as its windows allow.
-    pub fn write_messages(&mut self, connection: &mut Connection) {
-        for (queue, class) in self.queues.iter_mut().zip(Class::ALL) {
-            queue.write_messages(class, connection);
-        }
+    pub fn announce_window(&mut self, window_bytes: u32, now: Instant) {
+        let payload = Bytes::copy_from_slice(&window_bytes.to_le_bytes());
+        self.queues[Class::Control.get_index()].push_stream(WINDOW_TAG, payload, now);
+    }
+
+    /// Hands as much to `connection` as its windows allow. Returns the bytes written by class.
+    pub fn write_messages(
+        &mut self,
+        connection: &mut Connection,
+        peer_window_bytes: u32,
+    ) -> [usize; CLASS_COUNT] {
+        Class::ALL.map(|class| {
+            let index = class.get_index();
+            let window_bytes = u64::from(peer_window_bytes) * SEND_WINDOW_SIXTEENTHS[index] / 16;
+            connection.set_send_window(window_bytes.min(MAX_SEND_WINDOW_BYTES[index]));
+            self.queues[index].write_messages(class, connection)
+        })
     }
 
     /// Releases the message of a stream that the peer has acknowledged or stopped.
-    pub fn remove_stream(&mut self, id: StreamId) {
-        self.queues
-            .iter_mut()
-            .for_each(|queue| queue.remove_stream(id));
+    pub fn remove_stream(&mut self, id: StreamId, now: Instant) {
+        for queue in &mut self.queues {
+            if let Some(message) = queue.remove_stream(id) {
+                let delivered_bytes = queue.get_delivered_bytes(now) + message.charged_bytes;
+                queue.deliveries = Some((now, delivered_bytes));
+                queue
+                    .congested_at
+                    .take_if(|time| queue.backlog_bytes == 0 || now - *time > CONGESTION_AGE);
+            }
+        }
     }
 
     /// Discards each class that has exceeded `SEND_TIMEOUT`. Returns the number of messages.
@@ -198,7 +246,7 @@ impl Outbox {
                 } else {
                     queue.discard_messages(connection)
                 };
-                queue.has_timed_out = true;
+                queue.congested_at = Some(now);
             }
         }
         expired_count

@@ -1,12 +1,10 @@
 //! QUIC and TLS settings of the mesh.
 
-use std::any::Any;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use curlew_client::tls::{self, Credential, PeerVerifier};
 use curlew_types::{Cluster, NodeIndex, NodeKeys};
-use quinn_proto::congestion::{Controller, ControllerFactory};
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::{
     AckFrequencyConfig, ClientConfig, Connection, Endpoint, EndpointConfig, ServerConfig,
@@ -14,16 +12,19 @@ use quinn_proto::{
 };
 use rustls::pki_types::CertificateDer;
 
+use super::congestion::CongestionFactory;
 use crate::Error;
 
 /// Names the version of the protocol between nodes. A peer with another version is refused.
 pub(super) const ALPN_PROTOCOL: &str = "curlew-peer/2";
 
 /// Messages in flight to one peer. Stream credit is returned once per eighth of this.
-pub(super) const MAX_STREAM_COUNT: usize = 384;
+pub(super) const MAX_STREAM_COUNT: usize = 768;
 
-/// Flow-control window of the proposer and of a peer with a grant. It exceeds the largest send window by more
-/// than the eighth that QUIC leaves unannounced.
+/// Flow-control window of the proposer: 15 MB/s over a round trip of 250 ms.
+pub(super) const PROPOSER_WINDOW_BYTES: u32 = 5 << 20;
+
+/// Flow-control window of a peer with a grant.
 pub(super) const RECEIVE_WINDOW_BYTES: u32 = 3 << 20;
 
 /// The flow-control windows of all peers without a grant together, which limits a flood's rate.
@@ -33,52 +34,8 @@ pub(super) fn get_default_window_bytes(node_count: usize) -> u32 {
     RECEIVE_WINDOW_BYTES.min(TOTAL_DEFAULT_WINDOW_BYTES / node_count as u32)
 }
 
-/// Exceeds the largest send window, so that a ping is never blocked.
-const CONGESTION_WINDOW_BYTES: u64 = 3 << 20;
-
 /// Packets received in order before an acknowledgment is sent ahead of its 25 ms timer.
 const ACK_ELICITING_THRESHOLD: u32 = 32;
-
-/// A congestion window that stays at its floor. Loss-based control cannot carry the load at 1%
-/// loss (journal/005-transport.md). The send windows bound the data in flight, QUIC paces it over
-/// the round trip, and the protocol limits the rate of bulk transfer.
-#[derive(Clone)]
-struct FixedWindow;
-
-impl Controller for FixedWindow {
-    fn on_congestion_event(
-        &mut self,
-        _now: Instant,
-        _sent: Instant,
-        _is_persistent: bool,
-        _lost_bytes: u64,
-    ) {
-    }
-
-    fn on_mtu_update(&mut self, _new_mtu: u16) {}
-
-    fn window(&self) -> u64 {
-        CONGESTION_WINDOW_BYTES
-    }
-
-    fn initial_window(&self) -> u64 {
-        CONGESTION_WINDOW_BYTES
-    }
-
-    fn clone_box(&self) -> Box<dyn Controller> {
-        Box::new(Self)
-    }
-
-    fn into_any(self: Box<Self>) -> Box<dyn Any> {
-        self
-    }
-}
-
-impl ControllerFactory for FixedWindow {
-    fn build(self: Arc<Self>, _now: Instant, _current_mtu: u16) -> Box<dyn Controller> {
-        Box::new(Self)
-    }
-}
 
 pub(super) struct QuicConfig {
     cluster: Arc<Cluster>,
@@ -99,14 +56,16 @@ fn build_transport_config(node_count: usize) -> TransportConfig {
         .datagram_receive_buffer_size(None)
         .receive_window(get_default_window_bytes(node_count).into())
         .stream_receive_window(RECEIVE_WINDOW_BYTES.into())
-        // Messages of one class complete in order instead of all at the end.
-        .send_fairness(false)
+        // Without this, a started stream is finished before one of a higher priority.
+        .send_fairness(true)
+        // Only time declares a packet lost, so that reordering does not look like congestion.
+        .packet_threshold(u32::MAX)
         // `Link` detects failures itself, and keeps the connection through a cut.
         .max_idle_timeout(None)
         .mtu_discovery_config(None)
         .initial_rtt(Duration::from_millis(120))
         .ack_frequency_config(Some(ack_frequency))
-        .congestion_controller_factory(Arc::new(FixedWindow));
+        .congestion_controller_factory(Arc::new(CongestionFactory));
     transport
 }
 

@@ -9,7 +9,7 @@ use bytes::{Buf, Bytes};
 use curlew_protocol::MAX_MESSAGE_BYTES;
 use quinn_proto::{Connection, ReadError, StreamId, VarInt};
 
-use super::Class;
+use super::{Class, WINDOW_TAG};
 
 /// Memory charged for an out-of-order chunk, since QUIC tracks each gap.
 const GAP_OVERHEAD_BYTES: usize = 64;
@@ -21,6 +21,12 @@ pub(super) enum Violation {
     Oversized(u64),
     #[error("message has no valid class byte")]
     InvalidClass,
+}
+
+pub(super) enum StreamContent {
+    Message(Class, Bytes),
+    /// The size in bytes of the peer's flow-control window.
+    Window(u32),
 }
 
 #[derive(Default)]
@@ -50,16 +56,20 @@ impl PartialMessage {
         Ok(())
     }
 
-    fn into_message(mut self) -> Result<(Class, Bytes), Violation> {
-        let class = self
-            .bytes
-            .first()
-            .and_then(|&index| Class::ALL.get(usize::from(index)));
+    fn into_message(mut self) -> Result<StreamContent, Violation> {
+        let class = match self.bytes[..] {
+            [WINDOW_TAG, ref field @ ..] => {
+                let field = field.try_into().map_err(|_| Violation::InvalidClass)?;
+                return Ok(StreamContent::Window(u32::from_le_bytes(field)));
+            }
+            [index, ..] => Class::ALL.get(usize::from(index)),
+            [] => None,
+        };
         let &class = class.ok_or(Violation::InvalidClass)?;
         self.bytes.shrink_to_fit();
         let mut payload = Bytes::from(self.bytes);
         payload.advance(1);
-        Ok((class, payload))
+        Ok(StreamContent::Message(class, payload))
     }
 }
 
@@ -75,7 +85,7 @@ impl Reassembly {
         &mut self,
         connection: &mut Connection,
         id: StreamId,
-    ) -> Result<Option<(Class, Bytes)>, Violation> {
+    ) -> Result<Option<StreamContent>, Violation> {
         let mut message = self.partial_messages.remove(&id).unwrap_or_default();
         self.buffered_bytes -= message.get_charged_bytes();
         let mut stream = connection.recv_stream(id);

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use curlew_types::NodeIndex;
 
-use super::quic_config::RECEIVE_WINDOW_BYTES;
+use super::quic_config::PROPOSER_WINDOW_BYTES;
 
 /// Memory of each peer that is never evicted.
 pub(super) const RESERVED_BYTES: usize = 64 << 10;
@@ -70,7 +70,7 @@ impl ReceiveBudget {
         now: Instant,
     ) -> u32 {
         let window_bytes = if is_proposer {
-            RECEIVE_WINDOW_BYTES
+            PROPOSER_WINDOW_BYTES
         } else if self.throttled_until.is_some_and(|time| now < time) {
             THROTTLED_WINDOW_BYTES
         } else {
@@ -115,6 +115,7 @@ pub(super) fn select_eviction<'a>(
 
 #[cfg(test)]
 mod tests {
+    use super::super::quic_config::RECEIVE_WINDOW_BYTES;
     use super::*;
 
     #[test]
@@ -166,7 +167,7 @@ mod tests {
         );
         assert_eq!(
             budget.update_window(0, RECEIVE_WINDOW_BYTES, true, get_time(2)),
-            RECEIVE_WINDOW_BYTES
+            PROPOSER_WINDOW_BYTES
         );
         assert_eq!(
             budget.update_window(0, RECEIVE_WINDOW_BYTES, false, get_time(3)),

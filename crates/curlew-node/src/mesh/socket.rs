@@ -145,8 +145,8 @@ impl Socket {
         });
     }
 
-    /// Sends the packets that `quinn-proto` wrote to `buffer`, and clears it.
-    pub fn send_packets(&self, transmit: &quinn_proto::Transmit, buffer: &mut Vec<u8>) {
+    /// Sends the packets that `quinn-proto` wrote to `buffer`.
+    pub fn send_packets(&self, transmit: &quinn_proto::Transmit, buffer: &[u8]) {
         self.send_transmit(Transmit {
             destination: transmit.destination,
             ecn: None,
@@ -154,7 +154,6 @@ impl Socket {
             segment_size: transmit.segment_size,
             src_ip: transmit.src_ip,
         });
-        buffer.clear();
     }
 
     /// A failure, such as a full buffer or a missing route, is packet loss: QUIC retransmits.

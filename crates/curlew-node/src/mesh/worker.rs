@@ -28,7 +28,7 @@ use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 
 /// Interval of liveness checks and probes.
-const TICK_INTERVAL: Duration = Duration::from_millis(125);
+pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(125);
 
 /// An idle link is pinged after this long per node, so the protocol's heartbeats normally come first.
 const KEEP_ALIVE_INTERVAL_PER_NODE: Duration = Duration::from_millis(50);
@@ -79,6 +79,8 @@ pub(super) struct Worker {
     dirty_peers: NodeSet,
     /// Links fail together, so after one failure all have the minimum keep-alive interval until then.
     fast_keep_alive_until: Instant,
+    /// The proposer when the links were last polled.
+    proposer: Option<NodeIndex>,
     commands: Receiver<Command>,
     inbox: Arc<Inbox>,
     metrics: Arc<Metrics>,
@@ -125,6 +127,7 @@ impl Worker {
             buffered_bytes: vec![0; nodes.len()],
             dirty_peers: NodeSet::default(),
             fast_keep_alive_until: now,
+            proposer: None,
             commands,
             inbox,
             metrics,
@@ -304,7 +307,8 @@ impl Worker {
         };
         self.close_link(index, "replaced", now);
         self.peers_by_handle.insert(quic.handle, index);
-        self.peers[usize::from(index)].install_link(Link::new(quic, now));
+        let link = Link::new(quic, get_default_window_bytes(self.peers.len()), now);
+        self.peers[usize::from(index)].install_link(link);
         self.report_link_state(index);
         self.dirty_peers.insert(index);
     }
@@ -344,6 +348,13 @@ impl Worker {
 
     fn poll_links(&mut self, now: Instant) {
         let mut due_peers = std::mem::take(&mut self.dirty_peers);
+        // A new proposer gets its flow-control window without waiting for a packet from it.
+        let previous_proposer = std::mem::replace(&mut self.proposer, self.inbox.get_proposer());
+        if let Some(proposer) = self.proposer
+            && self.proposer != previous_proposer
+        {
+            due_peers.insert(proposer);
+        }
         for (index, deadline) in (0..).zip(&self.deadlines) {
             if deadline.is_some_and(|deadline| deadline.earliest <= now) {
                 due_peers.insert(index);
@@ -379,22 +390,20 @@ impl Worker {
         else {
             return Ok(());
         };
-        let timer_time = now + link.get_timer_slack();
-        link.quic.connection.handle_timeout(timer_time);
         link.process_events(now, |class, bytes| {
             self.metrics.received.messages.inc();
             self.inbox.push_message(index, class, bytes);
         })?;
         self.buffered_bytes[usize::from(index)] = link.reassembly.get_buffered_bytes();
-        let is_proposer = self.inbox.get_proposer() == Some(index);
+        let is_proposer = self.proposer == Some(index);
         let window_bytes = budget.update_window(
             self.inbox.get_queued_bytes(index),
             open_window_bytes,
             is_proposer,
             now,
         );
-        link.quic.connection.set_receive_window(window_bytes.into());
-        let timer = self.endpoint.flush_connection(&mut link.quic, now);
+        link.set_receive_window(window_bytes, now);
+        let timer = self.endpoint.flush_link(link, now);
         self.deadlines[usize::from(index)] = if budget.is_window_closed() {
             let time = timer
                 .into_iter()

@@ -68,6 +68,18 @@ impl TryFrom<RowFields> for Row {
     }
 }
 
+/// Parses one route of a JSON export. An empty `next_hops` is a withdrawal.
+pub fn parse_route_line(line: &[u8]) -> Result<(Prefix, Option<Route>)> {
+    let line = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line);
+    let fields: RowFields = serde_json::from_slice(line.trim_ascii_end())?;
+    if fields.next_hops.is_empty() {
+        return Ok((fields.prefix, None));
+    }
+    let Row(prefix, route) = fields.try_into().map_err(anyhow::Error::msg)?;
+    route.check_next_hops()?;
+    Ok((prefix, Some(route)))
+}
+
 /// `head` is a copy of the first bytes of `input`.
 pub(super) fn read_document(head: &[u8], input: impl Read) -> Result<RouteFile> {
     let mut input = input.take(MAX_DOCUMENT_BYTES + 1);

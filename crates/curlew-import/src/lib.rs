@@ -26,6 +26,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use curlew_table::{Prefix, Route};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
+pub use self::json::parse_route_line;
 use self::lines::Lines;
 
 /// Leading bytes that select the format.

@@ -45,6 +45,10 @@ impl Failure {
         .into()
     }
 
+    pub fn from_error(error: &anyhow::Error) -> Self {
+        (error.chain().find_map(classify_cause)).unwrap_or(Self::Other)
+    }
+
     /// The value of `error` in JSON output.
     fn get_name(self) -> &'static str {
         match self {
@@ -84,22 +88,21 @@ fn classify_cause(cause: &(dyn std::error::Error + 'static)) -> Option<Failure> 
     })
 }
 
+pub fn describe_error(error: &anyhow::Error) -> serde_json::Value {
+    json!({ "error": Failure::from_error(error).get_name(), "message": format!("{error:#}") })
+}
+
 /// Prints `error` to standard error, with `json` also to standard output, and returns its exit code.
 pub fn report_error(error: &anyhow::Error, json: bool) -> ExitCode {
-    let failure = error
-        .chain()
-        .find_map(classify_cause)
-        .unwrap_or(Failure::Other);
-    let message = format!("{error:#}");
     // The reader of a pipe, such as `head`, has all that it needs.
     let is_broken_pipe = error
         .downcast_ref::<io::Error>()
         .is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe);
     if !is_broken_pipe {
-        output::print_notice(format!("error: {message}"));
+        output::print_notice(format!("error: {error:#}"));
         if json && !output::has_printed_json() {
-            let _ = output::print_json(&json!({ "error": failure.get_name(), "message": message }));
+            let _ = output::print_json(&describe_error(error));
         }
     }
-    ExitCode::from(failure as u8)
+    ExitCode::from(Failure::from_error(error) as u8)
 }

@@ -25,14 +25,19 @@ pub fn print_json(value: &Value) -> io::Result<()> {
     print_line(value)
 }
 
+/// Returns a buffered standard output, to which no error object will be appended.
+pub fn start_json_output() -> impl Write {
+    HAS_PRINTED_JSON.store(true, Ordering::Relaxed);
+    io::BufWriter::new(io::stdout())
+}
+
 /// Prints the non-empty object `fields` with one more field, `list_name`, whose `items` are streamed.
 pub fn print_json_with_list(
     fields: &Value,
     list_name: &str,
     items: impl Iterator<Item = Value>,
 ) -> io::Result<()> {
-    HAS_PRINTED_JSON.store(true, Ordering::Relaxed);
-    let mut writer = io::BufWriter::new(io::stdout());
+    let mut writer = start_json_output();
     let mut open_object = fields.to_string();
     open_object.pop();
     write!(writer, "{open_object},{}:[", json!(list_name))?;

@@ -103,18 +103,19 @@ impl Writer {
         &self.key
     }
 
-    /// Returns a test of whether the operator may update a prefix. Fails for an unknown key.
+    /// Returns a test of whether the operator may update a prefix in the newest known epoch.
+    /// Fails for an unknown key.
     pub fn build_scope_filter(&self) -> Result<impl Fn(&Prefix) -> bool + use<>> {
-        let operator_id = self.key.get_operator_id();
-        let operator = (self.client.get_cluster().get_operator(operator_id))
-            .filter(|operator| operator.public_key == self.key.get_public_key())
-            .ok_or_else(|| {
-                Error::Unauthorized(format!(
-                    "the cluster file has no operator {operator_id} with this key"
-                ))
-            })?;
-        let scopes = operator.scopes.clone();
-        Ok(move |prefix: &Prefix| scopes.iter().any(|scope| scope.contains(prefix)))
+        let (client, operator_id) = (self.client.clone(), self.key.get_operator_id());
+        let operator = client.get_cluster().get_operator(operator_id);
+        if operator.is_none_or(|operator| operator.public_key != self.key.get_public_key()) {
+            let message = format!("the cluster file has no operator {operator_id} with this key");
+            return Err(Error::Unauthorized(message));
+        }
+        Ok(move |prefix: &Prefix| {
+            (client.get_cluster().get_operator(operator_id))
+                .is_some_and(|operator| operator.scopes.iter().any(|scope| scope.contains(prefix)))
+        })
     }
 
     /// Returns the prefixes that an earlier command's request can still change in the certified
@@ -200,7 +201,12 @@ impl Writer {
             Ok(commit) => self.handle_commit(write, commit),
             Err(Error::Unauthorized(_) | Error::InvalidRequest(_) | Error::Refused(_))
                 if is_first_attempt => {}
-            Err(_) => return result,
+            Err(_) => {
+                if is_first_attempt {
+                    (self.state.lock().undecided).add_request(write.request.clone());
+                }
+                return result;
+            }
         }
         remove_request(&write.record_path);
         write.is_recorded = false;

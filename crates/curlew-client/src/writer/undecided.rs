@@ -14,7 +14,7 @@ use crate::files;
 
 const FILE_EXTENSION: &str = "request";
 
-/// The requests that were undecided at [`Self::load`].
+/// The requests that were undecided at [`Self::load`], or have failed in this process since.
 pub struct UndecidedRequests {
     directory: PathBuf,
     requests: Vec<WireRequest>,
@@ -27,7 +27,11 @@ impl UndecidedRequests {
         let name = format!("{}.undecided", cluster.get_file().cluster_id);
         let directory = state_directory.join(name);
         files::create_directory(&directory)?;
-        let mut requests = Vec::new();
+        let mut undecided = Self {
+            directory: directory.clone(),
+            requests: Vec::new(),
+            entries: HashMap::new(),
+        };
         let listing = fs::read_dir(&directory);
         for file in listing.map_err(|error| files::add_path(error, "list", &directory))? {
             let path = file?.path();
@@ -38,19 +42,22 @@ impl UndecidedRequests {
                 Ok(request) if request.get_epoch() < cluster.get_file().minimum_request_epoch => {
                     remove_request(&path);
                 }
-                Ok(request) => requests.push(request),
+                Ok(request) => undecided.add_request(request),
                 // Another process has just received its receipt.
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                 Err(error) => return Err(files::add_path(error, "read", &path)),
             }
         }
-        let mut entries: Vec<_> = requests.iter().flat_map(iter_entries).collect();
-        entries.sort_unstable();
-        Ok(Self {
-            directory,
-            requests,
-            entries: entries.into_iter().collect(),
-        })
+        Ok(undecided)
+    }
+
+    pub fn add_request(&mut self, request: WireRequest) {
+        for (prefix, entry) in iter_entries(&request) {
+            if self.entries.get(&prefix) < Some(&entry) {
+                self.entries.insert(prefix, entry);
+            }
+        }
+        self.requests.push(request);
     }
 
     pub fn get_entries(&self) -> &HashMap<Prefix, Entry> {

@@ -68,3 +68,30 @@ async fn take_version_from_certificate_that_contradicts_clock() {
         assert_eq!(write.has_stale_versions(&commit), is_stale);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_record_of_failed_write_until_it_is_outranked() {
+    let (mock, directory) = (MockCluster::start().await, tempfile::tempdir().unwrap());
+    let (client, key) = (mock.open_client(), &mock.generated.operator_keys[0]);
+    let certificate = client.read_certificate().await.unwrap().certificate;
+    let open_writer =
+        || Writer::open(client.clone(), key.clone(), directory.path(), &certificate).unwrap();
+    let writer = open_writer();
+    let refusal = Behavior::Refuse(tonic::Code::Unavailable);
+    for (behavior, expected) in [(refusal, vec![get_prefix()]), (Behavior::Honest, vec![])] {
+        mock.set_behavior(0..16, behavior);
+        let change = PlannedChange {
+            prefix: get_prefix(),
+            route: None,
+            current: None,
+        };
+        let mut write = writer
+            .sign_changes(&[change], VersionPolicy::Timestamp)
+            .unwrap();
+        writer.submit_write(&mut write, None).await.ok();
+        assert_eq!(
+            open_writer().find_undecided_prefixes(&Default::default()),
+            expected
+        );
+    }
+}

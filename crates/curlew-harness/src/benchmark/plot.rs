@@ -22,6 +22,7 @@ pub fn write_latency_plot(title: &str, points: &[[f64; 3]], output: &Path) -> Re
     }
     let find_axis_end =
         |column: usize| points.iter().map(|point| point[column]).fold(1.0, f64::max) * AXIS_FACTOR;
+    curlew_client::files::check_output_path("output", output, |text| text.contains("<svg"))?;
     let area = SVGBackend::new(output, SIZE_PIXELS).into_drawing_area();
     area.fill(&WHITE)?;
     let mut chart = ChartBuilder::on(&area)

@@ -343,6 +343,8 @@ impl Measurements {
 
 impl Report {
     pub fn write_json(&self, path: &Path) -> Result<()> {
+        let is_report = |text: &str| text.contains("\"violation_count\"");
+        curlew_client::files::check_output_path("--report", path, is_report)?;
         std::fs::write(path, serde_json::to_vec_pretty(self)?)
             .with_context(|| format!("cannot write {}", path.display()))
     }

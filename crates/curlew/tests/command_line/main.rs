@@ -6,6 +6,7 @@ mod freshness;
 mod limits;
 #[path = "../../../curlew-edge/tests/edge/namespace.rs"]
 mod namespace;
+mod operations;
 mod packaging;
 mod receipts;
 mod replace;

@@ -104,6 +104,12 @@ fn watch_changes_inside_scope() {
         .lines()
         .map(|line| serde_json::from_str::<Value>(line).unwrap());
     let mut changes: Vec<_> = changes
+        .inspect(|change| {
+            assert!(
+                change["operator_id"] == 0 && change["version"].is_u64(),
+                "{change}"
+            )
+        })
         .map(|change| format!("{} {}", change["action"], change["prefix"]))
         .collect();
     changes.sort();

@@ -203,6 +203,7 @@ fn rerun_interrupted_replacement_of_all_nodes() {
     deployment.restart_nodes(0..8);
     (0..4).for_each(|host| deployment.wait_until_voting(host, 1));
     deployment.expect_exit_code(4, "route withdraw 192.0.2.2/32 --config noc.toml");
+    deployment.expect_error(4, "route export --fresh --config noc.toml", "sealed");
     let status = deployment.run_json("status --config noc.toml");
     let fields = json!([status["is_sealed"], status["has_quorum"]]);
     assert_eq!(fields, json!([true, false]), "{status}");

@@ -8,7 +8,8 @@ use anyhow::Context;
 use curlew_client::{
     Client, ClientConfig, Commit, Error, PlannedChange, SignedWrite, VersionPolicy, Writer,
 };
-use curlew_types::{Certificate, OperatorKey, Outcome};
+use curlew_table::{Prefix, Record, Table};
+use curlew_types::{Certificate, OperatorKey, Outcome, WireRequest};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
@@ -36,9 +37,27 @@ pub struct Progress {
     pub superseded_count: usize,
     /// The newest certificate, whose view dominates all certified updates.
     pub certificate: Option<Certificate>,
+    /// The certified requests of [`VersionPolicy::Lowest`].
+    requests: Vec<WireRequest>,
 }
 
 impl Progress {
+    /// Returns the sorted prefixes for which `table` has another route with an update's version.
+    pub fn find_ties(&self, table: &Table) -> Vec<Prefix> {
+        let find_tie = |record| {
+            let Record::Route(prefix, written) = record else {
+                return None;
+            };
+            let held = table.get_entry(&prefix)?;
+            let is_tie = (held.epoch, held.version) == (written.epoch, written.version);
+            (is_tie && held.route != written.route).then_some(prefix)
+        };
+        let records = self.requests.iter().flat_map(WireRequest::iter_records);
+        let mut prefixes: Vec<_> = records.filter_map(find_tie).collect();
+        prefixes.sort_unstable();
+        prefixes
+    }
+
     fn add_commit(&mut self, commit: Commit) {
         self.certified_count += commit.outcomes.len();
         self.superseded_count += commit
@@ -227,6 +246,9 @@ pub async fn submit_changes(
                     changes.len()
                 )
             })?;
+            if policy == VersionPolicy::Lowest {
+                progress.requests.push(commit.receipt.request.clone());
+            }
             progress.add_commit(commit);
             progress_bar.set_position(progress.certified_count as u64);
         }

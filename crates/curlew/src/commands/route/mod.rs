@@ -1,10 +1,12 @@
 //! `curlew route`: changes and reads routes.
 
 mod bulk;
+mod drain;
 mod export;
 mod import;
 mod plan;
 mod read;
+mod stream;
 mod watch;
 mod write;
 
@@ -13,7 +15,7 @@ use std::path::PathBuf;
 
 use clap::{Args, Subcommand};
 use curlew_client::{Client, Error};
-use curlew_table::{Prefix, Route};
+use curlew_table::{Entry, Prefix, Route};
 use serde_json::{Value, json};
 
 use super::block_on;
@@ -66,6 +68,10 @@ pub enum RouteCommand {
     },
     /// Submit the routes of an MRT, `bgpdump -m`, CSV or JSON file
     Import(import::ImportArguments),
+    /// Submit JSON Lines from standard input, and print one result line for each
+    Stream,
+    /// Remove or replace one next hop in every route of the operator's scopes
+    Drain(drain::DrainArguments),
     /// Compare a route file with the certified table
     Diff(import::DiffArguments),
     /// Print the certified table
@@ -94,6 +100,8 @@ pub fn run_route(command: RouteCommand, options: &GlobalOptions) -> anyhow::Resu
                 read::lookup_address(address, read, options).await
             }
             RouteCommand::Import(arguments) => import::import_routes(arguments, options).await,
+            RouteCommand::Stream => stream::stream_routes(options).await,
+            RouteCommand::Drain(arguments) => drain::drain_next_hop(arguments, options).await,
             RouteCommand::Diff(arguments) => import::diff_routes(arguments, options).await,
             RouteCommand::Export(arguments) => export::export_routes(arguments, options).await,
             RouteCommand::Watch(arguments) => watch::watch_routes(arguments, options).await,
@@ -152,6 +160,19 @@ pub fn describe_route(prefix: Option<Prefix>, route: Option<&Route>) -> Value {
         "next_hops": route.map(Route::get_next_hops).unwrap_or_default(),
         "metric": route.map(Route::get_metric),
     })
+}
+
+/// Like [`describe_route`], with the author and the version of `entry`.
+fn describe_entry(prefix: Option<Prefix>, entry: Option<&Entry>) -> Value {
+    let mut fields = describe_route(prefix, entry.and_then(|entry| entry.route.as_ref()));
+    fields["operator_id"] = json!(entry.map(|entry| entry.operator_id));
+    fields["version"] = json!(entry.map(|entry| entry.version));
+    fields
+}
+
+/// An IPv4-mapped address equals its IPv4 address.
+fn has_next_hop(route: &Route, next_hop: IpAddr) -> bool {
+    (route.get_next_hops().iter()).any(|address| address.to_canonical() == next_hop.to_canonical())
 }
 
 pub fn format_route(prefix: Prefix, route: Option<&Route>) -> String {

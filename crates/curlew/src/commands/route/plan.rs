@@ -131,7 +131,8 @@ impl Plan {
         Self::from_view(view, file.routes)
     }
 
-    fn from_view(view: &View, routes: Vec<(Prefix, Option<Route>)>) -> Self {
+    /// Plans to write the sorted `routes`.
+    pub fn from_view(view: &View, routes: Vec<(Prefix, Option<Route>)>) -> Self {
         let changes = routes.into_iter().map(|(prefix, route)| PlannedChange {
             prefix,
             route,

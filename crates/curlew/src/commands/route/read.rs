@@ -6,7 +6,7 @@ use curlew_client::Read;
 use curlew_table::{Entry, Prefix};
 use serde_json::json;
 
-use super::{ReadArguments, describe_route, format_route};
+use super::{ReadArguments, describe_entry, format_route};
 use crate::exit::Failure;
 use crate::{GlobalOptions, output};
 
@@ -56,10 +56,8 @@ fn print_entry<T>(
     options: &GlobalOptions,
 ) -> anyhow::Result<()> {
     let route = entry.and_then(|entry| entry.route.as_ref());
-    let mut fields = describe_route(prefix, route);
+    let mut fields = describe_entry(prefix, entry);
     fields["found"] = json!(route.is_some());
-    fields["version"] = json!(entry.map(|entry| entry.version));
-    fields["operator_id"] = json!(entry.map(|entry| entry.operator_id));
     fields["node"] = json!(read.node);
     let text = match prefix.filter(|_| route.is_some()) {
         Some(prefix) => format_route(prefix, route),

@@ -11,7 +11,7 @@ use curlew_types::{Certificate, View};
 use serde_json::json;
 use tokio::time::{Instant, timeout};
 
-use super::{describe_route, format_route};
+use super::{describe_entry, format_route};
 use crate::{GlobalOptions, output};
 
 /// A healthy cluster certifies several views a second, and replaces a proposer in less than this.
@@ -96,7 +96,8 @@ fn print_changes(
             continue;
         }
         if json {
-            let mut fields = describe_route(Some(prefix), route.as_ref());
+            let mut fields =
+                describe_entry(Some(prefix), view.get_table().get_entry(&prefix).as_ref());
             fields["action"] = json!(if route.is_some() {
                 "announce"
             } else {

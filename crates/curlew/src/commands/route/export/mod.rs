@@ -4,13 +4,15 @@ mod routers;
 mod text_output;
 
 use std::io;
+use std::net::IpAddr;
 
 use clap::{Args, ValueEnum};
-use curlew_table::{Prefix, Route};
+use curlew_table::{Entry, Prefix, Record, Route};
+use curlew_types::OperatorId;
 use serde_json::json;
 
 use self::text_output::TextOutput;
-use super::{ReadArguments, describe_route};
+use super::{ReadArguments, describe_entry, has_next_hop};
 use crate::exit::Failure;
 use crate::{GlobalOptions, output};
 
@@ -19,8 +21,33 @@ pub struct ExportArguments {
     /// [default: csv, or json with --json]
     #[arg(long)]
     format: Option<Format>,
+    /// Print only this prefix and those that it contains
+    #[arg(long, value_name = "PREFIX")]
+    scope: Option<Prefix>,
+    /// Print only the routes that this operator wrote last
+    #[arg(long, value_name = "ID")]
+    operator: Option<OperatorId>,
+    /// Print only the routes that have this next hop, as primary or backup
+    #[arg(long, value_name = "IP")]
+    via: Option<IpAddr>,
     #[command(flatten)]
     read: ReadArguments,
+}
+
+impl ExportArguments {
+    /// Returns `record` if it has a route and passes every filter.
+    fn select_entry(&self, record: Record) -> Option<(Prefix, Entry)> {
+        let Record::Route(prefix, entry) = record else {
+            return None;
+        };
+        let route = entry.route.as_ref()?;
+        let is_selected = self.scope.is_none_or(|scope| scope.contains(&prefix))
+            && self.operator.is_none_or(|id| id == entry.operator_id)
+            && self
+                .via
+                .is_none_or(|next_hop| has_next_hop(route, next_hop));
+        is_selected.then_some((prefix, entry))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -52,14 +79,16 @@ pub async fn export_routes(
     }
     let (client, _) = options.open_client()?;
     let view = arguments.read.run_read(&client, client.read_view()).await?;
-    let iter_routes = || view.get_table().iter_routes();
-    let route_count = view.get_table().get_route_count();
+    let iter_entries =
+        || (view.get_table().iter()).filter_map(|record| arguments.select_entry(record));
+    let iter_routes = || iter_entries().filter_map(|(prefix, entry)| Some((prefix, entry.route?)));
+    let route_count = iter_entries().count();
     match format {
         Format::Json => {
             let fields = json!({ "route_count": route_count });
             let fields = output::add_certificate(fields, view.get_certificate());
             let routes =
-                iter_routes().map(|(prefix, route)| describe_route(Some(prefix), Some(&route)));
+                iter_entries().map(|(prefix, entry)| describe_entry(Some(prefix), Some(&entry)));
             return Ok(output::print_json_with_list(&fields, "routes", routes)?);
         }
         Format::Csv => write_csv(iter_routes())?,

@@ -248,3 +248,18 @@ fn echo_more_than_window_to_slow_reader() {
     let counters = fixture.wait_until(|counters| counters.open_connection_count == 0);
     assert_eq!(counters.client_wide_area_bytes, 64_000_000);
 }
+
+#[test]
+fn drop_closed_connection_that_node_never_answered() {
+    let fixture = Fixture::new();
+    let mut client = fixture.connect_client();
+    client.write_all(&[1]).unwrap();
+    let (mut server, _) = fixture.listener.accept().unwrap();
+    fixture.wait_until(|counters| counters.open_connection_count == 1);
+    client.write_all(&[2]).unwrap();
+    drop(client);
+    fixture.wait_until(|counters| counters.open_connection_count == 0);
+    let mut received = Vec::new();
+    server.read_to_end(&mut received).unwrap();
+    assert_eq!(received, [1, 2]);
+}

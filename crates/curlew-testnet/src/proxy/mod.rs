@@ -1,7 +1,7 @@
 //! The wide-area proxy: delay, loss, bandwidth limits and cuts between regions on loopback.
 //!
-//! Traffic is sharded by transport and by the region of the destination node, so the queue of a
-//! directed link belongs to one thread.
+//! Datagrams are sharded by the region of the destination node, so the queue of a directed link
+//! belongs to one thread. Connections are sharded by node.
 
 mod counters;
 mod poller;
@@ -30,7 +30,8 @@ const MIN_ITERATION_INTERVAL: Duration = Duration::from_micros(400);
 /// A wake-up costs more than forwarding a datagram, so each transport has few threads
 /// (journal/140-harness-cost.md).
 const UDP_THREAD_COUNT: usize = 4;
-const TCP_THREAD_COUNT: usize = 2;
+const MIN_TCP_THREAD_COUNT: usize = 2;
+const CORES_PER_TCP_THREAD: usize = 4;
 /// Readiness events that one iteration handles.
 const MAX_EVENT_COUNT: usize = 256;
 
@@ -108,10 +109,14 @@ impl Proxy {
                 udp::UdpShard::new(network.clone(), regions, sockets.clone(), &poller)
             })?;
         }
-        for index in 0..TCP_THREAD_COUNT {
-            let regions = (index..region_count).step_by(TCP_THREAD_COUNT);
+        let core_count = std::thread::available_parallelism()?.get();
+        let tcp_thread_count = MIN_TCP_THREAD_COUNT.max(core_count / CORES_PER_TCP_THREAD);
+        for index in 0..tcp_thread_count {
+            // This order spreads the nodes of a busy region over the threads.
+            let nodes = (0..region_count).flat_map(|region| network.iter_region_nodes(region));
+            let nodes = nodes.skip(index).step_by(tcp_thread_count);
             proxy.spawn_worker(format!("proxy-tcp-{index}"), |poller| {
-                tcp::TcpShard::new(network.clone(), regions, poller)
+                tcp::TcpShard::new(network.clone(), nodes, poller)
             })?;
         }
         Ok(proxy)

@@ -1,5 +1,4 @@
-//! Clients' TCP connections to the nodes of some regions. The listener's address identifies the
-//! client's region.
+//! Clients' TCP connections to some nodes. The listener's address identifies the client's region.
 
 use std::collections::{BTreeSet, HashMap};
 use std::io;
@@ -10,7 +9,7 @@ use std::time::{Duration, Instant};
 use nix::sys::epoll::{EpollEvent, EpollFlags};
 use socket2::{Domain, Socket, Type};
 
-use super::tcp_connection::{Connection, Environment};
+use super::tcp_connection::{Connection, Environment, MAX_SEGMENT_BYTES, SERVER_TOKEN_FLAG};
 use super::{Network, Poller, Shard, ShardCounters};
 use crate::error::Context;
 use crate::ports::bind_port;
@@ -39,6 +38,7 @@ pub(super) struct TcpShard {
     connections: HashMap<u64, (Connection, Option<Instant>)>,
     timers: BTreeSet<(Instant, u64)>,
     next_token: u64,
+    read_buffer: Vec<u8>,
 }
 
 fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
@@ -52,11 +52,11 @@ fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 impl TcpShard {
     pub fn new(
         network: Arc<Network>,
-        regions: impl Iterator<Item = usize>,
+        nodes: impl Iterator<Item = u16>,
         poller: Arc<Poller>,
     ) -> Result<Self> {
         let mut listeners = Vec::new();
-        for node in regions.flat_map(|region| network.iter_region_nodes(region)) {
+        for node in nodes {
             for client_region in 0..network.topology.get_region_count() {
                 let socket = bind_port(
                     "TCP",
@@ -86,6 +86,7 @@ impl TcpShard {
             listeners,
             connections: HashMap::new(),
             timers: BTreeSet::new(),
+            read_buffer: vec![0; MAX_SEGMENT_BYTES],
         })
     }
 
@@ -121,18 +122,21 @@ impl TcpShard {
             }
             return;
         }
+        let (is_server_event, token) = (token & SERVER_TOKEN_FLAG != 0, token & !SERVER_TOKEN_FLAG);
         let Some((connection, timer)) = self.connections.get_mut(&token) else {
             return;
         };
         if let Some(deadline) = timer.take() {
             self.timers.remove(&(deadline, token));
         }
-        let environment = Environment {
+        let mut environment = Environment {
             network: &self.network,
             links: &self.links,
             poller: &self.poller,
+            read_buffer: &mut self.read_buffer,
         };
-        let deadline = connection.forward_data(flags, &environment, counters);
+        connection.record_readiness(flags, is_server_event);
+        let deadline = connection.forward_data(&mut environment, counters);
         if connection.is_finished() {
             self.connections.remove(&token);
         } else if let Some(deadline) = deadline {

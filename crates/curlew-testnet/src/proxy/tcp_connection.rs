@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpStream};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use nix::errno::Errno;
 use nix::sys::epoll::EpollFlags;
@@ -16,12 +16,18 @@ use crate::links::Link;
 /// Bytes in flight per direction. Like a TCP window, it limits throughput to this much per delay.
 const WINDOW_BYTES: usize = 4 << 20;
 /// Bytes per direction that one iteration reads, so that a bulk transfer cannot delay others.
-const MAX_SEGMENT_BYTES: usize = 256 << 10;
+pub(super) const MAX_SEGMENT_BYTES: usize = 256 << 10;
+/// Added to a connection's token for its socket to the node.
+pub(super) const SERVER_TOKEN_FLAG: u64 = 1 << 62;
+/// A connection whose node has never answered is dropped this long after its client has closed it.
+/// Otherwise the attempts to reach a paused node would accumulate descriptors.
+const UNANSWERED_CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct Environment<'a> {
     pub network: &'a Network,
     pub links: &'a LinkTable,
     pub poller: &'a Poller,
+    pub read_buffer: &'a mut [u8],
 }
 
 struct Segment {
@@ -38,6 +44,8 @@ struct DelayLine {
     buffered_bytes: usize,
     /// Whether the source may have unread data. Sockets are edge-triggered.
     is_readable: bool,
+    /// Whether the end of the stream follows the unread data. No later event reports it.
+    is_source_closing: bool,
     is_source_closed: bool,
     is_destination_full: bool,
     was_cut: bool,
@@ -51,6 +59,7 @@ impl DelayLine {
         source: &TcpStream,
         destination: &TcpStream,
         link: &Link,
+        read_buffer: &mut [u8],
         counters: &mut ShardCounters,
     ) -> usize {
         let was_cut = std::mem::replace(&mut self.was_cut, link.is_cut);
@@ -67,7 +76,7 @@ impl DelayLine {
         }
         let delivered_bytes = self.write_due_segments(destination, now, counters);
         if self.can_read() {
-            self.read_segment(source, due_time);
+            self.read_segment(source, read_buffer, due_time);
         }
         delivered_bytes
     }
@@ -90,24 +99,21 @@ impl DelayLine {
         }
     }
 
-    fn read_segment(&mut self, source: &TcpStream, due_time: Instant) {
-        let mut bytes = Vec::with_capacity(16 << 10);
-        match source
-            .take(MAX_SEGMENT_BYTES as u64)
-            .read_to_end(&mut bytes)
-        {
-            Ok(MAX_SEGMENT_BYTES) => {}
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.is_readable = false,
+    fn read_segment(&mut self, mut source: &TcpStream, buffer: &mut [u8], due_time: Instant) {
+        let length = match source.read(buffer) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => None,
             // A reset is forwarded as the end of the stream.
-            _ => self.is_source_closed = true,
-        }
-        bytes.shrink_to_fit();
-        self.buffered_bytes += bytes.len();
-        let data = (!bytes.is_empty()).then_some(bytes);
-        for bytes in data.into_iter().chain(self.is_source_closed.then(Vec::new)) {
+            result => Some(result.unwrap_or(0)),
+        };
+        // A short read has emptied the socket, so new data raises another event.
+        self.is_readable =
+            length.is_some_and(|length| length == buffer.len() || self.is_source_closing);
+        if let Some(length) = length {
+            self.is_source_closed = length == 0;
+            self.buffered_bytes += length;
             self.segments.push_back(Segment {
                 due_time,
-                bytes,
+                bytes: buffer[..length].to_vec(),
                 written_length: 0,
             });
         }
@@ -161,7 +167,6 @@ enum State {
     /// The handshake ends at `end_time`, which is `None` while either direction is cut.
     Handshake {
         end_time: Option<Instant>,
-        is_client_closed: bool,
     },
     Established {
         server: TcpStream,
@@ -177,6 +182,9 @@ pub(super) struct Connection {
     state: State,
     to_server: DelayLine,
     to_client: DelayLine,
+    has_server_answered: bool,
+    /// Set once the end of the client's stream has reached a node that has not answered.
+    close_time: Option<Instant>,
 }
 
 fn register_stream(stream: &TcpStream, token: u64, poller: &Poller) -> io::Result<()> {
@@ -201,12 +209,11 @@ impl Connection {
             client_region,
             node,
             token,
-            state: State::Handshake {
-                end_time: None,
-                is_client_closed: false,
-            },
+            state: State::Handshake { end_time: None },
             to_server: DelayLine::default(),
             to_client: DelayLine::default(),
+            has_server_answered: false,
+            close_time: None,
         })
     }
 
@@ -215,31 +222,31 @@ impl Connection {
             || (self.to_server.is_finished && self.to_client.is_finished)
     }
 
-    /// Handles the readiness `flags` of either socket, or a timer if `flags` is empty. Returns
-    /// when the next call is due in the absence of socket events and link changes.
+    pub fn record_readiness(&mut self, flags: EpollFlags, is_server_event: bool) {
+        let line = if is_server_event {
+            &mut self.to_client
+        } else {
+            &mut self.to_server
+        };
+        line.is_readable |= !(flags - EpollFlags::EPOLLOUT).is_empty();
+        self.has_server_answered |= is_server_event && line.is_readable;
+        line.is_source_closing |= !(flags - EpollFlags::EPOLLOUT - EpollFlags::EPOLLIN).is_empty();
+    }
+
+    /// Returns when the next call is due in the absence of socket events and link changes.
     pub fn forward_data(
         &mut self,
-        flags: EpollFlags,
-        environment: &Environment,
+        environment: &mut Environment,
         counters: &mut ShardCounters,
     ) -> Option<Instant> {
-        if !(flags - EpollFlags::EPOLLOUT).is_empty() {
-            self.to_server.is_readable = true;
-            self.to_client.is_readable = true;
-        }
         let node_region = environment.network.topology.get_node_region(self.node);
         let uplink = environment.links.get_link(self.client_region, node_region);
         let downlink = environment.links.get_link(node_region, self.client_region);
-        if let State::Handshake {
-            end_time,
-            is_client_closed,
-        } = &mut self.state
-        {
-            *is_client_closed |= flags.contains(EpollFlags::EPOLLRDHUP);
+        if let State::Handshake { end_time } = &mut self.state {
             if uplink.is_cut || downlink.is_cut {
                 *end_time = None;
                 // Attempts that time out during a long cut must not accumulate descriptors.
-                if *is_client_closed {
+                if self.to_server.is_source_closing {
                     self.state = State::Refused;
                 }
                 return None;
@@ -257,14 +264,32 @@ impl Connection {
         let State::Established { server } = &self.state else {
             return None;
         };
-        let delivered_bytes = self
-            .to_server
-            .forward_data(&self.client, server, uplink, counters)
-            + self
-                .to_client
-                .forward_data(server, &self.client, downlink, counters);
+        let delivered_bytes = self.to_server.forward_data(
+            &self.client,
+            server,
+            uplink,
+            environment.read_buffer,
+            counters,
+        ) + self.to_client.forward_data(
+            server,
+            &self.client,
+            downlink,
+            environment.read_buffer,
+            counters,
+        );
         if node_region != self.client_region {
             counters.totals.client_wide_area_bytes += delivered_bytes as u64;
+        }
+        if self.to_server.is_finished && !self.has_server_answered {
+            let now = Instant::now();
+            if now
+                >= *self
+                    .close_time
+                    .get_or_insert(now + UNANSWERED_CLOSE_TIMEOUT)
+            {
+                self.state = State::Refused;
+            }
+            return self.close_time;
         }
         [&self.to_server, &self.to_client]
             .into_iter()
@@ -289,7 +314,7 @@ impl Connection {
             result => result?,
         }
         let server = socket.into();
-        register_stream(&server, self.token, environment.poller)?;
+        register_stream(&server, self.token | SERVER_TOKEN_FLAG, environment.poller)?;
         Ok(State::Established { server })
     }
 }

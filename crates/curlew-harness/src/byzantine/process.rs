@@ -7,10 +7,14 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::{Context, Result};
+use curlew_client::files::get_parent_directory;
 use curlew_node::{Hooks, NodeConfig, run_node_with};
+use curlew_testnet::Testnet;
+use curlew_types::sign_request;
 use serde::Serialize;
 
-use super::{AttackConfig, Control, FaultyNode};
+use super::{AttackConfig, Control, FaultyNode, OperatorSigner};
+use crate::workload::COLLUDING_OPERATOR;
 
 const ATTACK_CONFIG_EXTENSION: &str = "attack.json";
 const COUNTS_EXTENSION: &str = "attack-counts.json";
@@ -24,6 +28,7 @@ pub fn run_faulty_node(config_path: PathBuf) -> Result<()> {
         .with_ansi(false)
         .init();
     let config = NodeConfig::load(&config_path)?;
+    let signer = load_colluding_signer(&config)?;
     let control = Arc::new(Control::default());
     let thread_control = control.clone();
     thread::spawn(move || {
@@ -33,9 +38,32 @@ pub fn run_faulty_node(config_path: PathBuf) -> Result<()> {
     Ok(run_node_with(
         config,
         Hooks::new(move |replica, config| {
-            Box::new(FaultyNode::new(replica, config, control.clone(), None))
+            Box::new(FaultyNode::new(
+                replica,
+                config,
+                control.clone(),
+                signer.clone(),
+            ))
         }),
     )?)
+}
+
+/// Returns `None` unless the node belongs to a testnet with `COLLUDING_OPERATOR`.
+fn load_colluding_signer(config: &NodeConfig) -> Result<Option<OperatorSigner>> {
+    let directory = get_parent_directory(&config.cluster_file);
+    if !Testnet::exists(directory) {
+        return Ok(None);
+    }
+    let testnet = Testnet::open(directory)?;
+    let key = testnet
+        .load_operator_keys()?
+        .into_iter()
+        .nth(COLLUDING_OPERATOR as usize);
+    Ok(key.map(|key| -> OperatorSigner {
+        Arc::new(move |updates| {
+            sign_request(testnet.get_cluster(), &key, updates).expect("the updates are well-formed")
+        })
+    }))
 }
 
 fn exchange_files(config_path: &Path, control: &Control) -> Result<()> {

@@ -46,7 +46,7 @@ pub use self::supervisor::run_supervisor;
 use self::supervisor::{Programs, SupervisorProcess};
 use crate::byzantine::process::read_counts;
 use crate::history::History;
-use crate::workload::FAULTS_FILE;
+use crate::workload::{FAULTS_FILE, OPERATOR_COUNT};
 
 /// Timeout for each wait outside the trace: start-up, relays, and the final table.
 const SETUP_TIMEOUT: Duration = Duration::from_secs(180);
@@ -138,7 +138,14 @@ fn replay_workload(
         .map(|block| block.get_base_port())
         .or(options.base_port)
         .expect("one of the two is set");
+    let has_action =
+        |matches: fn(&Action) -> bool| actions.iter().any(|scheduled| matches(&scheduled.action));
+    let has_attack = has_action(|action| matches!(action, Action::Byzantine { .. }));
+    // The colluding operator signs only for the first epoch.
+    let has_collusion =
+        has_attack && !has_action(|action| matches!(action, Action::ChangeEpoch { .. }));
     let spec = TestnetSpec {
+        operator_count: OPERATOR_COUNT as usize + usize::from(has_collusion),
         standby_count: count_standby_hosts(&actions)?,
         ..TestnetSpec::new(options.cluster.nodes, base_port)
     };
@@ -146,9 +153,6 @@ fn replay_workload(
     check_faults(&actions, &testnet)?;
 
     let programs = Programs::new(options.binary_directory.as_deref())?;
-    let has_attack = actions
-        .iter()
-        .any(|scheduled| matches!(scheduled.action, Action::Byzantine { .. }));
     let cpus = Cpus::new(options.faulty_cores)?;
     // Every later thread and process inherits this.
     affinity::move_thread(0, &cpus.honest)?;
@@ -210,7 +214,7 @@ async fn measure_workload(
     let compression = tokio::task::spawn_blocking(move || compute_compressed_bytes(&table));
     let mut history = history.finish_events();
     measurements.judge_replies(&run.timeline.lock(), &mut history);
-    let final_entries = writers::filter_route_entries(final_view.get_table().iter());
+    let final_entries = writers::iter_final_entries(final_view.get_table());
     let verdict = history.check_promises(final_view.get_height(), final_entries);
     let read_attack = |(node, behavior)| {
         Ok(AttackReport {

@@ -39,8 +39,9 @@ impl RecentPrefixes {
         if let Some(prefix) = request
             .iter_prefixes()
             .find(|prefix| self.watched.contains(prefix))
+            // This is a sample, so no client waits for another.
+            && let Some(mut prefixes) = self.prefixes.try_lock()
         {
-            let mut prefixes = self.prefixes.lock();
             prefixes.push_front(prefix);
             prefixes.truncate(RECENT_PREFIX_COUNT);
         }

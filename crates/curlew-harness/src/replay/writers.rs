@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use curlew_client::{Client, Error};
-use curlew_table::{Entry, Prefix, Record};
+use curlew_table::{Entry, Prefix, Record, Table};
 use curlew_types::{Height, OperatorId, WireRequest};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::runtime::Handle;
@@ -17,7 +17,7 @@ use super::cpu::spawn_thread;
 use super::outcomes::{Outcome, RETRY_TIMEOUT, Refusal, Reply, Status};
 use super::recorder::HistoryEvent;
 use super::{Run, SETUP_TIMEOUT};
-use crate::workload::{OPERATOR_COUNT, RouteChange, TraceRequest, read_table};
+use crate::workload::{COLLUDING_OPERATOR, OPERATOR_COUNT, RouteChange, TraceRequest, read_table};
 
 /// Where faults are applied from outside, a region without a receipt for this long stops retrying.
 const QUORUM_LOSS_TIMEOUT: Duration = Duration::from_secs(4);
@@ -114,7 +114,13 @@ pub async fn submit_until_committed(
     submit_with_retries(run, client, request, deadline, false, |_, _| false).await
 }
 
-pub fn filter_route_entries(
+/// Returns the entries of `table` but the colluding operator's withdrawals, which no client records.
+pub fn iter_final_entries(table: &Table) -> impl Iterator<Item = (Prefix, Entry)> {
+    filter_route_entries(table.iter())
+        .filter(|(_, entry)| entry.operator_id != COLLUDING_OPERATOR || entry.route.is_some())
+}
+
+fn filter_route_entries(
     records: impl Iterator<Item = Record>,
 ) -> impl Iterator<Item = (Prefix, Entry)> {
     records.filter_map(|record| match record {

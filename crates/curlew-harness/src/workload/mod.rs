@@ -17,6 +17,8 @@ pub const FAULTS_FILE: &str = "faults.json";
 pub const OPERATOR_COUNT: u32 = 1000;
 /// Rewrites the table in the Bulk load, and sends nothing else there.
 pub const BULK_OPERATOR: u32 = OPERATOR_COUNT - 1;
+/// In a testnet that has this additional operator, faulty nodes sign withdrawals with its key.
+pub const COLLUDING_OPERATOR: u32 = OPERATOR_COUNT;
 pub const REGION_COUNT: usize = 8;
 /// The busiest region has this many operators in addition to its even share of the others.
 const BUSIEST_REGION_OPERATOR_COUNT: u32 = 350;

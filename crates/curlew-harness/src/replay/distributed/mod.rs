@@ -23,6 +23,7 @@ use super::recorder::{EventConsumer, Recorder};
 use super::run::{Run, choose_watched_prefixes, fetch_view};
 use super::supervisor::{Programs, run_supervisor};
 use super::{ClusterOptions, SETUP_TIMEOUT, compute_compressed_bytes, writers};
+use crate::workload::COLLUDING_OPERATOR;
 
 /// Longest wait for `start_time`. A later one is probably in the wrong unit.
 const MAX_START_DELAY: Duration = Duration::from_secs(3600);
@@ -134,7 +135,10 @@ pub async fn run_distributed(command: DistributedCommand) -> Result<()> {
             base_port,
             hosts,
         } => {
-            let spec = TestnetSpec::from_hosts(cluster.nodes, base_port, hosts);
+            let spec = TestnetSpec {
+                operator_count: COLLUDING_OPERATOR as usize + 1,
+                ..TestnetSpec::from_hosts(cluster.nodes, base_port, hosts)
+            };
             Testnet::create(&directory, &cluster.apply_limits(spec))?;
             Ok(())
         }
@@ -279,7 +283,7 @@ async fn save_table(workload: &Path, step: &StepOptions) -> Result<()> {
     let connector = Connector::from_config(&testnet.get_client_config(0), None)?;
     let client = Client::new(connector, state_directory.path())?;
     let view = fetch_view(&testnet, wait_for_new_certificate(&client).await?).await?;
-    let entries = writers::filter_route_entries(view.get_table().iter());
+    let entries = writers::iter_final_entries(view.get_table());
     let writer =
         writer.write_items(entries.map(|(prefix, entry)| Item::FinalEntry(prefix, entry)))?;
     Ok(writer.write_trailer(&Trailer::FinalTable {

@@ -28,7 +28,7 @@ const MAX_VERIFIER_THREAD_COUNT: usize = 4;
 /// The proof of a request with more updates is built on a blocking thread, so it delays no small one.
 const MAX_INLINE_UPDATE_COUNT: usize = 256;
 /// A node without a new view for this long cannot tell overload from the loss of its quorum.
-const STALE_VIEW_TIMEOUT: Duration = DELTA.saturating_mul(5);
+const STALE_VIEW_TIMEOUT: Duration = curlew_protocol::tuning::PROGRESS_TIMEOUT;
 /// Limit on the wait for admitted requests when the node stops.
 const DRAIN_TIMEOUT: Duration = DELTA.saturating_mul(10);
 

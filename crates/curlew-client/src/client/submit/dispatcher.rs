@@ -457,7 +457,7 @@ impl Dispatcher {
 
     /// A busy client needs the credit of more nodes than a failover uses.
     fn count_extra_nodes(&self) -> usize {
-        self.requests.total_cost / INITIAL_CREDIT
+        (self.requests.total_cost / INITIAL_CREDIT).min(self.requests.get_count())
     }
 
     fn send_queued(

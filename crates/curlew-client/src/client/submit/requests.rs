@@ -104,6 +104,10 @@ impl PendingRequests {
         Some((tag, self.get_mut(tag)?))
     }
 
+    pub fn get_count(&self) -> usize {
+        self.requests.len()
+    }
+
     pub fn has_queued(&self) -> bool {
         !self.queues.is_empty()
     }

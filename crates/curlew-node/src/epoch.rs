@@ -3,6 +3,7 @@
 use std::io;
 use std::net::{TcpListener, UdpSocket};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use axum::Router;
 use curlew_client::Connector;
@@ -37,6 +38,9 @@ use crate::{Error, Hooks, Membership, NodeConfig, http};
 
 /// The HTTP server runs below the priority of votes and receipts.
 const HTTP_NICE_INCREMENT: i32 = 5;
+
+/// A stopping node works on for a heartbeat, the complaints and the term votes that replace it.
+const HANDOVER_DURATION: Duration = curlew_types::DELTA.saturating_mul(3);
 
 /// SIGTERM and SIGINT.
 pub(crate) struct StopSignals {
@@ -135,7 +139,10 @@ impl Host {
             .signals
             .run_until_signal(self.chain.wait_for_epoch_after(cluster.get_epoch()));
         if end.is_none() {
+            let handed_over_at = Instant::now() + HANDOVER_DURATION;
+            shared.inbox.push_event(Event::Stop);
             api_server.drain_writers();
+            std::thread::sleep(handed_over_at.saturating_duration_since(Instant::now()));
         }
         shared.inbox.close();
         let stopped = driver_thread.join().expect("a panic stops the process");

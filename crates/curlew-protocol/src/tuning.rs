@@ -30,7 +30,7 @@ pub const FIRST_PROGRESS_TIMEOUT: Duration = multiply_delta(9.0);
 /// An ingress announces a request that is undecided this long after it was forwarded.
 pub const LATE_TIMEOUT: Duration = multiply_delta(3.5);
 /// A node complains about a request that is undecided this long after its announcement arrived.
-pub const OVERDUE_TIMEOUT: Duration = multiply_delta(6.5);
+pub const OVERDUE_TIMEOUT: Duration = multiply_delta(7.5);
 /// A standing complaint is repeated at this interval, and counts for twice as long.
 pub const COMPLAINT_INTERVAL: Duration = multiply_delta(5.0);
 /// A client's request that is undecided after this long is refused as `unavailable`.

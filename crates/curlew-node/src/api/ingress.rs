@@ -16,9 +16,8 @@ use tokio_util::sync::CancellationToken;
 use tonic::Status;
 
 use super::admitted_requests::{AdmittedRequests, Candidate, REPLY_TIMEOUT};
-use super::rate_limits::RateLimits;
 use super::request_queue::{RequestQueue, Submission};
-use super::request_verifier::{Refusals, decode_submission, verify_candidates};
+use super::request_verifier::{decode_submission, verify_candidates};
 use super::responses::{Waiter, send_receipts, send_refusals};
 use crate::Error;
 use crate::shared::Shared;
@@ -38,7 +37,6 @@ pub(super) struct Ingress {
     admitted: Mutex<AdmittedRequests>,
     /// A copy of the credit in `admitted`.
     credit: AtomicUsize,
-    rate_limits: RateLimits,
     /// The published height, and when it last changed.
     progress: Mutex<(Option<Height>, Instant)>,
     pub draining: CancellationToken,
@@ -54,7 +52,6 @@ impl Ingress {
             queue: RequestQueue::default(),
             credit: admitted.get_credit().into(),
             admitted: Mutex::new(admitted),
-            rate_limits: RateLimits::default(),
             progress: Mutex::new((None, Instant::now())),
             draining: CancellationToken::new(),
             stopped: CancellationToken::new(),
@@ -212,7 +209,7 @@ impl Ingress {
 
         let candidates = groups.into_iter().flatten().collect();
         let verified = verify_candidates(candidates, &self.shared.cluster, &mut refusals);
-        self.admit_requests(verified, &mut refusals);
+        self.admit_requests(verified);
         if let Some(view) = view.filter(|_| !decided.is_empty()) {
             let verified = verify_candidates(decided, &self.shared.cluster, &mut refusals);
             let requests = verified
@@ -223,16 +220,10 @@ impl Ingress {
         send_refusals(&self.shared.metrics, refusals);
     }
 
-    fn admit_requests(&self, verified: Vec<(Candidate, Request)>, refusals: &mut Refusals) {
+    fn admit_requests(&self, verified: Vec<(Candidate, Request)>) {
         let (mut requests, mut excess) = (Vec::with_capacity(verified.len()), Vec::new());
         let (mut admitted, now) = (self.admitted.lock(), self.shared.clock.get_now().monotonic);
         for (candidate, request) in verified {
-            if !admitted.contains_request(&request)
-                && let Err(refusal) = self.check_rate_limit(&candidate)
-            {
-                refusals.push((candidate.waiter, self.convert_refusal(refusal)));
-                continue;
-            }
             match admitted.insert(candidate, now) {
                 Ok(is_new) => requests.extend(is_new.then_some(request)),
                 Err(waiter) => excess.push(waiter),
@@ -244,25 +235,6 @@ impl Ingress {
             self.shared.inbox.push_event(Event::Submit(requests));
         }
         self.refuse_excess(excess, None);
-    }
-
-    fn check_rate_limit(
-        &self,
-        Candidate {
-            operator, request, ..
-        }: &Candidate,
-    ) -> Result<(), Refusal> {
-        let rate = (self.shared.cluster.get_operator(*operator))
-            .map_or(0, |operator| operator.max_updates_per_second);
-        if self
-            .rate_limits
-            .try_admit(*operator, rate, request.get_update_count())
-        {
-            return Ok(());
-        }
-        Err(Refusal::Overloaded(format!(
-            "operator_id {operator} exceeds max_updates_per_second {rate}"
-        )))
     }
 
     fn process_replies(&self, runtime: &Handle) {

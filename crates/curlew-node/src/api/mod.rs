@@ -5,7 +5,6 @@ mod epochs;
 mod ingress;
 mod monitor;
 mod pending_replies;
-mod rate_limits;
 mod request_queue;
 mod request_verifier;
 mod responses;

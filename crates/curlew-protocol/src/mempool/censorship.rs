@@ -5,10 +5,11 @@
 
 use std::collections::BTreeMap;
 
-use curlew_types::{Cluster, NodeIndex, NodeSet};
+use curlew_types::{Cluster, Height, NodeIndex, NodeSet, Request};
 
 use super::Batch;
 use super::rate_limits::RateLimits;
+use super::recent_ids::RecentIds;
 use super::tracker::RequestTracker;
 use crate::context::Context;
 use crate::message::{Announcement, MAX_LIST_LENGTH, Message};
@@ -134,7 +135,7 @@ impl CensorshipMonitor {
     pub fn watch_batch(
         &mut self,
         context: &Context,
-        chain: &ProposalChain,
+        proposed_heights: &RecentIds<Height>,
         announcement: &Announcement,
         batch: &Batch,
     ) -> Result<(), Misbehavior> {
@@ -143,26 +144,30 @@ impl CensorshipMonitor {
         {
             return Ok(());
         }
-        if !batch.is_dominated_by(chain.get_tip_table()) {
+        let get_height = |request: &Request| proposed_heights.get(&request.get_id()).copied();
+        if (batch.get_requests().iter()).any(|request| get_height(request).is_none()) {
             check_signature(&context.cluster, announcement)?;
             self.unsent_offers.push(announcement.clone());
         }
         for request in batch.get_requests() {
             let entry = self
                 .tracker
-                .insert(request, context.now, NodeSet::default());
+                .insert(request, get_height(request), context.now);
             entry.data.insert(announcement.node);
         }
         Ok(())
     }
 
-    pub fn poll(&mut self, context: &mut Context, rate_limits: &RateLimits) {
-        let lifetime = context.scale_timeout(OVERDUE_TIMEOUT + RETENTION_TIMEOUT);
-        self.tracker.remove_if(|entry| {
-            context.now >= entry.since + lifetime
-                || (!entry.is_proposed()
-                    && rate_limits.is_in_debt(entry.request.get_author(), context.now))
+    pub fn poll(&mut self, context: &mut Context, chain: &ProposalChain, rate_limits: &RateLimits) {
+        let now = context.now;
+        (self.tracker).look_up_unproposed(chain, now, |entry| {
+            rate_limits.is_in_debt(entry.request.get_author(), now)
         });
+        self.tracker.remove_decided(chain);
+        (self.tracker).remove_expired(
+            context.scale_timeout(OVERDUE_TIMEOUT + RETENTION_TIMEOUT),
+            now,
+        );
         let offers = std::mem::take(&mut self.unsent_offers);
         if let Some(proposer) = context.get_proposer().filter(|node| *node != context.node) {
             for offers in offers.chunks(MAX_LIST_LENGTH) {
@@ -174,7 +179,7 @@ impl CensorshipMonitor {
     }
 
     pub fn has_overdue_request(&self, context: &Context) -> bool {
-        (self.tracker.iter().map(|entry| entry.since).min())
-            .is_some_and(|since| context.has_expired(since, OVERDUE_TIMEOUT))
+        (self.tracker.iter().next())
+            .is_some_and(|oldest| context.has_expired(oldest.added_at, OVERDUE_TIMEOUT))
     }
 }

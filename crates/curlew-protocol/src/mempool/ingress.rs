@@ -1,12 +1,14 @@
 //! Requests that entered the cluster at this node, until it has answered them.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use curlew_table::{Record, Table};
-use curlew_types::{Request, View};
+use curlew_types::{Height, Request, View};
 
 use super::Batch;
 use super::rate_limits::RateLimits;
+use super::recent_ids::RecentIds;
 use super::tracker::{RequestTracker, Tracked};
 use crate::context::Context;
 use crate::hold_timer::HoldTimer;
@@ -16,15 +18,15 @@ use crate::outbox::Effect;
 use crate::safety::{MAX_CLOCK_OFFSET_US, Safety};
 use crate::tuning::{LATE_TIMEOUT, MAX_BATCH_BYTES, OVERDUE_TIMEOUT, REQUEST_LIFETIME};
 
-pub(super) struct Submission {
-    expires_at: Duration,
-    /// In the current term.
-    is_announced: bool,
-}
-
 #[derive(Default)]
 pub(super) struct Ingress {
-    pub tracker: RequestTracker<Submission>,
+    pub tracker: RequestTracker<()>,
+    /// No request's timer has started before this.
+    term_entered_at: Duration,
+    /// The requests below this sequence number have been announced in this term, or are in `large_late`.
+    next_announced_sequence: u64,
+    /// A large request takes a long slot, so it waits until no small one is late.
+    large_late: VecDeque<Request>,
     /// The end of the last announcement's slot, by the monotonic clock and by the wall clock.
     slot_end: (Duration, u64),
     /// After a very late request, requests are announced at once. Otherwise a faulty proposer
@@ -40,6 +42,7 @@ impl Ingress {
         context: &mut Context,
         safety: &Safety,
         rate_limits: &RateLimits,
+        proposed_heights: &RecentIds<Height>,
         mut requests: Vec<Request>,
         obstacle: Option<String>,
     ) {
@@ -55,16 +58,15 @@ impl Ingress {
         let table = safety.get_chain().get_tip_table();
         requests.retain(|request| {
             let result = self.check_limits(context, table, rate_limits, request);
-            if let Err(refusal) = &result {
-                send_reply(context, [request.clone()], Err(refusal.clone()));
-            } else {
-                let submission = Submission {
-                    expires_at: context.now + REQUEST_LIFETIME,
-                    is_announced: false,
-                };
-                self.tracker.insert(request, context.now, submission);
+            if let Err(refusal) = result {
+                send_reply(context, [request.clone()], Err(refusal));
+                return false;
             }
-            result.is_ok()
+            let height = proposed_heights.get(&request.get_id()).copied();
+            !self
+                .tracker
+                .insert(request, height, context.now)
+                .is_proposed
         });
         forward_requests(context, requests);
     }
@@ -99,7 +101,7 @@ impl Ingress {
 
     /// Sends the proposer what it may have missed, since the path to it is new.
     pub fn forward_unproposed(&self, context: &mut Context) {
-        let unproposed = self.tracker.iter().filter(|entry| !entry.is_proposed());
+        let unproposed = self.tracker.iter().filter(|entry| !entry.is_proposed);
         forward_requests(context, unproposed.map(|entry| entry.request.clone()));
     }
 
@@ -107,11 +109,9 @@ impl Ingress {
     pub fn enter_term(&mut self, context: &mut Context) {
         *self = Self {
             tracker: std::mem::take(&mut self.tracker),
+            term_entered_at: context.now,
             ..Self::default()
         };
-        for entry in self.tracker.iter_mut() {
-            (entry.since, entry.data.is_announced) = (context.now, false);
-        }
         forward_requests(
             context,
             self.tracker.iter().map(|entry| entry.request.clone()),
@@ -123,15 +123,32 @@ impl Ingress {
             return;
         };
         let decided = self.tracker.remove_decided(safety.get_chain());
-        if (decided.iter()).any(|entry| context.has_expired(entry.since, OVERDUE_TIMEOUT)) {
+        if (decided.iter())
+            .any(|entry| context.has_expired(self.get_timer_start(entry), OVERDUE_TIMEOUT))
+        {
             self.immediate_announcements.restart(context.now);
         }
         send_reply(context, list_requests(decided), Ok(view.clone()));
     }
 
-    pub fn poll(&mut self, context: &mut Context, rate_limits: &RateLimits) {
-        let now = context.now;
-        let expired = self.tracker.remove_if(|entry| now >= entry.data.expires_at);
+    fn get_timer_start(&self, entry: &Tracked<()>) -> Duration {
+        entry.added_at.max(self.term_entered_at)
+    }
+
+    pub fn poll(&mut self, context: &mut Context, safety: &Safety, rate_limits: &RateLimits) {
+        let (now, late_timeout) = (context.now, context.scale_timeout(LATE_TIMEOUT));
+        for entry in self
+            .tracker
+            .look_up_unproposed(safety.get_chain(), now, |entry| {
+                now >= entry.added_at + late_timeout
+                    && rate_limits.is_in_debt(entry.request.get_author(), now)
+            })
+        {
+            let refusal = build_rate_refusal(context, &entry.request);
+            send_reply(context, [entry.request], Err(refusal));
+        }
+        self.answer_decided(context, safety);
+        let expired = self.tracker.remove_expired(REQUEST_LIFETIME, now);
         if !expired.is_empty() {
             let cause =
                 format!("the request is undecided after the timeout of {REQUEST_LIFETIME:?}");
@@ -141,47 +158,49 @@ impl Ingress {
                 Err(Refusal::Unavailable(cause)),
             );
         }
-        let late_timeout = context.scale_timeout(LATE_TIMEOUT);
-        for entry in self.tracker.remove_if(|entry| {
-            now >= entry.since + late_timeout
-                && !entry.is_proposed()
-                && rate_limits.is_in_debt(entry.request.get_author(), now)
-        }) {
-            let refusal = build_rate_refusal(context, &entry.request);
-            send_reply(context, [entry.request], Err(refusal));
-        }
         if now >= self.slot_end.0 && context.term.is_some() {
             let is_immediate = self.immediate_announcements.is_active(now);
-            self.announce_requests(context, late_timeout * u32::from(!is_immediate));
+            let requests = self.take_late_requests(late_timeout * u32::from(!is_immediate), now);
+            self.announce_requests(context, requests);
         }
     }
 
-    /// Announces one batch of the requests that have waited for `min_age`.
-    fn announce_requests(&mut self, context: &mut Context, min_age: Duration) {
-        let mut late: Vec<_> = (self.tracker.iter_mut())
-            .filter(|entry| !entry.data.is_announced && context.now >= entry.since + min_age)
-            .collect();
-        // A large request takes a long slot, so it goes last.
-        late.sort_by_key(|entry| {
-            (
-                BatchBody::measure_request(&entry.request) > MAX_BATCH_BYTES,
-                entry.since,
-            )
-        });
-        let Some(batch) = Batch::iter_sealed(late.iter().map(|entry| entry.request.clone())).next()
-        else {
-            return;
-        };
-        let request_count = batch.get_requests().len();
-        (late[..request_count].iter_mut()).for_each(|entry| entry.data.is_announced = true);
-        context.counters.announced_request_count += request_count as u64;
+    /// Returns one batch of the unannounced requests that have waited for `min_age`.
+    fn take_late_requests(&mut self, min_age: Duration, now: Duration) -> Vec<Request> {
+        let (mut requests, mut byte_count) = (Vec::new(), 0);
+        for (sequence, entry) in self.tracker.iter_from(self.next_announced_sequence) {
+            let request_bytes = BatchBody::measure_request(&entry.request);
+            if now < self.get_timer_start(entry) + min_age {
+                break;
+            } else if request_bytes > MAX_BATCH_BYTES {
+                self.large_late.push_back(entry.request.clone());
+            } else if byte_count + request_bytes <= MAX_BATCH_BYTES {
+                byte_count += request_bytes;
+                requests.push(entry.request.clone());
+            } else {
+                break;
+            }
+            self.next_announced_sequence = sequence + 1;
+        }
+        self.large_late
+            .retain(|request| self.tracker.contains(request));
+        if requests.is_empty() {
+            requests.extend(self.large_late.pop_front());
+        }
+        requests
+    }
 
+    fn announce_requests(&mut self, context: &mut Context, requests: Vec<Request>) {
+        if requests.is_empty() {
+            return;
+        }
+        context.counters.announced_request_count += requests.len() as u64;
         // The wall clock may run a little slower than the monotonic one, or have been stepped back.
         let start_us = (self.slot_end.1).clamp(
             context.unix_us,
             context.unix_us.saturating_add(MAX_CLOCK_OFFSET_US),
         );
-        let batch = batch.get_body().clone();
+        let batch = Batch::seal(requests).get_body().clone();
         let (cluster, term) = (&context.cluster, context.get_term());
         let announcement = Announcement::sign(
             cluster,
@@ -204,7 +223,7 @@ impl Ingress {
     }
 }
 
-fn list_requests(entries: Vec<Tracked<Submission>>) -> impl Iterator<Item = Request> {
+fn list_requests(entries: Vec<Tracked<()>>) -> impl Iterator<Item = Request> {
     entries.into_iter().map(|entry| entry.request)
 }
 

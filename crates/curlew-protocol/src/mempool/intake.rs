@@ -77,7 +77,7 @@ impl Intake {
                     limits.may_propose(author, self.tracker.get_update_count(author), now)
                 })
             {
-                self.tracker.insert(request, now, ());
+                self.tracker.insert(request, None, now);
                 self.unsealed_bytes += BatchBody::measure_request(request);
                 self.unsealed.push(request.clone());
             }
@@ -129,7 +129,7 @@ impl Intake {
         for batch in safety.iter_undecided_batches() {
             if !batch.is_dominated_by(decided) {
                 for request in batch.get_requests() {
-                    self.tracker.insert(request, now, ());
+                    self.tracker.insert(request, None, now);
                 }
                 self.sealed.push_back((batch.clone(), 0));
             }

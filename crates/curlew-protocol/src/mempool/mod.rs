@@ -30,6 +30,7 @@ use self::ingress::Ingress;
 use self::intake::Intake;
 use self::queue::VerificationQueue;
 use self::rate_limits::RateLimits;
+use self::recent_ids::RecentIds;
 use self::retrieval::Retrieval;
 pub(crate) use self::store::{BatchStore, Unusable};
 use self::verification::{Origin, VerifiedCache};
@@ -44,6 +45,8 @@ use crate::tuning::{
 
 /// Proposed batches and queued ones each have this many jobs, so neither can starve the other.
 const MAX_JOB_COUNT: usize = 3;
+/// A request that was proposed before these is found in the table instead.
+const PROPOSED_ID_COUNT: usize = 14_000;
 
 pub(crate) struct Mempool {
     pub store: BatchStore,
@@ -58,6 +61,8 @@ pub(crate) struct Mempool {
     rate_limits: RateLimits,
     queue: VerificationQueue,
     cache: VerifiedCache,
+    /// The heights at which the chain took its most recent requests.
+    proposed_heights: RecentIds<Height>,
     store_job_count: usize,
     queue_job_count: usize,
     next_queue_job_at: Duration,
@@ -76,6 +81,7 @@ impl Mempool {
             rate_limits: RateLimits::new(cluster),
             queue: VerificationQueue::default(),
             cache: VerifiedCache::new(),
+            proposed_heights: RecentIds::new(PROPOSED_ID_COUNT),
             store_job_count: 0,
             queue_job_count: 0,
             next_queue_job_at: Duration::ZERO,
@@ -110,7 +116,14 @@ impl Mempool {
         obstacle: Option<String>,
     ) {
         self.cache.insert_all(&requests);
-        (self.ingress).submit_requests(context, safety, &self.rate_limits, requests, obstacle);
+        (self.ingress).submit_requests(
+            context,
+            safety,
+            &self.rate_limits,
+            &self.proposed_heights,
+            requests,
+            obstacle,
+        );
     }
 
     pub fn submit_boot_request(&mut self, context: &mut Context, request: Request) {
@@ -146,6 +159,9 @@ impl Mempool {
 
     /// Records that the chain's new tip, at `height`, holds `batches`.
     pub fn record_proposal(&mut self, batches: &[Batch], height: Height) {
+        for request in batches.iter().flat_map(Batch::get_requests) {
+            self.proposed_heights.insert(request.get_id(), height, 1);
+        }
         self.ingress.tracker.record_proposal(batches, height);
         self.censorship.tracker.record_proposal(batches, height);
         self.intake.tracker.record_proposal(batches, height);
@@ -153,6 +169,7 @@ impl Mempool {
 
     /// Records that the chain has dropped its entries.
     pub fn forget_proposals(&mut self) {
+        self.proposed_heights = RecentIds::new(PROPOSED_ID_COUNT);
         self.ingress.tracker.forget_proposals();
         self.censorship.tracker.forget_proposals();
         self.intake.tracker.forget_proposals();
@@ -160,26 +177,22 @@ impl Mempool {
 
     /// Records that `change` has been joined into the decided table.
     pub fn record_adoption(&mut self, context: &mut Context, safety: &Safety, change: &Change) {
-        self.remove_decided(context, safety);
+        self.ingress.answer_decided(context, safety);
+        self.censorship.tracker.remove_decided(safety.get_chain());
+        self.intake.remove_decided(context, safety.get_chain());
         if let Change::Requests(requests) = change {
             self.rate_limits.charge_decided(requests, context.now);
         }
     }
 
-    fn remove_decided(&mut self, context: &mut Context, safety: &Safety) {
-        self.ingress.answer_decided(context, safety);
-        self.censorship.tracker.remove_decided(safety.get_chain());
-        self.intake.remove_decided(context, safety.get_chain());
-    }
-
     pub fn poll(&mut self, context: &mut Context, safety: &Safety) {
         let (chain, now) = (safety.get_chain(), context.now);
-        self.ingress.tracker.look_up_unproposed(chain, now);
-        self.censorship.tracker.look_up_unproposed(chain, now);
-        self.intake.tracker.look_up_unproposed(chain, now);
-        self.remove_decided(context, safety);
-        self.ingress.poll(context, &self.rate_limits);
-        self.censorship.poll(context, &self.rate_limits);
+        self.ingress.poll(context, safety, &self.rate_limits);
+        self.censorship.poll(context, chain, &self.rate_limits);
+        self.intake
+            .tracker
+            .look_up_unproposed(chain, now, |_| false);
+        self.intake.remove_decided(context, chain);
         let boot_requests = self.boot_requests.poll(context, chain);
         if self.is_proposing {
             self.intake.add_requests(&boot_requests, None, now);
@@ -253,7 +266,6 @@ impl Mempool {
     pub fn handle_verified(
         &mut self,
         context: &mut Context,
-        chain: &ProposalChain,
         VerificationOutput(results): VerificationOutput,
     ) -> NodeSet {
         match results[0].0 {
@@ -271,7 +283,12 @@ impl Mempool {
                 Origin::Nacked(peer) => (peer, None),
                 Origin::Announced(announcement) => {
                     result = result.and_then(|batch| {
-                        (self.censorship).watch_batch(context, chain, &announcement, &batch)?;
+                        (self.censorship).watch_batch(
+                            context,
+                            &self.proposed_heights,
+                            &announcement,
+                            &batch,
+                        )?;
                         Ok(batch)
                     });
                     (announcement.node, Some(&self.rate_limits))

@@ -14,7 +14,7 @@ use super::recent_ids::RecentIds;
 use crate::token_bucket::TokenBucket;
 
 /// Enough to recognize a request that a faulty proposer repeats in undecided batches.
-const CHARGED_ID_COUNT: usize = 1 << 14;
+const CHARGED_ID_COUNT: usize = 14_000;
 
 pub(super) struct RateLimits {
     buckets: HashMap<Author, TokenBucket>,

@@ -1,36 +1,38 @@
 //! Follows a set of requests through the chain until the decided table dominates them.
+//!
+//! No periodic operation visits every request: a backlog must not slow down the node that has it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use curlew_types::{Author, Height, Request, RequestId};
 use foldhash::HashMap;
 
 use super::Batch;
-use crate::IdMap;
 use crate::safety::ProposalChain;
-use crate::tuning::DELTA;
+use crate::tuning::RETRY_TIMEOUT;
+
+/// Upper bound on the table lookups of one poll that find nothing.
+const MAX_FAILED_LOOKUP_COUNT: usize = 256;
 
 pub(super) struct Tracked<T> {
     pub request: Request,
-    /// The start of the request's timer in the current term.
-    pub since: Duration,
-    /// The height of a table in the chain that dominates the request.
-    proposed_height: Option<Height>,
+    pub added_at: Duration,
+    /// Whether a table in the chain is known to dominate the request.
+    pub is_proposed: bool,
     pub data: T,
-}
-
-impl<T> Tracked<T> {
-    pub fn is_proposed(&self) -> bool {
-        self.proposed_height.is_some()
-    }
 }
 
 /// The owner must call [`Self::forget_proposals`] whenever the chain drops its entries.
 pub(super) struct RequestTracker<T> {
-    entries: IdMap<Tracked<T>>,
-    /// Ascending by height. May name entries that have been removed.
-    proposed: VecDeque<(Height, RequestId)>,
+    /// By sequence number, which ascends with `added_at`. The queues may hold removed numbers.
+    entries: BTreeMap<u64, Tracked<T>>,
+    sequences: HashMap<RequestId, u64>,
+    next_sequence: u64,
+    /// The proposed requests, by the height of the table that dominates them.
+    proposed: BTreeMap<Height, Vec<u64>>,
+    /// The others, ascending by the time at which they are looked up in the table.
+    lookups: VecDeque<(Duration, u64)>,
     update_counts: HashMap<Author, usize>,
     cost: usize,
 }
@@ -38,15 +40,18 @@ pub(super) struct RequestTracker<T> {
 impl<T> Default for RequestTracker<T> {
     fn default() -> Self {
         Self {
-            entries: IdMap::default(),
-            proposed: VecDeque::new(),
+            entries: BTreeMap::new(),
+            sequences: HashMap::default(),
+            next_sequence: 0,
+            proposed: BTreeMap::new(),
+            lookups: VecDeque::new(),
             update_counts: HashMap::default(),
             cost: 0,
         }
     }
 }
 
-impl<T> RequestTracker<T> {
+impl<T: Default> RequestTracker<T> {
     pub fn get_request_count(&self) -> usize {
         self.entries.len()
     }
@@ -60,53 +65,76 @@ impl<T> RequestTracker<T> {
     }
 
     pub fn contains(&self, request: &Request) -> bool {
-        self.entries.contains_key(&request.get_id())
+        self.sequences.contains_key(&request.get_id())
     }
 
+    /// Iterates from the oldest request to the newest.
     pub fn iter(&self) -> impl Iterator<Item = &Tracked<T>> {
         self.entries.values()
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Tracked<T>> {
-        self.entries.values_mut()
+    /// Like [`Self::iter`], from the number `sequence` on and with each request's number.
+    pub fn iter_from(&self, sequence: u64) -> impl Iterator<Item = (u64, &Tracked<T>)> {
+        (self.entries.range(sequence..)).map(|(sequence, entry)| (*sequence, entry))
     }
 
     /// Returns the lowest height whose certificate would decide a request.
     pub fn get_awaited_height(&self) -> Option<Height> {
-        self.proposed.front().map(|(height, _)| *height)
+        self.proposed.keys().next().copied()
     }
 
-    /// Returns the entry of `request`, which keeps its time and data if it exists.
-    pub fn insert(&mut self, request: &Request, since: Duration, data: T) -> &mut Tracked<T> {
-        self.entries.entry(request.get_id()).or_insert_with(|| {
+    /// Returns the entry of `request`, which stays as it is if it exists. `proposed_height` is the
+    /// height of a table in the chain that already holds it.
+    pub fn insert(
+        &mut self,
+        request: &Request,
+        proposed_height: Option<Height>,
+        now: Duration,
+    ) -> &mut Tracked<T> {
+        let sequence = *(self.sequences.entry(request.get_id())).or_insert(self.next_sequence);
+        self.entries.entry(sequence).or_insert_with(|| {
+            self.next_sequence += 1;
             *self.update_counts.entry(request.get_author()).or_default() +=
                 request.get_update_count();
             self.cost += request.get_cost();
+            match proposed_height {
+                Some(height) => self.proposed.entry(height).or_default().push(sequence),
+                None => self.lookups.push_back((now + RETRY_TIMEOUT, sequence)),
+            }
             Tracked {
                 request: request.clone(),
-                since,
-                proposed_height: None,
-                data,
+                added_at: now,
+                is_proposed: proposed_height.is_some(),
+                data: T::default(),
             }
         })
     }
 
-    fn remove(&mut self, id: &RequestId) -> Option<Tracked<T>> {
-        let entry = self.entries.swap_remove(id)?;
+    fn remove(&mut self, sequence: u64) -> Option<Tracked<T>> {
+        let entry = self.entries.remove(&sequence)?;
         let request = &entry.request;
+        self.sequences.remove(&request.get_id());
         *self.update_counts.entry(request.get_author()).or_default() -= request.get_update_count();
         self.cost -= request.get_cost();
         Some(entry)
     }
 
-    pub fn remove_if(
-        &mut self,
-        mut is_removed: impl FnMut(&mut Tracked<T>) -> bool,
-    ) -> Vec<Tracked<T>> {
-        let ids: Vec<RequestId> = (self.entries.iter_mut())
-            .filter_map(|(id, entry)| is_removed(entry).then_some(*id))
+    /// Visits every request.
+    pub fn remove_if(&mut self, mut is_removed: impl FnMut(&mut Tracked<T>) -> bool) {
+        let sequences: Vec<u64> = (self.entries.iter_mut())
+            .filter_map(|(sequence, entry)| is_removed(entry).then_some(*sequence))
             .collect();
-        ids.iter().filter_map(|id| self.remove(id)).collect()
+        for sequence in sequences {
+            self.remove(sequence);
+        }
+    }
+
+    pub fn remove_expired(&mut self, lifetime: Duration, now: Duration) -> Vec<Tracked<T>> {
+        std::iter::from_fn(|| {
+            let (sequence, oldest) = self.iter_from(0).next()?;
+            (now >= oldest.added_at + lifetime).then(|| self.remove(sequence))?
+        })
+        .collect()
     }
 
     /// Records that the chain's new tip, at `height`, holds `batches`.
@@ -115,52 +143,77 @@ impl<T> RequestTracker<T> {
             return;
         }
         for request in batches.iter().flat_map(Batch::get_requests) {
-            let id = request.get_id();
-            if let Some(entry) = self
-                .entries
-                .get_mut(&id)
-                .filter(|entry| !entry.is_proposed())
+            if let Some(sequence) = self.sequences.get(&request.get_id())
+                && let Some(entry) = self.entries.get_mut(sequence)
+                && !std::mem::replace(&mut entry.is_proposed, true)
             {
-                entry.proposed_height = Some(height);
-                self.proposed.push_back((height, id));
+                self.proposed.entry(height).or_default().push(*sequence);
             }
         }
     }
 
+    /// The next poll looks the requests up, since a catch-up may have decided them without batches.
     pub fn forget_proposals(&mut self) {
         self.proposed.clear();
-        self.iter_mut()
-            .for_each(|entry| entry.proposed_height = None);
+        self.lookups.clear();
+        for (sequence, entry) in &mut self.entries {
+            entry.is_proposed = false;
+            self.lookups.push_back((Duration::ZERO, *sequence));
+        }
     }
 
     /// Finds the requests that the chain dominates although no batch was seen to hold them: the
-    /// proposer drops superseded and repeated requests, and a catch-up delivers no batches.
-    /// Younger requests than [`DELTA`] are skipped, since nearly all of them are still on their way.
-    pub fn look_up_unproposed(&mut self, chain: &ProposalChain, now: Duration) {
-        for (id, entry) in &mut self.entries {
-            if entry.is_proposed()
-                || now < entry.since + DELTA
-                || !entry.request.is_dominated_by(chain.get_tip_table())
-            {
+    /// proposer drops superseded ones. Removes and returns those of the others that `is_dropped`.
+    pub fn look_up_unproposed(
+        &mut self,
+        chain: &ProposalChain,
+        now: Duration,
+        is_dropped: impl Fn(&Tracked<T>) -> bool,
+    ) -> Vec<Tracked<T>> {
+        let (mut dropped, mut failure_count) = (Vec::new(), 0);
+        while failure_count < MAX_FAILED_LOOKUP_COUNT
+            && let Some((_, sequence)) = self.lookups.pop_front_if(|(time, _)| now >= *time)
+        {
+            let Some(entry) = self
+                .entries
+                .get_mut(&sequence)
+                .filter(|entry| !entry.is_proposed)
+            else {
                 continue;
-            }
-            if entry.request.is_dominated_by(chain.get_base_table()) {
-                entry.proposed_height = Some(chain.get_base_height());
-                self.proposed.push_front((chain.get_base_height(), *id));
+            };
+            if entry.request.is_dominated_by(chain.get_tip_table()) {
+                entry.is_proposed = true;
+                let height = if entry.request.is_dominated_by(chain.get_base_table()) {
+                    chain.get_base_height()
+                } else {
+                    chain.get_tip_height()
+                };
+                self.proposed.entry(height).or_default().push(sequence);
+            } else if is_dropped(entry) {
+                dropped.extend(self.remove(sequence));
             } else {
-                entry.proposed_height = Some(chain.get_tip_height());
-                self.proposed.push_back((chain.get_tip_height(), *id));
+                failure_count += 1;
+                self.lookups.push_back((now + RETRY_TIMEOUT, sequence));
             }
         }
+        dropped
     }
 
     /// Removes the requests that the base of `chain` is known to dominate.
     pub fn remove_decided(&mut self, chain: &ProposalChain) -> Vec<Tracked<T>> {
         let mut decided = Vec::new();
         let base_height = chain.get_base_height();
-        while let Some((_, id)) = (self.proposed).pop_front_if(|(height, _)| *height <= base_height)
+        while let Some(first) = self
+            .proposed
+            .first_entry()
+            .filter(|first| *first.key() <= base_height)
         {
-            decided.extend(self.remove(&id));
+            decided.extend(
+                first
+                    .remove()
+                    .into_iter()
+                    .filter_map(|sequence| self.remove(sequence)),
+            );
         }
         decided
     }

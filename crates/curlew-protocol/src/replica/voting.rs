@@ -74,7 +74,7 @@ impl Replica {
 
     pub(super) fn handle_verified(&mut self, output: VerificationOutput) {
         let context = &mut self.context;
-        let sources = (self.mempool).handle_verified(context, self.safety.get_chain(), output);
+        let sources = (self.mempool).handle_verified(context, output);
         if let Some(proposer) = &mut self.dissemination.proposer {
             for peer in sources.iter() {
                 (proposer.pacing)

@@ -29,10 +29,14 @@ struct Fixture {
 
 impl Fixture {
     fn start() -> Self {
+        Self::start_with_rate(1)
+    }
+
+    fn start_with_rate(max_updates_per_second: u32) -> Self {
         let (directory, ports) = (tempfile::tempdir().unwrap(), reserve_port_block().unwrap());
         let spec = TestnetSpec {
             operator_count: 2,
-            max_updates_per_second: 1,
+            max_updates_per_second,
             ..TestnetSpec::new(4, ports.get_base_port())
         };
         let testnet = Testnet::create(directory.path(), &spec).unwrap();
@@ -106,17 +110,22 @@ fn charge_rate_limit_only_for_authentic_undecided_requests() {
     // This request needs every token of operator 0, so the forged one has taken none.
     let request = fixture.sign_updates(&key, MAX_REQUEST_UPDATE_COUNT, 1);
     wait_until(|| fixture.submit_bytes(&request) == Code::Ok);
-    assert_eq!(
-        fixture.submit_bytes(&fixture.sign_updates(&key, 1_000, 2)),
-        Code::ResourceExhausted
-    );
+    // A node whose last certificate is late answers `unavailable` instead.
+    wait_until(|| {
+        let code = fixture.submit_bytes(&fixture.sign_updates(&key, 1_000, 2));
+        assert!(
+            matches!(code, Code::ResourceExhausted | Code::Unavailable),
+            "{code}"
+        );
+        code == Code::ResourceExhausted
+    });
     wait_until(|| fixture.submit_bytes(&request) == Code::Ok);
     wait_until(|| fixture.submit_bytes(&fixture.sign_updates(&other_key, 1_000, 2)) == Code::Ok);
 }
 
 #[test]
 fn answer_each_streamed_request_once_and_drain_on_sigterm() {
-    let fixture = Fixture::start();
+    let fixture = Fixture::start_with_rate(100_000);
     let key = &fixture.testnet.load_operator_keys().unwrap()[0];
     let mut requests = vec![
         b"malformed".to_vec(),

@@ -137,10 +137,8 @@ async fn report_unavailable_after_trying_all_regions() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn limit_retries_under_overload_and_outage() {
-    for (code, request_count, burst_count) in [
-        (Code::ResourceExhausted, 500, 20),
-        (Code::Unavailable, 1500, 3000),
-    ] {
+    // Without a limit, each request would go to all 16 nodes. The exact limit needs simulated time.
+    for (code, request_count) in [(Code::ResourceExhausted, 500), (Code::Unavailable, 1500)] {
         let mock = MockCluster::start().await;
         mock.set_behavior(0..16, Behavior::Refuse(code));
         let (client, key) = (mock.open_client(), &mock.generated.operator_keys[0]);
@@ -158,8 +156,7 @@ async fn limit_retries_under_overload_and_outage() {
             );
         }
         let sent_count = mock.submissions.lock().len();
-        let limit =
-            request_count + burst_count + (22.0 * started_at.elapsed().as_secs_f64()) as u32;
+        let limit = 3 * request_count + (22.0 * started_at.elapsed().as_secs_f64()) as u32;
         assert!(
             sent_count <= limit as usize,
             "{code:?}: sent_count is {sent_count}, expected at most {limit}"

@@ -32,6 +32,8 @@ pub struct Dispatcher {
     /// No timer runs after this time unless a request is pending.
     active_until: Instant,
     receipt_at: Option<Instant>,
+    /// If no receipt arrives before this time, a failover has not helped: the cluster is stalled.
+    stalled_at: Option<Instant>,
     commands: Vec<Command>,
 }
 
@@ -47,6 +49,7 @@ impl Dispatcher {
             next_retry_at: now,
             active_until: now,
             receipt_at: None,
+            stalled_at: None,
             commands: Vec::new(),
         }
     }
@@ -132,7 +135,7 @@ impl Dispatcher {
     /// Ends a request with a verified receipt. Unless `is_applied`, it needed no decision.
     pub fn handle_receipt(&mut self, node: NodeIndex, tag: Tag, is_applied: bool, now: Instant) {
         let pending = self.requests.remove(tag);
-        self.receipt_at = Some(now);
+        (self.receipt_at, self.stalled_at) = (Some(now), None);
         if let Some((attempt, start)) = self.remove_attempt(node, tag) {
             let record = self.nodes.get_record(node);
             (record.failure, record.receipt_at) = (None, Some(now));
@@ -176,8 +179,12 @@ impl Dispatcher {
         let Some((attempt, start)) = self.remove_attempt(node, tag) else {
             return;
         };
+        // Overload makes refusals slow too, and then they must not cause copies.
+        let is_overload =
+            failure.kind == FailureKind::Overloaded && self.nodes.is_cluster_overloaded(now);
         let stream = self.open_stream(node, now);
-        let is_delayed = now - start > DELTA + stream.connect_time.unwrap_or_default() / 2;
+        let is_delayed =
+            !is_overload && now - start > DELTA + stream.connect_time.unwrap_or_default() / 2;
         let is_node_failure = failure.kind == FailureKind::Unavailable && !stream.is_draining;
         stream.record_refusal(&attempt, now);
         self.nodes.get_record(node).refused_at = Some(now);
@@ -190,6 +197,7 @@ impl Dispatcher {
         if is_node_failure {
             self.fail_node(node, failure.clone(), now);
         } else if failure.kind == FailureKind::Overloaded {
+            self.nodes.get_region(node).overloaded_at = Some(now);
             self.nodes.get_record(node).failure = Some((now, failure.clone()));
             if let Some(pending) = self.requests.get_mut(tag) {
                 pending.is_retry = !is_delayed;
@@ -258,7 +266,7 @@ impl Dispatcher {
         if self.is_pinned() {
             return;
         }
-        let mut tags = Vec::new();
+        let (mut tags, is_primary) = (Vec::new(), self.selector.primary == Some(node));
         if let Some(stream) = self
             .nodes
             .streams
@@ -268,6 +276,10 @@ impl Dispatcher {
             tags = stream.list_tags();
             stream.is_abandoned = !tags.is_empty();
             if stream.find_oldest_start(false).is_some() {
+                // Another node's requests go to the primary first, which takes one more timeout.
+                let timeout = self.nodes.compute_failover_timeout(now);
+                self.stalled_at
+                    .get_or_insert(now + if is_primary { timeout } else { 2 * timeout });
                 self.selector.start_probing(now);
             }
         }
@@ -275,7 +287,6 @@ impl Dispatcher {
         if !is_stopped {
             self.nodes.get_region(node).failed_at = Some(now);
         }
-        let is_primary = self.selector.primary == Some(node);
         if is_primary {
             self.selector.fail_over(&mut self.nodes, is_stopped, now);
             self.requests.mark_all_ready();
@@ -301,15 +312,12 @@ impl Dispatcher {
             return;
         }
         pending.delay_count += usize::from(is_delayed);
-        // A third faulty node in a row would exceed the latency promise. But if no node has committed
-        // anything for a whole timeout after a failover, the cluster is stalled, and copies cannot help.
-        let (age, timeout) = (
-            now - pending.first_sent_at.unwrap_or(now),
-            self.nodes.compute_failover_timeout(now),
-        );
-        let is_stalled =
-            age >= 2 * timeout && self.receipt_at.is_none_or(|time| now >= time + timeout);
-        let is_urgent = pending.delay_count > 1 && age >= timeout && !is_stalled;
+        // A third faulty node in a row would exceed the latency promise. In a stall copies cannot help.
+        let is_urgent = pending.delay_count > 1
+            && pending
+                .first_sent_at
+                .is_some_and(|time| now >= time + self.nodes.compute_failover_timeout(now))
+            && self.stalled_at.is_none_or(|time| now < time);
         let (operator, mut witnesses) = (pending.request.get_author(), Vec::new());
         let is_denied = pending
             .denials

@@ -44,6 +44,7 @@ pub struct RegionRecord {
     pub standby: Option<NodeIndex>,
     /// When a request last failed here, unless a receipt followed.
     pub failed_at: Option<Instant>,
+    pub overloaded_at: Option<Instant>,
     /// Moving average of the latency, and the time of its last sample.
     latency: Option<(Duration, Instant)>,
     /// The start of the last penalty, and its index in [`PENALTIES`].
@@ -271,6 +272,16 @@ impl NodeTable {
             .map(|(latency, _)| latency);
         let fastest = latencies.clone().min().filter(|_| latencies.count() > 1);
         (fastest.unwrap_or_default() * 3 / 2).clamp(FAILOVER_TIMEOUT, SAMPLE_LIFETIME)
+    }
+
+    /// Whether as many regions as a failover reaches have recently reported overload.
+    pub fn is_cluster_overloaded(&self, now: Instant) -> bool {
+        let times = self
+            .regions
+            .iter()
+            .filter_map(|region| region.overloaded_at);
+        times.filter(|&time| now < time + SAMPLE_LIFETIME).count()
+            >= self.regions.len().min(1 + FAILOVER_REGION_COUNT)
     }
 
     /// Returns the recent failures that explain a request without a receipt. They show overload only

@@ -17,7 +17,7 @@ pub struct PendingRequest {
     pub holders: NodeSet,
     /// The nodes that have refused the request. The others are tried first.
     pub refusing_nodes: NodeSet,
-    /// A node has promptly refused the request as overloaded.
+    /// A node has refused the request as overloaded.
     pub is_retry: bool,
     /// The nodes that were unavailable or sent an invalid answer.
     pub failed_nodes: NodeSet,

@@ -46,7 +46,7 @@ static CLUSTERS: LazyLock<[(Connector, WireRequest); 2]> = LazyLock::new(|| {
 });
 
 /// A node's reaction to a request. Delays are in milliseconds, beyond those of a healthy node.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 enum Reaction {
     Commit(u64),
     CommitAndDrain,
@@ -376,10 +376,11 @@ fn bound_delay_by_faulty_home_region() {
 fn return_home_after_each_stall_of_the_cluster() {
     for stall_ms in [400_u64, 700, 2000] {
         let react = |sent: Transmission| Commit(stall_ms.saturating_sub(sent.time_ms % FAULT_MS));
-        for (run, rate) in simulate_fault(24_000, react) {
+        for (mut run, rate) in simulate_fault(24_000, react) {
+            run.name += &format!(", stall_ms {stall_ms}");
             run.check_latency(0..24_000, 100, stall_ms + 500);
             run.check_latency(23_500..24_000, 100, 230);
-            run.check_extra_transmissions(5 * (4 * rate + 40));
+            run.check_extra_transmissions(5 * (2 * rate + 40));
         }
     }
 }
@@ -414,7 +415,8 @@ fn report_unavailable_without_quorum_and_commit_soon_after_heal() {
                 _ if sent.is_home() => home,
                 _ => outage,
             };
-            for (run, rate) in simulate_fault(18_000, react) {
+            for (mut run, rate) in simulate_fault(18_000, react) {
+                run.name += &format!(", outage {outage:?}, home {home:?}");
                 for (_, result) in run.list_results(FAULT_MS..10_500) {
                     assert!(
                         matches!(result, Err(Error::Unavailable(_))),
@@ -423,7 +425,8 @@ fn report_unavailable_without_quorum_and_commit_soon_after_heal() {
                     );
                 }
                 let is_early = |(time_ms, result): &(u64, Result<_, _>)| {
-                    (14_000..15_000).contains(time_ms) && result.is_ok()
+                    (14_000..if is_lying { 15_500 } else { 15_000 }).contains(time_ms)
+                        && result.is_ok()
                 };
                 assert!(run.results.values().any(is_early), "{}", run.name);
                 run.check_latency(16_000..18_000, 100, 230);
@@ -433,7 +436,7 @@ fn report_unavailable_without_quorum_and_commit_soon_after_heal() {
                     .filter(|sent| (9000..14_000).contains(&sent.time_ms))
                     .count();
                 let limit = if is_lying {
-                    100 + 10 * rate as usize
+                    100 + 15 * rate as usize
                 } else {
                     100
                 };
@@ -470,6 +473,26 @@ fn use_capacity_only_for_requests_that_can_finish() {
             .values()
             .all(|(_, result)| matches!(result, Ok(_) | Err(Error::Overloaded(_))))
     );
+}
+
+#[test]
+fn limit_retries_while_all_nodes_are_overloaded() {
+    // Slow refusals look like faults, and cause copies until other regions confirm the overload.
+    for (delay_ms, burst_count) in [(0, 20), (150, 4 * 500)] {
+        for seed in 0..10 {
+            let run = Run::simulate(0, seed, 499_000, 2, |_| {
+                Refuse(FailureKind::Overloaded, delay_ms)
+            });
+            assert_eq!(run.results.len(), 500);
+            assert!(
+                run.results
+                    .values()
+                    .all(|(_, result)| matches!(result, Err(Error::Overloaded(_))))
+            );
+            // 22 retries per second for 3.3 s.
+            run.check_extra_transmissions(burst_count + 73);
+        }
+    }
 }
 
 #[test]

@@ -393,6 +393,10 @@ async fn keep_certified_path_to_sources_without_host_path() {
     router.publish_routes(&["192.0.2.0/24 10.0.1.2"]);
     wait_for_kernel("192.0.2.1", "10.0.1.2").await;
     assert_eq!(get_kernel_gateway("198.51.100.1"), "10.0.1.1");
+
+    // No view follows this one, so after 30 s the pin tries the new route.
+    router.publish_routes(&["0.0.0.0/0 10.0.1.3"]);
+    wait_until(async || get_kernel_gateway("198.51.100.1") == "10.0.1.3").await;
 }
 
 /// The lists are too many for their groups to be replaced.

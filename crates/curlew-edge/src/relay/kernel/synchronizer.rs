@@ -95,19 +95,20 @@ impl Synchronizer {
         let mut views = self.state.views.subscribe();
         let mut resolvers = self.state.resolver.subscribe();
         views.mark_changed();
-        self.resolver = resolvers.borrow_and_update().clone();
+        let resolver = resolvers.borrow_and_update().clone();
+        self.change_resolver(resolver);
         self.sources = sources.borrow_and_update().to_set();
         let (mut changes, mut stalled_at) = (Vec::new(), Instant::now() + STALL_TIMEOUT);
         loop {
             let mut is_input = true;
             tokio::select! {
-                biased;
                 1.. = foreign_changes.recv_many(&mut changes, usize::MAX) => {
-                    if self.handle_foreign_changes(changes.drain(..)) {
-                        self.change_resolver(&mut resolvers);
-                    }
+                    changes.drain(..).for_each(|change| self.handle_foreign_change(change));
                 }
-                Ok(()) = resolvers.changed() => self.change_resolver(&mut resolvers),
+                Ok(()) = resolvers.changed() => {
+                    let resolver = resolvers.borrow_and_update().clone();
+                    self.change_resolver(resolver);
+                }
                 Ok(()) = sources.changed() => self.sources = sources.borrow_and_update().to_set(),
                 Some(result) = OptionFuture::from(self.audit.as_mut()) => self.finish_audit(result.map_err(io::Error::other)?),
                 () = sleep_until(self.audit_at), if self.audit.is_none() => self.start_audit()?,
@@ -135,23 +136,14 @@ impl Synchronizer {
         }
     }
 
-    /// Returns whether the lists need an update.
-    fn handle_foreign_changes(&mut self, changes: impl Iterator<Item = ForeignChange>) -> bool {
-        let mut has_changed_objects = false;
-        for change in changes {
-            match change {
-                ForeignChange::Route(prefix) => {
-                    self.routes.forget_route(prefix);
-                    self.pending.insert(prefix);
-                }
-                ForeignChange::Objects => has_changed_objects = true,
-                ForeignChange::AnyRoute => self.audit_at = Instant::now(),
+    fn handle_foreign_change(&mut self, change: ForeignChange) {
+        match change {
+            ForeignChange::Route(prefix) => {
+                self.routes.forget_route(prefix);
+                self.pending.insert(prefix);
             }
+            ForeignChange::AnyRoute => self.audit_at = Instant::now(),
         }
-        if has_changed_objects {
-            self.load_objects();
-        }
-        has_changed_objects
     }
 
     fn load_objects(&mut self) {
@@ -161,8 +153,13 @@ impl Synchronizer {
         }
     }
 
-    fn change_resolver(&mut self, resolvers: &mut watch::Receiver<Resolver>) {
-        self.resolver = resolvers.borrow_and_update().clone();
+    fn change_resolver(&mut self, resolver: Resolver) {
+        // The interfaces are read anew after each change of a link or an object. A carrier loss
+        // deletes the link's objects even if it has ended by then.
+        if !Arc::ptr_eq(&resolver.host.interfaces, &self.resolver.host.interfaces) {
+            self.load_objects();
+        }
+        self.resolver = resolver;
         self.lists.update_lists(&self.resolver);
     }
 

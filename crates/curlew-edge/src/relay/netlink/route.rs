@@ -14,6 +14,7 @@ use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
 use super::{RawMessage, dump_objects, parse_message};
 use crate::KernelConfig;
 
+pub const DEFAULT_TABLE_ID: u32 = 253;
 pub const MAIN_TABLE_ID: u32 = 254;
 pub const LOCAL_TABLE_ID: u32 = 255;
 /// The offset of `rtm_protocol` in a `struct rtmsg`.

@@ -10,7 +10,7 @@ use super::Resolution;
 use super::interfaces::{Interfaces, LINK_DOWN, is_link_local};
 use crate::relay::netlink::nexthop::Nexthop;
 use crate::relay::netlink::route::{
-    Action, ForwardingPath, KernelRoute, LOCAL_TABLE_ID, MAIN_TABLE_ID,
+    Action, DEFAULT_TABLE_ID, ForwardingPath, KernelRoute, LOCAL_TABLE_ID, MAIN_TABLE_ID,
 };
 
 /// A clone shares the routes, so a snapshot is cheap beside a routing daemon's full table.
@@ -27,7 +27,7 @@ pub struct Host {
 
 impl Host {
     pub fn new(table_id: u32, interfaces: Arc<Interfaces>) -> Self {
-        let mut table_ids = vec![LOCAL_TABLE_ID, table_id, MAIN_TABLE_ID];
+        let mut table_ids = vec![LOCAL_TABLE_ID, table_id, MAIN_TABLE_ID, DEFAULT_TABLE_ID];
         table_ids.dedup();
         Self {
             interfaces,

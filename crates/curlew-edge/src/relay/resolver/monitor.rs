@@ -29,10 +29,9 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// The offset of `nlmsg_pid` in a `struct nlmsghdr`.
 const PORT_OFFSET: u32 = 12;
 
-/// What the kernel or another program may have changed among the relay's own routes and objects.
+/// What the kernel or another program may have changed among the relay's own routes.
 pub enum ForeignChange {
     Route(Prefix),
-    Objects,
     AnyRoute,
 }
 
@@ -219,8 +218,6 @@ impl HostMonitor {
         if self.host.has_lost_routes(&previous) {
             self.update = Update::Routes;
         }
-        // A carrier loss deletes the link's objects without a notification, however short it was.
-        self.report_change(ForeignChange::Objects);
         Ok(())
     }
 

@@ -19,6 +19,7 @@ fn export_table(rows: &str, format: &str) -> TestCluster {
 }
 
 #[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
 fn keep_host_routes_and_install_usable_next_hops_with_ip() {
     if !enter_namespace() {
         return;
@@ -39,6 +40,7 @@ fn keep_host_routes_and_install_usable_next_hops_with_ip() {
 }
 
 #[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
 fn fail_over_in_bird_after_carrier_loss() {
     if !enter_namespace() {
         return;

@@ -216,6 +216,7 @@ async fn resolve_through_host_routes_and_report_unresolved() {
         ("route add blackhole 172.16.0.1", "discard"),
         ("route replace unreachable 172.16.0.1", "none"),
         ("route delete 172.16.0.1", "fd00::5"),
+        ("route add 172.16.0.1 dev v0 scope global", "172.16.0.1"),
     ] {
         run_ip(command);
         wait_for_agreement(&relay, "192.0.2.1", gateway).await;

@@ -99,9 +99,11 @@ impl Host {
         match self.find_route(address, down_length.unwrap_or(0).max(1)) {
             Some((_, Resolution::Forward(path))) => {
                 let gateway = path.gateway.unwrap_or(address);
+                // Unlike a connected subnet's route, a static device route may lack the link scope that a gateway needs.
+                let is_device_route = path.gateway.is_none() && path.source.is_none();
                 Resolution::Forward(ForwardingPath {
                     gateway: Some(gateway),
-                    is_onlink: path.is_onlink || needs_onlink(gateway),
+                    is_onlink: path.is_onlink || is_device_route || needs_onlink(gateway),
                     source: None,
                     ..path
                 })

@@ -10,7 +10,7 @@ use std::time::Duration;
 use curlew_protocol::catch_up::{self, Reply};
 use curlew_protocol::message::{BatchBody, Message};
 use curlew_protocol::tuning::{
-    AGGREGATOR_TIMEOUT, COMPLAINT_INTERVAL, LATE_TIMEOUT, OVERDUE_TIMEOUT, REQUEST_LIFETIME,
+    AGGREGATOR_TIMEOUT, COMPLAINT_INTERVAL, DELTA, LATE_TIMEOUT, OVERDUE_TIMEOUT, REQUEST_LIFETIME,
 };
 use curlew_protocol::{Action, Event};
 use curlew_types::{Adoption, NodeIndex, NodeSet, Request, RequestId, View};
@@ -25,9 +25,9 @@ const CATCH_UP_DELAY: Duration = Duration::from_millis(1700);
 const PUBLICATION_DELAY: Duration = Duration::from_millis(700);
 /// Just inside the time after which a client tries other nodes.
 const RECEIPT_LATENCY: Duration = Duration::from_millis(480);
-/// The extra delay of requests grows by this much per `ATTACK_INTERVAL` while few nodes complain.
-const DELAY_INCREMENT: Duration = Duration::from_millis(2);
-const DELAY_DECREMENT: Duration = Duration::from_millis(6);
+/// The extra delay of requests grows by this much per `ATTACK_INTERVAL` while no node complains.
+const DELAY_INCREMENT: Duration = Duration::from_millis(1);
+const DELAY_DECREMENT: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 pub(super) struct Slow {
@@ -58,8 +58,8 @@ impl Slow {
 
     fn adjust_extra_delay(&mut self, context: &Context) {
         self.complaint_times
-            .retain(|_, time| context.now < *time + 2 * COMPLAINT_INTERVAL);
-        if self.complaint_times.len() * 4 > context.honest_nodes.len() {
+            .retain(|_, time| context.now < *time + COMPLAINT_INTERVAL);
+        if !self.complaint_times.is_empty() {
             self.extra_delay = self.extra_delay.saturating_sub(DELAY_DECREMENT);
         } else if context.is_proposer()
             && context.now >= self.honest_until
@@ -96,7 +96,7 @@ impl Attack for Slow {
         let delay = match &message {
             Message::Forward { .. } => REQUEST_LIFETIME,
             Message::Announcement { .. } | Message::Offer(_) | Message::BootRequests(_) => {
-                OVERDUE_TIMEOUT - CERTIFICATION_TIME
+                OVERDUE_TIMEOUT - CERTIFICATION_TIME - DELTA
             }
             _ => return context.deliver_message(from, &message),
         };

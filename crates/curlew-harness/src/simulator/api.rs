@@ -1,10 +1,10 @@
-//! A node's API threads, as the clients of a load see them.
+//! A node's API threads: admission, verification and responses.
 
 use std::time::Duration;
 
 use anyhow::Result;
 use curlew_protocol::{Event, Refusal};
-use curlew_types::{Request, RequestId, View};
+use curlew_types::{Author, Request, RequestId, View};
 
 use super::engine::Task;
 use super::resources::{Pool, costs};
@@ -17,8 +17,8 @@ pub(super) struct Response {
 }
 
 impl Simulator {
-    pub(super) fn send_calls(&mut self, ingress: ProcessIndex, calls: Vec<Request>) {
-        self.schedule_task(ingress, Duration::ZERO, Task::ReceiveCalls(calls));
+    pub(super) fn send_calls(&mut self, ingress: ProcessIndex, requests: Vec<Request>) {
+        self.schedule_task(ingress, Duration::ZERO, Task::ReceiveCalls(requests));
     }
 
     /// Returns the responses since the previous call. They are collected from the first call on.
@@ -26,25 +26,56 @@ impl Simulator {
         self.responses.replace(Vec::new()).unwrap_or_default()
     }
 
-    pub(super) fn receive_calls(&mut self, index: ProcessIndex, calls: Vec<Request>) -> Result<()> {
-        let ((), cost) = costs::measure_cost(|| {
-            costs::charge_time(costs::API_MESSAGE * calls.len() as u32);
-            costs::charge_operator_signatures(calls.len());
-        });
-        self.run_after_work(index, Pool::Api, cost, Task::SubmitCalls(calls))
+    /// Receiving a call and answering it each take half of its time.
+    fn compute_api_cost(&self, call_count: usize) -> Duration {
+        let call_us = self
+            .config
+            .resources
+            .map_or(0, |resources| resources.call_us);
+        Duration::from_micros(call_us.into()) * call_count as u32 / 2
     }
 
-    pub(super) fn submit_calls(
+    pub(super) fn receive_calls(
         &mut self,
         index: ProcessIndex,
-        mut calls: Vec<Request>,
+        requests: Vec<Request>,
     ) -> Result<()> {
-        if let Some(view) = self.get_published_view(index).cloned() {
-            let decided = calls.extract_if(.., |request| request.is_dominated_by(view.get_table()));
-            let request_ids = decided.map(|request| request.get_id()).collect();
-            self.send_responses(index, request_ids, Ok(view))?;
-        }
-        self.deliver_event(index, Event::Submit(calls))
+        let cost = self.compute_api_cost(requests.len());
+        self.run_after_work(index, Pool::Api, cost, Task::AdmitCalls(requests))
+    }
+
+    /// A faulty node admits everything.
+    pub(super) fn admit_calls(
+        &mut self,
+        index: ProcessIndex,
+        mut requests: Vec<Request>,
+    ) -> Result<()> {
+        let (now, is_honest) = (self.now, self.get_honest_nodes().contains(index));
+        let Some(running) = self.get_running(index) else {
+            return Ok(());
+        };
+        let is_excess = |request: &mut Request| {
+            let (id, Author::Operator(operator_id)) = (request.get_id(), request.get_author())
+            else {
+                return true;
+            };
+            is_honest
+                && !running.permits.contains_key(&id)
+                && !(running.published.iter()).any(|view| request.is_dominated_by(view.get_table()))
+                && (running
+                    .admission
+                    .try_admit(operator_id, request.get_cost(), now))
+                .map(|permit| running.permits.insert(id, permit))
+                .is_none()
+        };
+        let excess_ids = (requests.extract_if(.., is_excess))
+            .map(|request| request.get_id())
+            .collect();
+        let refusal = Refusal::Overloaded("the admission window is full".into());
+        self.send_responses(index, excess_ids, Err(refusal))?;
+        let ((), cost) = costs::measure_cost(|| costs::charge_operator_signatures(requests.len()));
+        let task = Task::Deliver(Box::new(Event::Submit(requests)));
+        self.run_after_work(index, Pool::Admission, cost, task)
     }
 
     pub(super) fn send_responses(
@@ -53,17 +84,34 @@ impl Simulator {
         request_ids: Vec<RequestId>,
         result: Result<View, Refusal>,
     ) -> Result<()> {
-        let build_response = |&request_id| Response {
-            process,
-            request_id,
-            result: result.clone(),
-        };
-        let task = Task::Respond(request_ids.iter().map(build_response).collect());
-        self.run_after_work(
-            process,
-            Pool::Api,
-            costs::API_MESSAGE * request_ids.len() as u32,
-            task,
-        )
+        let (now, is_honest) = (self.now, self.get_honest_nodes().contains(process));
+        let mut responses = Vec::new();
+        for request_id in request_ids {
+            if let Some(running) = self.get_running(process)
+                && let Some(permit) = running.permits.remove(&request_id)
+            {
+                match result {
+                    Ok(_) => running.admission.complete(permit, now),
+                    Err(_) => running.admission.cancel(permit),
+                }
+            }
+            let result = result.clone();
+            if self.responses.is_some() {
+                responses.push(Response {
+                    process,
+                    request_id,
+                    result,
+                });
+            } else if (is_honest || self.awaited_reply == Some((process, request_id)))
+                && !matches!(self.replies.get(&request_id), Some(Ok(_)))
+            {
+                self.replies.insert(request_id, result);
+            }
+        }
+        if responses.is_empty() {
+            return Ok(());
+        }
+        let cost = self.compute_api_cost(responses.len());
+        self.run_after_work(process, Pool::Responses, cost, Task::Respond(responses))
     }
 }

@@ -4,12 +4,11 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use curlew_protocol::{Event, Refusal};
+use curlew_protocol::Refusal;
 use curlew_table::{Prefix, Route, Update};
 use curlew_types::{Request, View, verify_request};
 use rand::RngExt;
 
-use super::engine::Task;
 use super::{ProcessIndex, Simulator};
 
 /// Interval at which a waiting client checks its reply, and repeats a refused request.
@@ -56,8 +55,7 @@ impl Simulator {
         if matches!(self.get_reply(request), Some(Err(_))) {
             self.replies.remove(&request.get_id());
         }
-        let event = Event::Submit(vec![request.clone()]);
-        self.schedule_task(ingress, Duration::ZERO, Task::Deliver(Box::new(event)));
+        self.send_calls(ingress, vec![request.clone()]);
     }
 
     /// Returns a receipt's view from any honest node, or else a refusal since the last submission.

@@ -56,7 +56,7 @@ impl Simulator {
                 self.release_protocol_thread(index)?;
             }
             Task::ReceiveCalls(calls) => self.receive_calls(index, calls)?,
-            Task::SubmitCalls(calls) => self.submit_calls(index, calls)?,
+            Task::AdmitCalls(calls) => self.admit_calls(index, calls)?,
             Task::Respond(sent) => {
                 if let Some(responses) = &mut self.responses {
                     responses.extend(sent);
@@ -182,7 +182,6 @@ impl Simulator {
         let process = &self.processes[usize::from(index)];
         let (node, now) = (process.node, process.read_clocks(self.now));
         let is_honest = !self.oracle.get_faulty_nodes().contains(node);
-        let is_under_load = self.responses.is_some();
         for action in actions {
             self.print_trace(|| match &action {
                 Action::Send { to, bytes, .. } => {
@@ -219,19 +218,7 @@ impl Simulator {
                 Action::Reply {
                     request_ids,
                     result,
-                } if is_under_load => self.send_responses(index, request_ids, result)?,
-                Action::Reply {
-                    request_ids,
-                    result,
-                } => {
-                    for request_id in request_ids {
-                        if (is_honest || self.awaited_reply == Some((index, request_id)))
-                            && !matches!(self.replies.get(&request_id), Some(Ok(_)))
-                        {
-                            self.replies.insert(request_id, result.clone());
-                        }
-                    }
-                }
+                } => self.send_responses(index, request_ids, result)?,
                 Action::AnswerSeal(reply) => {
                     let view = self.get_published_view(index).cloned();
                     self.seal_replies.insert(node, (*reply, view));

@@ -88,7 +88,7 @@ pub(super) enum Task {
     SendMessage(NodeSet, Priority, Bytes),
     FinishEvent(EventOutput),
     ReceiveCalls(Vec<Request>),
-    SubmitCalls(Vec<Request>),
+    AdmitCalls(Vec<Request>),
     Respond(Vec<Response>),
     PollProcessor,
     PollSendQueue(ProcessIndex),

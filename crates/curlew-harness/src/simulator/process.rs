@@ -1,13 +1,16 @@
 //! A simulated process and its machine: starting, stopping, clocks and disk.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use curlew_node::handover::{BootNonce, Handover};
 use curlew_node::storage::{self, SnapshotWriter, Storage, StorageOptions};
-use curlew_protocol::{DurableState, LogRecord, Now, Replica, ReplicaConfig, StateMachine};
-use curlew_types::{Cluster, NodeIndex, View};
+use curlew_protocol::{
+    Admission, AdmissionPermit, DurableState, LogRecord, Now, Replica, ReplicaConfig, StateMachine,
+};
+use curlew_types::{Cluster, NodeIndex, RequestId, View};
 use rand::RngExt;
 
 use super::engine::Task;
@@ -43,6 +46,8 @@ pub(super) struct Running {
     pub machine: Box<dyn StateMachine>,
     /// `None` if resources are free.
     pub queues: Option<Queues>,
+    pub admission: Admission,
+    pub permits: HashMap<RequestId, AdmissionPermit>,
     pub storage: Storage,
     pub snapshot_writer: Option<SnapshotWriter>,
     pub unsynced_records: Vec<LogRecord>,
@@ -158,6 +163,8 @@ impl Simulator {
                 .config
                 .resources
                 .map(|_| Queues::new(self.config.node_count)),
+            admission: Admission::new(self.config.node_count),
+            permits: HashMap::new(),
             storage,
             snapshot_writer: None,
             unsynced_records: Vec::new(),

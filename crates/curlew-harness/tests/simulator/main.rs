@@ -6,6 +6,8 @@ mod failures;
 mod forwarding;
 mod fuzz;
 mod load;
+mod rate_limits;
+mod restarts;
 mod sealing;
 mod seeds;
 mod storage;

@@ -21,7 +21,7 @@ pub const OPERATOR_COUNT: OperatorId = 1_000;
 pub const STEP: Duration = Duration::from_millis(2);
 /// The busy region has this fraction of the operators in addition to its even share of the rest.
 const BUSY_REGION_PROBABILITY: f64 = 0.35;
-/// The time without a receipt before the first failover. Later ones wait twice as long.
+/// The time without a receipt before a failover.
 const FAILOVER_DELAY: Duration = Duration::from_millis(500);
 const FAILOVER_NODE_COUNT: usize = 4;
 /// A client also sends one request per interval to a random node of its region.
@@ -38,6 +38,10 @@ struct Client {
     /// The node that was first to deliver the latest receipt.
     ingress: NodeIndex,
     probe_at: Duration,
+    /// The earliest time of the stream's next failover.
+    failover_at: Duration,
+    /// May name requests that have ended.
+    request_ids: Vec<RequestId>,
 }
 
 struct Submission {
@@ -90,6 +94,8 @@ impl Clients {
                 region: cluster.get_region(home),
                 home,
                 ingress: home,
+                failover_at: Duration::ZERO,
+                request_ids: Vec::new(),
                 probe_at: simulator.now + PROBE_INTERVAL.mul_f64(rng.random()),
             }
         };
@@ -133,6 +139,10 @@ impl Clients {
                 started_at: now - self.started_at,
                 latency: None,
             });
+            client
+                .request_ids
+                .retain(|id| self.submissions.contains_key(id));
+            client.request_ids.push(request_id);
             let mut nodes = NodeSet::from_node(client.ingress);
             if now >= client.probe_at {
                 client.probe_at = now + PROBE_INTERVAL;
@@ -169,7 +179,7 @@ impl Clients {
             for step in entry.remove() {
                 match step {
                     Step::Call(node, call) => calls.entry(node).or_default().push(call),
-                    Step::Response(response) => self.handle_response(simulator.now, response)?,
+                    Step::Response(response) => self.handle_response(simulator, response)?,
                     Step::Failover(request_id) => self.repeat_request(simulator, request_id, true),
                     Step::Retry(request_id) => self.repeat_request(simulator, request_id, false),
                 }
@@ -188,7 +198,8 @@ impl Clients {
 
     fn call_nodes(&mut self, simulator: &Simulator, request_id: RequestId, nodes: NodeSet) {
         let submission = (self.submissions.get_mut(&request_id)).expect("the request is running");
-        submission.called_nodes = submission.called_nodes | nodes;
+        let nodes = nodes - submission.called_nodes;
+        submission.called_nodes |= nodes;
         let home = self.clients[submission.operator_id as usize].home;
         let request = submission.request.clone();
         for node in nodes.iter() {
@@ -209,23 +220,41 @@ impl Clients {
             self.submissions.remove(&request_id);
             return;
         }
+        let (now, operator_id) = (simulator.now, submission.operator_id);
+        let candidates = simulator.keys.cluster.get_all_nodes() - submission.called_nodes;
         let node_count = match (is_timeout, submission.called_nodes.is_empty()) {
-            (true, false) => FAILOVER_NODE_COUNT,
+            (true, false) if self.options.fails_over_each_request => FAILOVER_NODE_COUNT,
+            (true, false) if now >= self.clients[operator_id as usize].failover_at => {
+                if let Some(node) = candidates.iter().choose(&mut self.rng) {
+                    self.move_stream(simulator, operator_id, node);
+                }
+                FAILOVER_NODE_COUNT
+            }
             (false, true) => 1,
             _ => 0,
         };
-        let candidates = simulator.keys.cluster.get_all_nodes() - submission.called_nodes;
         let nodes = candidates.iter().sample(&mut self.rng, node_count);
         self.call_nodes(simulator, request_id, nodes.into_iter().collect());
         if is_timeout {
-            self.schedule_step(
-                simulator.now + 2 * FAILOVER_DELAY,
-                Step::Failover(request_id),
-            );
+            let delay = FAILOVER_DELAY * (1 + u32::from(self.options.fails_over_each_request));
+            self.schedule_step(now + delay, Step::Failover(request_id));
         }
     }
 
-    fn handle_response(&mut self, now: Duration, response: Response) -> Result<()> {
+    /// Sends `node` all requests for which the operator's client awaits an answer.
+    fn move_stream(&mut self, simulator: &Simulator, operator_id: OperatorId, node: NodeIndex) {
+        let client = &mut self.clients[operator_id as usize];
+        (client.ingress, client.failover_at) = (node, simulator.now + FAILOVER_DELAY);
+        for request_id in client.request_ids.clone() {
+            if (self.submissions.get(&request_id))
+                .is_some_and(|submission| !submission.called_nodes.is_empty())
+            {
+                self.call_nodes(simulator, request_id, NodeSet::from_node(node));
+            }
+        }
+    }
+
+    fn handle_response(&mut self, simulator: &Simulator, response: Response) -> Result<()> {
         let Response {
             process,
             request_id,
@@ -234,14 +263,26 @@ impl Clients {
         let Some(submission) = self.submissions.get_mut(&request_id) else {
             return Ok(());
         };
+        let now = simulator.now;
         match result {
             Ok(view) if submission.request.is_dominated_by(view.get_table()) => {
                 let sample = &mut self.samples[submission.sample_index];
                 sample.latency = Some(now - self.started_at - sample.started_at);
-                if submission.called_nodes.len() > 1 || sample.latency > Some(FAILOVER_DELAY) {
-                    self.clients[submission.operator_id as usize].ingress = process;
-                }
+                let (operator_id, has_won) =
+                    (submission.operator_id, submission.called_nodes.len() > 1);
+                let client = &mut self.clients[operator_id as usize];
+                let has_won = has_won
+                    && process != client.ingress
+                    && submission.called_nodes.contains(client.ingress);
                 self.submissions.remove(&request_id);
+                if has_won {
+                    client.ingress = process;
+                    if sample.latency > Some(FAILOVER_DELAY)
+                        && !self.options.fails_over_each_request
+                    {
+                        self.move_stream(simulator, operator_id, process);
+                    }
+                }
                 return Ok(());
             }
             // A faulty node's false receipt.
@@ -255,7 +296,7 @@ impl Clients {
                 self.unavailable_count += 1;
             }
         }
-        submission.called_nodes = submission.called_nodes - NodeSet::from_node(process);
+        submission.called_nodes.remove(process);
         let retry_delay = Duration::from_millis(self.options.retry_delay_ms.into());
         self.schedule_step(now + retry_delay, Step::Retry(request_id));
         Ok(())

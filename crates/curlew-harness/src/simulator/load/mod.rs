@@ -47,6 +47,9 @@ pub struct LoadOptions {
     /// The time after which a client repeats a refused request
     #[arg(long, default_value_t = 500)]
     pub retry_delay_ms: u16,
+    /// Send each late request to four more nodes, instead of moving a client's stream
+    #[arg(long = "per-request-failover")]
+    pub fails_over_each_request: bool,
     /// Check safety after every event. Its cost grows with the table, so use a low rate
     #[arg(long = "check-safety")]
     pub checks_safety: bool,

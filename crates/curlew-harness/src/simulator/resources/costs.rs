@@ -31,8 +31,6 @@ const UPDATE_JOIN: Duration = Duration::from_nanos(4_500);
 /// At the sender and again at the receiver.
 const TRANSPORT_MESSAGE: Duration = Duration::from_micros(35);
 const TRANSPORT_BYTE: Duration = Duration::from_nanos(10);
-/// For receiving a client's request, and again for answering it.
-pub const API_MESSAGE: Duration = Duration::from_micros(64);
 
 #[derive(Clone, Copy, Default)]
 pub struct Cost {

@@ -37,6 +37,9 @@ pub struct Resources {
     /// Bandwidth of each direction between two nodes
     #[arg(long, value_name = "N", default_value_t = 1000.0, value_parser = parse_capacity)]
     pub link_mbit_s: f64,
+    /// Processor time for receiving and answering one client request, without its signature
+    #[arg(long, value_name = "N", default_value_t = 128)]
+    pub call_us: u16,
 }
 
 fn parse_capacity(text: &str) -> Result<f64> {

@@ -11,15 +11,19 @@ pub enum Pool {
     Protocol,
     Mesh,
     Api,
+    Responses,
+    Admission,
     Verification,
     Jobs,
 }
 
 /// The thread count and the Linux scheduler weight of each [`Pool`].
-const POOLS: [(usize, f64); 5] = [
+const POOLS: [(usize, f64); 7] = [
     (1, 1024.0),
     (1, 1024.0),
     (2, 1024.0),
+    (1, 1024.0),
+    (4, 1024.0),
     (4, 1024.0),
     (3, 335.0),
 ];

@@ -1,10 +1,12 @@
 //! Floods every path with an operator's fresh, valid requests. As the proposer, it leaves different
 //! pending batches at each node instead.
 
-use curlew_protocol::Action;
+use std::time::Duration;
+
 use curlew_protocol::message::{Message, Nack};
-use curlew_protocol::tuning::{MAX_BATCH_BYTES, get_repair_rate};
-use curlew_types::{Adoption, Header, NodeSet, View, WireRequest};
+use curlew_protocol::tuning::{LAG_TIMEOUT, MAX_BATCH_BYTES, get_repair_rate};
+use curlew_protocol::{Action, Event};
+use curlew_types::{Adoption, Header, NodeIndex, NodeSet, Request, View, WireRequest};
 
 use super::forgery::{sign_announcement, sign_fresh_batch, sign_proposal};
 use super::machine::ATTACK_INTERVAL;
@@ -16,6 +18,8 @@ pub(super) struct Collude {
     slot_end_us: u64,
     /// The last term in which this node has sent its different proposals.
     split_term: u64,
+    /// The last proposal with requests. Nodes vote for a different one only once those are decided.
+    proposed_at: Duration,
 }
 
 impl Collude {
@@ -44,6 +48,22 @@ impl Collude {
 }
 
 impl Attack for Collude {
+    fn receive_message(&mut self, context: &mut Context, from: NodeIndex, message: Message) {
+        let has_requests = matches!(
+            message,
+            Message::Forward { .. } | Message::Announcement { .. } | Message::Offer(_)
+        );
+        if !(has_requests && context.is_proposer()) {
+            context.deliver_message(from, &message);
+        }
+    }
+
+    fn receive_requests(&mut self, context: &mut Context, requests: Vec<Request>) {
+        if !context.is_proposer() {
+            context.deliver_event(Event::Submit(requests));
+        }
+    }
+
     fn publish_view(&mut self, context: &mut Context, adoption: Adoption) {
         self.view = Some(adoption.view.clone());
         context.push_action(Action::Publish(adoption));
@@ -56,7 +76,11 @@ impl Attack for Collude {
         let proposer = NodeSet::from_node(proposal.signed.proposer) & context.honest_nodes;
         let term_certificate = proposal.term_certificate.clone();
         let term = term_certificate.term;
+        if !proposal.batch_ids.is_empty() {
+            self.proposed_at = context.now;
+        }
         if context.is_proposer()
+            && context.now >= self.proposed_at + LAG_TIMEOUT
             && self.split_term < term
             && self.split_pending_batches(context).is_some()
         {

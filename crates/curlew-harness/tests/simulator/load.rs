@@ -1,12 +1,17 @@
 //! Open-loop loads on nodes with limited cores and links. All times are simulated.
 
-use anyhow::Result;
-use clap::Parser;
+use anyhow::{Context, Result};
+use clap::{Parser, ValueEnum};
+use curlew_harness::byzantine::Behavior;
 use curlew_harness::simulator::{LoadOptions, LoadReport, run_load};
 
-use crate::SECOND;
+use crate::{COMMIT_TIMEOUT, SECOND};
+
+/// The size of a request with one update.
+const REQUEST_BYTES: u64 = 107;
 
 fn simulate_load(arguments: &str) -> Result<LoadReport> {
+    println!("{arguments}");
     let arguments = ["simulate-load"].into_iter().chain(arguments.split(' '));
     let report = run_load(LoadOptions::try_parse_from(arguments)?)?;
     println!("{report}");
@@ -33,5 +38,58 @@ fn limit_throughput_by_cores_and_by_bandwidth() -> Result<()> {
             .receipts_per_s
             < 2_500.0
     );
+    Ok(())
+}
+
+#[test]
+fn verify_and_receive_each_request_about_once_through_failover() -> Result<()> {
+    let report = simulate_load("kill-proposer --nodes 8 --rate 4000 --duration-s 5")?;
+    assert_eq!(
+        (report.total.failed_count, report.term_changes.len()),
+        (0, 1)
+    );
+    assert!(report.total.worst_region_p99 <= COMMIT_TIMEOUT);
+    let request_count = report.total.request_count as u64;
+    for usage in report.usages {
+        assert!(usage.operator_signature_count < request_count * 3 / 2);
+        assert!(usage.received_bytes < request_count * 4 * REQUEST_BYTES);
+    }
+    Ok(())
+}
+
+#[test]
+fn keep_throughput_and_term_under_overload() -> Result<()> {
+    for limit in ["--cores 0.25", "--link-mbit-s 1"] {
+        let load = format!("healthy --nodes 4 {limit} --call-us 0 --duration-s 20 --fault-at-s 10");
+        let saturated = simulate_load(&format!("{load} --rate 5000 --retry-delay-ms 9000"))?;
+        let overloaded = simulate_load(&format!("{load} --rate 15000"))?;
+        assert!(saturated.total.failed_count > 0, "{limit}");
+        assert!(overloaded.windows[1].receipts_per_s >= 0.9 * saturated.windows[1].receipts_per_s);
+        assert_eq!(overloaded.term_changes, []);
+    }
+    Ok(())
+}
+
+#[test]
+fn keep_latency_promise_under_each_attack_with_one_faulty_proposer() -> Result<()> {
+    for behavior in Behavior::value_variants() {
+        let name = serde_json::to_value(behavior)?;
+        let name = name.as_str().context("a behavior's name is a string")?;
+        for seed in 1.. {
+            let report = simulate_load(&format!(
+                "{name} --nodes 10 --rate 500 --duration-s 6 --fault-at-s 1 --seed {seed}"
+            ))?;
+            assert_eq!(report.total.failed_count, 0);
+            // The promise does not bind two faulty proposers in a row.
+            if report.term_changes.iter().all(|change| !change.is_faulty) {
+                assert!(report.total.worst_region_p99 <= COMMIT_TIMEOUT);
+                assert!(
+                    report.term_changes.len() <= 1,
+                    "an honest proposer is replaced"
+                );
+                break;
+            }
+        }
+    }
     Ok(())
 }

@@ -33,7 +33,8 @@ fn limit_operator_that_submits_through_all_nodes() -> Result<()> {
         let view = simulator.commit_request(proposer, &other_request, SECOND / 2)?;
         simulator.run_for(COMMIT_TIMEOUT)?;
 
-        let decided_count = (view.get_table().get_entry_count() - node_count - 1) * update_count;
+        let decided = (requests.iter()).filter(|request| request.is_dominated_by(view.get_table()));
+        let decided_count = decided.count() * update_count;
         let permitted_count = (RATE * DURATION_S) as usize;
         println!("update_count {update_count}: decided_count {decided_count}");
         assert!(

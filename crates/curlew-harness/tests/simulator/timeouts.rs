@@ -9,6 +9,7 @@ use curlew_harness::byzantine::{AttackConfig, Behavior};
 use curlew_harness::simulator::adversary::build_attack_factory;
 use curlew_harness::simulator::{Config, Fault, Simulator, build_update};
 use curlew_protocol::message::Message;
+use curlew_protocol::tuning::OVERDUE_TIMEOUT;
 use curlew_types::NodeSet;
 
 use crate::{
@@ -99,7 +100,10 @@ fn commit_in_time_under_slow_proposer_that_keeps_its_term() -> Result<()> {
             latencies[400], latencies[799]
         );
         assert_eq!(get_term(&simulator), term);
-        assert!(latencies[400] >= SECOND * 9 / 10);
+        assert!(
+            latencies[400] >= OVERDUE_TIMEOUT * 9 / 10,
+            "the attack is too weak"
+        );
     }
     Ok(())
 }

@@ -37,6 +37,8 @@ struct Client {
     home: NodeIndex,
     /// The node that was first to deliver the latest receipt.
     ingress: NodeIndex,
+    /// The nodes that have sent a false receipt.
+    excluded_nodes: NodeSet,
     probe_at: Duration,
     /// The earliest time of the stream's next failover.
     failover_at: Duration,
@@ -50,6 +52,7 @@ struct Submission {
     sample_index: usize,
     /// The nodes that have not answered.
     called_nodes: NodeSet,
+    was_refused: bool,
 }
 
 enum Step {
@@ -94,6 +97,7 @@ impl Clients {
                 region: cluster.get_region(home),
                 home,
                 ingress: home,
+                excluded_nodes: NodeSet::default(),
                 failover_at: Duration::ZERO,
                 request_ids: Vec::new(),
                 probe_at: simulator.now + PROBE_INTERVAL.mul_f64(rng.random()),
@@ -154,6 +158,7 @@ impl Clients {
                 operator_id,
                 sample_index,
                 called_nodes: NodeSet::default(),
+                was_refused: false,
             };
             self.submissions.insert(request_id, submission);
             self.call_nodes(simulator, request_id, nodes);
@@ -221,7 +226,9 @@ impl Clients {
             return;
         }
         let (now, operator_id) = (simulator.now, submission.operator_id);
-        let candidates = simulator.keys.cluster.get_all_nodes() - submission.called_nodes;
+        let candidates = simulator.keys.cluster.get_all_nodes()
+            - submission.called_nodes
+            - self.clients[operator_id as usize].excluded_nodes;
         let node_count = match (is_timeout, submission.called_nodes.is_empty()) {
             (true, false) if self.options.fails_over_each_request => FAILOVER_NODE_COUNT,
             (true, false) if now >= self.clients[operator_id as usize].failover_at => {
@@ -285,8 +292,18 @@ impl Clients {
                 }
                 return Ok(());
             }
-            // A faulty node's false receipt.
-            Ok(_) => {}
+            Ok(_) => {
+                let (operator_id, all_nodes) = (
+                    submission.operator_id,
+                    simulator.keys.cluster.get_all_nodes(),
+                );
+                let client = &mut self.clients[operator_id as usize];
+                client.excluded_nodes.insert(process);
+                if client.ingress == process {
+                    let node = choose_node(all_nodes - client.excluded_nodes, &mut self.rng);
+                    self.move_stream(simulator, operator_id, node);
+                }
+            }
             Err(Refusal::Overloaded(_)) => self.overloaded_count += 1,
             Err(refusal) => {
                 ensure!(
@@ -296,9 +313,14 @@ impl Clients {
                 self.unavailable_count += 1;
             }
         }
+        let submission = (self.submissions.get_mut(&request_id)).expect("the request is running");
         submission.called_nodes.remove(process);
+        let was_refused = std::mem::replace(&mut submission.was_refused, true);
         let retry_delay = Duration::from_millis(self.options.retry_delay_ms.into());
-        self.schedule_step(now + retry_delay, Step::Retry(request_id));
+        self.schedule_step(
+            now + retry_delay * u32::from(was_refused),
+            Step::Retry(request_id),
+        );
         Ok(())
     }
 }

@@ -11,7 +11,7 @@ use curlew_testnet::Topology;
 use curlew_types::Height;
 
 use self::clients::{Clients, OPERATOR_COUNT};
-pub use self::report::{LoadReport, Window};
+pub use self::report::{LoadReport, TermChange, Window};
 pub use self::scenario::Scenario;
 use super::{Config, Operators, Resources, Simulator};
 
@@ -44,7 +44,7 @@ pub struct LoadOptions {
     pub fault_duration_s: u16,
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u16).range(1..))]
     pub window_s: u16,
-    /// The time after which a client repeats a refused request
+    /// The time after which a client repeats a request that was refused more than once
     #[arg(long, default_value_t = 500)]
     pub retry_delay_ms: u16,
     /// Send each late request to four more nodes, instead of moving a client's stream
@@ -84,6 +84,8 @@ pub fn run_load(options: LoadOptions) -> Result<LoadReport> {
     );
     let (started_at, mut clients) = (simulator.now, Clients::new(&simulator, options));
     let (mut term_and_proposer, mut term_changes) = (simulator.get_term_and_proposer(), Vec::new());
+    let mut complaint = None;
+    let mut dbg = [super::Usage::default(); 200];
     while simulator.now < started_at + duration || !clients.is_idle() {
         let elapsed = simulator.now - started_at;
         if elapsed == fault_at {
@@ -102,13 +104,62 @@ pub fn run_load(options: LoadOptions) -> Result<LoadReport> {
             clients.start_requests(&mut simulator)?;
         }
         clients.run_step(&mut simulator)?;
-        if elapsed.subsec_millis().is_multiple_of(50)
-            && let newest @ Some((_, proposer)) = simulator.get_term_and_proposer()
+        if !elapsed.subsec_millis().is_multiple_of(50) {
+            continue;
+        }
+        let honest_nodes = simulator.get_honest_nodes();
+        if let newest @ Some((_, proposer)) = simulator.get_term_and_proposer()
             && newest > term_and_proposer
         {
             term_and_proposer = newest;
-            term_changes.push((elapsed, !simulator.get_honest_nodes().contains(proposer)));
+            term_changes.push(TermChange {
+                time: elapsed,
+                is_faulty: !honest_nodes.contains(proposer),
+                complaint: complaint.take(),
+            });
+        } else {
+            let mut complaints: Vec<_> = (honest_nodes.iter())
+                .filter_map(|node| simulator.get_status(node)?.complaint)
+                .collect();
+            complaints.sort_unstable();
+            complaint = complaints.get(complaints.len() / 2).copied().or(complaint);
         }
+        if std::env::var_os("TIMELINE").is_some() && elapsed.subsec_millis().is_multiple_of(200) {
+            let st: Vec<_> = honest_nodes
+                .iter()
+                .filter_map(|n| Some((n, simulator.get_status(n)?)))
+                .collect();
+            eprintln!(
+                "{elapsed:.1?} {term_and_proposer:?} done {} held {} pending {:?} compl {} cpu {:?} pt {:?}",
+                clients
+                    .samples
+                    .iter()
+                    .filter(|s| s.latency.is_some())
+                    .count(),
+                st.iter()
+                    .map(|s| s.1.forwarded_request_count)
+                    .sum::<usize>(),
+                st.iter()
+                    .map(|s| s.1.pending_request_count / 1000)
+                    .collect::<Vec<_>>(),
+                st.iter().filter(|s| s.1.complaint.is_some()).count(),
+                st.iter()
+                    .map(|s| (simulator.get_usage(s.0).processor_time
+                        - dbg[s.0 as usize].processor_time)
+                        .as_millis()
+                        / 20)
+                    .collect::<Vec<_>>(),
+                st.iter()
+                    .map(|s| (simulator.get_usage(s.0).protocol_thread_time
+                        - dbg[s.0 as usize].protocol_thread_time)
+                        .as_millis()
+                        / 2)
+                    .max()
+            );
+            for s in &st {
+                dbg[s.0 as usize] = simulator.get_usage(s.0);
+            }
+        } // ENDTEMP
     }
 
     let mut bounds = vec![0];

@@ -66,6 +66,15 @@ fn find_percentile(latencies: &mut [Duration], percent: usize) -> Duration {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct TermChange {
+    pub time: Duration,
+    /// Whether the new proposer is faulty.
+    pub is_faulty: bool,
+    /// A typical complaint about the previous proposer.
+    pub complaint: Option<&'static str>,
+}
+
 #[derive(Clone, Debug)]
 pub struct LoadReport {
     pub windows: Vec<Window>,
@@ -73,8 +82,7 @@ pub struct LoadReport {
     pub call_count: u64,
     pub overloaded_count: u64,
     pub unavailable_count: u64,
-    /// The start of each term after the first, and whether its proposer is faulty.
-    pub term_changes: Vec<(Duration, bool)>,
+    pub term_changes: Vec<TermChange>,
     /// Of each honest node.
     pub usages: Vec<Usage>,
 }
@@ -104,11 +112,17 @@ impl fmt::Display for LoadReport {
             )?;
         }
         write!(formatter, "{} term changes", self.term_changes.len())?;
-        for (time, is_faulty) in &self.term_changes {
+        for TermChange {
+            time,
+            is_faulty,
+            complaint,
+        } in &self.term_changes
+        {
+            let kind = if *is_faulty { "a faulty" } else { "an honest" };
             write!(
                 formatter,
-                ", {time:.2?}{}",
-                if *is_faulty { " (faulty)" } else { "" }
+                "\n  {time:.2?} to {kind} proposer: {}",
+                complaint.unwrap_or("no complaint seen")
             )?;
         }
         let (request_count, duration) = (
@@ -120,7 +134,7 @@ impl fmt::Display for LoadReport {
         write!(
             formatter,
             "\n{:.2} calls per request; {} overloaded and {} unavailable responses\n\
-             Busiest honest node: {:.2} cores, protocol thread {:.2}; {:.2} signatures and {:.0} received bytes per request",
+             Highest demand on an honest node: {:.2} cores, protocol thread {:.2}; {:.2} signatures and {:.0} received bytes per request",
             self.call_count as f64 / request_count,
             self.overloaded_count,
             self.unavailable_count,

@@ -29,8 +29,10 @@ pub const DECODED_BYTE: Duration = Duration::from_nanos(20);
 const REQUEST_BOOKKEEPING: Duration = Duration::from_micros(4);
 const UPDATE_JOIN: Duration = Duration::from_nanos(4_500);
 /// At the sender and again at the receiver.
-const TRANSPORT_MESSAGE: Duration = Duration::from_micros(35);
-const TRANSPORT_BYTE: Duration = Duration::from_nanos(10);
+const DATAGRAM: Duration = Duration::from_micros(9);
+const DATAGRAM_BYTES: usize = 1_400;
+/// For work that finds the mesh thread idle.
+pub const WAKE_UP: Duration = Duration::from_micros(26);
 
 #[derive(Clone, Copy, Default)]
 pub struct Cost {
@@ -126,5 +128,5 @@ pub fn compute_catch_up_cost(action: &Action) -> Option<Duration> {
 }
 
 pub fn compute_transport_cost(byte_count: usize) -> Duration {
-    TRANSPORT_MESSAGE + TRANSPORT_BYTE * byte_count as u32
+    DATAGRAM * byte_count.div_ceil(DATAGRAM_BYTES) as u32
 }

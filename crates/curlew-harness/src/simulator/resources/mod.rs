@@ -97,7 +97,14 @@ impl Simulator {
         cost: impl Into<Cost>,
         task: Task,
     ) -> Result<()> {
-        let cost = cost.into();
+        let mut cost = cost.into();
+        if matches!(pool, Pool::Mesh)
+            && self
+                .get_queues(index)
+                .is_some_and(|queues| queues.processor.is_idle(pool))
+        {
+            cost = (cost.processor_time + costs::WAKE_UP).into();
+        }
         let usage = &mut self.get_process(index).usage;
         usage.processor_time += cost.processor_time;
         usage.operator_signature_count += cost.operator_signature_count;

@@ -61,6 +61,10 @@ impl<T> Processor<T> {
         });
     }
 
+    pub fn is_idle(&self, pool: Pool) -> bool {
+        self.queues[pool as usize].is_empty()
+    }
+
     fn iter_running(&mut self) -> impl Iterator<Item = (&mut Work<T>, f64)> {
         (self.queues.iter_mut().zip(POOLS)).flat_map(|(queue, (thread_count, weight))| {
             (queue.iter_mut().take(thread_count)).map(move |work| {

@@ -58,19 +58,6 @@ fn verify_and_receive_each_request_about_once_through_failover() -> Result<()> {
 }
 
 #[test]
-fn keep_throughput_and_term_under_overload() -> Result<()> {
-    for limit in ["--cores 0.25", "--link-mbit-s 1"] {
-        let load = format!("healthy --nodes 4 {limit} --call-us 0 --duration-s 20 --fault-at-s 10");
-        let saturated = simulate_load(&format!("{load} --rate 5000 --retry-delay-ms 9000"))?;
-        let overloaded = simulate_load(&format!("{load} --rate 15000"))?;
-        assert!(saturated.total.failed_count > 0, "{limit}");
-        assert!(overloaded.windows[1].receipts_per_s >= 0.9 * saturated.windows[1].receipts_per_s);
-        assert_eq!(overloaded.term_changes, []);
-    }
-    Ok(())
-}
-
-#[test]
 fn keep_latency_promise_under_each_attack_with_one_faulty_proposer() -> Result<()> {
     for behavior in Behavior::value_variants() {
         let name = serde_json::to_value(behavior)?;

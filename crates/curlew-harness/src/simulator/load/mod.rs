@@ -85,7 +85,6 @@ pub fn run_load(options: LoadOptions) -> Result<LoadReport> {
     let (started_at, mut clients) = (simulator.now, Clients::new(&simulator, options));
     let (mut term_and_proposer, mut term_changes) = (simulator.get_term_and_proposer(), Vec::new());
     let mut complaint = None;
-    let mut dbg = [super::Usage::default(); 200];
     while simulator.now < started_at + duration || !clients.is_idle() {
         let elapsed = simulator.now - started_at;
         if elapsed == fault_at {
@@ -124,42 +123,6 @@ pub fn run_load(options: LoadOptions) -> Result<LoadReport> {
             complaints.sort_unstable();
             complaint = complaints.get(complaints.len() / 2).copied().or(complaint);
         }
-        if std::env::var_os("TIMELINE").is_some() && elapsed.subsec_millis().is_multiple_of(200) {
-            let st: Vec<_> = honest_nodes
-                .iter()
-                .filter_map(|n| Some((n, simulator.get_status(n)?)))
-                .collect();
-            eprintln!(
-                "{elapsed:.1?} {term_and_proposer:?} done {} held {} pending {:?} compl {} cpu {:?} pt {:?}",
-                clients
-                    .samples
-                    .iter()
-                    .filter(|s| s.latency.is_some())
-                    .count(),
-                st.iter()
-                    .map(|s| s.1.forwarded_request_count)
-                    .sum::<usize>(),
-                st.iter()
-                    .map(|s| s.1.pending_request_count / 1000)
-                    .collect::<Vec<_>>(),
-                st.iter().filter(|s| s.1.complaint.is_some()).count(),
-                st.iter()
-                    .map(|s| (simulator.get_usage(s.0).processor_time
-                        - dbg[s.0 as usize].processor_time)
-                        .as_millis()
-                        / 20)
-                    .collect::<Vec<_>>(),
-                st.iter()
-                    .map(|s| (simulator.get_usage(s.0).protocol_thread_time
-                        - dbg[s.0 as usize].protocol_thread_time)
-                        .as_millis()
-                        / 2)
-                    .max()
-            );
-            for s in &st {
-                dbg[s.0 as usize] = simulator.get_usage(s.0);
-            }
-        } // ENDTEMP
     }
 
     let mut bounds = vec![0];

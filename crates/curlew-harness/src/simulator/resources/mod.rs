@@ -20,8 +20,9 @@ use self::send_queue::{LinkLimits, POLL_INTERVAL, SendQueue};
 use super::engine::Task;
 use super::{ProcessIndex, Simulator};
 
-/// The receive window of the proposer, and of a peer after `Action::GrantWindow`.
-const FULL_WINDOW_BYTES: usize = 3 << 20;
+const PROPOSER_WINDOW_BYTES: usize = 5 << 20;
+/// The receive window of a peer after `Action::GrantWindow`.
+const GRANTED_WINDOW_BYTES: usize = 3 << 20;
 /// Divided by the node count, the receive window of any other peer.
 const SHARED_WINDOW_BYTES: usize = 16 << 20;
 const GRANT_DURATION: Duration = Duration::from_secs(5);
@@ -227,12 +228,12 @@ impl Simulator {
     /// Returns the receive window of `to` for `from`, less the bytes that wait in its inbox.
     fn get_window_bytes(&mut self, from: ProcessIndex, to: ProcessIndex) -> usize {
         let (now, sender) = (self.now, self.get_process(from).node);
-        let shared_bytes = FULL_WINDOW_BYTES.min(SHARED_WINDOW_BYTES / self.config.node_count);
+        let shared_bytes = GRANTED_WINDOW_BYTES.min(SHARED_WINDOW_BYTES / self.config.node_count);
         self.get_queues(to).map_or(shared_bytes, |queues| {
-            let is_full = queues.inbox.get_proposer() == Some(sender)
-                || queues.granted_until.get(&sender) > Some(&now);
-            let window_bytes = if is_full {
-                FULL_WINDOW_BYTES
+            let window_bytes = if queues.inbox.get_proposer() == Some(sender) {
+                PROPOSER_WINDOW_BYTES
+            } else if queues.granted_until.get(&sender) > Some(&now) {
+                GRANTED_WINDOW_BYTES
             } else {
                 shared_bytes
             };

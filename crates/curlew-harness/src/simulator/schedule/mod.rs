@@ -15,7 +15,7 @@ use rand_chacha::ChaCha8Rng;
 use self::fault_kinds::{FAULT_KINDS, FaultKind};
 use super::adversary::choose_behavior;
 use super::oracle::derive_thresholds;
-use super::{Config, EpochChange, Fault, Simulator, Statistics, build_update};
+use super::{Config, EpochChange, Fault, Resources, Simulator, Statistics, build_update};
 
 /// A new cluster has its first certificate shortly after this time.
 const STARTUP_DURATION: Duration = Duration::from_millis(2500);
@@ -96,7 +96,17 @@ impl Schedule {
                     .insert(node, choose_behavior(faulty_nodes, &mut rng));
             }
         }
+        if rng.random_ratio(1, 8) {
+            config.resources = Some(Resources {
+                core_count: rng.random_range(0.25..2.0),
+                link_mbit_s: rng.random_range(5.0..100.0),
+                call_us: 100,
+            });
+        }
         let mut simulator = Simulator::new(config)?;
+        if simulator.config.resources.is_some() {
+            simulator.increment_count("seeds_with_limited_resources");
+        }
         if node_count == 120 {
             simulator.increment_count("seeds_with_120_nodes");
         }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use curlew_harness::simulator::{Config, Fault, Simulator, build_update};
+use curlew_protocol::catch_up::{self, Reply};
 use curlew_protocol::message::{BatchBody, Message, Proposal};
 use curlew_types::{
     Header, Height, NodeIndex, NodeSet, SignedProposal, TermVote, View, WireRequest,
@@ -401,6 +402,50 @@ fn neither_verify_nor_keep_decided_requests_that_proposer_pads_batches_with() ->
             simulator.get_usage(node).operator_signature_count,
             signature_count
         );
+    }
+    Ok(())
+}
+
+#[test]
+fn commit_in_time_when_quorum_needs_starved_nodes_whose_catch_up_sources_stall() -> Result<()> {
+    for seed in 0..8 {
+        let (mut simulator, proposer) = start_cluster(Config::new(16, seed))?;
+        let next_term = find_failover_term(&simulator);
+        let successor =
+            certify_term(&simulator, next_term).get_proposer(&simulator.get_keys().cluster);
+        let others =
+            Vec::from(simulator.get_honest_nodes() - [proposer, successor].into_iter().collect());
+        let faulty: NodeSet = others[..4].iter().copied().chain([proposer]).collect();
+        let starved: NodeSet = others[4..6].iter().copied().chain([successor]).collect();
+        faulty
+            .iter()
+            .try_for_each(|node| simulator.mark_faulty(node))?;
+        simulator.set_message_filter(move |from, to, message| {
+            let is_withheld = match message {
+                Message::Proposal(proposal) => {
+                    starved.contains(to) && proposal.signed.header.height.term < next_term
+                }
+                Message::Vote { vote, .. } => {
+                    faulty.contains(from) && vote.header.height.term >= next_term
+                }
+                Message::CatchUp(message) => {
+                    faulty.contains(from)
+                        && !matches!(
+                            **message,
+                            catch_up::Message::Reply {
+                                reply: Reply::Pending,
+                                ..
+                            }
+                        )
+                }
+                _ => false,
+            };
+            (!is_withheld).then_some(Duration::ZERO)
+        });
+        commit_update(&mut simulator, others[6], SECOND)?;
+        simulator.apply_fault(NodeSet::from_node(proposer), Fault::Kill)?;
+        let view = commit_update(&mut simulator, others[6], COMMIT_TIMEOUT)?;
+        assert_eq!(view.get_height().term, next_term, "seed {seed}");
     }
     Ok(())
 }

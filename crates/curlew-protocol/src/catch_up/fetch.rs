@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use curlew_types::{Hash, NodeIndex, NodeSet};
+use curlew_types::{DELTA, Hash, NodeIndex, NodeSet};
 
-use super::calls::{Calls, REGION_REPLY_TIMEOUT};
+use super::calls::{Calls, MAX_CALL_COUNT, REGION_REPLY_TIMEOUT};
 use super::payload::PayloadError;
 use super::step::{Origin, Step};
 use super::{Answer, Query, Refusal, Reply};
@@ -29,6 +29,9 @@ pub(super) struct Fetch {
     /// Every member that was allowed to relay. Unlike `asked_owners` it outlasts all open calls.
     permitted_relays: NodeSet,
     asked_directly: NodeSet,
+    /// The peers that [`Self::hedge_query`] has asked.
+    hedged: NodeSet,
+    requested_at: Duration,
     attempt_count: u32,
     /// The peers that have been connected during all attempts.
     peers: NodeSet,
@@ -52,6 +55,8 @@ impl Fetch {
             asked_owners: NodeSet::default(),
             permitted_relays: NodeSet::default(),
             asked_directly: NodeSet::default(),
+            hedged: NodeSet::default(),
+            requested_at: Duration::ZERO,
             attempt_count: 0,
             peers: NodeSet::default(),
             retry_at: Duration::ZERO,
@@ -117,10 +122,26 @@ impl Fetch {
             self.permitted_relays.insert(owner);
             self.calls.send_request(step, owner, &self.query, true);
         }
+        self.requested_at = context.now;
         self.attempt_count = self.attempt_count.saturating_add(1);
         if let Some(exponent) = self.attempt_count.checked_sub(SHARED_ATTEMPT_COUNT) {
             self.retry_at =
                 context.now + MAX_RETRY_DELAY.min(MIN_RETRY_DELAY * 2u32.saturating_pow(exponent));
+        }
+    }
+
+    /// Asks one more peer twice per [`DELTA`], long before an open request is overdue. Otherwise one
+    /// faulty source could keep a node that the quorum needs behind for longer than a term lasts.
+    pub fn hedge_query(&mut self, step: &mut Step) {
+        let (context, asked) = (step.context, self.hedged | self.calls.get_peers());
+        if self.verifying.is_none()
+            && context.now >= self.requested_at + DELTA / 2
+            && self.hedged.len() < MAX_CALL_COUNT / 2
+            && let Some(peer) = step.sources.select_upstream(context, &self.query, asked)
+        {
+            self.hedged.insert(peer);
+            self.requested_at = context.now;
+            self.calls.send_request(step, peer, &self.query, false);
         }
     }
 
@@ -137,8 +158,11 @@ impl Fetch {
             .match_reply(step, from, id, reply)
             .filter(|_| self.verifying.is_none())?;
         let Reply::Answer(answer) = reply else {
-            self.not_retained_count +=
-                u32::from(matches!(reply, Reply::Refused(Refusal::NotRetained)));
+            // Concurrent lies would arrive before the first answer.
+            self.not_retained_count += u32::from(
+                matches!(reply, Reply::Refused(Refusal::NotRetained))
+                    && (!self.hedged.contains(from) || self.permitted_relays.contains(from)),
+            );
             if !self.asked_owners.contains(from) && self.latency > REGION_REPLY_TIMEOUT {
                 step.sources
                     .penalize_peer(from, &self.query, step.context.now);

@@ -29,7 +29,7 @@ impl Follower {
             .is_some_and(|attempt| attempt.fetch.not_retained_count >= NOT_RETAINED_THRESHOLD)
     }
 
-    pub fn poll(&mut self, step: &mut Step, target: Height) {
+    pub fn poll(&mut self, step: &mut Step, target: Height, is_bulk: bool) {
         let since = step.context.height;
         self.0
             .take_if(|attempt| attempt.fetch.is_idle() && attempt.since < since);
@@ -40,6 +40,9 @@ impl Follower {
         });
 
         attempt.fetch.poll(step);
+        if step.context.is_urgent && !is_bulk {
+            attempt.fetch.hedge_query(step);
+        }
     }
 
     pub fn handle_reply(&mut self, step: &mut Step, from: NodeIndex, id: u64, reply: &Reply) {

@@ -49,7 +49,7 @@ pub struct Context<'a> {
     pub view: Option<&'a View>,
     /// The peers whose links are up.
     pub peers: NodeSet,
-    /// Lifts the rate limits: the cluster has no quorum without the readers.
+    /// Lifts the rate limits, and hedges small fetches early: the cluster has no quorum without the readers.
     pub is_urgent: bool,
 }
 
@@ -234,7 +234,7 @@ impl CatchUp {
     /// The follower keeps trying during a transfer, which lying peers may have caused.
     fn poll_reader(&mut self, context: &Context, outputs: &mut Vec<Output>) {
         let step = &mut Step::new(context, &mut self.sources, outputs);
-        self.follower.poll(step, self.target);
+        self.follower.poll(step, self.target, self.is_bulk);
         self.transfer
             .take_if(|transfer| transfer.check_obsolete(step));
         if self.transfer.is_none() && self.follower.is_beyond_retention() {

@@ -315,6 +315,10 @@ pub fn check_replicas(input: &[u8]) -> Result<()> {
     anyhow::ensure!(!edits.is_empty(), "the input has no edit");
     let node_count = NODE_COUNTS[usize::from(size_index == 1)];
     let faulty_node = NodeIndex::from(node) % node_count;
+    // A replacement can hold a boot request that an honest node signed in another run.
+    let recorded_requests: Vec<_> = (edits.iter().flat_map(|edit| Message::decode(&edit.bytes)))
+        .flat_map(list_requests)
+        .collect();
     let build_machine: MachineFactory = Arc::new(move |_, config, state, now| {
         Box::new(EditingNode {
             replica: Replica::new(config.clone(), state, now),
@@ -327,8 +331,30 @@ pub fn check_replicas(input: &[u8]) -> Result<()> {
         is_traced: std::env::var_os("CURLEW_FUZZ_TRACE").is_some(),
         ..Config::new(node_count.into(), seed.into())
     };
-    run_scenario(&mut Simulator::new(config).unwrap(), faulty_node).unwrap();
+    let mut simulator = Simulator::new(config).unwrap();
+    for request in recorded_requests {
+        simulator.authorize_request(request).ok();
+    }
+    run_scenario(&mut simulator, faulty_node).unwrap();
     Ok(())
+}
+
+fn list_requests(message: Message) -> Vec<WireRequest> {
+    let batches = match message {
+        Message::BootRequests(requests) => return requests,
+        Message::Envelope(envelope) => {
+            return Message::decode(&envelope.payload).map_or_else(|_| Vec::new(), list_requests);
+        }
+        Message::Batches(batches) => batches,
+        Message::Proposal(proposal) => proposal.batches,
+        Message::Nack(nack) => nack.batches,
+        _ => Vec::new(),
+    };
+    batches
+        .iter()
+        .flat_map(BatchBody::decode)
+        .flatten()
+        .collect()
 }
 
 /// Returns inputs of the `replica` target that write the maximum integer at each offset of each

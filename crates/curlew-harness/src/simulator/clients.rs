@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use curlew_protocol::Refusal;
 use curlew_table::{Prefix, Route, Update};
-use curlew_types::{Request, View, verify_request};
+use curlew_types::{Request, View, WireRequest, verify_request};
 use rand::RngExt;
 
 use super::{ProcessIndex, Simulator};
@@ -43,10 +43,12 @@ impl Simulator {
         operator_id: curlew_types::OperatorId,
         updates: &[Update],
     ) -> Result<Request> {
-        let request = verify_request(
-            self.keys.sign_request(operator_id, updates)?,
-            &self.keys.cluster,
-        )?;
+        self.authorize_request(self.keys.sign_request(operator_id, updates)?)
+    }
+
+    /// Tells the oracle that the author has signed `request`. Fails if the request is invalid.
+    pub fn authorize_request(&mut self, request: WireRequest) -> Result<Request> {
+        let request = verify_request(request, &self.keys.cluster)?;
         self.oracle.authorize_request(&request);
         Ok(request)
     }

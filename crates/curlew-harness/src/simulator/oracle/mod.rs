@@ -403,8 +403,8 @@ impl Oracle {
                         .contains(&record)
             }
             (Author::Operator(id), _) if id == self.colluding_operator => true,
-            _ => self.authorized_requests.contains_key(&request.get_id()),
-        };
+            _ => false,
+        } || self.authorized_requests.contains_key(&request.get_id());
         ensure!(
             is_authorized,
             "validity: a vote covers request_id {}, which {:?} has not authorized",

@@ -1,6 +1,6 @@
 //! The batches that peers have sent of their own accord, until they are verified.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use curlew_types::NodeIndex;
@@ -30,48 +30,63 @@ impl QueuedBatch {
     }
 }
 
-/// Start-time fair queueing by bytes, with one flow for each peer and class.
+#[derive(Default)]
+struct Flow {
+    /// By class.
+    batches: [VecDeque<QueuedBatch>; 3],
+    byte_count: usize,
+    /// The virtual start time of the next batch.
+    start_time: usize,
+}
+
+impl Flow {
+    fn find_class(&self, last_class: Class) -> Option<usize> {
+        (0..=last_class as usize).find(|class| !self.batches[*class].is_empty())
+    }
+}
+
+/// Start-time fair queueing by bytes, with one flow per peer. A peer's share goes to its first class
+/// first, so it cannot delay its own announcements with other batches until they are overdue.
 #[derive(Default)]
 pub(super) struct VerificationQueue {
-    /// By class, then by virtual start time and peer.
-    batches: [BTreeMap<(usize, NodeIndex), QueuedBatch>; 3],
-    finish_times: BTreeMap<(usize, NodeIndex), usize>,
+    flows: BTreeMap<NodeIndex, Flow>,
     virtual_time: usize,
     byte_count: usize,
 }
 
 impl VerificationQueue {
-    /// Above the memory limit, the flow with the longest backlog loses its newest batch.
+    /// Above the memory limit, the flow with the longest backlog loses its last batch.
     pub fn push(&mut self, class: Class, peer: NodeIndex, batch: QueuedBatch) {
-        let finish_time = self.finish_times.entry((class as usize, peer)).or_default();
-        let start_time = self.virtual_time.max(*finish_time);
-        *finish_time = start_time + batch.get_memory_bytes();
+        let flow = self.flows.entry(peer).or_default();
+        flow.start_time = flow.start_time.max(self.virtual_time);
+        flow.byte_count += batch.get_memory_bytes();
         self.byte_count += batch.get_memory_bytes();
-        self.batches[class as usize].insert((start_time, peer), batch);
+        flow.batches[class as usize].push_back(batch);
         while self.byte_count > MAX_QUEUED_BYTES
-            && let Some((index, last)) = (self.batches.iter_mut().enumerate())
-                .filter_map(|(index, batches)| Some((index, batches.last_entry()?)))
-                .max_by_key(|(_, last)| *last.key())
+            && let Some(flow) = self.flows.values_mut().max_by_key(|flow| flow.byte_count)
+            && let Some(batch) = flow.batches.iter_mut().rev().find_map(VecDeque::pop_back)
         {
-            let ((start_time, peer), batch) = last.remove_entry();
-            self.finish_times.insert((index, peer), start_time);
+            flow.byte_count -= batch.get_memory_bytes();
             self.byte_count -= batch.get_memory_bytes();
         }
     }
 
     /// Removes the next batch of the classes up to `last_class`.
     pub fn pop(&mut self, last_class: Class) -> Option<QueuedBatch> {
-        let first = (self.batches[..=last_class as usize].iter_mut())
-            .filter_map(BTreeMap::first_entry)
-            .min_by_key(|first| *first.key())?;
-        let ((start_time, _), batch) = first.remove_entry();
-        self.virtual_time = self.virtual_time.max(start_time);
+        let (class, flow) = (self.flows.values_mut())
+            .filter_map(|flow| Some((flow.find_class(last_class)?, flow)))
+            .min_by_key(|(_, flow)| flow.start_time)?;
+        let batch = flow.batches[class].pop_front()?;
+        self.virtual_time = self.virtual_time.max(flow.start_time);
+        flow.start_time += batch.get_memory_bytes();
+        flow.byte_count -= batch.get_memory_bytes();
         self.byte_count -= batch.get_memory_bytes();
         Some(batch)
     }
 
     pub fn has_batch(&self, last_class: Class) -> bool {
-        !(self.batches[..=last_class as usize].iter()).all(BTreeMap::is_empty)
+        self.byte_count > 0
+            && (self.flows.values()).any(|flow| flow.find_class(last_class).is_some())
     }
 
     pub fn get_byte_count(&self) -> usize {
@@ -80,9 +95,11 @@ impl VerificationQueue {
 
     /// Keeps the peer's announced and nacked batches, since honest nodes may wait for them.
     pub fn remove_peer(&mut self, peer: NodeIndex) {
-        let forwarded = &mut self.batches[Class::Forwarded as usize];
-        let removed = forwarded.extract_if(.., |(_, sender), _| *sender == peer);
-        self.byte_count -= (removed.map(|(_, batch)| batch.get_memory_bytes())).sum::<usize>();
+        let flow = self.flows.entry(peer).or_default();
+        for batch in std::mem::take(&mut flow.batches[Class::Forwarded as usize]) {
+            flow.byte_count -= batch.get_memory_bytes();
+            self.byte_count -= batch.get_memory_bytes();
+        }
     }
 }
 
@@ -90,6 +107,28 @@ impl VerificationQueue {
 mod tests {
     use super::*;
     use crate::test_requests::sign_withdrawal;
+
+    #[test]
+    fn serve_announcement_before_earlier_batches_of_its_peer_within_one_share() {
+        let body = BatchBody::encode([&*sign_withdrawal(1)]);
+        let mut queue = VerificationQueue::default();
+        let flows = [
+            (Class::Forwarded, 1),
+            (Class::Nacked, 1),
+            (Class::Announced, 1),
+            (Class::Forwarded, 2),
+        ];
+        for (index, (class, peer)) in (0..).zip(flows) {
+            let batch = QueuedBatch {
+                origin: Origin::Forwarded(peer),
+                body: body.clone(),
+                queued_at: Duration::from_secs(index),
+            };
+            queue.push(class, peer, batch);
+        }
+        let indexes = flows.map(|_| queue.pop(Class::Forwarded).unwrap().queued_at.as_secs());
+        assert_eq!(indexes, [2, 3, 1, 0]);
+    }
 
     #[test]
     fn keep_and_serve_batch_of_quiet_peer_during_flood() {

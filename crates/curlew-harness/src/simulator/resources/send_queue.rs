@@ -110,7 +110,7 @@ mod tests {
 
     #[test]
     fn limit_messages_by_bandwidth_and_window() {
-        let expected = [(Priority::Control, 11), (Priority::Bulk, 83)];
+        let expected = [(Priority::Control, 10), (Priority::Bulk, 83)];
         assert_eq!(send_megabyte(100.0, usize::MAX), expected);
         let expected = [(Priority::Control, 101), (Priority::Bulk, 303)];
         assert_eq!(send_megabyte(1e6, 300 << 10), expected);

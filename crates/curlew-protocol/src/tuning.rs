@@ -67,6 +67,10 @@ pub const MIN_PLACEMENT_GAIN: Duration = multiply_delta(0.05);
 const MIN_TICK: Duration = multiply_delta(0.1);
 const TICK_PER_NODE: Duration = Duration::from_micros(125);
 const TICK_PER_HOST_NODE: Duration = Duration::from_micros(375);
+/// Requests and proposals compete for a host's cores, so the tick is at least this long for each unit
+/// of cost that the host's nodes together handle per second, up to `MAX_LOAD_TICK`.
+pub const TICK_PER_HOST_COST_RATE: Duration = Duration::from_nanos(7);
+pub const MAX_LOAD_TICK: Duration = multiply_delta(0.3);
 /// An announcement occupies at least this many ticks, which bounds the cluster's message rate.
 pub const TICKS_PER_ANNOUNCEMENT: u32 = 6;
 
@@ -79,7 +83,7 @@ pub const FORWARDER_COUNT: usize = 2;
 pub const MAX_BATCH_BYTES: usize = 64 << 10;
 /// The proposer sends a batch of this size ahead of the tick. A verification job of this size
 /// starts at once, and a smaller one of forwarded requests after [`VERIFICATION_INTERVAL`].
-pub const EFFICIENT_BATCH_BYTES: usize = 8 << 10;
+pub const EFFICIENT_BATCH_BYTES: usize = 16 << 10;
 pub const VERIFICATION_INTERVAL: Duration = multiply_delta(0.01);
 /// Lower bound on the proposer's window of undecided cost: about one second of the peak load.
 pub const MIN_WINDOW_COST: usize = 200_000;
@@ -91,15 +95,16 @@ const REPAIR_BYTES_PER_SECOND: usize = 8 << 20;
 /// Returns the shortest mean interval between proposals. Each costs every node a signature and an
 /// fsync, and the nodes of one host share its cores and disk (`journal/104-tick-per-host.md`).
 pub fn get_min_tick(cluster: &Cluster) -> Duration {
+    (MIN_TICK.max(TICK_PER_NODE * cluster.get_node_count() as u32))
+        .max(TICK_PER_HOST_NODE * count_host_nodes(cluster) as u32)
+}
+
+/// Returns the largest number of nodes that share one IP address.
+pub fn count_host_nodes(cluster: &Cluster) -> usize {
     let nodes = &cluster.get_file().nodes;
     let mut hosts: Vec<_> = nodes.iter().map(|node| node.peer_address.ip()).collect();
     hosts.sort_unstable();
-    (hosts.chunk_by(PartialEq::eq))
-        .map(|host_nodes| TICK_PER_HOST_NODE * host_nodes.len() as u32)
-        .fold(
-            MIN_TICK.max(TICK_PER_NODE * nodes.len() as u32),
-            Duration::max,
-        )
+    (hosts.chunk_by(PartialEq::eq).map(<[_]>::len).max()).unwrap_or(0)
 }
 
 /// Returns one node's share of [`REPAIR_BYTES_PER_SECOND`].

@@ -98,7 +98,7 @@ impl HeightFloor {
         };
         if !is_written {
             let _turn = self.write_turn.lock().await;
-            if self.progress.lock().written < height {
+            if self.progress.lock().written < height && !self.try_write_record()? {
                 self.run_blocking(Self::write_record).await?;
             }
         }
@@ -135,6 +135,20 @@ impl HeightFloor {
 
     fn write_record(&self) -> io::Result<()> {
         let _lock = self.lock_file()?;
+        self.write_locked_record()
+    }
+
+    /// Writes unless the file is locked, which spares each receipt a switch to a blocking thread.
+    /// The caller holds `write_turn`, so no other thread locks this descriptor.
+    fn try_write_record(&self) -> io::Result<bool> {
+        if self.file.try_lock().is_err() {
+            return Ok(false);
+        }
+        let result = self.write_locked_record().and(self.file.unlock());
+        (result.map(|()| true)).map_err(|error| files::add_path(error, "write", &self.path))
+    }
+
+    fn write_locked_record(&self) -> io::Result<()> {
         let height = self.progress.lock().requested;
         let record = self.read_record()?;
         if record.height < height {

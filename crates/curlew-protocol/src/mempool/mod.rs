@@ -23,6 +23,8 @@ use std::time::Duration;
 use curlew_types::{Change, Cluster, Height, NodeIndex, NodeSet, Request};
 
 pub use self::admission::{Admission, AdmissionPermit};
+use rand::RngExt;
+
 pub(crate) use self::batch::Batch;
 use self::boot_requests::BootRequests;
 use self::censorship::CensorshipMonitor;
@@ -256,6 +258,7 @@ impl Mempool {
         context.outbox.push_action(Action::Verify(VerificationJob {
             cluster: context.cluster.clone(),
             decided: chain.get_base_table().clone(),
+            sample_index: context.rng.random::<u32>() as usize,
             cache: self.cache.clone(),
             inputs,
         }));

@@ -55,6 +55,8 @@ pub struct VerificationJob {
     pub(super) cluster: Arc<Cluster>,
     /// The node's decided table. Requests that it dominates are dropped without verification.
     pub(super) decided: Table,
+    /// A secret random number.
+    pub(super) sample_index: usize,
     pub(super) cache: VerifiedCache,
     pub(super) inputs: Vec<(Origin, BatchBody)>,
 }
@@ -70,10 +72,16 @@ impl VerificationJob {
 
     pub fn run(self) -> VerificationOutput {
         let decoded: Vec<_> = (self.inputs.iter())
-            .map(|(_, body)| {
+            .map(|(origin, body)| {
                 let mut requests = body.decode()?;
                 let request_count = requests.len();
-                requests.retain(|request| !request.is_dominated_by(&self.decided));
+                let is_decided = |request: &WireRequest| request.is_dominated_by(&self.decided);
+                // An honest proposer has dropped the decided requests. A random sample finds padding,
+                // and lets through no more of it on average than the batch has new requests.
+                let sample = requests.get(self.sample_index % request_count.max(1));
+                if !matches!(origin, Origin::Proposed) || sample.is_some_and(is_decided) {
+                    requests.retain(|request| !is_decided(request));
+                }
                 std::io::Result::Ok((requests, request_count))
             })
             .collect();
@@ -146,6 +154,7 @@ mod tests {
         let job = VerificationJob {
             cluster: build_context(0).cluster,
             decided: Table::default().join_records(decided.iter_records()),
+            sample_index: 0,
             cache: VerifiedCache::new(),
             inputs: bodies.map(|body| (Origin::Proposed, body)).into(),
         };

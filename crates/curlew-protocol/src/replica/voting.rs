@@ -209,8 +209,8 @@ impl Replica {
 
         let batches = self.mempool.intake.take_proposal();
         let parent = self.safety.get_chain().get_tip_height();
-        let height =
-            (self.dissemination.proposer.as_mut()?).allocate_height(!batches.is_empty(), now);
+        let height = (self.dissemination.proposer.as_mut()?)
+            .allocate_height(batches.iter().map(Batch::compute_cost).sum(), now);
         let context = &mut self.context;
         let header = self.safety.extend_chain(&batches, |root| Header {
             cluster_hash: context.cluster.get_hash(),

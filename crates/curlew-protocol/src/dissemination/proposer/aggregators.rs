@@ -1,7 +1,7 @@
 //! Chooses the nodes through which the proposer reaches each region.
 //!
 //! With `f` nodes silent, one faulty aggregator delays every certificate. So a region has several at
-//! the start of a term and after each failure, and goes back to the best one once that has held.
+//! the start of a term and after votes were lost, and goes back to the best one once that has held.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -30,6 +30,7 @@ struct NodeRecord {
 /// One region's response to one direct proposal.
 struct Sample {
     height: Height,
+    sent_at: Duration,
     deadline: Duration,
     /// The aggregators' partial certificates, in order of arrival.
     partials: Vec<(NodeIndex, NodeSet)>,
@@ -50,6 +51,8 @@ struct Region {
     samples: VecDeque<Sample>,
     /// The votes that were on time in the last finished sample.
     vote_count: usize,
+    /// When the region last sent a partial certificate.
+    delivered_at: Duration,
     redundancy: HoldTimer,
     /// One honest subscriber supplies the whole region, so new ones are admitted one by one.
     subscriptions: TokenBucket,
@@ -69,6 +72,7 @@ impl Aggregators {
             aggregators: NodeSet::default(),
             samples: VecDeque::new(),
             vote_count: cluster.get_region_nodes(index).len(),
+            delivered_at: Duration::ZERO,
             redundancy: HoldTimer::default(),
             subscriptions: TokenBucket::new(subscriptions_per_second, 1),
         });
@@ -112,14 +116,19 @@ impl Aggregators {
                 .unwrap_or_else(|| members & links.get_reachable());
             let previous = self.regions[index].aggregators;
             let kept = self.evaluate_region(context, index) & candidates;
-            let mut chosen = kept;
-            if kept.is_empty() || self.regions[index].redundancy.is_active(context.now) {
-                chosen |= self.choose_nodes(
+            let is_redundant = (previous & candidates).is_empty()
+                || self.regions[index].redundancy.is_active(context.now);
+            let node_count = if is_redundant {
+                MAX_REGION_AGGREGATOR_COUNT
+            } else {
+                1
+            };
+            let chosen = kept
+                | self.choose_nodes(
                     context,
                     candidates - kept,
-                    MAX_REGION_AGGREGATOR_COUNT - kept.len(),
+                    node_count.saturating_sub(kept.len()),
                 );
-            }
 
             let region = &mut self.regions[index];
             if chosen != previous {
@@ -129,6 +138,7 @@ impl Aggregators {
             if let Some(node) = chosen.iter().next().filter(|_| is_direct_height(height)) {
                 region.samples.push_back(Sample {
                     height,
+                    sent_at: context.now,
                     deadline: context.now
                         + links.estimate_round_trip(node)
                         + context.scale_timeout(AGGREGATOR_TIMEOUT),
@@ -173,16 +183,19 @@ impl Aggregators {
         self.regions[index].vote_count = vote_count;
         let total_count: usize = self.regions.iter().map(|region| region.vote_count).sum();
         let has_majority = 2 * vote_count > voters.len();
-        let redundancy = &mut self.regions[index].redundancy;
+        let region = &mut self.regions[index];
         if has_majority && (vote_count == voters.len() || total_count >= self.cluster.get_quorum())
         {
-            return if redundancy.is_active(now) {
+            return if region.redundancy.is_active(now) {
                 aggregators
             } else {
                 best
             };
         }
-        redundancy.restart(now);
+        // If votes arrive but are late, the nodes may be short of processor time, which more copies would worsen.
+        if has_majority || region.delivered_at < sample.sent_at {
+            region.redundancy.restart(now);
+        }
         let kept = if has_majority {
             best
         } else {
@@ -225,6 +238,7 @@ impl Aggregators {
         now: Duration,
     ) {
         let region = &mut self.regions[self.cluster.get_region(sender)];
+        region.delivered_at = now;
         let is_open =
             |sample: &&mut Sample| sample.height == partial.header.height && now <= sample.deadline;
         let is_as_large = |(node, signers): &(NodeIndex, NodeSet)| {
@@ -248,6 +262,7 @@ mod tests {
         let partials = [(1, 0..1), (2, 0..3), (3, 0..3), (4, 2..9)];
         let sample = Sample {
             height: Height::default(),
+            sent_at: Duration::ZERO,
             deadline: Duration::ZERO,
             partials: partials
                 .map(|(node, signers)| (node, signers.collect()))

@@ -11,13 +11,14 @@ use self::aggregators::Aggregators;
 use self::pacing::Pacing;
 use crate::context::Context;
 use crate::message::{Message, is_direct_height};
-use crate::tuning::{KEEP_ALIVE_INTERVAL, get_min_tick};
+use crate::tuning::{KEEP_ALIVE_INTERVAL, count_host_nodes, get_min_tick};
 
 pub(crate) struct Proposer {
     /// The entry into the term is durable, so a later process will not propose in it again.
     pub is_term_synced: bool,
     /// Height of the last proposal; sequence 0 before the first.
     height: Height,
+    host_node_count: usize,
     keep_alive_at: Duration,
     /// A keep-alive does not postpone this: only a direct proposal bypasses and tests the aggregators.
     next_direct_at: Duration,
@@ -30,6 +31,7 @@ impl Proposer {
         Self {
             is_term_synced: false,
             height: Height::new(context.cluster.get_epoch(), context.get_term(), 0),
+            host_node_count: count_host_nodes(&context.cluster),
             keep_alive_at: context.now,
             next_direct_at: context.now,
             pacing: Pacing::new(get_min_tick(&context.cluster)),
@@ -55,7 +57,8 @@ impl Proposer {
 
     /// Returns the height for the next proposal: a direct one once per `KEEP_ALIVE_INTERVAL`.
     /// An empty one is always direct, since a region would notice its loss only after `IDLE_INTERVAL`.
-    pub fn allocate_height(&mut self, has_requests: bool, now: Duration) -> Height {
+    pub fn allocate_height(&mut self, cost: usize, now: Duration) -> Height {
+        let has_requests = cost > 0;
         let is_direct = !has_requests || now + self.pacing.get_tick() / 2 >= self.next_direct_at;
         self.height.sequence += 1;
         if is_direct_height(self.height) != is_direct {
@@ -70,7 +73,8 @@ impl Proposer {
                 self.next_direct_at = now + KEEP_ALIVE_INTERVAL - tick / 2;
             }
         }
-        self.pacing.record_proposal(self.height, has_requests, now);
+        self.pacing
+            .record_proposal(self.height, cost * self.host_node_count, now);
         self.height
     }
 }

@@ -9,12 +9,18 @@ use std::time::Duration;
 
 use curlew_types::Height;
 
-use crate::tuning::{IDLE_INTERVAL, KEEP_ALIVE_INTERVAL, RETRY_TIMEOUT};
+use crate::tuning::{
+    IDLE_INTERVAL, KEEP_ALIVE_INTERVAL, MAX_LOAD_TICK, RETRY_TIMEOUT, TICK_PER_HOST_COST_RATE,
+};
 
 /// Each proposal corrects the batching delay by this fraction of its interval's difference from the tick.
 const BATCHING_GAIN_DIVISOR: u32 = 16;
 
 pub(crate) struct Pacing {
+    cluster_tick: Duration,
+    /// The cost that one host handled per second, as a moving average over about `RETRY_TIMEOUT`.
+    host_cost_rate: f64,
+    /// The tick while certificates are on time.
     min_tick: Duration,
     tick: Duration,
     proposed_at: Option<Duration>,
@@ -29,6 +35,8 @@ pub(crate) struct Pacing {
 impl Pacing {
     pub fn new(min_tick: Duration) -> Self {
         Self {
+            cluster_tick: min_tick,
+            host_cost_rate: 0.0,
             min_tick,
             tick: min_tick,
             proposed_at: None,
@@ -74,15 +82,22 @@ impl Pacing {
         self.proposed_at = Some(now);
     }
 
-    pub fn record_proposal(&mut self, height: Height, has_requests: bool, now: Duration) {
-        let interval = self.clamp_interval(now - self.proposed_at.unwrap_or_default());
+    /// `host_cost` is the cost of the proposal's requests, times the nodes that share a host.
+    pub fn record_proposal(&mut self, height: Height, host_cost: usize, now: Duration) {
+        let elapsed = now - self.proposed_at.unwrap_or_default();
+        let interval = self.clamp_interval(elapsed);
+        self.host_cost_rate = self.host_cost_rate
+            * (-elapsed.div_duration_f64(RETRY_TIMEOUT)).exp()
+            + host_cost as f64 / RETRY_TIMEOUT.as_secs_f64();
+        let load_tick = TICK_PER_HOST_COST_RATE.mul_f64(self.host_cost_rate);
+        self.min_tick = load_tick.min(MAX_LOAD_TICK).max(self.cluster_tick);
         self.proposed_at = Some(now);
         self.batching_delay = (self.batching_delay + self.tick / BATCHING_GAIN_DIVISOR)
             .saturating_sub(interval / BATCHING_GAIN_DIVISOR)
             .min(self.min_tick);
         self.request_deadline = None;
         self.uncertified
-            .extend(has_requests.then_some((height, now)));
+            .extend((host_cost > 0).then_some((height, now)));
         let age = (self.uncertified.front()).map_or(Duration::ZERO, |(_, sent_at)| now - *sent_at);
         self.tick =
             (self.min_tick + age.saturating_sub(RETRY_TIMEOUT) / 4).min(KEEP_ALIVE_INTERVAL);
@@ -138,7 +153,7 @@ mod tests {
                 queued_at_ms.get_or_insert(time_ms);
             }
             if now >= pacing.get_deadline(true, false) {
-                pacing.record_proposal(Height::default(), true, now);
+                pacing.record_proposal(Height::default(), 1, now);
                 pacing.record_certificate(Height::default());
                 let wait_ms = time_ms - queued_at_ms.take().unwrap_or(time_ms);
                 if time_ms >= 10_000 {
@@ -153,11 +168,11 @@ mod tests {
     #[test]
     fn lengthen_tick_only_while_certificates_are_late() {
         let mut pacing = Pacing::new(LONG_TICK);
-        pacing.record_proposal(Height::new(1, 1, 1), true, Duration::ZERO);
-        pacing.record_proposal(Height::new(1, 1, 2), true, RETRY_TIMEOUT * 2);
+        pacing.record_proposal(Height::new(1, 1, 1), 1, Duration::ZERO);
+        pacing.record_proposal(Height::new(1, 1, 2), 1, RETRY_TIMEOUT * 2);
         assert_eq!(pacing.get_tick(), LONG_TICK + RETRY_TIMEOUT / 4);
         pacing.record_certificate(Height::new(1, 1, 1));
-        pacing.record_proposal(Height::new(1, 1, 3), true, RETRY_TIMEOUT * 3);
+        pacing.record_proposal(Height::new(1, 1, 3), 1, RETRY_TIMEOUT * 3);
         assert_eq!(pacing.get_tick(), LONG_TICK);
     }
 

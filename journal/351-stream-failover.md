@@ -47,6 +47,9 @@ The first version failed seven of nine such tests:
 On a machine at load average 100, 500 refused requests were sent 1,316 times: slow refusals counted as delays. Limiting all retries after `overloaded` fixed that in the model, but let
 nodes that refuse late hold a request for 1,564 ms. Now slow refusals stop counting once five regions report overload. Before that, the model sends up to four copies of each request.
 
+With a home region that lies about overload and no quorum elsewhere, a request was sent up to five times. We first blamed the test's limit, and then the copies to all standbys.
+The cause was that each region got the whole queue again once its failure had expired. In a stall, a node without a receipt now gets one request per operator.
+
 **Weak.** A faulty region that waits out the 30 s of its penalty record can delay half a second of requests each time. After a late request each client sends two probes per second for 10 s,
 which is a tenth of the peak for 1,000 clients. An `overloaded` or `unavailable` error now takes the whole 3.3 s, because a faulty node's refusal must not fail a request.
 The library's CPU time per request was not measured.

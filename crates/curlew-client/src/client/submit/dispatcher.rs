@@ -32,7 +32,7 @@ pub struct Dispatcher {
     /// No timer runs after this time unless a request is pending.
     active_until: Instant,
     receipt_at: Option<Instant>,
-    /// If no receipt arrives before this time, a failover has not helped: the cluster is stalled.
+    /// All standbys have got a request. If no receipt arrives before this time, the cluster is stalled.
     stalled_at: Option<Instant>,
     commands: Vec<Command>,
 }
@@ -276,10 +276,6 @@ impl Dispatcher {
             tags = stream.list_tags();
             stream.is_abandoned = !tags.is_empty();
             if stream.find_oldest_start(false).is_some() {
-                // Another node's requests go to the primary first, which takes one more timeout.
-                let timeout = self.nodes.compute_failover_timeout(now);
-                self.stalled_at
-                    .get_or_insert(now + if is_primary { timeout } else { 2 * timeout });
                 self.selector.start_probing(now);
             }
         }
@@ -343,6 +339,8 @@ impl Dispatcher {
 
     fn send_to_failover_nodes(&mut self, tag: Tag, now: Instant) {
         if let Some(primary) = self.selector.primary {
+            self.stalled_at
+                .get_or_insert(now + self.nodes.compute_failover_timeout(now));
             self.send_request(primary, tag, false, now);
             let nodes = self.nodes.list_failover_nodes(None, now);
             self.send_copies(tag, nodes, now);
@@ -476,10 +474,11 @@ impl Dispatcher {
         now: Instant,
     ) {
         let extra_count = self.count_extra_nodes();
+        let is_stalled = self.stalled_at.is_some_and(|time| now >= time);
         while let Some((tag, pending)) = self.requests.get_first_queued(operator) {
-            let (excluded, is_retry) = (pending.refusing_nodes, pending.is_retry);
+            let (excluded, is_retry) = (pending.refusing_nodes, pending.is_retry || is_stalled);
             let can_send = |nodes: &NodeTable, node| {
-                // Retries go one at a time to a node that may be overloaded too.
+                // Retries go one at a time to a node that may be overloaded or stalled too.
                 let has_credit = |stream: &StreamState| {
                     stream.has_credit(operator, now)
                         && (!is_retry

@@ -77,8 +77,8 @@ impl PrimarySelector {
         if self.primary == Some(node) || !nodes.is_usable(node, now) {
             return;
         }
-        let is_preferred = (is_winner || latency.is_some_and(|latency| latency <= LATE_LATENCY))
-            && !nodes.get_region(node).is_penalized(now);
+        let is_timely = latency.unwrap_or(now - attempt.sent_at) <= LATE_LATENCY;
+        let is_preferred = (is_winner || is_timely) && !nodes.get_region(node).is_penalized(now);
         let is_better_than = |primary| {
             let is_refusing = nodes.get_record(primary).failure.is_some()
                 && nodes

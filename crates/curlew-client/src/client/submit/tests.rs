@@ -436,7 +436,7 @@ fn report_unavailable_without_quorum_and_commit_soon_after_heal() {
                     .filter(|sent| (9000..14_000).contains(&sent.time_ms))
                     .count();
                 let limit = if is_lying {
-                    100 + 15 * rate as usize
+                    100 + 5 * rate as usize
                 } else {
                     100
                 };

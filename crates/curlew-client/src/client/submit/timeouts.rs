@@ -14,9 +14,10 @@ pub const SAMPLE_LIFETIME: Duration = DELTA.saturating_mul(20);
 pub const SUBMIT_TIMEOUT: Duration = DELTA.saturating_mul(33);
 /// Probes end this long after the last late receipt or refusal, and an unused extra stream closes.
 pub const IDLE_TIMEOUT: Duration = DELTA.saturating_mul(100);
-/// How long a region is avoided after each consecutive time that it delayed a request.
+/// How long a region is avoided after each consecutive time that it delayed a request. The first
+/// time may be the fault of a single node.
 pub const PENALTIES: [Duration; 4] = [
-    DELTA.saturating_mul(2),
+    Duration::ZERO,
     DELTA.saturating_mul(20),
     DELTA.saturating_mul(600),
     DELTA.saturating_mul(6000),

@@ -22,4 +22,4 @@ pub use client::{
 pub use config::ClientConfig;
 pub use connection::Connector;
 pub use error::{Error, Result};
-pub use writer::{PlannedChange, SignedWrite, VersionPolicy, Writer};
+pub use writer::{Pipeline, PlannedChange, SignedWrite, VersionPolicy, Writer};

@@ -4,6 +4,7 @@
 //! With one `state_directory` that always holds, since each request is recorded there before it is
 //! sent. Between two, versions follow the certified time, so that one wrong clock cannot reverse them.
 
+mod pipeline;
 mod undecided;
 
 use std::path::{Path, PathBuf};
@@ -12,6 +13,7 @@ use curlew_table::{Entry, Prefix, Route, Table, Update};
 use curlew_types::{Certificate, OperatorKey, Outcome, WireRequest, sign_request};
 use parking_lot::Mutex;
 
+pub use self::pipeline::Pipeline;
 use self::undecided::{UndecidedRequests, iter_entries, remove_request};
 use crate::client::versions::VersionTracker;
 use crate::{Client, Commit, Error, Result, files, get_unix_time_us};

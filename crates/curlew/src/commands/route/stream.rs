@@ -5,13 +5,13 @@ use std::io::{self, BufRead, Read, Write};
 use std::time::Duration;
 
 use anyhow::anyhow;
-use curlew_client::{Commit, PlannedChange, VersionPolicy};
+use curlew_client::{Commit, Pipeline, PlannedChange, VersionPolicy};
 use curlew_table::Prefix;
 use serde_json::json;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
-use super::bulk::{Pipeline, open_writer};
+use super::bulk::open_writer;
 use crate::exit::Failure;
 use crate::{GlobalOptions, output};
 

@@ -1,0 +1,185 @@
+//! Pipelined submission of many changes, with a window that adapts to the cluster's capacity.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+
+use super::{PlannedChange, SignedWrite, VersionPolicy, Writer};
+use crate::{Commit, Error};
+
+/// Most updates per request.
+const MAX_BATCH_SIZE: usize = 2_000;
+/// A request uses at most one tenth of the operator's updates per second, so it fits the rate limit.
+const MIN_BATCHES_PER_SECOND: usize = 10;
+/// Requests in flight: at least while receipts arrive, at the start, and at most.
+const MIN_WINDOW_SIZE: usize = 2;
+const INITIAL_WINDOW_SIZE: usize = 8;
+const MAX_WINDOW_SIZE: usize = 64;
+/// The window shrinks while receipts take longer, since other operators wait in the same queues.
+const TARGET_LATENCY: Duration = Duration::from_millis(600);
+/// Pause after a refusal. It doubles with each consecutive refusal, up to `MAX_BACKOFF`.
+const MIN_BACKOFF: Duration = Duration::from_millis(50);
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// A request fails at a refusal that comes this long after its signing and the last receipt.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Congestion control: the number of requests in flight, and when the next may be sent.
+struct Window {
+    size: usize,
+    backoff: Duration,
+    paused_until: Instant,
+}
+
+impl Window {
+    fn handle_receipt(&mut self, latency: Duration) {
+        let size = if latency < TARGET_LATENCY {
+            self.size + 1
+        } else {
+            self.size - 1
+        };
+        self.size = size.clamp(MIN_WINDOW_SIZE, MAX_WINDOW_SIZE);
+        self.backoff = MIN_BACKOFF;
+    }
+
+    /// Requests that were sent before the last pause ended belong to the same congestion event.
+    fn handle_refusal(&mut self, sent_at: Instant, now: Instant) {
+        if sent_at >= self.paused_until {
+            self.size = self.size.div_ceil(2);
+            self.paused_until = now + self.backoff;
+            self.backoff = MAX_BACKOFF.min(self.backoff * 2);
+        }
+    }
+}
+
+/// One request, with the caller's `tag`.
+struct Submission<T> {
+    write: SignedWrite,
+    tag: T,
+    signed_at: Instant,
+}
+
+/// Submits requests concurrently, and repeats those that the nodes refuse for the moment.
+pub struct Pipeline<T> {
+    writer: Arc<Writer>,
+    window: Window,
+    queued: VecDeque<Submission<T>>,
+    /// Each task also returns the time at which it sent its request.
+    running: JoinSet<(Submission<T>, Instant, Result<Commit, Error>)>,
+    progressed_at: Instant,
+}
+
+impl<T: Send + 'static> Pipeline<T> {
+    pub fn new(writer: Writer) -> Self {
+        Self {
+            writer: Arc::new(writer),
+            window: Window {
+                size: INITIAL_WINDOW_SIZE,
+                backoff: MIN_BACKOFF,
+                paused_until: Instant::now(),
+            },
+            queued: VecDeque::new(),
+            running: JoinSet::new(),
+            progressed_at: Instant::now(),
+        }
+    }
+
+    pub fn get_writer(&self) -> &Writer {
+        &self.writer
+    }
+
+    pub fn get_max_batch_size(&self) -> usize {
+        let rate_limit = (self.writer.get_client().get_cluster())
+            .get_operator(self.writer.get_key().get_operator_id())
+            .map_or(0, |operator| operator.max_updates_per_second as usize);
+        (rate_limit / MIN_BATCHES_PER_SECOND).clamp(1, MAX_BATCH_SIZE)
+    }
+
+    pub fn has_capacity(&self) -> bool {
+        self.queued.len() + self.running.len() < self.window.size
+    }
+
+    /// Signs `batch`, which [`Self::receive_result`] will send.
+    pub fn push_batch(
+        &mut self,
+        batch: &[PlannedChange],
+        policy: VersionPolicy,
+        tag: T,
+    ) -> Result<(), Error> {
+        self.queued.push_back(Submission {
+            write: self.writer.sign_changes(batch, policy)?,
+            tag,
+            signed_at: Instant::now(),
+        });
+        Ok(())
+    }
+
+    /// Waits for the final result of any request, or returns `None` without one. Cancel-safe.
+    pub async fn receive_result(&mut self) -> Option<(T, Result<Commit, Error>)> {
+        loop {
+            let can_send = self.running.len() < self.window.size && !self.queued.is_empty();
+            if can_send && Instant::now() >= self.window.paused_until {
+                let (writer, mut submission) = (Arc::clone(&self.writer), self.queued.pop_front()?);
+                let sent_at = Instant::now();
+                self.running.spawn(async move {
+                    let result = writer.submit_write(&mut submission.write, None).await;
+                    (submission, sent_at, result)
+                });
+                continue;
+            }
+            let (submission, sent_at, result) = tokio::select! {
+                Some(completion) = self.running.join_next() => {
+                    completion.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+                }
+                () = sleep_until(self.window.paused_until), if can_send => continue,
+                else => return None,
+            };
+            let stalled_since = self.progressed_at.max(submission.signed_at);
+            match result {
+                Ok(_) => {
+                    self.progressed_at = Instant::now();
+                    self.window.handle_receipt(sent_at.elapsed());
+                }
+                Err(Error::Overloaded(_) | Error::Unavailable(_))
+                    if stalled_since.elapsed() < STALL_TIMEOUT =>
+                {
+                    self.queued.push_back(submission);
+                    self.window.handle_refusal(sent_at, Instant::now());
+                    continue;
+                }
+                Err(_) => {}
+            }
+            return Some((submission.tag, result));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn halve_window_once_per_congestion_event() {
+        let sent_at = Instant::now();
+        let mut window = Window {
+            size: 32,
+            backoff: MIN_BACKOFF,
+            paused_until: sent_at,
+        };
+        for _ in 0..10 {
+            window.handle_refusal(sent_at, sent_at);
+        }
+        assert_eq!(
+            (window.size, window.paused_until),
+            (16, sent_at + MIN_BACKOFF)
+        );
+        for _ in 0..10 {
+            window.handle_refusal(window.paused_until, window.paused_until);
+        }
+        assert_eq!((window.size, window.backoff), (1, MAX_BACKOFF));
+        window.handle_receipt(TARGET_LATENCY / 2);
+        assert_eq!((window.size, window.backoff), (2, MIN_BACKOFF));
+    }
+}

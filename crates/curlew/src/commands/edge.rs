@@ -44,14 +44,14 @@ pub struct EdgeArguments {
 }
 
 /// A failure is not a usage error: a service manager must retry until the resolver is up.
-fn resolve_address(option: &str, text: &str) -> anyhow::Result<SocketAddr> {
+pub fn resolve_address(option: &str, text: &str) -> anyhow::Result<SocketAddr> {
     let build_message = || format!("cannot resolve {option} {text}");
     let mut addresses = text.to_socket_addrs().with_context(build_message)?;
     addresses.next().with_context(build_message)
 }
 
 /// Checks only the syntax.
-fn check_address(text: &str) -> Result<String, &'static str> {
+pub fn check_address(text: &str) -> Result<String, &'static str> {
     let is_valid = text.rsplit_once(':').is_some_and(|(host, port)| {
         !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok()
     });

@@ -1,6 +1,7 @@
 //! One module per subcommand.
 
 mod admin;
+mod bgp;
 mod edge;
 mod manual;
 mod node;
@@ -26,6 +27,8 @@ pub enum Command {
     Status(status::StatusArguments),
     /// Run an edge relay: a verified replica of the table that answers lookups
     Edge(edge::EdgeArguments),
+    /// Run a BGP gateway: import a router's routes, or export the certified table to it
+    Bgp(bgp::BgpArguments),
     /// Run a voting node; --config names its configuration file, and --json makes its logs JSON
     Node,
     /// Create keys, cluster files and credentials, and change the membership
@@ -51,6 +54,7 @@ pub fn run_command(command: Command, options: &GlobalOptions) -> anyhow::Result<
         Command::Verify(arguments) => verify::run_verify(arguments, options),
         Command::Status(arguments) => status::run_status(arguments, options),
         Command::Edge(arguments) => edge::run_edge(arguments, options),
+        Command::Bgp(arguments) => bgp::run_bgp(arguments, options),
         Command::Admin(command) => admin::run_admin(command, options),
         Command::Node => node::run_node(options),
         Command::Completions { shell } => manual::print_completions(shell),

@@ -1,5 +1,6 @@
 //! The `curlew` command against real node processes behind the wide-area proxy.
 
+mod bgp;
 mod edge;
 mod faults;
 mod freshness;

@@ -438,6 +438,7 @@ fn commit_in_time_when_quorum_needs_starved_nodes_whose_catch_up_sources_stall()
                             }
                         )
                 }
+                Message::Envelope(_) => true,
                 _ => false,
             };
             (!is_withheld).then_some(Duration::ZERO)

@@ -352,6 +352,8 @@ impl Oracle {
             LogRecord::Adoption { certificate, .. } => {
                 self.check_signature(node, certificate)?;
                 let table = self.ledger.get_decided_table(&certificate.header)?;
+                let voted_at = self.ledger.get_first_vote_time(&certificate.header);
+                self.nodes[index].record_view(voted_at, self.ledger.now);
                 let NodeState { run, key, .. } = &mut self.nodes[index];
                 run.adoptions
                     .insert(certificate.header.height, run.record_count);

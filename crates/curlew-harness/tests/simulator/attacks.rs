@@ -413,10 +413,16 @@ fn commit_in_time_when_quorum_needs_starved_nodes_whose_catch_up_sources_stall()
         let next_term = find_failover_term(&simulator);
         let successor =
             certify_term(&simulator, next_term).get_proposer(&simulator.get_keys().cluster);
-        let others =
-            Vec::from(simulator.get_honest_nodes() - [proposer, successor].into_iter().collect());
-        let faulty: NodeSet = others[..4].iter().copied().chain([proposer]).collect();
-        let starved: NodeSet = others[4..6].iter().copied().chain([successor]).collect();
+        // Nodes 0 to 7 are in different regions, and each starved node's only region peer is faulty.
+        let others: Vec<_> = (0..8)
+            .filter(|node| ![proposer % 8, successor % 8].contains(node))
+            .collect();
+        let starved: NodeSet = others[..3].iter().copied().chain([successor]).collect();
+        let faulty: NodeSet = starved
+            .iter()
+            .map(|node| (node + 8) % 16)
+            .chain([proposer])
+            .collect();
         faulty
             .iter()
             .try_for_each(|node| simulator.mark_faulty(node))?;
@@ -438,14 +444,17 @@ fn commit_in_time_when_quorum_needs_starved_nodes_whose_catch_up_sources_stall()
                             }
                         )
                 }
+                Message::Partial(signed) | Message::Certificate(signed) => {
+                    faulty.contains(from) && signed.header.height.term >= next_term
+                }
                 Message::Envelope(_) => true,
                 _ => false,
             };
             (!is_withheld).then_some(Duration::ZERO)
         });
-        commit_update(&mut simulator, others[6], SECOND)?;
+        simulator.commit_updates(others[3], &[build_update(1, 1, Some(1))], SECOND)?;
         simulator.apply_fault(NodeSet::from_node(proposer), Fault::Kill)?;
-        let view = commit_update(&mut simulator, others[6], COMMIT_TIMEOUT)?;
+        let view = commit_update(&mut simulator, others[3], COMMIT_TIMEOUT)?;
         assert_eq!(view.get_height().term, next_term, "seed {seed}");
     }
     Ok(())

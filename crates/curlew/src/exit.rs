@@ -76,6 +76,9 @@ fn classify_cause(cause: &(dyn std::error::Error + 'static)) -> Option<Failure> 
     if let Some(error) = cause.downcast_ref::<ClassifiedError>() {
         return Some(error.failure);
     }
+    if let Some(error) = cause.downcast_ref() {
+        return classify_archive_error(error);
+    }
     use curlew_client::Error;
     Some(match cause.downcast_ref()? {
         Error::InvalidConfig { .. } | Error::InvalidRequest(_) => Failure::InvalidInput,
@@ -86,6 +89,22 @@ fn classify_cause(cause: &(dyn std::error::Error + 'static)) -> Option<Failure> 
         Error::Behind { .. } => Failure::Behind,
         Error::Refused(_) | Error::Tls(_) | Error::Io(_) => Failure::Other,
     })
+}
+
+fn classify_archive_error(error: &curlew_archive::Error) -> Option<Failure> {
+    use curlew_archive::Error;
+    match error {
+        Error::Empty(_)
+        | Error::UnknownFormat { .. }
+        | Error::BeforeStart { .. }
+        | Error::InsideGap { .. }
+        | Error::EmptyPeriod { .. }
+        | Error::UnknownOperator(_) => Some(Failure::InvalidInput),
+        Error::ClusterMismatch { .. }
+        | Error::Damaged { .. }
+        | Error::InvalidCertificate { .. } => Some(Failure::VerificationFailed),
+        Error::Client(_) | Error::Io(_) => None,
+    }
 }
 
 pub fn describe_error(error: &anyhow::Error) -> serde_json::Value {

@@ -1,6 +1,7 @@
 //! One module per subcommand.
 
 mod admin;
+mod archive;
 mod bgp;
 mod edge;
 mod manual;
@@ -21,12 +22,14 @@ pub enum Command {
     /// Change, read, import and export routes
     #[command(subcommand)]
     Route(route::RouteCommand),
-    /// Check a receipt or an evidence file, offline
+    /// Check a receipt, an evidence file or an archive, offline
     Verify(verify::VerifyArguments),
     /// Show the state of every node
     Status(status::StatusArguments),
     /// Run an edge relay: a verified replica of the table that answers lookups
     Edge(edge::EdgeArguments),
+    /// Store the changes of every certified view, for `route history` and `route revert`
+    Archive(archive::ArchiveArguments),
     /// Run a BGP gateway: import a router's routes, or export the certified table to it
     Bgp(bgp::BgpArguments),
     /// Run a voting node; --config names its configuration file, and --json makes its logs JSON
@@ -54,6 +57,7 @@ pub fn run_command(command: Command, options: &GlobalOptions) -> anyhow::Result<
         Command::Verify(arguments) => verify::run_verify(arguments, options),
         Command::Status(arguments) => status::run_status(arguments, options),
         Command::Edge(arguments) => edge::run_edge(arguments, options),
+        Command::Archive(arguments) => archive::run_archive(arguments, options),
         Command::Bgp(arguments) => bgp::run_bgp(arguments, options),
         Command::Admin(command) => admin::run_admin(command, options),
         Command::Node => node::run_node(options),

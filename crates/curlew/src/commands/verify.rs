@@ -1,4 +1,4 @@
-//! `curlew verify`: checks a receipt or an evidence file without a network.
+//! `curlew verify`: checks a receipt, an evidence file or an archive without a network.
 
 use std::fs::File;
 use std::io::Read;
@@ -20,11 +20,30 @@ const MAX_FILE_BYTES: u64 = 160 << 20;
 
 #[derive(Args)]
 pub struct VerifyArguments {
-    /// A receipt from `route add --receipt`, or evidence from `status --evidence-directory`
+    /// A receipt from `route add --receipt`, evidence from `status --evidence-directory`, or an archive directory
     file: PathBuf,
+    #[command(flatten)]
+    trust: TrustArguments,
+}
+
+#[derive(Args)]
+pub struct TrustArguments {
     /// The cluster file to trust, instead of the one that --config names
     #[arg(long, value_name = "FILE")]
     cluster_file: Option<PathBuf>,
+}
+
+impl TrustArguments {
+    pub fn has_cluster(&self, options: &GlobalOptions) -> bool {
+        self.cluster_file.is_some() || options.config.is_some()
+    }
+
+    pub fn load_cluster(&self, options: &GlobalOptions) -> anyhow::Result<Cluster> {
+        Ok(match &self.cluster_file {
+            Some(path) => files::parse_file("--cluster-file", path, Cluster::from_toml)?,
+            None => ClientConfig::load(options.get_config_path()?)?.load_cluster()?,
+        })
+    }
 }
 
 /// The field that tells the two kinds of file apart.
@@ -34,10 +53,10 @@ struct FileKind {
 }
 
 pub fn run_verify(arguments: VerifyArguments, options: &GlobalOptions) -> anyhow::Result<()> {
-    let cluster = match &arguments.cluster_file {
-        Some(path) => files::parse_file("--cluster-file", path, Cluster::from_toml)?,
-        None => ClientConfig::load(options.get_config_path()?)?.load_cluster()?,
-    };
+    let cluster = arguments.trust.load_cluster(options)?;
+    if arguments.file.is_dir() {
+        return super::archive::verify_archive(&arguments.file, cluster, options.json);
+    }
     let bytes = read_limited(&arguments.file).map_err(|error| {
         Failure::InvalidInput.with_message(files::add_path(error, "read", &arguments.file))
     })?;

@@ -4,6 +4,7 @@
 mod common;
 mod epochs;
 mod fixture;
+mod history;
 mod load;
 mod monitoring;
 mod recovery;

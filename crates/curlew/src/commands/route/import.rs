@@ -48,7 +48,10 @@ pub async fn diff_routes(arguments: DiffArguments, options: &GlobalOptions) -> a
     let file = arguments.source.read_file()?;
     let view = arguments.read.run_read(&client, client.read_view()).await?;
     let prefixes = view.get_table().iter_routes().map(|(prefix, _)| prefix);
-    Ok(Plan::build_replacement(&view, file, prefixes).print_differences(options.json)?)
+    Ok(
+        Plan::build_replacement(&view, file, prefixes)
+            .print_differences(json!({}), options.json)?,
+    )
 }
 
 pub async fn import_routes(
@@ -91,7 +94,7 @@ pub async fn import_routes(
     };
     plan.check_admission(&writer, is_submitted)?;
     if arguments.dry_run {
-        return Ok(plan.print_differences(options.json)?);
+        return Ok(plan.print_differences(json!({}), options.json)?);
     }
 
     let (summary, mut fields) = plan.summarize_changes();

@@ -3,9 +3,12 @@
 mod bulk;
 mod drain;
 mod export;
+mod history;
 mod import;
 mod plan;
 mod read;
+mod revert;
+mod rewrite;
 mod stream;
 mod watch;
 mod write;
@@ -72,6 +75,10 @@ pub enum RouteCommand {
     Stream,
     /// Remove or replace one next hop in every route of the operator's scopes
     Drain(drain::DrainArguments),
+    /// Print who changed a prefix and when, from an archive, offline
+    History(history::HistoryArguments),
+    /// Undo the changes of a period, or one operator's, from an archive
+    Revert(revert::RevertArguments),
     /// Compare a route file with the certified table
     Diff(import::DiffArguments),
     /// Print the certified table
@@ -102,6 +109,8 @@ pub fn run_route(command: RouteCommand, options: &GlobalOptions) -> anyhow::Resu
             RouteCommand::Import(arguments) => import::import_routes(arguments, options).await,
             RouteCommand::Stream => stream::stream_routes(options).await,
             RouteCommand::Drain(arguments) => drain::drain_next_hop(arguments, options).await,
+            RouteCommand::History(arguments) => history::print_history(arguments, options),
+            RouteCommand::Revert(arguments) => revert::revert_changes(arguments, options).await,
             RouteCommand::Diff(arguments) => import::diff_routes(arguments, options).await,
             RouteCommand::Export(arguments) => export::export_routes(arguments, options).await,
             RouteCommand::Watch(arguments) => watch::watch_routes(arguments, options).await,

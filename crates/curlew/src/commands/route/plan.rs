@@ -188,9 +188,11 @@ impl Plan {
     }
 
     /// Prints the table's side of each difference after `-`, and the file's side after `+`.
-    pub fn print_differences(&self, json: bool) -> io::Result<()> {
+    /// JSON output also has `fields`.
+    pub fn print_differences(&self, mut fields: Value, json: bool) -> io::Result<()> {
         let differences = self.changes.iter().filter(|change| change.is_difference());
-        let (summary, fields) = self.summarize_changes();
+        let (summary, counts) = self.summarize_changes();
+        output::merge_fields(&mut fields, counts);
         if json {
             let items = differences.map(|change| {
                 let mut item = describe_route(Some(change.prefix), change.route.as_ref());

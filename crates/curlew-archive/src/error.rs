@@ -1,0 +1,51 @@
+use std::path::PathBuf;
+
+use curlew_types::{Hash, Height, OperatorId};
+
+use crate::{Gap, Time};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{0} has no segment, expected the data directory of `curlew archive`")]
+    Empty(PathBuf),
+    #[error("{path} has cluster_id {actual}, expected {expected}")]
+    ClusterMismatch {
+        path: PathBuf,
+        actual: Hash,
+        expected: Hash,
+    },
+    #[error("cannot read {path}: {reason}")]
+    UnknownFormat { path: PathBuf, reason: String },
+    #[error("{path} is damaged: {reason}; move it out of the archive to treat its period as a gap")]
+    Damaged { path: PathBuf, reason: String },
+    #[error("the archived certificate of height {height} is invalid: {reason}")]
+    InvalidCertificate { height: Height, reason: String },
+    #[error(
+        "since is {since}, expected {start} or later: the archive starts then, \
+         and lacks the earlier routes of {entry_count} matching entries"
+    )]
+    BeforeStart {
+        since: Time,
+        start: Time,
+        entry_count: usize,
+    },
+    #[error(
+        "{parameter} is {time}, inside the archive's {gap}, whose changes have no known time; \
+         expected one of its ends or a time outside it"
+    )]
+    InsideGap {
+        parameter: &'static str,
+        time: Time,
+        gap: Gap,
+    },
+    #[error("since is {since}, expected at most {end}, the earlier of until and the newest view")]
+    EmptyPeriod { since: Time, end: Time },
+    #[error("operator_id is {0}, expected an operator of the current or an archived epoch")]
+    UnknownOperator(OperatorId),
+    #[error("cannot follow the cluster")]
+    Client(#[from] curlew_client::Error),
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+}

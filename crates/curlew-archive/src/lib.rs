@@ -1,0 +1,19 @@
+//! A record of certified views that can be verified offline, its queries, and plans that undo
+//! changes (`docs/history.md`).
+
+mod error;
+mod history;
+mod reader;
+mod recorder;
+mod revert;
+mod segment;
+mod time;
+mod writer;
+
+pub use error::{Error, Result};
+pub use history::{History, HistoryEvent};
+pub use reader::{Archive, Coverage, Gap};
+pub use recorder::record_views;
+pub use revert::{RevertPlan, Selection};
+pub use time::{Time, TimeExpression, parse_duration};
+pub use writer::{ArchiveWriter, ReceivedView};

@@ -1,0 +1,146 @@
+//! Reads an archive, also while it is written, and finds its gaps.
+
+use std::num::NonZero;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fmt, fs, io, thread};
+
+use curlew_client::chain::ClusterChain;
+use curlew_client::files::add_path;
+use curlew_types::{Certificate, Cluster, Header, Height, WireCertificate, verify_certificate};
+
+use crate::segment::{Segment, Step, list_segments};
+use crate::{Error, Result, Time};
+
+/// A longer interval between two archived views is a gap, whatever the archiver has recorded.
+const MAX_VIEW_INTERVAL: Duration = Duration::from_secs(3);
+
+/// A period of which the archive holds only the net change, in the view at `end`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Gap {
+    pub start: Time,
+    pub end: Time,
+}
+
+impl fmt::Display for Gap {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "gap from {} to {}", self.start, self.end)
+    }
+}
+
+/// The views that a query has read.
+#[derive(Clone, Debug, Default)]
+pub struct Coverage {
+    pub start: Time,
+    /// The greatest timestamp so far. It is the time of the last view, so that a proposer with a
+    /// slow clock cannot move a change before an earlier one.
+    pub end: Time,
+    pub view_count: u64,
+    pub gaps: Vec<Gap>,
+    pub(crate) height: Option<Height>,
+    segment_index: u64,
+}
+
+impl Coverage {
+    /// Returns the gap that ends with the view of `header`, if there is one.
+    pub(crate) fn add_view(&mut self, header: &Header, follows_gap: bool) -> Option<Gap> {
+        let (start, end) = (self.end, self.end.max(Time::from_header(header)));
+        (self.end, self.view_count) = (end, self.view_count + 1);
+        if self.height.replace(header.height).is_none() {
+            self.start = end;
+            return None;
+        }
+        let is_gap = follows_gap || end.get_duration_since(start) > MAX_VIEW_INTERVAL;
+        let gap = is_gap.then_some(Gap { start, end });
+        self.gaps.extend(gap);
+        gap
+    }
+
+    /// Like [`Self::add_view`]. A missing segment before `segment` is a gap too.
+    pub(crate) fn add_step(&mut self, segment: &Segment, step: &Step) -> Result<Option<Gap>> {
+        let header = &step.certificate.header;
+        if let Some(previous) = self.height.filter(|previous| *previous >= header.height) {
+            let reason = format!("height is {}, expected above {previous}", header.height);
+            return Err(segment.build_damage_error(reason));
+        }
+        let previous_index = std::mem::replace(&mut self.segment_index, segment.index);
+        Ok(self.add_view(
+            header,
+            step.follows_gap || segment.index - previous_index > 1,
+        ))
+    }
+}
+
+/// The segments that a directory held when it was opened. It takes no lock and uses no network.
+pub struct Archive {
+    pub(crate) cluster: Arc<Cluster>,
+    /// Not empty.
+    pub(crate) segments: Vec<Segment>,
+}
+
+impl Archive {
+    /// `trusted` may be any epoch of the cluster: it authenticates the archived cluster files.
+    pub fn open(directory: &Path, trusted: Cluster) -> Result<Self> {
+        let segments = match list_segments(directory) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            result => result?,
+        };
+        if segments.is_empty() {
+            return Err(Error::Empty(directory.to_owned()));
+        }
+        let cluster = ClusterChain::load(trusted, directory).get_newest();
+        Ok(Self { cluster, segments })
+    }
+
+    /// Rebuilds the table of every view, and checks its root and its certificate.
+    pub fn verify_views(&self) -> Result<Coverage> {
+        let mut coverage = Coverage::default();
+        for segment in &self.segments {
+            let steps = self.read_steps(segment)?;
+            segment.replay_steps(&steps, |step, _| coverage.add_step(segment, step).map(drop))?;
+            self.verify_certificates(&Vec::from_iter(
+                steps.into_iter().map(|step| step.certificate),
+            ))?;
+        }
+        Ok(coverage)
+    }
+
+    /// Returns no steps if retention has removed `segment`.
+    pub(crate) fn read_steps(&self, segment: &Segment) -> Result<Vec<Step>> {
+        let bytes = match fs::read(&segment.path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+            result => result.map_err(|error| add_path(error, "read", &segment.path))?,
+        };
+        let cluster_id = self.cluster.get_file().cluster_id;
+        let is_newest = self.segments.last() == Some(segment);
+        Ok(segment
+            .decode_contents(&bytes, cluster_id, is_newest)?
+            .steps)
+    }
+
+    /// Uses all cores, since each certificate costs a pairing.
+    pub(crate) fn verify_certificates(&self, certificates: &[WireCertificate]) -> Result<()> {
+        let thread_count = thread::available_parallelism().map_or(1, NonZero::get);
+        let verify_part = |part: &[WireCertificate]| {
+            (part.iter()).try_for_each(|wire| verify_in_epoch(wire, &self.cluster).map(drop))
+        };
+        thread::scope(|scope| {
+            let threads: Vec<_> = (certificates.chunks(certificates.len() / thread_count + 1))
+                .map(|part| scope.spawn(move || verify_part(part)))
+                .collect();
+            threads.into_iter().try_for_each(|thread| {
+                (thread.join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+            })
+        })
+    }
+}
+
+/// Verifies `wire` with the epoch of `cluster` that its header names.
+pub(crate) fn verify_in_epoch(wire: &WireCertificate, cluster: &Cluster) -> Result<Certificate> {
+    let epoch = cluster.select_epoch(wire.header.cluster_hash);
+    verify_certificate(wire.clone(), epoch).map_err(|error| Error::InvalidCertificate {
+        height: wire.header.height,
+        reason: error.to_string(),
+    })
+}

@@ -1,0 +1,55 @@
+//! Follows a cluster, and passes its views to an [`ArchiveWriter`].
+
+use curlew_client::Connector;
+use curlew_client::follower::{Follower, FollowerConfig};
+use curlew_types::View;
+use tokio::sync::mpsc;
+
+use crate::{ArchiveWriter, Error, ReceivedView, Result};
+
+/// About 10 s of views, so that the follower merges none while the disk stores a whole table.
+const MAX_QUEUED_VIEW_COUNT: usize = 1024;
+
+/// Archives each view until `shutdown` completes, a write fails or the credential is refused.
+/// `report_ready` is called once, when the first received view is durable.
+pub async fn record_views(
+    connector: Connector,
+    mut writer: ArchiveWriter,
+    report_ready: impl FnOnce(&View) + Send + 'static,
+    shutdown: impl Future<Output = ()>,
+) -> Result<()> {
+    let chain = connector.get_chain().clone();
+    let follower = Follower::start(FollowerConfig::new(connector), writer.get_view().cloned());
+    let (sender, mut receiver) = mpsc::channel(MAX_QUEUED_VIEW_COUNT);
+    let writer_task = tokio::task::spawn_blocking(move || {
+        let (mut views, mut report_ready) = (Vec::new(), Some(report_ready));
+        while receiver.blocking_recv_many(&mut views, MAX_QUEUED_VIEW_COUNT) > 0 {
+            writer = writer.write_views(views.drain(..), &chain.get_newest())?;
+            if let Some((report_ready, view)) = report_ready.take().zip(writer.get_view()) {
+                report_ready(view);
+            }
+        }
+        Ok::<_, Error>(())
+    });
+    let result = tokio::select! {
+        result = forward_views(follower, &sender) => result,
+        () = sender.closed() => Ok(()),
+        () = shutdown => Ok(()),
+    };
+    drop(sender);
+    writer_task.await.map_err(std::io::Error::from)?.and(result)
+}
+
+async fn forward_views(mut follower: Follower, sender: &mpsc::Sender<ReceivedView>) -> Result<()> {
+    while let Ok(permit) = sender.reserve().await {
+        match follower.receive_adoption().await {
+            Ok(adoption) => permit.send(ReceivedView {
+                is_transfer: adoption.base == adoption.view.get_height(),
+                view: adoption.view,
+            }),
+            Err(error @ curlew_client::Error::Unauthorized(_)) => return Err(error.into()),
+            Err(error) => tracing::warn!(%error, "no view received; still trying"),
+        }
+    }
+    Ok(())
+}

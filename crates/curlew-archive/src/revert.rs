@@ -1,0 +1,191 @@
+//! Plans the updates that undo a selection of changes.
+//!
+//! A prefix is reverted if its newest change is selected. It gets the route of its newest change
+//! that is not selected.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use curlew_client::RouteChange;
+use curlew_table::{Entry, Prefix, Route, Table};
+use curlew_types::{OperatorId, View, WireCertificate};
+
+use crate::{Archive, Coverage, Error, Gap, Result, Time};
+
+/// The changes in the views from `since` to `until`, both included.
+#[derive(Clone, Copy, Debug)]
+pub struct Selection {
+    pub since: Time,
+    pub until: Option<Time>,
+    /// `None` selects the changes of all operators.
+    pub operator_id: Option<OperatorId>,
+}
+
+impl Selection {
+    /// Without `entry`, the tombstone of a withdrawal has been collected, and its author is unknown.
+    fn matches_author(&self, entry: Option<&Entry>) -> bool {
+        self.operator_id.is_none() || self.operator_id == entry.map(|entry| entry.operator_id)
+    }
+
+    fn check_outside_gap(&self, gap: Gap) -> Result<()> {
+        for (parameter, time) in [("since", Some(self.since)), ("until", self.until)] {
+            if let Some(time) = time.filter(|time| gap.start < *time && *time < gap.end) {
+                return Err(Error::InsideGap {
+                    parameter,
+                    time,
+                    gap,
+                });
+            }
+        }
+        Ok(())
+    }
+}
+
+#[derive(Debug)]
+pub struct RevertPlan {
+    /// Sorted by prefix. Each differs from the current route.
+    pub routes: Vec<RouteChange>,
+    /// The prefixes that stay as they are, because an unselected change followed the selected ones.
+    pub overwritten_count: usize,
+    /// The gaps that end at or after `since`.
+    pub gaps: Vec<Gap>,
+}
+
+impl Archive {
+    /// Plans to undo `selection` in `current`, which is read as the archive's last view. So the
+    /// plan is complete even if the archiver lags or has stopped.
+    pub fn plan_revert(&self, selection: Selection, current: &View) -> Result<RevertPlan> {
+        if let Some(id) = selection.operator_id
+            && (self.cluster.iter_epochs()).all(|cluster| cluster.get_operator(id).is_none())
+        {
+            return Err(Error::UnknownOperator(id));
+        }
+        let since = selection.since;
+        let first_index = self
+            .segments
+            .iter()
+            .rposition(|segment| segment.start < since);
+        let (mut planner, mut coverage) = (Planner::new(selection), Coverage::default());
+        for segment in &self.segments[first_index.unwrap_or(0)..] {
+            let mut steps = self.read_steps(segment)?;
+            steps.retain(|step| step.certificate.header.height <= current.get_height());
+            segment.replay_steps(&steps, |step, table| {
+                let gap = coverage.add_step(segment, step)?;
+                planner.add_view(&step.certificate, table, coverage.end, gap)
+            })?;
+            self.verify_certificates(&std::mem::take(&mut planner.used_certificates))?;
+        }
+        if coverage.height < Some(current.get_height()) {
+            let certificate = current.get_certificate().as_wire();
+            let gap = coverage.add_view(&certificate.header, false);
+            planner.add_view(certificate, current.get_table(), coverage.end, gap)?;
+            self.verify_certificates(&planner.used_certificates)?;
+        }
+        let end = coverage.end.min(selection.until.unwrap_or(coverage.end));
+        if since > end {
+            return Err(Error::EmptyPeriod { since, end });
+        }
+        let is_difference =
+            |(prefix, route): &RouteChange| get_route(current.get_table(), prefix) != *route;
+        coverage.gaps.retain(|gap| gap.end >= since);
+        Ok(RevertPlan {
+            routes: planner.routes.into_iter().filter(is_difference).collect(),
+            overwritten_count: planner.overwritten_prefixes.len(),
+            gaps: coverage.gaps,
+        })
+    }
+}
+
+struct Planner {
+    selection: Selection,
+    previous: Option<(WireCertificate, Table)>,
+    /// The route to restore, for each prefix whose newest change is selected.
+    routes: BTreeMap<Prefix, Option<Route>>,
+    overwritten_prefixes: BTreeSet<Prefix>,
+    /// The unverified certificates of the views before and after each change of `routes`.
+    used_certificates: Vec<WireCertificate>,
+}
+
+impl Planner {
+    fn new(selection: Selection) -> Self {
+        Self {
+            selection,
+            previous: None,
+            routes: BTreeMap::new(),
+            overwritten_prefixes: BTreeSet::new(),
+            used_certificates: Vec::new(),
+        }
+    }
+
+    fn add_view(
+        &mut self,
+        certificate: &WireCertificate,
+        table: &Table,
+        time: Time,
+        gap: Option<Gap>,
+    ) -> Result<()> {
+        let previous = self.previous.replace((certificate.clone(), table.clone()));
+        let Some((previous_certificate, previous_table)) = previous else {
+            return self.check_first_view(table, time);
+        };
+        if time < self.selection.since {
+            return Ok(());
+        }
+        let is_in_period = self.selection.until.is_none_or(|until| time <= until);
+        let mut is_used = false;
+        for prefix in table.list_changed_prefixes(&previous_table) {
+            let (entry, previous_route) = (
+                table.get_entry(&prefix),
+                get_route(&previous_table, &prefix),
+            );
+            let is_collected_tombstone = entry.is_none() && previous_route.is_none();
+            if is_collected_tombstone {
+                continue;
+            }
+            let matches_author = self.selection.matches_author(entry.as_ref());
+            if let Some(gap) = gap.filter(|_| matches_author) {
+                self.selection.check_outside_gap(gap)?;
+            }
+            if matches_author && is_in_period {
+                self.routes.entry(prefix).or_insert(previous_route);
+                self.overwritten_prefixes.remove(&prefix);
+                is_used = true;
+            } else if self.routes.remove(&prefix).is_some() {
+                self.overwritten_prefixes.insert(prefix);
+                is_used = true;
+            }
+        }
+        if is_used {
+            if self.used_certificates.last() != Some(&previous_certificate) {
+                self.used_certificates.push(previous_certificate);
+            }
+            self.used_certificates.push(certificate.clone());
+        }
+        Ok(())
+    }
+
+    /// A period may begin before the first view only if no entry of that view can be selected.
+    fn check_first_view(&self, table: &Table, start: Time) -> Result<()> {
+        let since = self.selection.since;
+        if since >= start {
+            return Ok(());
+        }
+        let entry_count = (table.list_changed_prefixes(&Table::default()).iter())
+            .filter(|prefix| {
+                self.selection
+                    .matches_author(table.get_entry(prefix).as_ref())
+            })
+            .count();
+        match entry_count {
+            0 => Ok(()),
+            _ => Err(Error::BeforeStart {
+                since,
+                start,
+                entry_count,
+            }),
+        }
+    }
+}
+
+fn get_route(table: &Table, prefix: &Prefix) -> Option<Route> {
+    table.get_entry(prefix)?.route
+}

@@ -1,0 +1,164 @@
+//! One file of the archive: a whole table, then the deltas of later views of the same epoch.
+//!
+//! The first frame holds the cluster id, and each later one the steps of one fsync. A segment
+//! depends on no other, so retention only removes files.
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use curlew_client::files::add_path;
+use curlew_table::{Delta, Table};
+use curlew_types::frame::{FileFormat, Framing, HeaderError, Tail};
+use curlew_types::{Hash, WireCertificate, encode_borsh};
+
+use crate::{Error, Result, Time};
+
+const FORMAT: FileFormat = FileFormat {
+    name: "archive segment",
+    magic: *b"CURLEWAR",
+    version: 1,
+};
+const NAME_PREFIX: &str = "segment-";
+/// Bounds the memory that a delta can take before its root is checked.
+const MAX_RECORD_COUNT: usize = 100_000_000;
+
+/// One archived view, not verified.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Step {
+    pub certificate: WireCertificate,
+    /// Whether the archiver restarted or downloaded the table since the previous view.
+    pub follows_gap: bool,
+    /// The encoded difference from the previous step of the segment, or from the empty table.
+    pub delta: Vec<u8>,
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Segment {
+    pub index: u64,
+    /// The time of the first view.
+    pub start: Time,
+    pub path: PathBuf,
+}
+
+pub(crate) struct Contents {
+    /// Not empty.
+    pub steps: Vec<Step>,
+    /// The length of the file without a torn last frame.
+    pub valid_length: usize,
+}
+
+pub(crate) fn encode_header(cluster_id: Hash) -> Vec<u8> {
+    [
+        FORMAT.encode_header(),
+        Framing::PACKED.encode(&cluster_id.0),
+    ]
+    .concat()
+}
+
+pub(crate) fn encode_frame(steps: &[Step]) -> Vec<u8> {
+    Framing::PACKED.encode(&encode_borsh(&steps))
+}
+
+/// Returns the segments of `directory`, oldest first.
+pub(crate) fn list_segments(directory: &Path) -> io::Result<Vec<Segment>> {
+    let mut segments = Vec::new();
+    for entry in fs::read_dir(directory).map_err(|error| add_path(error, "list", directory))? {
+        segments.extend(Segment::from_path(entry?.path()));
+    }
+    segments.sort_unstable();
+    Ok(segments)
+}
+
+impl Segment {
+    pub fn new(directory: &Path, index: u64, start: Time) -> Self {
+        let path = directory.join(format!("{NAME_PREFIX}{index:08}-{}", start.0));
+        Self { index, start, path }
+    }
+
+    fn from_path(path: PathBuf) -> Option<Self> {
+        let name = path.file_name()?.to_str()?;
+        let (index, start) = name.strip_prefix(NAME_PREFIX)?.split_once('-')?;
+        let (index, start) = (index.parse().ok()?, Time(start.parse().ok()?));
+        Some(Self { index, start, path })
+    }
+
+    /// Decodes the file's `bytes`. Only a segment that `is_newest` may end in a torn frame.
+    pub fn decode_contents(
+        &self,
+        bytes: &[u8],
+        cluster_id: Hash,
+        is_newest: bool,
+    ) -> Result<Contents> {
+        let frames = FORMAT.strip_header(bytes).map_err(|error| match error {
+            HeaderError::Damaged { .. } => self.build_damage_error(error),
+            HeaderError::UnknownVersion { .. } => Error::UnknownFormat {
+                path: self.path.clone(),
+                reason: error.to_string(),
+            },
+        })?;
+        let scan = Framing::PACKED.scan(frames);
+        let is_valid_tail = scan.tail == Tail::Empty || is_newest && scan.tail != Tail::LaterFrame;
+        if scan.payloads.len() < 2 || !is_valid_tail {
+            return Err(
+                self.build_damage_error(format!("frame {} is invalid", scan.payloads.len()))
+            );
+        }
+        let actual: Hash = self.decode_payload(scan.payloads[0])?;
+        if actual != cluster_id {
+            return Err(Error::ClusterMismatch {
+                path: self.path.clone(),
+                actual,
+                expected: cluster_id,
+            });
+        }
+        let mut steps = Vec::new();
+        for payload in &scan.payloads[1..] {
+            steps.extend(self.decode_payload::<Vec<Step>>(payload)?);
+        }
+        if steps.is_empty() {
+            return Err(self.build_damage_error("it holds no view"));
+        }
+        Ok(Contents {
+            steps,
+            valid_length: bytes.len() - frames.len() + scan.valid_length,
+        })
+    }
+
+    pub fn decode_delta(&self, step: &Step) -> Result<Delta> {
+        Delta::decode(&step.delta, MAX_RECORD_COUNT).map_err(|error| self.build_damage_error(error))
+    }
+
+    /// Calls `visit` with the table of each step, whose root equals its header's, and returns the
+    /// last table. It verifies no signature.
+    pub fn replay_steps(
+        &self,
+        steps: &[Step],
+        mut visit: impl FnMut(&Step, &Table) -> Result<()>,
+    ) -> Result<Table> {
+        let mut table = Table::default();
+        for step in steps {
+            table = table.join_delta(&self.decode_delta(step)?);
+            let (root, header) = (table.get_root(), &step.certificate.header);
+            if root != header.root {
+                return Err(self.build_damage_error(format!(
+                    "the root at height {} is {root}, expected {}",
+                    header.height, header.root
+                )));
+            }
+            visit(step, &table)?;
+        }
+        Ok(table)
+    }
+
+    fn decode_payload<T: BorshDeserialize>(&self, payload: &[u8]) -> Result<T> {
+        borsh::from_slice(payload).map_err(|error| self.build_damage_error(error))
+    }
+
+    pub fn build_damage_error(&self, reason: impl ToString) -> Error {
+        Error::Damaged {
+            path: self.path.clone(),
+            reason: reason.to_string(),
+        }
+    }
+}

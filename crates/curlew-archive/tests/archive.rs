@@ -1,0 +1,444 @@
+//! Archives of views that are certified in this process.
+
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_archive::{
+    Archive, ArchiveWriter, Error, Gap, ReceivedView, Result, RevertPlan, Selection, Time,
+    TimeExpression, parse_duration,
+};
+use curlew_table::{Entry, Prefix, Record, Route, Table};
+use curlew_types::frame::Framing;
+use curlew_types::genesis::{Generated, Spec, generate_cluster};
+use curlew_types::{
+    Cluster, Header, Height, PartialCertificate, View, Vote, WireCertificate, encode_borsh,
+    verify_certificate,
+};
+use tempfile::TempDir;
+
+const RETENTION: Duration = Duration::from_secs(40);
+const FILE_HEADER_BYTES: usize = 16;
+
+/// The operator id, the index of the prefix, and the metric of its route.
+type Change = (u32, u8, Option<u32>);
+type Step = (WireCertificate, bool, Vec<u8>);
+
+struct Fixture {
+    generated: Generated,
+    cluster: Arc<Cluster>,
+    table: Table,
+    sequence: u64,
+    writer: Option<ArchiveWriter>,
+    directory: TempDir,
+}
+
+fn build_time(seconds: u64) -> Time {
+    Time(seconds * 1_000_000)
+}
+
+fn build_gap(start_s: u64, end_s: u64) -> Gap {
+    Gap {
+        start: build_time(start_s),
+        end: build_time(end_s),
+    }
+}
+
+fn build_prefix(index: u8) -> Prefix {
+    Prefix::new([10, index, 0, 0].into(), 16).unwrap()
+}
+
+fn list_metrics(plan: &RevertPlan) -> Vec<(u8, Option<u32>)> {
+    let find_index = |prefix| {
+        (0..=255)
+            .find(|index| build_prefix(*index) == prefix)
+            .unwrap()
+    };
+    (plan.routes.iter())
+        .map(|(prefix, route)| (find_index(*prefix), route.as_ref().map(Route::get_metric)))
+        .collect()
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let generated = generate_cluster(&Spec::new(4), &mut rand::rng()).unwrap();
+        let mut fixture = Self {
+            cluster: Arc::new(generated.cluster.clone()),
+            generated,
+            table: Table::default(),
+            sequence: 0,
+            writer: None,
+            directory: tempfile::tempdir().unwrap(),
+        };
+        fixture.restart_writer();
+        fixture
+    }
+
+    fn restart_writer(&mut self) {
+        self.writer = None;
+        self.writer =
+            Some(ArchiveWriter::open(self.directory.path(), &self.cluster, RETENTION).unwrap());
+    }
+
+    fn certify_view(&mut self, time_s: u64, changes: &[Change]) -> View {
+        self.sequence += 1;
+        let (epoch, version) = (self.cluster.get_epoch(), self.sequence);
+        self.table
+            .extend(changes.iter().map(|&(operator_id, index, metric)| {
+                let route =
+                    metric.map(|metric| Route::new(&[[192, 0, 2, 1].into()], metric).unwrap());
+                Record::Route(
+                    build_prefix(index),
+                    Entry {
+                        epoch,
+                        version,
+                        operator_id,
+                        route,
+                    },
+                )
+            }));
+        let header = Header {
+            cluster_hash: self.cluster.get_hash(),
+            height: Height::new(epoch, 0, self.sequence),
+            timestamp_us: build_time(time_s).0,
+            root: self.table.get_root(),
+        };
+        let votes: Vec<_> = ((0..).zip(&self.generated.node_keys))
+            .map(|(node, keys)| Vote::sign(header, node, keys).to_partial())
+            .collect();
+        let wire = PartialCertificate::aggregate(&Vec::from_iter(&votes), &self.cluster).unwrap();
+        View::new(
+            verify_certificate(wire, &self.cluster).unwrap(),
+            self.table.clone(),
+        )
+        .unwrap()
+    }
+
+    fn archive_view(&mut self, time_s: u64, changes: &[Change]) -> View {
+        let view = self.certify_view(time_s, changes);
+        let received = ReceivedView {
+            view: view.clone(),
+            is_transfer: false,
+        };
+        let writer = self.writer.take().unwrap();
+        self.writer = Some(writer.write_views([received], &self.cluster).unwrap());
+        view
+    }
+
+    fn collect_tombstones(&mut self) {
+        let mut file = self.cluster.get_file().clone();
+        file.epoch += 1;
+        self.table = self.table.remove_tombstones(file.epoch);
+        (file.minimum_request_epoch, file.starting_root) = (file.epoch, self.table.get_root());
+        file.previous_hash = Some(self.cluster.get_hash());
+        file.add_signature(&self.generated.administrator_keys[0]);
+        self.cluster = Arc::new(self.cluster.build_successor(file).unwrap());
+    }
+
+    /// Trusts only the first epoch.
+    fn open_archive(&self) -> Archive {
+        Archive::open(self.directory.path(), self.generated.cluster.clone()).unwrap()
+    }
+
+    /// Returns the time in seconds and the metric of each event.
+    fn read_history(&self, index: u8) -> Result<Vec<(u64, Option<u32>)>> {
+        let events = self
+            .open_archive()
+            .read_history(build_prefix(index))?
+            .events;
+        let get_metric = |entry: Option<Entry>| Some(entry?.route?.get_metric());
+        Ok((events.into_iter())
+            .map(|event| (event.time.0 / 1_000_000, get_metric(event.entry)))
+            .collect())
+    }
+
+    fn plan_revert(
+        &self,
+        (since_s, until_s): (u64, Option<u64>),
+        operator_id: Option<u32>,
+        current: &View,
+    ) -> Result<RevertPlan> {
+        let (since, until) = (build_time(since_s), until_s.map(build_time));
+        self.open_archive().plan_revert(
+            Selection {
+                since,
+                until,
+                operator_id,
+            },
+            current,
+        )
+    }
+
+    fn list_segments(&self) -> Vec<PathBuf> {
+        let mut paths: Vec<_> = (fs::read_dir(self.directory.path()).unwrap())
+            .map(|entry| entry.unwrap().path())
+            .filter(|path| path.extension().is_none())
+            .collect();
+        paths.sort();
+        paths
+    }
+
+    /// Applies `edit` to the steps of the first segment, and writes them with valid checksums.
+    fn edit_steps(&self, edit: impl FnOnce(&mut Vec<Step>)) {
+        let path = &self.list_segments()[0];
+        let bytes = fs::read(path).unwrap();
+        let payloads = Framing::PACKED.scan(&bytes[FILE_HEADER_BYTES..]).payloads;
+        let mut steps: Vec<Step> = (payloads[1..].iter())
+            .flat_map(|payload| borsh::from_slice::<Vec<Step>>(payload).unwrap())
+            .collect();
+        edit(&mut steps);
+        let frames =
+            [payloads[0], &encode_borsh(&steps)[..]].map(|payload| Framing::PACKED.encode(payload));
+        fs::write(
+            path,
+            [&bytes[..FILE_HEADER_BYTES], &frames.concat()].concat(),
+        )
+        .unwrap();
+    }
+}
+
+#[test]
+fn restore_newest_unselected_route_of_each_prefix() {
+    let mut fixture = Fixture::new();
+    fixture.archive_view(
+        1,
+        &[
+            (1, 0, Some(10)),
+            (1, 1, Some(11)),
+            (1, 2, Some(12)),
+            (2, 6, Some(16)),
+        ],
+    );
+    fixture.archive_view(
+        2,
+        &[
+            (2, 0, Some(20)),
+            (2, 1, None),
+            (2, 2, Some(22)),
+            (2, 3, Some(23)),
+        ],
+    );
+    fixture.archive_view(
+        3,
+        &[
+            (2, 0, Some(30)),
+            (1, 2, Some(32)),
+            (2, 4, Some(34)),
+            (3, 5, Some(35)),
+        ],
+    );
+    let current = fixture.archive_view(4, &[(2, 2, Some(42)), (3, 4, Some(44))]);
+    fixture.archive_view(5, &[(2, 7, Some(57))]);
+
+    let plan = fixture.plan_revert((2, None), Some(2), &current).unwrap();
+    assert_eq!(
+        list_metrics(&plan),
+        [(0, Some(10)), (1, Some(11)), (2, Some(32)), (3, None)]
+    );
+    assert_eq!((plan.overwritten_count, plan.gaps), (1, vec![]));
+    let plan = fixture.plan_revert((3, None), None, &current).unwrap();
+    assert_eq!(
+        list_metrics(&plan),
+        [(0, Some(20)), (2, Some(22)), (4, None), (5, None)]
+    );
+    let plan = fixture.plan_revert((3, Some(3)), None, &current).unwrap();
+    assert_eq!(list_metrics(&plan), [(0, Some(20)), (5, None)]);
+    assert!(matches!(
+        fixture.plan_revert((2, None), Some(9), &current),
+        Err(Error::UnknownOperator(9))
+    ));
+    for period in [(5, None), (3, Some(2))] {
+        assert!(matches!(
+            fixture.plan_revert(period, None, &current),
+            Err(Error::EmptyPeriod { .. })
+        ));
+    }
+}
+
+#[test]
+fn refuse_period_whose_earlier_routes_are_unknown() {
+    let mut fixture = Fixture::new();
+    fixture.archive_view(10, &[(1, 0, Some(10))]);
+    let current = fixture.certify_view(20, &[(2, 0, Some(20))]);
+    assert!(matches!(
+        fixture.plan_revert((5, None), Some(1), &current),
+        Err(Error::BeforeStart { entry_count: 1, .. })
+    ));
+    for period in [(15, None), (10, Some(15))] {
+        assert!(matches!(
+            fixture.plan_revert(period, Some(2), &current),
+            Err(Error::InsideGap { .. })
+        ));
+    }
+    // Operator 2 has no entry in the first view, and its change is only in the current one.
+    let plan = fixture.plan_revert((5, None), Some(2), &current).unwrap();
+    assert_eq!(list_metrics(&plan), [(0, Some(10))]);
+    assert_eq!(plan.gaps, [build_gap(10, 20)]);
+}
+
+#[test]
+fn revert_withdrawal_after_tombstone_collection() {
+    let mut fixture = Fixture::new();
+    fixture.archive_view(1, &[(1, 0, Some(10))]);
+    fixture.archive_view(2, &[(2, 0, None)]);
+    fixture.collect_tombstones();
+    let current = fixture.archive_view(3, &[]);
+    let plan = fixture.plan_revert((2, None), Some(2), &current).unwrap();
+    assert_eq!(list_metrics(&plan), [(0, Some(10))]);
+    assert_eq!(
+        fixture.read_history(0).unwrap(),
+        [(1, Some(10)), (2, None), (3, None)]
+    );
+    let newest = Cluster::from_toml(&fixture.cluster.to_toml()).unwrap();
+    let archive = Archive::open(fixture.directory.path(), newest).unwrap();
+    assert_eq!(archive.verify_views().unwrap().view_count, 3);
+}
+
+#[test]
+fn select_and_retain_change_with_backdated_timestamp() {
+    let mut fixture = Fixture::new();
+    fixture.archive_view(100, &[(1, 0, Some(10))]);
+    fixture.archive_view(102, &[]);
+    fixture.collect_tombstones();
+    fixture.archive_view(0, &[(2, 0, Some(20))]);
+    let current = fixture.archive_view(103, &[]);
+    let plan = fixture.plan_revert((101, None), Some(2), &current).unwrap();
+    assert_eq!(list_metrics(&plan), [(0, Some(10))]);
+}
+
+#[test]
+fn continue_after_torn_write_and_mark_gap() {
+    let mut fixture = Fixture::new();
+    fixture.archive_view(1, &[(1, 0, Some(10))]);
+    let path = fixture.list_segments().remove(0);
+    let synced_length = fs::read(&path).unwrap().len();
+    fixture.archive_view(2, &[(1, 0, Some(20))]);
+    let bytes = fs::read(&path).unwrap();
+    let temporary_path = fixture.directory.path().join(".tmpABCDEF.tmp");
+    fs::write(&temporary_path, "").unwrap();
+    for length in (synced_length..bytes.len() - 16).step_by(17) {
+        for padded_length in [length, bytes.len()] {
+            let mut torn = bytes[..length].to_vec();
+            torn.resize(padded_length, 0);
+            fs::write(&path, torn).unwrap();
+            assert_eq!(fixture.read_history(0).unwrap(), [(1, Some(10))]);
+            fixture.restart_writer();
+            fixture.archive_view(3, &[]);
+            assert_eq!(
+                fixture.read_history(0).unwrap(),
+                [(1, Some(10)), (3, Some(20))]
+            );
+            assert_eq!(
+                fixture.open_archive().verify_views().unwrap().gaps,
+                [build_gap(1, 3)]
+            );
+        }
+    }
+    assert!(!temporary_path.exists());
+}
+
+#[test]
+fn keep_damaged_segment_and_start_another() {
+    let mut fixture = Fixture::new();
+    for time_s in 1..=5 {
+        fixture.archive_view(time_s, &[(1, 0, Some(time_s as u32))]);
+    }
+    let path = fixture.list_segments().remove(0);
+    let mut bytes = fs::read(&path).unwrap();
+    let middle_index = bytes.len() / 2;
+    bytes[middle_index] ^= 1;
+    fs::write(&path, &bytes).unwrap();
+    fixture.restart_writer();
+    fixture.archive_view(6, &[]);
+    assert_eq!(fs::read(&path).unwrap(), bytes);
+    assert!(matches!(
+        fixture.read_history(0),
+        Err(Error::Damaged { .. })
+    ));
+    fs::remove_file(path).unwrap();
+    assert_eq!(fixture.read_history(0).unwrap(), [(6, Some(5))]);
+}
+
+#[test]
+fn refuse_forged_route_in_every_query() {
+    for is_root_forged in [false, true] {
+        let mut fixture = Fixture::new();
+        fixture.archive_view(1, &[(1, 0, Some(10))]);
+        let current = fixture.archive_view(2, &[(2, 0, Some(20))]);
+        let forged = Fixture::new().certify_view(1, &[(1, 0, Some(66))]);
+        fixture.edit_steps(|steps| {
+            steps[0].2 = forged.get_table().diff(&Table::default()).encode();
+            if is_root_forged {
+                steps[0].0.header.root = forged.get_table().get_root();
+            }
+        });
+        for error in [
+            fixture.open_archive().verify_views().unwrap_err(),
+            fixture.read_history(0).unwrap_err(),
+            fixture.plan_revert((2, None), None, &current).unwrap_err(),
+        ] {
+            match error {
+                Error::InvalidCertificate { .. } if is_root_forged => {}
+                Error::Damaged { .. } if !is_root_forged => {}
+                _ => panic!("{error}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn remove_only_expired_segments_and_report_missing_one() {
+    let mut fixture = Fixture::new();
+    fixture.archive_view(0, &[(1, 0, Some(10))]);
+    for time_s in (2..100).step_by(2) {
+        fixture.archive_view(time_s, &[]);
+        fixture.archive_view(time_s, &[]);
+    }
+    let current = fixture.archive_view(99, &[(2, 0, None)]);
+    let coverage = fixture.open_archive().verify_views().unwrap();
+    assert_eq!(
+        (coverage.start, coverage.view_count, coverage.gaps),
+        (build_time(50), 26, vec![])
+    );
+    let plan = fixture.plan_revert((99 - RETENTION.as_secs(), None), None, &current);
+    assert_eq!(list_metrics(&plan.unwrap()), [(0, Some(10))]);
+    fs::remove_file(&fixture.list_segments()[1]).unwrap();
+    assert_eq!(
+        fixture.open_archive().verify_views().unwrap().gaps,
+        [build_gap(58, 70)]
+    );
+}
+
+#[test]
+fn refuse_second_writer_and_other_cluster() {
+    let mut fixture = Fixture::new();
+    fixture.archive_view(1, &[]);
+    let result = ArchiveWriter::open(fixture.directory.path(), &fixture.cluster, RETENTION);
+    assert!(matches!(result, Err(Error::Io(_))));
+    fixture.writer = None;
+    let result = ArchiveWriter::open(fixture.directory.path(), &Fixture::new().cluster, RETENTION);
+    assert!(matches!(result, Err(Error::ClusterMismatch { .. })));
+}
+
+#[test]
+fn parse_times_and_durations() {
+    let now = build_time(1_800_000_000);
+    let parse_time = |text: &str| Some(text.parse::<TimeExpression>().ok()?.resolve_time(now));
+    assert_eq!(now.to_string(), "2027-01-15T08:00:00.000000Z");
+    for text in [
+        &now.to_string(),
+        "2027-01-15T10:00:00+02:00",
+        "1800000000",
+        "@1800000000",
+    ] {
+        assert_eq!(parse_time(text), Some(now), "{text}");
+    }
+    assert_eq!(parse_time("1800000000.000001"), Some(Time(now.0 + 1)));
+    assert_eq!(parse_time("1h30m"), Some(build_time(1_799_994_600)));
+    for text in ["", "2027-01-15T08:00:00", "-5m", "-5", "inf", "yesterday"] {
+        assert_eq!(parse_time(text), None, "{text}");
+    }
+    assert_eq!(parse_duration("7d"), Ok(Duration::from_secs(604_800)));
+    assert!(parse_duration("0s").is_err() && parse_duration("7").is_err());
+}

@@ -1,0 +1,88 @@
+//! `curlew archive`, and the output that the commands which read an archive share.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use clap::Args;
+use curlew_archive::{Archive, ArchiveWriter, Coverage, Gap, parse_duration, record_views};
+use curlew_client::{ClientConfig, Connector};
+use curlew_types::{Cluster, View};
+use serde_json::{Value, json};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::{GlobalOptions, output};
+
+#[derive(Args)]
+pub struct ArchiveArguments {
+    /// Directory of the archive; it is created if it is missing
+    #[arg(long, value_name = "DIRECTORY")]
+    data_directory: PathBuf,
+    /// Keep the changes of at least this period, such as 12h or 30d
+    #[arg(long, value_name = "DURATION", default_value = "7d", value_parser = parse_duration)]
+    retention: Duration,
+}
+
+pub fn run_archive(arguments: ArchiveArguments, options: &GlobalOptions) -> anyhow::Result<()> {
+    let json = options.json;
+    output::start_logging(json);
+    let config = ClientConfig::load(options.get_config_path()?)?;
+    let connector = Connector::from_config(&config, options.node)?;
+    let writer = ArchiveWriter::open(
+        &arguments.data_directory,
+        connector.get_cluster(),
+        arguments.retention,
+    )?;
+    let report_ready = move |view: &View| {
+        let route_count = view.get_table().get_route_count();
+        let text = format!("archiving the changes to {route_count} routes");
+        let fields = json!({ "state": "archiving", "route_count": route_count });
+        output::print_certified(text, fields, view.get_certificate(), json).ok();
+    };
+    super::block_on(async {
+        let mut terminate = signal(SignalKind::terminate())?;
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let shutdown = async {
+            tokio::select! {
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+            }
+        };
+        Ok(record_views(connector, writer, report_ready, shutdown).await?)
+    })
+}
+
+pub fn verify_archive(directory: &Path, cluster: Cluster, json: bool) -> anyhow::Result<()> {
+    let coverage = Archive::open(directory, cluster)?.verify_views()?;
+    if json {
+        let mut fields = json!({ "valid": true, "kind": "archive" });
+        output::merge_fields(&mut fields, describe_coverage(&coverage));
+        return Ok(output::print_json(&fields)?);
+    }
+    Ok(output::print_line(format!(
+        "valid {}",
+        format_coverage(&coverage)
+    ))?)
+}
+
+pub fn describe_gaps(gaps: &[Gap]) -> Value {
+    (gaps.iter())
+        .map(|gap| json!({ "start": gap.start.to_string(), "end": gap.end.to_string() }))
+        .collect()
+}
+
+pub fn describe_coverage(coverage: &Coverage) -> Value {
+    json!({
+        "start": coverage.start.to_string(),
+        "end": coverage.end.to_string(),
+        "view_count": coverage.view_count,
+        "gaps": describe_gaps(&coverage.gaps),
+    })
+}
+
+pub fn format_coverage(coverage: &Coverage) -> String {
+    let gaps: String = coverage.gaps.iter().map(|gap| format!("\n{gap}")).collect();
+    format!(
+        "archive of {} views from {} to {}{gaps}",
+        coverage.view_count, coverage.start, coverage.end
+    )
+}

@@ -1,0 +1,160 @@
+//! The runbook for a leaked operator key.
+
+use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
+
+use curlew_client::{Client, ClientConfig, Error, get_unix_time_us};
+use curlew_table::{Entry, Prefix, Record, Route, Update};
+use curlew_types::sign_request;
+use serde_json::{Value, json};
+use tokio::runtime::Runtime;
+
+use crate::common::wait_until;
+use crate::fixture::Deployment;
+use crate::load::Load;
+use crate::steps::CHANGE_EPOCH;
+
+const ARCHIVE_HOSTS: [u16; 2] = [22, 23];
+const LEAKED_UPDATE_COUNT: u32 = 100_000;
+const REVERT: &str = "route revert --since 1h --operator 2 --archive archive --config noc.toml";
+
+fn build_prefix(index: u32) -> Prefix {
+    Prefix::new(Ipv4Addr::from_bits(100 << 24 | index).into(), 32).unwrap()
+}
+
+fn start_archiver(deployment: &mut Deployment, host: u16) {
+    deployment.start_process(host, "archive --data-directory archive --config noc.toml");
+    deployment.wait_for_log(host, "archiving");
+}
+
+/// Every tenth update has the maximum version, and the first 100 are withdrawals.
+fn write_with_leaked_key(deployment: &Deployment, runtime: &Runtime) {
+    let config = ClientConfig::load(&deployment.get_path("lab.toml")).unwrap();
+    let (client, key) = (
+        Client::from_config(&config, None).unwrap(),
+        config.load_operator_key().unwrap(),
+    );
+    let route = Route::new(&[[203, 0, 113, 66].into()], 0).unwrap();
+    let version = get_unix_time_us() + 60_000_000;
+    let updates = Vec::from_iter((0..LEAKED_UPDATE_COUNT).map(|index| Update {
+        prefix: build_prefix(index),
+        version: if index % 10 == 0 { u64::MAX } else { version },
+        route: (index >= 100).then(|| route.clone()),
+    }));
+    for batch in updates.chunks(5_000) {
+        let request = sign_request(client.get_cluster(), &key, batch).unwrap();
+        wait_until(
+            || match runtime.block_on(client.submit_request(request.clone())) {
+                Err(Error::Unavailable(_) | Error::Overloaded(_)) => false,
+                result => result.map(|_| true).unwrap(),
+            },
+        );
+    }
+}
+
+fn read_entries(deployment: &Deployment, runtime: &Runtime) -> BTreeMap<Prefix, Entry> {
+    let config = ClientConfig::load(&deployment.get_path("noc.toml")).unwrap();
+    let (client, mut view) = (Client::from_config(&config, None).unwrap(), None);
+    wait_until(|| runtime.block_on(client.read_fresh_certificate()).is_ok());
+    wait_until(|| {
+        view = runtime.block_on(client.read_view()).ok();
+        view.is_some()
+    });
+    let get_entry = |record| match record {
+        Record::Route(prefix, entry) => Some((prefix, entry)),
+        Record::Boot(..) => None,
+    };
+    view.unwrap()
+        .get_table()
+        .iter()
+        .filter_map(get_entry)
+        .collect()
+}
+
+/// Returns the author and the next hops of each archived change.
+fn read_history(deployment: &Deployment, index: u32) -> Value {
+    let history = deployment.run_json(&format!(
+        "route history {} --archive archive --cluster-file cluster.toml",
+        build_prefix(index)
+    ));
+    (history["changes"].as_array().unwrap().iter())
+        .map(|change| json!([change["operator_name"], change["next_hops"]]))
+        .collect()
+}
+
+#[test]
+fn revoke_leaked_key_and_undo_only_its_changes_under_load() {
+    let (mut deployment, runtime) = (Deployment::start(), Runtime::new().unwrap());
+    let indexes = (0..1_000).chain(LEAKED_UPDATE_COUNT..LEAKED_UPDATE_COUNT + 1_000);
+    let rows = indexes.map(|index| format!("{},198.51.100.1,{index}\n", build_prefix(index)));
+    deployment.write_file(
+        "routes.csv",
+        &format!("prefix,next_hop,metric\n{}", String::from_iter(rows)),
+    );
+    deployment.run_json("route import routes.csv --config noc.toml");
+    let original = read_entries(&deployment, &runtime);
+    start_archiver(&mut deployment, ARCHIVE_HOSTS[0]);
+    wait_until(|| read_history(&deployment, 0) != json!([]));
+    let load = Load::start(&deployment, 1);
+    write_with_leaked_key(&deployment, &runtime);
+    deployment.kill_process(ARCHIVE_HOSTS[0]);
+    start_archiver(&mut deployment, ARCHIVE_HOSTS[1]);
+    let repaired_prefix = build_prefix(501);
+    deployment.run_json(&format!(
+        "route add {repaired_prefix} --next-hop 198.51.100.2 --config noc.toml"
+    ));
+    let dry_run = deployment.run_json(&format!("{REVERT} --dry-run"));
+    let counts = [
+        "added",
+        "changed",
+        "withdrawn",
+        "overwritten",
+        "max_version",
+    ]
+    .map(|name| dry_run[format!("{name}_count")].as_u64().unwrap());
+    assert_eq!(counts, [90, 809, 89_100, 1, 10_000]);
+    let before = read_entries(&deployment, &runtime);
+    assert_eq!(
+        deployment.expect_exit_code(8, REVERT)["remaining_count"],
+        10_000
+    );
+
+    deployment.write_specification(&[0, 1, 2, 3], &["noc"]);
+    deployment.assemble_plan();
+    deployment.run_json(&format!("{CHANGE_EPOCH} --key bob.key"));
+    assert_eq!(deployment.run_json(REVERT)["outcome"], "applied");
+    assert_eq!(deployment.run_json(REVERT)["certified_count"], 0);
+    load.stop_and_verify(2);
+
+    let after = read_entries(&deployment, &runtime);
+    let mut reverted_count = 0;
+    for (prefix, entry) in &after {
+        match before.get(prefix) {
+            Some(leaked) if leaked.operator_id == 2 => {
+                let expected = original.get(prefix).and_then(|entry| entry.route.clone());
+                assert_eq!(entry.route, expected, "{prefix}");
+                reverted_count += 1;
+            }
+            Some(expected) => assert_eq!(entry.route, expected.route, "{prefix}"),
+            None => assert!(entry.route.is_some(), "{prefix} of the load is withdrawn"),
+        }
+    }
+    assert_eq!(reverted_count, LEAKED_UPDATE_COUNT - 1);
+    let expected = json!([
+        ["noc", ["198.51.100.1"]],
+        ["lab", ["203.0.113.66"]],
+        ["noc", ["198.51.100.1"]]
+    ]);
+    wait_until(|| read_history(&deployment, 500) == expected);
+
+    for host in [0, 1, 2, 3, ARCHIVE_HOSTS[1]] {
+        deployment.kill_process(host);
+    }
+    let report = deployment.run_json("verify archive --cluster-file cluster.toml");
+    assert!(report["gaps"][0]["start"].is_string(), "{report}");
+    deployment.expect_error(
+        2,
+        "route history 10.0.0.0/8 --archive missing --config noc.toml",
+        "no segment",
+    );
+}

@@ -28,8 +28,8 @@ pub use certificate::{
     Certificate, Header, PartialCertificate, Vote, WireCertificate, verify_certificate,
 };
 pub use cluster::{
-    AdministratorSignature, Beacon, Cluster, ClusterFile, DerCertificate, EncryptedShare, NodeInfo,
-    OperatorInfo, compute_max_faulty_count, compute_quorum,
+    AdministratorSignature, Beacon, Cluster, ClusterFile, DerCertificate, EncryptedShare,
+    FileChange, NodeInfo, OperatorInfo, compute_max_faulty_count, compute_quorum,
 };
 pub use crypto::{
     BlsPublicKey, BlsSignature, Domain, OperatorSignature, PublicKey, Signature, Signer,

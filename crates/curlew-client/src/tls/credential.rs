@@ -105,7 +105,7 @@ impl ClientAuthority {
         Ok(authority)
     }
 
-    fn build_issuer(&self) -> Result<Issuer<'static, KeyPair>, Error> {
+    pub(super) fn build_issuer(&self) -> Result<Issuer<'static, KeyPair>, Error> {
         let key = KeyPair::try_from(&parse_private_key(&self.0.pem)?)?;
         let issuer = Issuer::from_ca_cert_der(self.0.get_certificate(), key)?;
         // rcgen signs with any certificate, also with a client's.
@@ -138,7 +138,7 @@ fn parse_private_key(pem: &str) -> Result<PrivateKeyDer<'static>, Error> {
     PrivateKeyDer::from_pem_slice(pem.as_bytes()).map_err(|_| Error::MissingSection("PRIVATE KEY"))
 }
 
-fn build_parameters(name: &str) -> Result<CertificateParams, Error> {
+pub(super) fn build_parameters(name: &str) -> Result<CertificateParams, Error> {
     let mut parameters = CertificateParams::new([SERVER_NAME.to_owned()])?;
     parameters.distinguished_name.push(DnType::CommonName, name);
     // The default validity is from 1975 to 4096, but an unset clock starts in 1970.

@@ -4,6 +4,7 @@
 //! Clients and edge relays present a credential from an authority in the cluster file.
 
 mod credential;
+mod signing_request;
 mod verifier;
 
 use std::sync::{Arc, LazyLock};
@@ -14,6 +15,7 @@ use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::server::{NoServerSessionStorage, VerifierBuilderError};
 use rustls::version::TLS13;
+pub use signing_request::SigningRequest;
 pub use verifier::{PeerVerifier, compute_fingerprint, get_identity_key};
 
 /// The DNS name in every certificate. Keys identify peers, so it carries no information.

@@ -1,5 +1,6 @@
 //! The validated cluster file.
 
+mod changes;
 mod file;
 mod validation;
 
@@ -7,6 +8,7 @@ use std::collections::HashMap;
 use std::fmt;
 use std::sync::Arc;
 
+pub use changes::FileChange;
 pub use file::{
     AdministratorSignature, Beacon, ClusterFile, DerCertificate, EncryptedShare, NodeInfo,
     OperatorInfo,

@@ -8,6 +8,7 @@ mod history;
 mod load;
 mod monitoring;
 mod recovery;
+mod review;
 mod setup;
 mod signing;
 mod steps;

@@ -7,16 +7,19 @@ use clap::Args;
 use curlew_client::tls::{Credential, PeerVerifier};
 use curlew_client::{ClientConfig, Connector, files};
 use curlew_node::{Membership, NodeConfig};
-use curlew_types::{Cluster, ClusterFile, PublicKey};
+use curlew_types::{Cluster, ClusterFile, Hash, PublicKey};
 use serde_json::json;
 
 use super::{Report, build_input_error};
-use crate::output;
+use crate::commands::verify::TrustArguments;
+use crate::{GlobalOptions, output};
 
 #[derive(Args)]
 pub struct CheckArguments {
-    /// A cluster file, a node configuration or a client configuration
+    /// A cluster file, a plan, a node configuration or a client configuration
     file: PathBuf,
+    #[command(flatten)]
+    trust: TrustArguments,
 }
 
 /// Summarizes `file` after the word or words in `action`.
@@ -48,13 +51,20 @@ pub(super) fn describe_cluster(action: &str, file: &ClusterFile) -> Report {
     }
 }
 
-pub(super) fn check_file(arguments: &CheckArguments) -> anyhow::Result<Report> {
+pub(super) fn check_file(
+    arguments: &CheckArguments,
+    options: &GlobalOptions,
+) -> anyhow::Result<Report> {
     let path = &arguments.file;
     // This parser never quotes a line, which may hold a secret key.
     let fields: toml::Table =
         files::parse_file("file", path, |text| curlew_types::parse_toml("TOML", text))?;
     let has_any_field = |names: &[&str]| names.iter().any(|name| fields.contains_key(*name));
     let text = if has_any_field(&["cluster_id", "beacon"]) {
+        let file = files::parse_file("cluster file", path, ClusterFile::from_toml)?;
+        if let Some(previous_hash) = file.previous_hash.filter(|_| file.is_plan()) {
+            return check_plan(&file, previous_hash, &arguments.trust, options);
+        }
         let cluster = files::parse_file("cluster file", path, Cluster::from_toml)?;
         check_cluster(&cluster)?;
         return Ok(describe_cluster("valid", cluster.get_file()));
@@ -73,6 +83,40 @@ pub(super) fn check_file(arguments: &CheckArguments) -> anyhow::Result<Report> {
         fields: json!({ "valid": true, "summary": text }),
         text,
     })
+}
+
+fn check_plan(
+    plan: &ClusterFile,
+    previous_hash: Hash,
+    trust: &TrustArguments,
+    options: &GlobalOptions,
+) -> anyhow::Result<Report> {
+    plan.check_contents().map_err(build_input_error)?;
+    PeerVerifier::for_credentials_and_nodes(plan, Vec::new()).map_err(build_input_error)?;
+    let mut report = describe_cluster("valid", plan);
+    if !trust.has_cluster(options) {
+        output::print_notice("warning: pass --config or --cluster-file to list the plan's changes");
+        return Ok(report);
+    }
+    let newest = trust.load_cluster(options)?;
+    let previous = newest.select_epoch(previous_hash);
+    let (expected_hash, expected_epoch) = (previous.get_hash(), previous.get_epoch() + 1);
+    if (previous_hash, plan.epoch) != (expected_hash, expected_epoch) {
+        return Err(build_input_error(format!(
+            "the plan has epoch {} and previous_hash {previous_hash}, expected {expected_epoch} and \
+             {expected_hash}; `curlew status` fetches the newest cluster file",
+            plan.epoch
+        )));
+    }
+    let changes = plan.list_changes(previous.get_file());
+    report.text += &format!(
+        "\n{} changes from epoch {}",
+        changes.len(),
+        previous.get_epoch()
+    );
+    (report.text).extend(changes.iter().map(|change| format!("\n{change}")));
+    report.fields["changes"] = json!(changes);
+    Ok(report)
 }
 
 fn check_cluster(cluster: &Cluster) -> anyhow::Result<()> {

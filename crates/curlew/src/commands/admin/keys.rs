@@ -1,10 +1,10 @@
 //! `curlew admin generate-key` and `issue-credential`, and the public key files.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use clap::{Args, Subcommand};
 use curlew_client::files;
-use curlew_client::tls::ClientAuthority;
+use curlew_client::tls::{ClientAuthority, SigningRequest};
 use curlew_types::{
     AdministratorKey, DerCertificate, FORMAT_VERSION, NodeKeys, OperatorId, OperatorKey, PublicKey,
     format_toml,
@@ -30,6 +30,8 @@ pub enum KeyKind {
     Administrator(KeyFile),
     /// A certificate authority that issues client credentials
     Authority(KeyFile),
+    /// The private key of a credential, and FILE.csr for `issue-credential --request`
+    Credential(KeyFile),
 }
 
 #[derive(Args)]
@@ -40,8 +42,11 @@ pub struct KeyFile {
 
 #[derive(Args)]
 pub struct CredentialArguments {
-    /// The credential file to create; it holds a private key
+    /// The credential file to create; without --request it holds a private key
     file: PathBuf,
+    /// Certify the key of this PKCS #10 signing request; its holder appends FILE to the key's file
+    #[arg(long, visible_alias = "csr", value_name = "FILE")]
+    request: Option<PathBuf>,
     /// The secret file from `generate-key authority`
     #[arg(long, value_name = "FILE")]
     authority: PathBuf,
@@ -75,6 +80,7 @@ pub struct AuthorityPublicFile {
 pub(super) fn generate_key(kind: KeyKind) -> anyhow::Result<Report> {
     let (rng, format_version) = (&mut rand::rng(), FORMAT_VERSION);
     let (KeyFile { file }, secret, public) = match kind {
+        KeyKind::Credential(key_file) => return generate_signing_request(&key_file.file),
         KeyKind::Node(key_file) => {
             let keys = NodeKeys::generate(rng);
             (
@@ -109,10 +115,28 @@ pub(super) fn generate_key(kind: KeyKind) -> anyhow::Result<Report> {
             (key_file, authority.to_pem(), format_toml(&public))
         }
     };
-    let public_file = file.with_added_extension("pub");
-    check_absent(&file)?;
+    write_key_files(&file, &secret, "pub", &public)
+}
+
+fn generate_signing_request(file: &Path) -> anyhow::Result<Report> {
+    let (secret, request) = SigningRequest::generate_pem()?;
+    let fingerprint = SigningRequest::from_pem(&request)?.get_fingerprint();
+    let mut report = write_key_files(file, &secret, "csr", &request)?;
+    report.text += &format!("\nfingerprint {fingerprint}");
+    report.fields["fingerprint"] = json!(fingerprint);
+    Ok(report)
+}
+
+fn write_key_files(
+    file: &Path,
+    secret: &str,
+    public_extension: &str,
+    public: &str,
+) -> anyhow::Result<Report> {
+    let public_file = file.with_added_extension(public_extension);
+    check_absent(file)?;
     check_absent(&public_file)?;
-    files::write_secret(&file, secret)?;
+    files::write_secret(file, secret)?;
     files::write_atomically(&public_file, public)?;
     let (file, public_file) = (
         file.display().to_string(),
@@ -131,12 +155,19 @@ pub(super) fn issue_credential(arguments: &CredentialArguments) -> anyhow::Resul
         &arguments.authority,
         ClientAuthority::from_pem,
     )?;
-    let credential = authority.issue_credential(&arguments.name)?;
-    files::write_secret(&arguments.file, credential.to_pem())?;
-    let (file, fingerprint) = (
-        arguments.file.display().to_string(),
-        credential.get_fingerprint(),
-    );
+    let fingerprint = if let Some(path) = &arguments.request {
+        let request = files::parse_file("--request", path, SigningRequest::from_pem)?;
+        files::write_new(
+            &arguments.file,
+            authority.issue_certificate(&request, &arguments.name)?,
+        )?;
+        request.get_fingerprint()
+    } else {
+        let credential = authority.issue_credential(&arguments.name)?;
+        files::write_secret(&arguments.file, credential.to_pem())?;
+        credential.get_fingerprint()
+    };
+    let file = arguments.file.display().to_string();
     Ok(Report {
         text: format!("wrote {file}; keep the fingerprint to revoke it: {fingerprint}"),
         fields: json!({ "credential_file": file, "fingerprint": fingerprint }),

@@ -29,7 +29,7 @@ pub enum AdminCommand {
     Sign(sign::SignArguments),
     /// Create the data directory of a new cluster's node; --config names the node's configuration
     InitNode,
-    /// Check a cluster file, or a node or client configuration and the files that it names
+    /// Check a cluster file or a configuration, or print a plan's hash and changes
     Check(check::CheckArguments),
     /// Move the cluster that --config names to a planned epoch; run it again after an interruption
     ChangeEpoch(epoch::ChangeEpochArguments),
@@ -57,7 +57,7 @@ pub fn run_admin(command: AdminCommand, options: &GlobalOptions) -> anyhow::Resu
         AdminCommand::Restore(arguments) => {
             backup::restore_backup(&arguments, options.get_config_path()?)
         }
-        AdminCommand::Check(arguments) => check::check_file(&arguments),
+        AdminCommand::Check(arguments) => check::check_file(&arguments, options),
     };
     let report = report.map_err(|error| match error.downcast() {
         Ok(error) => super::node::convert_error(error),

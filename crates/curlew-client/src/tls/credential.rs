@@ -95,7 +95,7 @@ impl ClientAuthority {
             .push(DnType::CommonName, "curlew client authority");
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         Credential::from_parts(&parameters.self_signed(&key)?, &key).map(Self)
     }
 
@@ -128,7 +128,7 @@ impl ClientAuthority {
     /// Issues a credential with common name `name`. It does not expire, so that a wrong clock or a
     /// long partition never locks a relay out. The cluster file revokes it.
     pub fn issue_credential(&self, name: &str) -> Result<Credential, Error> {
-        let (issuer, key) = (self.build_issuer()?, KeyPair::generate()?);
+        let (issuer, key) = (self.build_issuer()?, generate_key()?);
         Credential::from_parts(&build_parameters(name)?.signed_by(&key, &issuer)?, &key)
     }
 }
@@ -149,4 +149,9 @@ pub(super) fn build_parameters(name: &str) -> Result<CertificateParams, Error> {
         ExtendedKeyUsagePurpose::ServerAuth,
     ];
     Ok(parameters)
+}
+
+/// The library's default is P-384, which makes a handshake several times as costly.
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }

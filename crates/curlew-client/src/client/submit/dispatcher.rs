@@ -13,6 +13,10 @@ use super::timeouts::{FAILOVER_TIMEOUT, IDLE_TIMEOUT, SUBMIT_TIMEOUT};
 use crate::client::failure::{FailureKind, FailureTally, NodeFailure};
 use crate::{Connector, Error};
 
+/// Copies and standbys open no stream beyond this many, so a stall cannot make every client connect
+/// to every node. It allows the primary, five standbys and two probes.
+const MAX_STREAM_COUNT: usize = 8;
+
 pub enum Command {
     Open(NodeIndex),
     Send(NodeIndex, Tag, WireRequest),
@@ -331,7 +335,9 @@ impl Dispatcher {
             witnesses.extend(others.take(connector.get_cluster().get_quorum()));
         }
         self.requests.enqueue(operator, tag);
-        self.send_copies(tag, witnesses, now);
+        for node in witnesses {
+            self.send_request(node, tag, true, now);
+        }
         if is_denied || (is_delayed && is_urgent) {
             self.send_to_failover_nodes(tag, now);
         }
@@ -349,7 +355,9 @@ impl Dispatcher {
 
     fn send_copies(&mut self, tag: Tag, nodes: Vec<NodeIndex>, now: Instant) {
         for node in nodes {
-            if self.nodes.is_usable(node, now) {
+            if self.nodes.is_usable(node, now)
+                && (self.nodes.streams.contains_key(&node) || self.may_open_stream())
+            {
                 self.send_request(node, tag, true, now);
             }
         }
@@ -466,6 +474,10 @@ impl Dispatcher {
         (self.requests.total_cost / INITIAL_CREDIT).min(self.requests.get_count())
     }
 
+    fn may_open_stream(&self) -> bool {
+        self.nodes.streams.len() < MAX_STREAM_COUNT + 2 * self.count_extra_nodes()
+    }
+
     fn send_queued(
         &mut self,
         operator: Author,
@@ -559,7 +571,7 @@ impl Dispatcher {
             for _ in 0..=extra_count {
                 let Some(&node) = needed
                     .iter()
-                    .find(|node| !self.nodes.streams.contains_key(node))
+                    .find(|node| !self.nodes.streams.contains_key(node) && self.may_open_stream())
                 else {
                     break;
                 };
@@ -567,9 +579,14 @@ impl Dispatcher {
             }
         }
         needed.extend(self.selector.primary);
+        let idle_timeout = if self.may_open_stream() {
+            IDLE_TIMEOUT
+        } else {
+            DELTA
+        };
         let is_idle = |node: &NodeIndex, stream: &mut StreamState| {
             !needed.contains(node)
-                && now >= stream.used_at + IDLE_TIMEOUT
+                && now >= stream.used_at + idle_timeout
                 && stream.find_oldest_start(true).is_none()
         };
         self.commands.extend(

@@ -45,7 +45,6 @@ pub struct Driver {
     events: SelectAll<BoxStream<'static, StreamEvent>>,
     verifications: FuturesUnordered<BoxFuture<'static, Verification>>,
     next_cleanup_at: Instant,
-    next_epoch_poll_at: Instant,
 }
 
 impl Driver {
@@ -65,7 +64,6 @@ impl Driver {
             events: SelectAll::new(),
             verifications: FuturesUnordered::new(),
             next_cleanup_at: now,
-            next_epoch_poll_at: now,
         };
         tokio::spawn(driver.run());
         sender
@@ -82,7 +80,7 @@ impl Driver {
             let mut is_ready = self.receive_responses(context);
             let now = Instant::now();
             is_ready |= self.execute_commands(now);
-            self.run_maintenance(now);
+            self.remove_cancelled(now);
             if let Some(deadline) = self.dispatcher.get_deadline(now) {
                 // A timer that is too early costs less than a reset for each request.
                 if deadline < timer.deadline() || timer.is_elapsed() {
@@ -231,21 +229,12 @@ impl Driver {
         has_opened
     }
 
-    fn run_maintenance(&mut self, now: Instant) {
+    fn remove_cancelled(&mut self, now: Instant) {
         if now >= self.next_cleanup_at {
             self.next_cleanup_at = now + FAILOVER_TIMEOUT;
             for (tag, _) in self.callers.extract_if(|_, caller| caller.is_closed()) {
                 self.dispatcher.cancel_request(tag);
             }
-        }
-        // Removed nodes commit nothing, but they hold the next cluster file.
-        if now >= self.next_epoch_poll_at
-            && self.dispatcher.is_unavailable()
-            && let Some(client) = self.client.upgrade().map(Client)
-        {
-            let deadline = now + 2 * FAILOVER_TIMEOUT;
-            self.next_epoch_poll_at = deadline;
-            tokio::spawn(async move { client.poll_epochs(deadline).await });
         }
     }
 }

@@ -20,7 +20,7 @@ use tokio::time::Instant;
 
 use self::driver::{Driver, Submission};
 pub use self::timeouts::SUBMIT_TIMEOUT;
-use self::timeouts::{FAILOVER_TIMEOUT, compute_size_delay};
+use self::timeouts::compute_size_delay;
 use super::Client;
 use super::floor::Durability;
 use crate::{Error, Result};
@@ -84,7 +84,7 @@ impl Client {
         // An epoch change closes all connections, and its nodes refuse until they reach a quorum.
         while matches!(result, Err(Error::Unavailable(_) | Error::Refused(_)))
             && Instant::now() + DELTA < deadline
-            && Box::pin(client.poll_epochs(deadline.min(Instant::now() + FAILOVER_TIMEOUT))).await
+            && client.0.connector.is_outdated()
         {
             Box::pin(tokio::time::sleep(DELTA)).await;
             result = self

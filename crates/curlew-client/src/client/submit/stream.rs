@@ -5,6 +5,7 @@ use curlew_types::{Certificate, NodeIndex, Receipt, WireRequest};
 use futures::stream::{self, AbortHandle, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use tokio::sync::mpsc;
+use tonic::transport::Channel;
 
 use super::{Commit, Tag};
 use crate::Connector;
@@ -39,10 +40,12 @@ impl RequestStream {
         let (messages, mut receiver) = mpsc::channel(MAX_UNSENT_MESSAGE_COUNT);
         let requests = stream::poll_fn(move |context| receiver.poll_recv(context));
         let handshakes = connection.wait_for_channel().map_ok(|_| None);
-        let start_call = |channel| async {
+        let chain = connector.get_chain().clone();
+        // An epoch change closes all connections, so each new one asks for later cluster files.
+        let start_call = |channel: Channel| async move {
             let mut updates =
-                UpdatesClient::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES);
-            updates.submit_stream(requests).await
+                UpdatesClient::new(channel.clone()).max_decoding_message_size(MAX_RESPONSE_BYTES);
+            tokio::join!(updates.submit_stream(requests), chain.fetch_files(channel)).0
         };
         let responses = async move {
             let responses = connection.run_call(start_call).await?;

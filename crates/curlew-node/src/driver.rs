@@ -18,10 +18,6 @@ use crate::storage::{Storage, StorageThread};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
-/// After a timer event, queued events get as much time as it took, up to this, before the next
-/// one. So a timer that is always due cannot starve them.
-const MAX_TIMER_YIELD: Duration = Duration::from_millis(2);
-
 pub(crate) struct Driver {
     pub machine: Box<dyn StateMachine>,
     pub mesh: Mesh,
@@ -75,7 +71,8 @@ impl Driver {
             let is_timer_due = timer_at.is_some_and(|time| time <= now);
             if is_timer_due && (now >= yield_until || self.shared.inbox.is_empty()) {
                 let duration = self.process_event(Event::Timer);
-                yield_until = now + duration + duration.min(MAX_TIMER_YIELD);
+                // Queued events get as much time, so a timer that is always due cannot starve them.
+                yield_until = now + 2 * duration;
             }
             // If the timer was due, this does not block.
             let deadline = timer_at

@@ -22,6 +22,7 @@ pub mod message;
 mod misbehavior;
 mod outbox;
 mod pacemaker;
+mod recent_ids;
 mod replica;
 mod safety;
 #[cfg(test)]

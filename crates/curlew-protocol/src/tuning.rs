@@ -89,7 +89,7 @@ pub const VERIFICATION_INTERVAL: Duration = multiply_delta(0.01);
 pub const MIN_WINDOW_COST: usize = 200_000;
 /// The cost that one proposal adds at most, so that its join delays no keep-alive.
 pub const MAX_PROPOSAL_COST: usize = 32_000;
-/// The bytes per second that all nodes together may announce, and half of what they may nack.
+/// The bytes per second that all nodes together may announce, and also nack.
 const REPAIR_BYTES_PER_SECOND: usize = 8 << 20;
 
 /// Returns the shortest mean interval between proposals. Each costs every node a signature and an
@@ -110,4 +110,9 @@ pub fn count_host_nodes(cluster: &Cluster) -> usize {
 /// Returns one node's share of [`REPAIR_BYTES_PER_SECOND`].
 pub fn get_repair_rate(cluster: &Cluster) -> usize {
     REPAIR_BYTES_PER_SECOND / cluster.get_node_count()
+}
+
+/// Returns the bytes that one nack names: what its sender may nack until the next one.
+pub fn get_nack_bytes(cluster: &Cluster) -> usize {
+    (get_repair_rate(cluster) as f64 * RETRY_TIMEOUT.as_secs_f64()) as usize
 }

@@ -149,6 +149,7 @@ impl EditingNode {
                     cluster,
                     envelope.origin,
                     envelope.destinations,
+                    envelope.unix_us,
                     &envelope.payload,
                     signer,
                 )

@@ -1,6 +1,6 @@
 //! The state of this node's links: which are up, their round trips, and paths around cut ones.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,6 +37,8 @@ struct Link {
     interval_count: u32,
     /// Until then the peer is expected to send steadily, so silence means a cut.
     monitored_until: Duration,
+    /// When the peer last delivered an envelope from each region.
+    forwarded_at: BTreeMap<RegionIndex, Duration>,
     /// Unanswered probes: nonce and send time.
     probes: VecDeque<(u64, Duration)>,
     probed_at: Duration,
@@ -271,7 +273,7 @@ impl Links {
     }
 
     /// Chooses random peers that claim a link to one of `destinations`, which share a region.
-    pub fn choose_forwarders(&self, destinations: NodeSet, rng: &mut impl Rng) -> NodeSet {
+    pub fn choose_forwarders(&self, context: &mut Context, destinations: NodeSet) -> NodeSet {
         let candidates: NodeSet = ((self.peers - destinations).iter())
             .filter(|peer| !(self.get_link(*peer).reported_peers & destinations).is_empty())
             .collect();
@@ -285,11 +287,39 @@ impl Links {
         } else {
             in_third_region
         };
-        candidates
+        // Reports do not show which other links the same cut has taken, but deliveries do.
+        let region = destinations
             .iter()
-            .sample(rng, FORWARDER_COUNT)
-            .into_iter()
-            .collect()
+            .next()
+            .map(|node| self.cluster.get_region(node));
+        let has_delivered = |peer: &NodeIndex| {
+            (region.and_then(|region| self.get_link(*peer).forwarded_at.get(&region)))
+                .is_some_and(|time| context.now < *time + SILENCE_TIMEOUT)
+        };
+        let proven = NodeSet::from_iter(
+            candidates
+                .iter()
+                .filter(has_delivered)
+                .choose(&mut context.rng),
+        );
+        let random_count = if proven.is_empty() {
+            2 * FORWARDER_COUNT
+        } else {
+            FORWARDER_COUNT - 1
+        };
+        proven
+            | NodeSet::from_iter(
+                (candidates - proven)
+                    .iter()
+                    .sample(&mut context.rng, random_count),
+            )
+    }
+
+    /// Records that `forwarder` has delivered a message of `origin`, whose link is therefore cut.
+    pub fn record_envelope(&mut self, forwarder: NodeIndex, origin: NodeIndex, now: Duration) {
+        (self.links[usize::from(forwarder)].forwarded_at)
+            .insert(self.cluster.get_region(origin), now);
+        self.monitor_peer(origin, now);
     }
 
     fn get_region_median<T: Ord + Copy>(

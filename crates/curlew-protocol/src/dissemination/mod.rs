@@ -25,6 +25,7 @@ use self::proposal_store::{MAX_PROPOSAL_COUNT, ProposalStore};
 use self::proposer::Proposer;
 pub(crate) use self::votes::get_vote_recipients;
 use crate::context::Context;
+use crate::recent_ids::RecentIds;
 use crate::token_bucket::TokenBucket;
 use crate::tuning::{get_min_tick, get_repair_rate};
 
@@ -42,6 +43,7 @@ pub(crate) struct Dissemination {
     proposal_rate: TokenBucket,
     /// Limits the envelopes that this node forwards for each origin.
     forwarding_buckets: Vec<TokenBucket>,
+    envelope_ids: RecentIds<()>,
     /// The highest proposal that names this node as aggregator.
     aggregated_height: Height,
     next_nack_at: Duration,
@@ -65,6 +67,7 @@ impl Dissemination {
                 TokenBucket::new(forwarding_rate, forwarding_rate);
                 cluster.get_node_count()
             ],
+            envelope_ids: RecentIds::new(routing::ENVELOPE_ID_COUNT),
             aggregated_height: Height::default(),
             next_nack_at: Duration::ZERO,
             is_proposer_bypassed: false,

@@ -1,15 +1,21 @@
 //! Sends messages directly, and through third nodes where a link is cut.
 
-use curlew_types::{NodeIndex, NodeSet};
+use std::time::Duration;
+
+use curlew_types::{Hash, NodeIndex, NodeSet};
 
 use super::Dissemination;
 use crate::context::Context;
 use crate::interface::{Action, Priority};
 use crate::message::{Envelope, Message};
 use crate::misbehavior::{Misbehavior, check_format};
+use crate::tuning::FRESHNESS_TIMEOUT;
 
 /// What an envelope's signature check costs, in bytes of payload.
 const ENVELOPE_OVERHEAD_BYTES: usize = 1 << 10;
+
+/// About the envelopes that a node can receive within `FRESHNESS_TIMEOUT`.
+pub(super) const ENVELOPE_ID_COUNT: usize = 28_000;
 
 impl Dissemination {
     /// Appends the actions that send `message` to `peers`.
@@ -38,13 +44,14 @@ impl Dissemination {
         while let Some(peer) = bypassed.iter().next() {
             let destinations = bypassed & context.get_region_members(peer);
             bypassed -= destinations;
-            let to = self.links.choose_forwarders(destinations, &mut context.rng);
+            let to = self.links.choose_forwarders(context, destinations);
             if !to.is_empty() {
                 context.counters.bypassed_message_count += 1;
                 let envelope = Envelope::sign(
                     &context.cluster,
                     context.node,
                     destinations,
+                    context.unix_us,
                     &payload,
                     &*context.signer,
                 );
@@ -87,11 +94,18 @@ impl Dissemination {
                 && context.get_other_nodes().contains(origin),
             "an envelope's origin and destinations do not fit its path",
         )?;
+        // A forwarder must not be able to spend the origin's share of a queue by replaying its envelopes.
+        let id = Hash::compute(&envelope.signature.0);
+        let age = Duration::from_micros(envelope.unix_us.abs_diff(context.unix_us));
+        if age > context.scale_timeout(FRESHNESS_TIMEOUT) || self.envelope_ids.get(&id).is_some() {
+            return Ok(None);
+        }
         // A forwarder does not verify envelopes, so a wrong signature proves nothing about it or the origin.
         if context.is_banned(origin) || !envelope.is_authentic(&context.cluster) {
             return Ok(None);
         }
-        self.links.monitor_peer(origin, context.now);
+        self.envelope_ids.insert(id, (), 1);
+        self.links.record_envelope(peer, origin, context.now);
         Ok(Some(envelope))
     }
 }

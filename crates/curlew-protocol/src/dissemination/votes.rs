@@ -11,7 +11,7 @@ use crate::mempool::Batch;
 use crate::message::{MAX_LIST_LENGTH, Message, Nack, is_direct_height};
 use crate::misbehavior::{Misbehavior, check_author, check_format};
 use crate::safety::Safety;
-use crate::tuning::{AGGREGATOR_TIMEOUT, RETRY_TIMEOUT, get_repair_rate};
+use crate::tuning::{AGGREGATOR_TIMEOUT, RETRY_TIMEOUT, get_nack_bytes};
 
 /// Returns the nodes that collect this node's vote for `signed`.
 pub(crate) fn get_vote_recipients(context: &Context, signed: &SignedProposal) -> NodeSet {
@@ -38,16 +38,15 @@ impl Dissemination {
         self.next_nack_at = context.now + context.scale_timeout(RETRY_TIMEOUT);
         context.counters.nack_count += 1;
         missing.shuffle(&mut context.rng);
-        let mut remaining_bytes =
-            2.0 * get_repair_rate(&context.cluster) as f64 * RETRY_TIMEOUT.as_secs_f64();
+        let mut remaining_bytes = get_nack_bytes(&context.cluster);
         let mut nack = Nack {
             certificate: safety.get_decided().get_wire_certificate(),
             batch_ids: Vec::new(),
             batches: Vec::new(),
         };
         for body in missing.iter().map(Batch::get_body).take(MAX_LIST_LENGTH) {
-            if remaining_bytes > 0.0 {
-                remaining_bytes -= body.get_byte_count() as f64;
+            if remaining_bytes > 0 {
+                remaining_bytes = remaining_bytes.saturating_sub(body.get_byte_count());
                 nack.batch_ids.push(body.get_id());
                 (nack.batches).extend(
                     signed

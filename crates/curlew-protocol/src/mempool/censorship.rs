@@ -9,11 +9,11 @@ use curlew_types::{Cluster, Height, NodeIndex, NodeSet, Request};
 
 use super::Batch;
 use super::rate_limits::RateLimits;
-use super::recent_ids::RecentIds;
 use super::tracker::RequestTracker;
 use crate::context::Context;
 use crate::message::{Announcement, MAX_LIST_LENGTH, Message};
 use crate::misbehavior::{Misbehavior, check_format};
+use crate::recent_ids::RecentIds;
 use crate::safety::{MAX_CLOCK_OFFSET_US, ProposalChain};
 use crate::tuning::{OVERDUE_TIMEOUT, RETENTION_TIMEOUT};
 

@@ -8,13 +8,13 @@ use curlew_types::{Height, Request, View};
 
 use super::Batch;
 use super::rate_limits::RateLimits;
-use super::recent_ids::RecentIds;
 use super::tracker::{RequestTracker, Tracked};
 use crate::context::Context;
 use crate::hold_timer::HoldTimer;
 use crate::interface::{Action, Refusal};
 use crate::message::{Announcement, BatchBody, Message};
 use crate::outbox::Effect;
+use crate::recent_ids::RecentIds;
 use crate::safety::{MAX_CLOCK_OFFSET_US, Safety};
 use crate::tuning::{LATE_TIMEOUT, MAX_BATCH_BYTES, OVERDUE_TIMEOUT, REQUEST_LIFETIME};
 

@@ -13,7 +13,7 @@ use super::queue::Class;
 use super::rate_limits::RateLimits;
 use super::tracker::RequestTracker;
 use crate::context::Context;
-use crate::message::{BatchBody, MAX_LIST_LENGTH};
+use crate::message::{BatchBody, MAX_LIST_LENGTH, MAX_PROPOSAL_BYTES};
 use crate::safety::{ProposalChain, Safety};
 use crate::tuning::{
     EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, MAX_PROPOSAL_COST, MIN_WINDOW_COST, RETRY_TIMEOUT,
@@ -44,13 +44,15 @@ impl Intake {
             && !self.is_proposal_full()
         {
             Class::Forwarded
-        } else if (self.decisions.back())
-            .is_none_or(|(time, _)| context.has_expired(*time, RETRY_TIMEOUT))
-        {
+        } else if self.is_stalled(context) {
             Class::Nacked
         } else {
             Class::Announced
         }
+    }
+
+    pub(super) fn is_stalled(&self, context: &Context) -> bool {
+        (self.decisions.back()).is_none_or(|(time, _)| context.has_expired(*time, RETRY_TIMEOUT))
     }
 
     pub fn has_requests(&self) -> bool {
@@ -109,11 +111,13 @@ impl Intake {
     /// Returns the batches of the next proposal.
     pub fn take_proposal(&mut self) -> Vec<Batch> {
         self.seal_requests();
-        let (mut batches, mut total_cost) = (Vec::new(), 0);
+        let (mut batches, mut total_cost, mut byte_count) = (Vec::new(), 0, 0);
         while total_cost < MAX_PROPOSAL_COST
+            && byte_count < MAX_PROPOSAL_BYTES / 2
             && batches.len() < MAX_LIST_LENGTH
             && let Some((batch, cost)) = self.sealed.pop_front()
         {
+            byte_count += batch.get_body().get_byte_count();
             batches.push(batch);
             total_cost += cost;
         }

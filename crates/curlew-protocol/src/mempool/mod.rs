@@ -12,7 +12,6 @@ mod intake;
 mod messages;
 mod queue;
 mod rate_limits;
-mod recent_ids;
 mod retrieval;
 mod store;
 mod tracker;
@@ -20,6 +19,7 @@ mod verification;
 
 use std::time::Duration;
 
+use curlew_table::Table;
 use curlew_types::{Change, Cluster, Height, NodeIndex, NodeSet, Request};
 
 pub use self::admission::{Admission, AdmissionPermit};
@@ -32,7 +32,6 @@ use self::ingress::Ingress;
 use self::intake::Intake;
 use self::queue::VerificationQueue;
 use self::rate_limits::RateLimits;
-use self::recent_ids::RecentIds;
 use self::retrieval::Retrieval;
 pub(crate) use self::store::{BatchStore, Unusable};
 use self::verification::{Origin, VerifiedCache};
@@ -40,6 +39,7 @@ pub use self::verification::{VerificationJob, VerificationOutput};
 use crate::context::Context;
 use crate::interface::Action;
 use crate::message::BatchBody;
+use crate::recent_ids::RecentIds;
 use crate::safety::{ProposalChain, Safety};
 use crate::tuning::{
     EFFICIENT_BATCH_BYTES, MAX_BATCH_BYTES, REQUEST_LIFETIME, VERIFICATION_INTERVAL,
@@ -177,13 +177,20 @@ impl Mempool {
         self.intake.tracker.forget_proposals();
     }
 
-    /// Records that `change` has been joined into the decided table.
-    pub fn record_adoption(&mut self, context: &mut Context, safety: &Safety, change: &Change) {
+    /// Records that `change` has been joined into the decided table `previous`.
+    pub fn record_adoption(
+        &mut self,
+        context: &mut Context,
+        safety: &Safety,
+        previous: &Table,
+        change: &Change,
+    ) {
         self.ingress.answer_decided(context, safety);
         self.censorship.tracker.remove_decided(safety.get_chain());
         self.intake.remove_decided(context, safety.get_chain());
         if let Change::Requests(requests) = change {
-            self.rate_limits.charge_decided(requests, context.now);
+            self.rate_limits
+                .charge_decided(requests, previous, context.now);
         }
     }
 
@@ -283,7 +290,10 @@ impl Mempool {
                     continue;
                 }
                 Origin::Forwarded(peer) => (peer, Some(&self.rate_limits)),
-                Origin::Nacked(peer) => (peer, None),
+                Origin::Nacked(peer) => (
+                    peer,
+                    (!self.intake.is_stalled(context)).then_some(&self.rate_limits),
+                ),
                 Origin::Announced(announcement) => {
                     result = result.and_then(|batch| {
                         (self.censorship).watch_batch(

@@ -7,18 +7,14 @@
 
 use std::time::Duration;
 
+use curlew_table::Table;
 use curlew_types::{Author, Cluster, Request};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
-use super::recent_ids::RecentIds;
 use crate::token_bucket::TokenBucket;
-
-/// Enough to recognize a request that a faulty proposer repeats in undecided batches.
-const CHARGED_ID_COUNT: usize = 14_000;
 
 pub(super) struct RateLimits {
     buckets: HashMap<Author, TokenBucket>,
-    charged_ids: RecentIds<()>,
 }
 
 impl RateLimits {
@@ -29,14 +25,17 @@ impl RateLimits {
         });
         Self {
             buckets: buckets.collect(),
-            charged_ids: RecentIds::new(CHARGED_ID_COUNT),
         }
     }
 
-    pub fn charge_decided(&mut self, requests: &[Request], now: Duration) {
+    /// A faulty proposer can repeat requests that the table `previous` already holds. That check
+    /// costs a lookup, so it is made only for the second half of an operator's balance.
+    pub fn charge_decided(&mut self, requests: &[Request], previous: &Table, now: Duration) {
+        let mut charged_ids = HashSet::default();
         for request in requests {
-            if self.charged_ids.insert(request.get_id(), (), 1)
-                && let Some(bucket) = self.buckets.get_mut(&request.get_author())
+            if let Some(bucket) = self.buckets.get_mut(&request.get_author())
+                && (bucket.get_balance_s(request.get_update_count(), now) > 0.5
+                    || (!request.is_dominated_by(previous) && charged_ids.insert(request.get_id())))
             {
                 bucket.take_tokens(request.get_update_count(), now);
             }
@@ -58,5 +57,25 @@ impl RateLimits {
 
     pub fn is_in_debt(&self, author: Author, now: Duration) -> bool {
         !self.may_admit(author, 0, now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_requests::{build_context, sign_withdrawal};
+
+    #[test]
+    fn keep_operator_out_of_debt_when_its_request_is_repeated() {
+        let (cluster, request) = (build_context(0).cluster, sign_withdrawal(1));
+        let rate = cluster.get_file().operators[0].max_updates_per_second as usize;
+        let mut limits = RateLimits::new(&cluster);
+        for previous in [
+            Table::default(),
+            Table::default().join_records(request.iter_records()),
+        ] {
+            limits.charge_decided(&vec![request.clone(); 2 * rate], &previous, Duration::ZERO);
+            assert!(!limits.is_in_debt(request.get_author(), Duration::ZERO));
+        }
     }
 }

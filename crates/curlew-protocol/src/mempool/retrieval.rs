@@ -10,11 +10,13 @@ use crate::IdMap;
 use crate::context::Context;
 use crate::message::{Announcement, BatchBody, BatchId};
 use crate::token_bucket::TokenBucket;
-use crate::tuning::{OVERDUE_TIMEOUT, get_repair_rate};
+use crate::tuning::{OVERDUE_TIMEOUT, get_nack_bytes, get_repair_rate};
 
 /// Of the fewest honest nodes that can end a term, the proposer asks this many on average. Faulty
 /// nodes can name a batch first and then withhold it, so asking only the first few is not enough.
 const HONEST_SOURCE_COUNT: usize = 12;
+/// Charged for each nacked batch, since a faulty node can fill any number with its own boot requests.
+const BATCH_OVERHEAD_BYTES: usize = 2 << 10;
 
 #[derive(Default)]
 struct NeededBatch {
@@ -39,7 +41,10 @@ impl Retrieval {
         let rate = get_repair_rate(cluster);
         Self {
             needed: IdMap::default(),
-            nack_buckets: vec![TokenBucket::new(2 * rate, 2 * rate); cluster.get_node_count()],
+            nack_buckets: vec![
+                TokenBucket::new(rate, get_nack_bytes(cluster));
+                cluster.get_node_count()
+            ],
         }
     }
 
@@ -101,7 +106,8 @@ impl Retrieval {
         }
         if !needed.is_queued_as_nacked
             && needed.nackers.contains(peer)
-            && self.nack_buckets[usize::from(peer)].try_take(body.get_byte_count(), context.now)
+            && self.nack_buckets[usize::from(peer)]
+                .try_take(body.get_byte_count() + BATCH_OVERHEAD_BYTES, context.now)
         {
             needed.is_queued_as_nacked = true;
             origins.push(Origin::Nacked(peer));

@@ -4,13 +4,15 @@ use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use curlew_table::Table;
-use curlew_types::{Cluster, NodeIndex, Request, WireRequest, verify_requests};
+use curlew_types::{
+    Cluster, NodeIndex, Request, WireRequest, remove_redundant_requests, verify_requests,
+};
 
 use super::Batch;
-use super::recent_ids::RecentIds;
 use crate::IdMap;
 use crate::message::{Announcement, BatchBody, BatchId};
-use crate::misbehavior::Misbehavior;
+use crate::misbehavior::{Misbehavior, check_format};
+use crate::recent_ids::RecentIds;
 
 /// About one second of the peak load. Older copies are recognized as decided instead.
 const CACHE_GENERATION_BYTES: usize = 6 << 20;
@@ -53,7 +55,7 @@ impl VerifiedCache {
 /// A computation that the driver runs for [`crate::Action::Verify`].
 pub struct VerificationJob {
     pub(super) cluster: Arc<Cluster>,
-    /// The node's decided table. Requests that it dominates are dropped without verification.
+    /// The node's decided table. Requests that it dominates are dropped.
     pub(super) decided: Table,
     /// A secret random number.
     pub(super) sample_index: usize,
@@ -71,20 +73,11 @@ impl VerificationJob {
     }
 
     pub fn run(self) -> VerificationOutput {
-        let decoded: Vec<_> = (self.inputs.iter())
-            .map(|(origin, body)| {
-                let mut requests = body.decode()?;
-                let request_count = requests.len();
-                let is_decided = |request: &WireRequest| request.is_dominated_by(&self.decided);
-                // An honest proposer has dropped the decided requests. A random sample finds padding,
-                // and lets through no more of it on average than the batch has new requests.
-                let sample = requests.get(self.sample_index % request_count.max(1));
-                if !matches!(origin, Origin::Proposed) || sample.is_some_and(is_decided) {
-                    requests.retain(|request| !is_decided(request));
-                }
-                std::io::Result::Ok((requests, request_count))
-            })
-            .collect();
+        let decoded: Vec<_> = (self
+            .inputs
+            .iter()
+            .map(|(origin, body)| self.select_requests(origin, body)))
+        .collect();
         // One check spans all batches. Only after a failure does each get its own.
         let all_requests = decoded.iter().flatten().flat_map(|(requests, _)| requests);
         let all_verified = self.verify_once(all_requests).ok();
@@ -96,6 +89,10 @@ impl VerificationJob {
                     None => &self.verify_once(requests.iter())?,
                 };
                 let requests: Vec<Request> = (requests.iter())
+                    .filter(|request| {
+                        !(matches!(origin, Origin::Announced(_))
+                            && request.is_dominated_by(&self.decided))
+                    })
                     .map(|request| verified[&request.get_id()].clone())
                     .collect();
                 Ok(if requests.len() == request_count {
@@ -107,6 +104,41 @@ impl VerificationJob {
             (origin.clone(), body.get_id(), build_batch())
         });
         VerificationOutput(results.collect())
+    }
+
+    /// Returns the requests of `body` that must be verified, and the number of all its requests.
+    fn select_requests(
+        &self,
+        origin: &Origin,
+        body: &BatchBody,
+    ) -> Result<(Vec<WireRequest>, usize), Misbehavior> {
+        let mut requests = body.decode()?;
+        let request_count = requests.len();
+        let is_decided = |request: &WireRequest| request.is_dominated_by(&self.decided);
+        let has_boot_request = requests
+            .iter()
+            .any(|request| request.get_boot_record().is_some());
+        check_format(
+            !has_boot_request || matches!(origin, Origin::Proposed | Origin::Nacked(_)),
+            "an ingress's batch holds a boot request",
+        )?;
+        let may_be_redundant = match origin {
+            // An honest proposer has dropped the decided requests. A random sample finds padding,
+            // and lets through no more of it on average than the batch has new requests.
+            Origin::Proposed => {
+                has_boot_request
+                    || requests
+                        .get(self.sample_index % request_count.max(1))
+                        .is_some_and(is_decided)
+            }
+            Origin::Forwarded(_) | Origin::Nacked(_) => true,
+            // The proposer and the nodes that time it must agree on whether the batch is valid.
+            Origin::Announced(_) => false,
+        };
+        if may_be_redundant {
+            remove_redundant_requests(&mut requests, is_decided);
+        }
+        Ok((requests, request_count))
     }
 
     /// Returns all of `requests` by id. Checks the signatures of those that are not in the cache.

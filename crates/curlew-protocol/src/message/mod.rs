@@ -18,6 +18,8 @@ use crate::interface::{Priority, Role};
 
 /// Upper bound on the ids, gaps or announcements in one message.
 pub const MAX_LIST_LENGTH: usize = 1024;
+/// Upper bound on the batches that one proposal names.
+pub const MAX_PROPOSAL_BYTES: usize = 12 << 20;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -159,8 +161,8 @@ impl Message {
         }
     }
 
-    /// Returns whether the message may travel in an [`Envelope`]. The forwarder can replay an
-    /// envelope at any time, so messages whose arrival time matters, such as complaints, may not.
+    /// Returns whether the message may travel in an [`Envelope`]. The forwarder can delay an
+    /// envelope, so messages whose arrival time matters, such as complaints, may not.
     pub fn may_bypass(&self) -> bool {
         matches!(
             self,

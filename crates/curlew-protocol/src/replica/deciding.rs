@@ -119,10 +119,16 @@ impl Replica {
             .base
             .max(self.context.cluster.get_starting_height());
         self.record_certificate(adoption.view.get_certificate());
+        let previous = self.safety.get_decided().get_table().clone();
         if !self.safety.adopt_view(&mut self.context, &adoption) {
             self.mempool.forget_proposals();
         }
-        (self.mempool).record_adoption(&mut self.context, &self.safety, &adoption.change);
+        (self.mempool).record_adoption(
+            &mut self.context,
+            &self.safety,
+            &previous,
+            &adoption.change,
+        );
         (self.dissemination.certificates).remove_adopted(adoption.view.get_height());
         self.catch_up.record_adoption(&adoption);
         self.update_backlog();

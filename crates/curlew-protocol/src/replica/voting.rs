@@ -9,7 +9,7 @@ use crate::VerificationOutput;
 use crate::dissemination::get_vote_recipients;
 use crate::interface::Action;
 use crate::mempool::Batch;
-use crate::message::{Proposal, is_direct_height};
+use crate::message::{MAX_PROPOSAL_BYTES, Proposal, is_direct_height};
 use crate::misbehavior::Misbehavior;
 use crate::safety::Rejection;
 use crate::token_bucket::TokenBucket;
@@ -106,20 +106,39 @@ impl Replica {
         let Some((signed, batches)) = proposals.find_next(chain, &self.mempool.store) else {
             return;
         };
-        let Some(mut batches) = batches else {
+        let Some(mut batches) =
+            batches.filter(|batches| count_bytes(batches) <= MAX_PROPOSAL_BYTES)
+        else {
             proposals.remove(signed.header.height);
-            let misbehavior = Misbehavior::Malformed("a proposal names an invalid batch");
+            let misbehavior = Misbehavior::Malformed(
+                "a proposal names an invalid batch, or exceeds MAX_PROPOSAL_BYTES",
+            );
             return self.context.ban_peer(signed.proposer, misbehavior);
         };
         batches.retain(|batch| !batch.get_requests().is_empty());
+        let (is_restart, chain_bytes) = (
+            signed.parent != chain.get_tip_height(),
+            count_bytes(chain.get_batches().values()),
+        );
+        let metered_bytes = if !is_restart {
+            (chain_bytes > UNMETERED_UNCERTIFIED_BYTES).then(|| count_bytes(&batches))
+        } else {
+            // Otherwise a proposer could have the same batches joined again and again.
+            (chain.get_tip_height().term == signed.header.height.term).then_some(chain_bytes)
+        };
         if self.context.outbox.is_disk_behind()
-            || (count_bytes(chain.get_batches().values()) > UNMETERED_UNCERTIFIED_BYTES
-                && !(self.builder.uncertified_rate)
-                    .try_take(count_bytes(&batches), self.context.now))
+            || metered_bytes.is_some_and(|bytes| {
+                !(self.builder.uncertified_rate).try_take(bytes, self.context.now)
+            })
         {
+            // A former proposer's debt must not delay the current one.
+            if signed.header.height.term < self.context.get_term() {
+                proposals.remove(signed.header.height);
+                self.update_backlog();
+            }
             return;
         }
-        if signed.parent != chain.get_tip_height() {
+        if is_restart {
             self.clear_chain();
         }
         self.safety.extend_chain(&batches, |_| signed.header);

@@ -15,8 +15,9 @@ use crate::context::Context;
 use crate::dissemination::Links;
 use crate::hold_timer::HoldTimer;
 use crate::message::is_direct_height;
-use crate::token_bucket::TokenBucket;
-use crate::tuning::{AGGREGATOR_TIMEOUT, DELTA, MAX_REGION_AGGREGATOR_COUNT, PROGRESS_TIMEOUT};
+use crate::tuning::{
+    AGGREGATOR_TIMEOUT, MAX_REGION_AGGREGATOR_COUNT, PROGRESS_TIMEOUT, RETRY_TIMEOUT,
+};
 
 #[derive(Clone, Default)]
 struct NodeRecord {
@@ -54,8 +55,9 @@ struct Region {
     /// When the region last sent a partial certificate.
     delivered_at: Duration,
     redundancy: HoldTimer,
-    /// One honest subscriber supplies the whole region, so new ones are admitted one by one.
-    subscriptions: TokenBucket,
+    /// One honest subscriber supplies the whole region, so its recipients at most double per round trip.
+    recipient_limit: usize,
+    next_limit_at: Duration,
 }
 
 pub(in crate::dissemination) struct Aggregators {
@@ -67,14 +69,14 @@ pub(in crate::dissemination) struct Aggregators {
 
 impl Aggregators {
     pub fn new(cluster: Arc<Cluster>) -> Self {
-        let subscriptions_per_second = Duration::from_secs(1).div_duration_f64(DELTA) as usize;
         let regions = (0..cluster.get_region_count()).map(|index| Region {
             aggregators: NodeSet::default(),
             samples: VecDeque::new(),
             vote_count: cluster.get_region_nodes(index).len(),
             delivered_at: Duration::ZERO,
             redundancy: HoldTimer::default(),
-            subscriptions: TokenBucket::new(subscriptions_per_second, 1),
+            recipient_limit: 0,
+            next_limit_at: Duration::ZERO,
         });
         Self {
             nodes: vec![NodeRecord::default(); cluster.get_node_count()],
@@ -91,8 +93,16 @@ impl Aggregators {
 
     /// Returns whether `node`, which lacks proposals or batches, is or becomes a recipient.
     pub fn try_subscribe(&mut self, node: NodeIndex, now: Duration) -> bool {
-        let region = &mut self.regions[self.cluster.get_region(node)];
-        if !self.recipients.contains(node) && region.subscriptions.try_take(1, now) {
+        let index = self.cluster.get_region(node);
+        let (region, recipient_count) = (
+            &mut self.regions[index],
+            (self.recipients & self.cluster.get_region_nodes(index)).len(),
+        );
+        if now >= region.next_limit_at {
+            (region.recipient_limit, region.next_limit_at) =
+                (2 * recipient_count.max(1), now + RETRY_TIMEOUT);
+        }
+        if !self.recipients.contains(node) && recipient_count < region.recipient_limit {
             self.nodes[usize::from(node)].subscription.restart(now);
             self.recipients.insert(node);
         }

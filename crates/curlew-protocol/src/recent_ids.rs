@@ -1,12 +1,12 @@
-//! A bounded map of the most recently inserted request ids.
+//! A bounded map of the most recently inserted ids.
 
-use curlew_types::RequestId;
+use curlew_types::Hash;
 use foldhash::HashMap;
 
 /// Holds between one and two times `capacity`, in the unit of the inserted weights.
-pub(super) struct RecentIds<V> {
-    current: HashMap<RequestId, V>,
-    previous: HashMap<RequestId, V>,
+pub(crate) struct RecentIds<V> {
+    current: HashMap<Hash, V>,
+    previous: HashMap<Hash, V>,
     current_weight: usize,
     capacity: usize,
 }
@@ -21,12 +21,12 @@ impl<V> RecentIds<V> {
         }
     }
 
-    pub fn get(&self, id: &RequestId) -> Option<&V> {
+    pub fn get(&self, id: &Hash) -> Option<&V> {
         self.current.get(id).or_else(|| self.previous.get(id))
     }
 
     /// Returns whether `id` is new.
-    pub fn insert(&mut self, id: RequestId, value: V, weight: usize) -> bool {
+    pub fn insert(&mut self, id: Hash, value: V, weight: usize) -> bool {
         if self.get(&id).is_some() {
             return false;
         }

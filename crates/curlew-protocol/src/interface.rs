@@ -189,6 +189,8 @@ pub struct Counters {
     pub vote_count: u64,
     pub nack_count: u64,
     pub adoption_count: u64,
+    /// The cost of the requests in adopted proposals, in the unit of `WireRequest::get_cost`.
+    pub decided_cost: u64,
     pub term_change_count: u64,
     pub announced_request_count: u64,
     pub bypassed_message_count: u64,

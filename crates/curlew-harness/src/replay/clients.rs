@@ -90,6 +90,10 @@ impl Writers {
         Ok(Client::new(connector, &state_directory)?)
     }
 
+    pub fn iter_operator_clients(&self) -> impl Iterator<Item = &Client> {
+        (self.regions.iter()).flat_map(|region| region.operators.iter().map(|(_, client)| client))
+    }
+
     pub fn get_gateway(&self, region: usize) -> &Client {
         &self.regions[region].gateway
     }

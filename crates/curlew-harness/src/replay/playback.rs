@@ -42,6 +42,9 @@ pub struct PlaybackOptions {
     /// The trace starts once the table is loaded and the proposer has not changed for this long.
     #[arg(long, default_value_t = 5)]
     warm_up_s: u64,
+    /// The operators' clients connect at their first request of the trace, instead of before it.
+    #[arg(long)]
+    pub connect_at_start: bool,
     /// These operators have their own clients in either mode.
     #[arg(long, value_delimiter = ',')]
     pub separate_operators: Vec<u32>,
@@ -127,6 +130,9 @@ impl<'a> Playback<'a> {
         readers.spawn(unauthorized::run_unauthorized_writer(run.clone()));
         let subscribers =
             Subscribers::start(&run.testnet, &options.subscribers, &mut readers).await?;
+        if !options.connect_at_start {
+            writers::connect_operators(run, workload_directory).await?;
+        }
         wait_for_stable_proposer(run, term_start, Duration::from_secs(options.warm_up_s)).await?;
         Ok(Self {
             run,

@@ -28,6 +28,8 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 const LOAD_REQUEST_UPDATE_COUNT: usize = 2000;
 const LOAD_CONCURRENCY: usize = 64;
+/// A client opens its five standby streams half a second apart.
+const STANDBY_CONNECT_DURATION: Duration = Duration::from_secs(3);
 /// An attempt that fails sooner has not reached a node, so its immediate retry would only spin.
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(1);
 /// A larger request is signed on a blocking thread, so that it delays no other client.
@@ -160,6 +162,22 @@ pub async fn load_table(run: &Arc<Run>, directory: &Path) -> Result<(Height, f64
     let table_load_s = start.elapsed().as_secs_f64();
     eprintln!("loaded the table in {table_load_s:.1} s");
     Ok((height, table_load_s))
+}
+
+/// Gives the operators' clients the connections of running ones: each submits the same request for
+/// the table's first row, and then has time to open its standby streams.
+pub async fn connect_operators(run: &Run, directory: &Path) -> Result<()> {
+    let clients: Vec<_> = run.writers.iter_operator_clients().collect();
+    let (Some(signer), Some(row)) = (clients.first(), read_table(directory)?.next()) else {
+        return Ok(());
+    };
+    let request = sign_changes(run, signer, 0, vec![row?])?;
+    for clients in clients.chunks(LOAD_CONCURRENCY) {
+        let submit = |client| submit_until_committed(run, client, request.clone());
+        futures::future::try_join_all(clients.iter().copied().map(submit)).await?;
+    }
+    tokio::time::sleep(STANDBY_CONNECT_DURATION).await;
+    Ok(())
 }
 
 /// Parses `trace` on another thread, so that a large request does not delay the dispatch of others.

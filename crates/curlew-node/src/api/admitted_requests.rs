@@ -29,7 +29,7 @@ struct AdmittedRequest {
 }
 
 pub(super) struct AdmittedRequests {
-    admission: Admission,
+    pub admission: Admission,
     requests: HashMap<RequestId, AdmittedRequest>,
 }
 

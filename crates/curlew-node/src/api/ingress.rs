@@ -247,10 +247,11 @@ impl Ingress {
                 self.answer_requests(&request_ids, result, runtime);
             }
             self.measure_view_age();
-            let expired = self
-                .admitted
-                .lock()
-                .list_expired(self.shared.clock.get_now().monotonic);
+            let decided_cost = self.shared.get_status().protocol.counters.decided_cost;
+            let (mut admitted, now) = (self.admitted.lock(), self.shared.clock.get_now().monotonic);
+            admitted.admission.record_cluster_cost(decided_cost, now);
+            let expired = admitted.list_expired(now);
+            drop(admitted);
             let reason = format!("the request was not decided within {REPLY_TIMEOUT:?}");
             self.answer_requests(&expired, Err(Refusal::Unavailable(reason)), runtime);
         }

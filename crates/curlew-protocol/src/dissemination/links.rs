@@ -155,10 +155,12 @@ impl Links {
         *times.select_nth_unstable(index).1
     }
 
-    /// Makes a heartbeat with a probe due on each link that has had none for half an interval.
+    /// Makes a heartbeat with a probe due on each link that has had none recently.
     pub fn request_reports(&mut self, now: Duration) {
         for link in &mut self.links {
-            link.is_probe_due = now >= link.probed_at + HEARTBEAT_INTERVAL / 2;
+            link.is_probe_due = now
+                >= link.probed_at + HEARTBEAT_INTERVAL / 4 * link.probes.len() as u32
+                && now >= link.probed_at + 2 * DELTA;
         }
     }
 

@@ -16,13 +16,16 @@ use crate::message::{Announcement, BatchBody, Message};
 use crate::outbox::Effect;
 use crate::recent_ids::RecentIds;
 use crate::safety::{MAX_CLOCK_OFFSET_US, Safety};
-use crate::tuning::{LATE_TIMEOUT, MAX_BATCH_BYTES, OVERDUE_TIMEOUT, REQUEST_LIFETIME};
+use crate::tuning::{
+    FIRST_PROGRESS_TIMEOUT, LATE_TIMEOUT, MAX_BATCH_BYTES, PROGRESS_TIMEOUT, REQUEST_LIFETIME,
+};
 
 #[derive(Default)]
 pub(super) struct Ingress {
     pub tracker: RequestTracker<()>,
-    /// No request's timer has started before this.
-    term_entered_at: Duration,
+    /// No request's timer has started before this: the term's entry, or the end of a stall.
+    restarted_at: Duration,
+    adopted_at: Duration,
     /// The requests below this sequence number have been announced in this term, or are in `large_late`.
     next_announced_sequence: u64,
     /// A large request takes a long slot, so it waits until no small one is late.
@@ -109,7 +112,7 @@ impl Ingress {
     pub fn enter_term(&mut self, context: &mut Context) {
         *self = Self {
             tracker: std::mem::take(&mut self.tracker),
-            term_entered_at: context.now,
+            restarted_at: context.now,
             ..Self::default()
         };
         forward_requests(
@@ -118,13 +121,25 @@ impl Ingress {
         );
     }
 
-    pub fn answer_decided(&mut self, context: &mut Context, safety: &Safety) {
+    /// A term outlasts a stall only if the quorum was lost, which is not the proposer's fault.
+    pub fn record_adoption(&mut self, context: &mut Context, safety: &Safety) {
+        let previous = std::mem::replace(&mut self.adopted_at, context.now);
+        if context.has_expired(
+            previous.max(self.restarted_at),
+            PROGRESS_TIMEOUT + FIRST_PROGRESS_TIMEOUT,
+        ) {
+            self.restarted_at = context.now;
+        }
+        self.answer_decided(context, safety);
+    }
+
+    fn answer_decided(&mut self, context: &mut Context, safety: &Safety) {
         let Some(view) = safety.get_decided().get_view() else {
             return;
         };
         let decided = self.tracker.remove_decided(safety.get_chain());
         if (decided.iter())
-            .any(|entry| context.has_expired(self.get_timer_start(entry), OVERDUE_TIMEOUT))
+            .any(|entry| context.has_expired(self.get_timer_start(entry), FIRST_PROGRESS_TIMEOUT))
         {
             self.immediate_announcements.restart(context.now);
         }
@@ -132,7 +147,7 @@ impl Ingress {
     }
 
     fn get_timer_start(&self, entry: &Tracked<()>) -> Duration {
-        entry.added_at.max(self.term_entered_at)
+        entry.added_at.max(self.restarted_at)
     }
 
     pub fn poll(&mut self, context: &mut Context, safety: &Safety, rate_limits: &RateLimits) {

@@ -185,10 +185,14 @@ impl Mempool {
         previous: &Table,
         change: &Change,
     ) {
-        self.ingress.answer_decided(context, safety);
+        self.ingress.record_adoption(context, safety);
         self.censorship.tracker.remove_decided(safety.get_chain());
         self.intake.remove_decided(context, safety.get_chain());
         if let Change::Requests(requests) = change {
+            context.counters.decided_cost += requests
+                .iter()
+                .map(|request| request.get_cost() as u64)
+                .sum::<u64>();
             self.rate_limits
                 .charge_decided(requests, previous, context.now);
         }

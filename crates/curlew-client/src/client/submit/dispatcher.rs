@@ -1,5 +1,7 @@
 //! Assigns requests to streams, and moves them when a stream fails. No I/O: time is an argument.
 
+use std::time::Duration;
+
 use curlew_types::{Author, DELTA, NodeIndex, NodeSet, WireRequest, verify_request};
 use rand::Rng;
 use tokio::time::Instant;
@@ -16,6 +18,8 @@ use crate::{Connector, Error};
 /// Copies and standbys open no stream beyond this many, so a stall cannot make every client connect
 /// to every node. It allows the primary, five standbys and two probes.
 const MAX_STREAM_COUNT: usize = 8;
+/// After that many handshakes, they cause one more at this interval.
+const HANDSHAKE_INTERVAL: Duration = DELTA.saturating_mul(30);
 
 pub enum Command {
     Open(NodeIndex),
@@ -36,6 +40,8 @@ pub struct Dispatcher {
     /// No timer runs after this time unless a request is pending.
     active_until: Instant,
     receipt_at: Option<Instant>,
+    /// When the handshakes so far are paid for, at one per `HANDSHAKE_INTERVAL`.
+    handshakes_paid_at: Instant,
     /// All standbys have got a request. If no receipt arrives before this time, the cluster is stalled.
     stalled_at: Option<Instant>,
     commands: Vec<Command>,
@@ -53,6 +59,7 @@ impl Dispatcher {
             next_retry_at: now,
             active_until: now,
             receipt_at: None,
+            handshakes_paid_at: now,
             stalled_at: None,
             commands: Vec::new(),
         }
@@ -84,17 +91,18 @@ impl Dispatcher {
     }
 
     pub fn handle_connection(&mut self, node: NodeIndex, now: Instant) {
-        let is_home = self.nodes.is_home(node);
+        self.handshakes_paid_at = self
+            .handshakes_paid_at
+            .clamp(now, now + HANDSHAKE_INTERVAL * MAX_STREAM_COUNT as u32)
+            + HANDSHAKE_INTERVAL;
         self.nodes
             .get_record(node)
             .failure
             .take_if(|(_, failure)| failure.kind == FailureKind::Unreachable);
         if let Some(stream) = self.nodes.streams.get_mut(&node) {
             stream.connect_time = Some(now - stream.ready_at);
-            // Wide-area handshakes and a commit together exceed the failover timeout.
-            if !is_home {
-                stream.ready_at = now;
-            }
+            // Handshakes and a commit together can exceed the failover timeout.
+            stream.ready_at = now;
         }
     }
 
@@ -356,7 +364,7 @@ impl Dispatcher {
     fn send_copies(&mut self, tag: Tag, nodes: Vec<NodeIndex>, now: Instant) {
         for node in nodes {
             if self.nodes.is_usable(node, now)
-                && (self.nodes.streams.contains_key(&node) || self.may_open_stream())
+                && (self.nodes.streams.contains_key(&node) || self.may_open_stream(now))
             {
                 self.send_request(node, tag, true, now);
             }
@@ -474,8 +482,16 @@ impl Dispatcher {
         (self.requests.total_cost / INITIAL_CREDIT).min(self.requests.get_count())
     }
 
-    fn may_open_stream(&self) -> bool {
-        self.nodes.streams.len() < MAX_STREAM_COUNT + 2 * self.count_extra_nodes()
+    fn may_open_stream(&self, now: Instant) -> bool {
+        let has_handshake =
+            self.handshakes_paid_at < now + HANDSHAKE_INTERVAL * MAX_STREAM_COUNT as u32;
+        // Faulty nodes that close connections must not leave a client without standbys.
+        let max_count = if has_handshake {
+            MAX_STREAM_COUNT
+        } else {
+            MAX_STREAM_COUNT / 2
+        };
+        self.nodes.streams.len() < max_count + 2 * self.count_extra_nodes()
     }
 
     fn send_queued(
@@ -502,7 +518,12 @@ impl Dispatcher {
             // Under overload, capacity must not go to requests that expire before their receipt.
             let is_expiring = pending.delay_count == 0
                 && now > pending.submitted_at + FAILOVER_TIMEOUT
-                && now + self.nodes.compute_failover_timeout(now) > pending.deadline;
+                && now
+                    + self
+                        .nodes
+                        .compute_failover_timeout(now)
+                        .min(2 * FAILOVER_TIMEOUT)
+                    > pending.deadline;
             if !is_expiring {
                 let node = Some(primary)
                     .filter(|&node| can_send(&self.nodes, node))
@@ -569,17 +590,16 @@ impl Dispatcher {
             needed.extend(self.nodes.list_overflow_nodes(primary, extra_count, now));
             // Few at a time, so that many clients that start together do not delay their first requests.
             for _ in 0..=extra_count {
-                let Some(&node) = needed
-                    .iter()
-                    .find(|node| !self.nodes.streams.contains_key(node) && self.may_open_stream())
-                else {
+                let Some(&node) = needed.iter().find(|node| {
+                    !self.nodes.streams.contains_key(node) && self.may_open_stream(now)
+                }) else {
                     break;
                 };
                 self.open_stream(node, now);
             }
         }
         needed.extend(self.selector.primary);
-        let idle_timeout = if self.may_open_stream() {
+        let idle_timeout = if self.nodes.streams.len() < MAX_STREAM_COUNT {
             IDLE_TIMEOUT
         } else {
             DELTA

@@ -251,13 +251,13 @@ impl NodeTable {
             );
         }
         nodes.retain(|&node| {
-            node != primary
-                && self.is_usable(node, now)
-                && !self.is_region_avoided(node, now)
-                && self.get_fault_time(node).is_none()
+            node != primary && self.is_usable(node, now) && self.get_fault_time(node).is_none()
         });
-        let (mut home, remote): (Vec<_>, Vec<_>) =
-            nodes.iter().partition(|&&node| self.is_home(node));
+        // A penalized region is better than no credit: a stall or loss penalizes honest ones too.
+        nodes.sort_by_key(|&node| self.is_region_avoided(node, now));
+        let (mut home, remote): (Vec<_>, Vec<_>) = nodes
+            .iter()
+            .partition(|&&node| self.is_home(node) && !self.is_region_avoided(node, now));
         home.truncate(1 + extra_count);
         home.extend(remote.iter().take(FAILOVER_REGION_COUNT + extra_count));
         home

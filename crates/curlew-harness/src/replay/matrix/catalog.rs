@@ -217,6 +217,11 @@ impl Catalog {
         .with_figure("relay_p99_ms", AtMost(500.0), |report| {
             report.summary.edge_latency_ms.p99
         });
+        let connect_storm = (self
+            .base
+            .build_variant("connect-storm", 12)
+            .with_window_limit(2000))
+        .with_changes(|scenario| scenario.settings.playback.connect_at_start = true);
         // The promise binds one faulty proposer, so the cost of two is only reported.
         let two_proposers = (self.base.build_variant("two-proposers", 12))
             .with_action(3, pause_nodes(Proposer))
@@ -229,7 +234,7 @@ impl Catalog {
                 report.samples[0].measured_node_count as f64
                     - report.get_sample(END_S).measured_node_count as f64
             });
-        [healthy]
+        [healthy, connect_storm]
             .into_iter()
             .chain(crashes)
             .chain([two_proposers])

@@ -28,7 +28,7 @@ pub const PROGRESS_TIMEOUT: Duration = multiply_delta(6.0);
 /// The same for a term's first certificate, which may need a nack and a fetch.
 pub const FIRST_PROGRESS_TIMEOUT: Duration = multiply_delta(9.0);
 /// An ingress announces a request that is undecided this long after it was forwarded.
-pub const LATE_TIMEOUT: Duration = multiply_delta(3.5);
+pub const LATE_TIMEOUT: Duration = multiply_delta(4.0);
 /// A node complains about a request that is undecided this long after its announcement arrived.
 pub const OVERDUE_TIMEOUT: Duration = multiply_delta(7.5);
 /// A standing complaint is repeated at this interval, and counts for twice as long.
@@ -88,7 +88,7 @@ pub const VERIFICATION_INTERVAL: Duration = multiply_delta(0.01);
 /// Lower bound on the proposer's window of undecided cost: about one second of the peak load.
 pub const MIN_WINDOW_COST: usize = 200_000;
 /// The cost that one proposal adds at most, so that its join delays no keep-alive.
-pub const MAX_PROPOSAL_COST: usize = 32_000;
+pub const MAX_PROPOSAL_COST: usize = 16_000;
 /// The bytes per second that all nodes together may announce, and also nack.
 const REPAIR_BYTES_PER_SECOND: usize = 8 << 20;
 

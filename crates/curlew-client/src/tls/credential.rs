@@ -152,6 +152,6 @@ pub(super) fn build_parameters(name: &str) -> Result<CertificateParams, Error> {
 }
 
 /// The library's default is P-384, which makes a handshake several times as costly.
-fn generate_key() -> Result<KeyPair, rcgen::Error> {
+pub(super) fn generate_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }

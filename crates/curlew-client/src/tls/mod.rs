@@ -129,10 +129,10 @@ pub fn build_client_config_with(
 )]
 pub fn get_crypto_provider() -> Arc<CryptoProvider> {
     static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
-        use ring::kx_group::{SECP256R1, SECP384R1, X25519};
+        use ring::kx_group::{SECP256R1, X25519};
         Arc::new(CryptoProvider {
-            // A client uses the first group. The library's is P-384, by far the slowest.
-            kx_groups: vec![X25519, SECP256R1, SECP384R1],
+            // The library selects P-384 wherever both sides offer it, and it is by far the slowest.
+            kx_groups: vec![X25519, SECP256R1],
             ..ring::default_provider()
         })
     });

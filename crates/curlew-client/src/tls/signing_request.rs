@@ -1,7 +1,7 @@
 //! Credentials from PKCS #10 signing requests, whose private keys stay on their holders' hosts.
 
 use curlew_types::Hash;
-use rcgen::{CertificateParams, CertificateSigningRequestParams, KeyPair, PublicKeyData};
+use rcgen::{CertificateParams, CertificateSigningRequestParams, PublicKeyData};
 
 use super::credential::build_parameters;
 use super::{ClientAuthority, Error};
@@ -12,7 +12,7 @@ pub struct SigningRequest(CertificateSigningRequestParams);
 impl SigningRequest {
     /// Returns a new private key and its signing request, both in PEM.
     pub fn generate_pem() -> Result<(String, String), Error> {
-        let key = KeyPair::generate()?;
+        let key = super::credential::generate_key()?;
         let request = CertificateParams::default().serialize_request(&key)?;
         Ok((key.serialize_pem(), request.pem()?))
     }

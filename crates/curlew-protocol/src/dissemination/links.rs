@@ -15,8 +15,6 @@ use crate::tuning::{
     DELTA, FORWARDER_COUNT, HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, STEADY_HEARTBEAT_COUNT,
 };
 
-/// On a link that is up, one heartbeat in this many asks for an immediate reply.
-const PROBE_PERIOD: u32 = 16;
 /// A link's round trip is the minimum of this many samples.
 const ROUND_TRIP_SAMPLE_COUNT: usize = 3;
 
@@ -158,9 +156,7 @@ impl Links {
     /// Makes a heartbeat with a probe due on each link that has had none recently.
     pub fn request_reports(&mut self, now: Duration) {
         for link in &mut self.links {
-            link.is_probe_due = now
-                >= link.probed_at + HEARTBEAT_INTERVAL / 4 * link.probes.len() as u32
-                && now >= link.probed_at + 2 * DELTA;
+            link.is_probe_due = now >= link.probed_at + HEARTBEAT_INTERVAL / 2;
         }
     }
 
@@ -215,9 +211,7 @@ impl Links {
     ) -> LinkReport {
         let (now, rng) = (context.now, &mut context.rng);
         let link = &mut self.links[usize::from(peer)];
-        let needs_sample = link.is_probe_due || !self.peers.contains(peer) || !link.is_measured();
-        let probe = (echo.is_none() && (needs_sample || rng.random_ratio(1, PROBE_PERIOD)))
-            .then(|| rng.random());
+        let probe = echo.is_none().then(|| rng.random());
         if let Some(nonce) = probe {
             push_sample(&mut link.probes, (nonce, now));
             (link.probed_at, link.is_probe_due) = (now, false);
@@ -345,9 +339,12 @@ impl Links {
     }
 
     /// Returns the longest round trip after the `f` longest, so at most that of an honest node.
-    /// Absent peers keep their last measurement.
+    /// Each is the latest sample, which includes both nodes' queues, but at most `2 * DELTA` of them:
+    /// a probe may have waited for a cut to heal. Absent peers keep their last measurement.
     pub fn measure_quorum_round_trip(&self) -> Duration {
-        let mut round_trips: Vec<_> = self.links.iter().map(Link::get_round_trip).collect();
+        let get_latest =
+            |link: &Link| Some((link.get_round_trip()? + 2 * DELTA).min(*link.round_trips.back()?));
+        let mut round_trips: Vec<_> = self.links.iter().map(get_latest).collect();
         let index = round_trips.len() - 1 - self.cluster.get_max_faulty_count();
         round_trips.select_nth_unstable(index).1.unwrap_or_default()
     }

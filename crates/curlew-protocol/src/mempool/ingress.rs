@@ -35,6 +35,8 @@ pub(super) struct Ingress {
     /// After a very late request, requests are announced at once. Otherwise a faulty proposer
     /// could hold each for `LATE_TIMEOUT` before its own timeout even starts.
     immediate_announcements: HoldTimer,
+    /// The proposer may be showing this node proposals that it shows no other.
+    chain_distrust: HoldTimer,
 }
 
 impl Ingress {
@@ -69,7 +71,7 @@ impl Ingress {
             !self
                 .tracker
                 .insert(request, height, context.now)
-                .is_proposed
+                .is_proposed()
         });
         forward_requests(context, requests);
     }
@@ -104,7 +106,7 @@ impl Ingress {
 
     /// Sends the proposer what it may have missed, since the path to it is new.
     pub fn forward_unproposed(&self, context: &mut Context) {
-        let unproposed = self.tracker.iter().filter(|entry| !entry.is_proposed);
+        let unproposed = self.tracker.iter().filter(|entry| !entry.is_proposed());
         forward_requests(context, unproposed.map(|entry| entry.request.clone()));
     }
 
@@ -119,6 +121,17 @@ impl Ingress {
             context,
             self.tracker.iter().map(|entry| entry.request.clone()),
         );
+    }
+
+    pub fn forget_proposals(&mut self, context: &Context) {
+        if let Some(height) = self.tracker.get_awaited_height() {
+            self.next_announced_sequence = 0;
+            self.large_late.clear();
+            if height.term == context.get_term() {
+                self.chain_distrust.restart(context.now);
+            }
+        }
+        self.tracker.forget_proposals();
     }
 
     /// A term outlasts a stall only if the quorum was lost, which is not the proposer's fault.
@@ -182,11 +195,16 @@ impl Ingress {
 
     /// Returns one batch of the unannounced requests that have waited for `min_age`.
     fn take_late_requests(&mut self, min_age: Duration, now: Duration) -> Vec<Request> {
-        let (mut requests, mut byte_count) = (Vec::new(), 0);
+        let (mut requests, mut byte_count, mut last_proposed) = (Vec::new(), 0, None);
         for (sequence, entry) in self.tracker.iter_from(self.next_announced_sequence) {
             let request_bytes = BatchBody::measure_request(&entry.request);
             if now < self.get_timer_start(entry) + min_age {
                 break;
+            } else if entry.is_proposed() && !self.chain_distrust.is_active(now) {
+                last_proposed = Some(entry)
+                    .into_iter()
+                    .chain(last_proposed)
+                    .max_by_key(|entry| entry.proposed_height);
             } else if request_bytes > MAX_BATCH_BYTES {
                 self.large_late.push_back(entry.request.clone());
             } else if byte_count + request_bytes <= MAX_BATCH_BYTES {
@@ -196,6 +214,14 @@ impl Ingress {
                 break;
             }
             self.next_announced_sequence = sequence + 1;
+        }
+        // Deciding one request of this node's chain decides all below it, or replaces the chain.
+        if let Some(Tracked { request, .. }) = last_proposed {
+            if byte_count + BatchBody::measure_request(request) <= MAX_BATCH_BYTES {
+                requests.push(request.clone());
+            } else {
+                self.large_late.push_back(request.clone());
+            }
         }
         self.large_late
             .retain(|request| self.tracker.contains(request));

@@ -170,9 +170,9 @@ impl Mempool {
     }
 
     /// Records that the chain has dropped its entries.
-    pub fn forget_proposals(&mut self) {
+    pub fn forget_proposals(&mut self, context: &Context) {
         self.proposed_heights = RecentIds::new(PROPOSED_ID_COUNT);
-        self.ingress.tracker.forget_proposals();
+        self.ingress.forget_proposals(context);
         self.censorship.tracker.forget_proposals();
         self.intake.tracker.forget_proposals();
     }

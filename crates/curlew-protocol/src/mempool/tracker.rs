@@ -18,9 +18,15 @@ const MAX_FAILED_LOOKUP_COUNT: usize = 256;
 pub(super) struct Tracked<T> {
     pub request: Request,
     pub added_at: Duration,
-    /// Whether a table in the chain is known to dominate the request.
-    pub is_proposed: bool,
+    /// The height of a table in the chain that is known to dominate the request.
+    pub proposed_height: Option<Height>,
     pub data: T,
+}
+
+impl<T> Tracked<T> {
+    pub fn is_proposed(&self) -> bool {
+        self.proposed_height.is_some()
+    }
 }
 
 /// The owner must call [`Self::forget_proposals`] whenever the chain drops its entries.
@@ -104,7 +110,7 @@ impl<T: Default> RequestTracker<T> {
             Tracked {
                 request: request.clone(),
                 added_at: now,
-                is_proposed: proposed_height.is_some(),
+                proposed_height,
                 data: T::default(),
             }
         })
@@ -145,8 +151,9 @@ impl<T: Default> RequestTracker<T> {
         for request in batches.iter().flat_map(Batch::get_requests) {
             if let Some(sequence) = self.sequences.get(&request.get_id())
                 && let Some(entry) = self.entries.get_mut(sequence)
-                && !std::mem::replace(&mut entry.is_proposed, true)
+                && !entry.is_proposed()
             {
+                entry.proposed_height = Some(height);
                 self.proposed.entry(height).or_default().push(*sequence);
             }
         }
@@ -157,7 +164,7 @@ impl<T: Default> RequestTracker<T> {
         self.proposed.clear();
         self.lookups.clear();
         for (sequence, entry) in &mut self.entries {
-            entry.is_proposed = false;
+            entry.proposed_height = None;
             self.lookups.push_back((Duration::ZERO, *sequence));
         }
     }
@@ -177,17 +184,17 @@ impl<T: Default> RequestTracker<T> {
             let Some(entry) = self
                 .entries
                 .get_mut(&sequence)
-                .filter(|entry| !entry.is_proposed)
+                .filter(|entry| !entry.is_proposed())
             else {
                 continue;
             };
             if entry.request.is_dominated_by(chain.get_tip_table()) {
-                entry.is_proposed = true;
                 let height = if entry.request.is_dominated_by(chain.get_base_table()) {
                     chain.get_base_height()
                 } else {
                     chain.get_tip_height()
                 };
+                entry.proposed_height = Some(height);
                 self.proposed.entry(height).or_default().push(sequence);
             } else if is_dropped(entry) {
                 dropped.extend(self.remove(sequence));

@@ -1,7 +1,5 @@
 //! Assigns requests to streams, and moves them when a stream fails. No I/O: time is an argument.
 
-use std::time::Duration;
-
 use curlew_types::{Author, DELTA, NodeIndex, NodeSet, WireRequest, verify_request};
 use rand::Rng;
 use tokio::time::Instant;
@@ -18,8 +16,6 @@ use crate::{Connector, Error};
 /// Copies and standbys open no stream beyond this many, so a stall cannot make every client connect
 /// to every node. It allows the primary, five standbys and two probes.
 const MAX_STREAM_COUNT: usize = 8;
-/// After that many handshakes, they cause one more at this interval.
-const HANDSHAKE_INTERVAL: Duration = DELTA.saturating_mul(30);
 
 pub enum Command {
     Open(NodeIndex),
@@ -40,8 +36,6 @@ pub struct Dispatcher {
     /// No timer runs after this time unless a request is pending.
     active_until: Instant,
     receipt_at: Option<Instant>,
-    /// When the handshakes so far are paid for, at one per `HANDSHAKE_INTERVAL`.
-    handshakes_paid_at: Instant,
     /// All standbys have got a request. If no receipt arrives before this time, the cluster is stalled.
     stalled_at: Option<Instant>,
     commands: Vec<Command>,
@@ -59,7 +53,6 @@ impl Dispatcher {
             next_retry_at: now,
             active_until: now,
             receipt_at: None,
-            handshakes_paid_at: now,
             stalled_at: None,
             commands: Vec::new(),
         }
@@ -91,10 +84,6 @@ impl Dispatcher {
     }
 
     pub fn handle_connection(&mut self, node: NodeIndex, now: Instant) {
-        self.handshakes_paid_at = self
-            .handshakes_paid_at
-            .clamp(now, now + HANDSHAKE_INTERVAL * MAX_STREAM_COUNT as u32)
-            + HANDSHAKE_INTERVAL;
         self.nodes
             .get_record(node)
             .failure
@@ -363,9 +352,7 @@ impl Dispatcher {
 
     fn send_copies(&mut self, tag: Tag, nodes: Vec<NodeIndex>, now: Instant) {
         for node in nodes {
-            if self.nodes.is_usable(node, now)
-                && (self.nodes.streams.contains_key(&node) || self.may_open_stream(now))
-            {
+            if self.nodes.is_usable(node, now) && self.reserve_stream(node) {
                 self.send_request(node, tag, true, now);
             }
         }
@@ -482,16 +469,26 @@ impl Dispatcher {
         (self.requests.total_cost / INITIAL_CREDIT).min(self.requests.get_count())
     }
 
-    fn may_open_stream(&self, now: Instant) -> bool {
-        let has_handshake =
-            self.handshakes_paid_at < now + HANDSHAKE_INTERVAL * MAX_STREAM_COUNT as u32;
-        // Faulty nodes that close connections must not leave a client without standbys.
-        let max_count = if has_handshake {
-            MAX_STREAM_COUNT
-        } else {
-            MAX_STREAM_COUNT / 2
+    fn may_open_stream(&self) -> bool {
+        self.nodes.streams.len() < MAX_STREAM_COUNT + 2 * self.count_extra_nodes()
+    }
+
+    /// Returns whether a stream to `node` exists or may be opened, if need be in place of an idle one.
+    fn reserve_stream(&mut self, node: NodeIndex) -> bool {
+        if self.nodes.streams.contains_key(&node) || self.may_open_stream() {
+            return true;
+        }
+        let idle = (self.nodes.streams.iter())
+            .filter(|&(&node, stream)| {
+                self.selector.primary != Some(node) && stream.find_oldest_start(true).is_none()
+            })
+            .min_by_key(|(_, stream)| stream.used_at);
+        let Some((&idle, _)) = idle else {
+            return self.nodes.is_home(node);
         };
-        self.nodes.streams.len() < max_count + 2 * self.count_extra_nodes()
+        self.nodes.streams.remove(&idle);
+        self.commands.push(Command::Close(idle));
+        true
     }
 
     fn send_queued(
@@ -590,9 +587,10 @@ impl Dispatcher {
             needed.extend(self.nodes.list_overflow_nodes(primary, extra_count, now));
             // Few at a time, so that many clients that start together do not delay their first requests.
             for _ in 0..=extra_count {
-                let Some(&node) = needed.iter().find(|node| {
-                    !self.nodes.streams.contains_key(node) && self.may_open_stream(now)
-                }) else {
+                let Some(&node) = needed
+                    .iter()
+                    .find(|node| !self.nodes.streams.contains_key(node) && self.may_open_stream())
+                else {
                     break;
                 };
                 self.open_stream(node, now);

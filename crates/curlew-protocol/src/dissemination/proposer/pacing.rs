@@ -57,7 +57,7 @@ impl Pacing {
             return Duration::ZERO;
         };
         let interval = match self.request_deadline {
-            _ if is_full => self.min_tick,
+            _ if is_full => self.cluster_tick,
             _ if !has_requests && self.uncertified.is_empty() => IDLE_INTERVAL,
             // Only a further proposal bypasses or replaces a failed aggregator.
             _ if !has_requests => KEEP_ALIVE_INTERVAL,

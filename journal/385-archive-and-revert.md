@@ -5,7 +5,7 @@
 Nothing listed what a leaked operator key had written. The documented undo, `import --replace` of an earlier export, also withdrew the routes that other operators had
 added since. Nodes cannot help: they hold one entry per prefix and a minute of deltas.
 
-The options below were compared by reasoning. None was timed: the machine had a load average of 30 to 70.
+The options below were compared by reasoning. Only the chosen one was built.
 
 ## Storage
 
@@ -35,3 +35,16 @@ Where the archive cannot know the answer (a period that starts before it, or ins
 `saturating_add` made `drain` write the maximum version over the maximum version, so the operator id decided, and a win left the prefix blocked. Both commands now skip such
 entries, write the rest and exit with 8. Refusing everything was rejected: one such entry would delay the undo of all others until the administrators have signed.
 The epoch change that revokes the key also frees these prefixes.
+
+## One run
+
+A debug build, a 4-node testnet with 1,062,046 routes, and a second operator streaming up to 1,000 updates/s. The machine's load average was about 20 on 8 cores, so the times are rough.
+
+| Step | Result |
+| --- | --- |
+| `route revert` of 100,000 changed routes | 3.4 s. The table then equalled the original file, plus the second operator's 250 routes. |
+| `route history` over 1,130 views | 1.5 s |
+| `verify` of 1,410 views | 1.4 s, 3.7 s of CPU |
+| Size | 1.8 MB. All routes of the table had one next hop, so real tables are larger. |
+
+`history` decodes every segment, so its time grows with the archive. An archive of days was not tried.

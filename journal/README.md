@@ -1,0 +1,190 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry describes the code of its time, and a later one
+may replace it. The [manual](../README.md#manual) describes the present.
+
+## Goals and design reviews
+
+- [001](001-main-job-and-target.md) Main job and target
+- [002](002-one-active-proposer.md) One active proposer
+- [150](150-leaderless-fast-path.md) The leaderless fast path
+- [220](220-platform-assumptions.md) Assumptions about files, transports, netlink and MRT
+- [230](230-design-review.md) Review of the design
+
+## Safety and restarts
+
+- [003](003-restart-fence.md) Acceptor rule and restart fence
+- [006](006-stream-on-the-decided-table.md) An acceptor builds on its own decided table
+- [070](070-model-check.md) A model check that fits in CI
+
+## Proposers, timeouts and attacks
+
+- [004](004-proposer-change.md) Changing the proposer
+- [007](007-term-beacon-and-placement.md) An unpredictable proposer in a chosen region
+- [094](094-bans-between-honest-nodes.md) Forwarded requests made honest nodes ban each other
+- [097](097-liars-on-real-processes.md) 39 liars on real processes
+- [100](100-invalid-signatures-and-aggregators.md) Invalid signatures, and faulty aggregators
+- [101](101-floods.md) Floods
+- [102](102-deadline-ticks.md) Spending the tick on the requests that set p99
+- [104](104-tick-per-host.md) A tick that depends on how many nodes share a host
+- [160](160-liveness-review.md) Defects found by a review of the liveness rules
+- [161](161-timeouts-on-long-links.md) Timeouts for round trips above 180 ms
+- [231](231-faked-load.md) A proposer can fake load
+
+## Overload and admission
+
+- [103](103-overload-on-separate-machines.md) Overload on separate machines
+- [105](105-retry-storms.md) 20,000 signatures per second on separate machines
+- [330](330-fair-server-limits.md) Fair limits instead of fixed ones
+- [350](350-admission-window.md) One admission window, and credit that reserves nothing
+
+## The table
+
+- [010](010-trie-layout.md) Trie layout
+- [011](011-join-speed.md) Join speed
+- [012](012-chunks-and-deltas.md) Chunks and deltas
+- [013](013-longest-match.md) Longest match and proof speed
+- [110](110-version-tree.md) A version tree instead of reference counts
+- [111](111-node-hash.md) BLAKE3 for trie nodes, and leaves of 16
+- [112](112-node-memory.md) Slabs on huge pages
+- [115](115-direct-lookup.md) Arrays for IPv4 lookups
+- [116](116-parallel-join.md) Two threads for large joins
+- [170](170-memory-hash-and-log-review.md) Review of the trie's memory, its hashes and the log
+- [186](186-ipv6-lookups.md) IPv6 lookups, and the cost of a call
+- [191](191-batched-node-hashes.md) Hashing trie nodes in batches
+
+## Cryptography and credentials
+
+- [020](020-certificate-verification.md) Certificate verification
+- [021](021-term-beacon-library.md) The library for the term beacon
+- [022](022-cluster-file-checks.md) Who checks proofs of possession
+- [023](023-request-encoding.md) Request encoding
+- [032](032-credentials.md) TLS identities and revocation
+- [114](114-operator-signatures.md) The cost of one signature per update
+- [210](210-cryptography-review.md) Review of the cryptographic assumptions
+- [371](371-prepared-keys.md) Decompress operators' keys once
+
+## Transport between nodes
+
+- [005](005-transport.md) QUIC through a UDP proxy
+- [045](045-connections-through-cuts.md) Keep QUIC connections through a cut
+- [046](046-peer-memory-bounds.md) Bound real memory, and overcommit flow-control windows
+- [047](047-event-scheduling.md) Scheduling peers on the protocol thread
+- [048](048-mesh-wake-ups.md) Packets and wake-ups per small message
+- [372](372-congestion-control.md) Congestion control without slow start
+
+## Storage
+
+- [053](053-log-format.md) The log: one frame per sync, in two reused files
+- [054](054-fuzzy-snapshots.md) Fuzzy snapshots and the log limit
+- [113](113-snapshot-and-log-cost.md) The CPU cost of snapshots and the log
+
+## Catch-up
+
+- [024](024-sharing-catch-up.md) One copy per returning region
+- [025](025-catch-up-timeouts.md) Telling a silent source from a slow link
+- [041](041-resuming-after-a-crash.md) Resuming a transfer after a crash
+- [042](042-slow-chunk-sources.md) Sources that are slow on purpose
+- [098](098-rejoin-on-real-processes.md) A rejoin on real processes
+- [120](120-small-differences.md) Sending only the records that differ
+- [121](121-cost-of-a-full-rejoin.md) What a full rejoin costs the other regions
+- [123](123-bandwidth-probes.md) Measuring a link before hedging on it
+- [125](125-serving-allowances.md) A long-run limit on catch-up work
+
+## Epoch changes
+
+- [080](080-beacon-shares-in-the-cluster-file.md) Beacon shares travel inside the cluster file
+- [081](081-epoch-handover.md) An epoch change moves a delta, not a table
+- [082](082-following-the-chain.md) How clients, relays and nodes learn of an epoch
+- [083](083-tombstone-collection.md) Readers discard their table at a tombstone collection
+- [084](084-seal-checks.md) Testing the seal rules
+- [095](095-one-cluster-file-per-epoch.md) One cluster file per epoch
+- [130](130-fetching-the-starting-table.md) Every honest member can start a new epoch
+- [131](131-epoch-change-under-replay.md) The commit gap of an epoch change, over the wide area
+- [132](132-epochs-in-the-model-and-simulator.md) Epoch changes in the model check and the simulator
+- [211](211-proving-the-starting-root.md) Signers verify the starting root
+
+## Clients
+
+- [030](030-client-failover.md) Client failover without a retry storm
+- [031](031-client-height-floor.md) The height that a client must not go below
+- [086](086-python-client.md) A second client, from the documents alone
+- [310](310-fresh-reads.md) Fresh reads
+- [311](311-undecided-writes.md) Cancelling an undecided write
+- [321](321-python-client-follows-the-table.md) The Python client: hostile replies, epochs and the whole table
+- [351](351-stream-failover.md) Failover of a stream
+
+## Import, export, BGP and history
+
+- [033](033-import-and-export.md) Bulk import and router exports
+- [065](065-strict-mrt-decoder.md) An own MRT decoder, and what an import refuses
+- [066](066-real-files-on-16-nodes.md) Real routing files on 16 nodes
+- [312](312-exports.md) Exports that cannot destroy routes
+- [320](320-ambiguous-route-files.md) Route files with two readings
+- [385](385-archive-and-revert.md) The archive, and what a revert restores
+
+## Relays and subscriptions
+
+- [035](035-delta-fan-out.md) Fan-out without queues
+- [036](036-follower-failover.md) When a relay leaves its source, and how it loads a table
+- [037](037-relay-storage.md) The relay syncs before it serves
+- [039](039-reconnect-storms.md) A reconnect storm did not converge
+- [043](043-followers-under-overload.md) Followers left working connections under overload
+- [122](122-relay-latency.md) From a certificate to a relay
+- [171](171-review-of-readers.md) Review of catch-up, followers, kernel routes and the handover
+- [303](303-relay-rollback-and-age.md) A relay's rollback and age
+- [332](332-releasing-every-view.md) Releasing every view
+- [370](370-decoded-delta-size.md) Limit what a delta decodes to
+
+## Kernel routes
+
+- [038](038-kernel-routes.md) Kernel routes and local failover
+- [040](040-nexthop-objects.md) Kernel failover through nexthop objects
+- [124](124-kernel-failover-by-deletion.md) Kernel failover by deleting a group member
+- [300](300-next-hop-resolver.md) One next-hop resolver
+- [301](301-failback-by-redirection.md) Kernel failback by redirecting a member
+- [302](302-pins.md) The path to the sources
+
+## Operation
+
+- [091](091-debian-package.md) The Debian package
+- [133](133-following-the-manual.md) Following the manual with real tools
+- [240](240-runbooks-in-sequence.md) Following the runbooks in sequence
+- [331](331-counting-voters.md) Counting voters, not reachable nodes
+
+## Performance
+
+- [008](008-baseline.md) The baseline
+- [009](009-full-load-on-32-cores.md) Full load on 32 shared cores
+- [106](106-baseline-and-final.md) The baseline against the final code
+- [142](142-benchmark-commands.md) One command per performance table
+- [143](143-read-path.md) Reads with proof per core
+- [180](180-signature-load.md) 20,000 signatures per second
+- [185](185-calls-in-the-connection-task.md) Calls in the connection's task
+- [190](190-highest-rate.md) 400,000 updates per second
+- [212](212-two-optimizations-removed.md) Two optimizations removed
+
+## Simulator, testnet and replay
+
+- [055](055-simulator-oracle.md) What the simulator checks, and whether it can fail
+- [056](056-holes-found-by-the-simulator.md) Holes found by the simulator
+- [063](063-proxy-timing.md) The proxy's timing and CPU cost
+- [064](064-testnet-supervisor.md) Testnet addressing and process ownership
+- [090](090-fuzz-targets.md) Fuzz targets that get past checksums and signatures
+- [140](140-harness-cost.md) What the harness costs
+- [141](141-replay-on-several-machines.md) Replay on several machines
+- [340](340-scenario-matrix.md) Scenarios as one matrix
+- [360](360-costs-in-the-simulator.md) Costs in the simulator
+- [362](362-what-the-simulator-found.md) What the simulator found in the new protocol
+
+## Audits and reviews of tests
+
+- [071](071-history-checker-review.md) Can the history checker fail?
+- [087](087-independent-audit.md) An audit that shares no code with the system
+- [096](096-overload-retry-test.md) The overload retry test depended on machine speed
+- [162](162-mutations-and-changed-tests.md) Whether the tests still fail when they should
+- [200](200-second-audit-of-the-promises.md) The second audit of the promises
+- [241](241-second-reading-of-replay.md) Second reading of replay
+- [250](250-second-reading-of-review-fixes.md) A second reading of the review fixes
+- [251](251-tests-that-the-reviews-weakened.md) Tests that the reviews had weakened
+- [361](361-porting-the-fault-tests.md) Porting the fault tests to batches and announcements

@@ -213,6 +213,7 @@ def test_documented_evidence_exists():
         {name for row in rows for name in re.findall(r"`(\w+)`", row[column])}
         for column in (-3, -2)
     )
-    source = "".join(path.read_text() for path in root.glob("crates/**/*.rs"))
+    paths = [*root.glob("crates/**/*.rs"), *root.glob("testing/**/*.rs")]
+    source = "".join(path.read_text() for path in paths)
     assert checks == set(PROMISES)
     assert tests and [name for name in tests if f"fn {name}(" not in source] == []

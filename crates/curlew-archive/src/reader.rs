@@ -7,7 +7,7 @@ use std::time::Duration;
 use std::{fmt, fs, io, thread};
 
 use curlew_client::chain::ClusterChain;
-use curlew_client::files::add_path;
+use curlew_storage::files::add_path;
 use curlew_types::{Certificate, Cluster, Header, Height, WireCertificate, verify_certificate};
 
 use crate::segment::{Segment, Step, list_segments};

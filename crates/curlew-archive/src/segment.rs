@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use curlew_client::files::add_path;
+use curlew_storage::files::add_path;
 use curlew_table::{Delta, Table};
 use curlew_types::frame::{FileFormat, Framing, HeaderError, Tail};
 use curlew_types::{Hash, WireCertificate, encode_borsh};

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use curlew_client::chain::{ClusterChain, save_files};
-use curlew_client::files::{self, add_path};
+use curlew_storage::files::{self, add_path};
 use curlew_table::Table;
 use curlew_types::{Cluster, View};
 

@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use curlew_client::files;
+use curlew_storage::files;
 use curlew_table::{Prefix, Route};
 use curlew_types::encode_borsh;
 use curlew_types::frame::{FileFormat, Framing, Tail};

@@ -3,6 +3,12 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use curlew_rpc::proto::cluster_files_client::ClusterFilesClient;
+use curlew_rpc::proto::cluster_files_server::ClusterFiles;
+use curlew_rpc::proto::{
+    AddClusterFileRequest, AddClusterFileResponse, GetClusterFileRequest, GetClusterFileResponse,
+};
+use curlew_storage::files;
 use curlew_types::{Cluster, ClusterFile, encode_borsh};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -10,12 +16,7 @@ use tonic::transport::Channel;
 use tonic::{Request, Response, Status};
 
 use crate::client::certificates::run_computation;
-use crate::proto::cluster_files_client::ClusterFilesClient;
-use crate::proto::cluster_files_server::ClusterFiles;
-use crate::proto::{
-    AddClusterFileRequest, AddClusterFileResponse, GetClusterFileRequest, GetClusterFileResponse,
-};
-use crate::{Error, Result, files};
+use crate::{Error, Result};
 
 /// The newest epoch that a process has verified. Clones share it.
 #[derive(Clone, Debug)]

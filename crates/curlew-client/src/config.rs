@@ -3,11 +3,12 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
+use curlew_storage::files;
 use curlew_types::{Cluster, OperatorKey, RegionIndex, parse_toml};
 use serde::{Deserialize, Serialize};
 
 use crate::chain::ClusterChain;
-use crate::{Error, Result, files};
+use crate::{Error, Result};
 
 /// The contents of `client.toml`. In the file, paths are relative to its directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,14 +48,22 @@ impl ClientConfig {
     }
 
     pub(crate) fn load_trusted_cluster(&self) -> Result<Cluster> {
-        files::parse_file("cluster_file", &self.cluster_file, Cluster::from_toml)
+        Ok(files::parse_file(
+            "cluster_file",
+            &self.cluster_file,
+            Cluster::from_toml,
+        )?)
     }
 
     pub fn load_operator_key(&self) -> Result<OperatorKey> {
         let path = self.operator_key_file.as_ref().ok_or_else(|| {
             Error::Unauthorized("operator_key_file is not set, so this client can only read".into())
         })?;
-        files::parse_file("operator_key_file", path, OperatorKey::from_toml)
+        Ok(files::parse_file(
+            "operator_key_file",
+            path,
+            OperatorKey::from_toml,
+        )?)
     }
 
     /// Returns the index of `region` in `cluster`.

@@ -8,6 +8,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use curlew_rpc::tls::{self, Credential, ServerIdentity};
+use curlew_rpc::transport::{Repoll, TaskGroup};
 use curlew_types::{Cluster, NodeIndex, NodeKey, NodeSet, RegionIndex};
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::ServerName;
@@ -21,8 +23,6 @@ use tower::util::BoxService;
 
 use crate::chain::ClusterChain;
 use crate::client::certificates::CertificateCache;
-use crate::tls::{self, Credential, ServerIdentity};
-use crate::transport::{Repoll, TaskGroup};
 use crate::{ClientConfig, Error, Result};
 
 /// Limit on the TCP and TLS handshakes together.

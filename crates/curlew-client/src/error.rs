@@ -1,3 +1,4 @@
+use curlew_storage::files::InvalidFile;
 use curlew_types::Height;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -35,9 +36,15 @@ pub enum Error {
         minimum_height: Height,
     },
     #[error(transparent)]
-    Tls(#[from] crate::tls::Error),
+    Tls(#[from] curlew_rpc::tls::Error),
     #[error(transparent)]
     Io(#[from] std::io::Error),
+}
+
+impl From<InvalidFile> for Error {
+    fn from(InvalidFile { parameter, reason }: InvalidFile) -> Self {
+        Self::InvalidConfig { parameter, reason }
+    }
 }
 
 impl Error {

@@ -23,7 +23,7 @@ pub enum Error {
         expected: String,
     },
     #[error(transparent)]
-    Tls(#[from] curlew_client::tls::Error),
+    Tls(#[from] curlew_rpc::tls::Error),
     #[error(transparent)]
     Io(#[from] io::Error),
 }

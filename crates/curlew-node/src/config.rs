@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use curlew_client::chain::ClusterChain;
-use curlew_client::files::parse_file;
+use curlew_storage::files::parse_file;
 use curlew_types::{Cluster, parse_toml};
 use serde::{Deserialize, Serialize};
 

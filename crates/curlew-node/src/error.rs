@@ -46,7 +46,13 @@ pub enum Error {
     #[error("cannot install a signal handler: {0}")]
     Signal(io::Error),
     #[error(transparent)]
-    Tls(#[from] curlew_client::tls::Error),
+    Tls(#[from] curlew_rpc::tls::Error),
     #[error(transparent)]
     CipherSuite(#[from] quinn_proto::crypto::rustls::NoInitialCipherSuite),
+}
+
+impl From<curlew_storage::files::InvalidFile> for Error {
+    fn from(error: curlew_storage::files::InvalidFile) -> Self {
+        curlew_client::Error::from(error).into()
+    }
 }

@@ -7,11 +7,11 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use curlew_client::files;
 use curlew_protocol::{DurableState, EpochChange, LogRecord};
+use curlew_storage::files;
 use curlew_table::{Delta, Table};
 use curlew_types::frame::{FileFormat, Framing, HeaderError};
-use curlew_types::{Cluster, ClusterFile, Hash, NodeIndex};
+use curlew_types::{BootNonce, Cluster, ClusterFile, Hash, NodeIndex};
 use parking_lot::Mutex;
 
 use crate::storage::{self, Storage};
@@ -25,9 +25,6 @@ const FORMAT: FileFormat = FileFormat {
     magic: *b"CURLEWST",
     version: 1,
 };
-
-/// Identifies one process, which enters each epoch at most once.
-pub type BootNonce = [u8; 16];
 
 /// Decodes a delta from an administrator or from this node's disk.
 pub(crate) fn decode_delta(bytes: &[u8]) -> curlew_table::Result<Delta> {

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use crossbeam_channel::Sender;
-use curlew_client::chunk_file::ChunkFile;
 use curlew_protocol::catch_up::Job;
 use curlew_protocol::{Event, VerificationJob};
+use curlew_storage::chunk_file::ChunkFile;
 
 use crate::Error;
 use crate::inbox::Inbox;

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use curlew_client::files::parse_file;
+use curlew_storage::files::parse_file;
 use curlew_types::{Cluster, ClusterFile, NodeIndex, NodeKeys};
 
 use crate::Error;

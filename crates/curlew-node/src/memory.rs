@@ -4,7 +4,7 @@ use std::sync::Once;
 use std::thread;
 use std::time::Duration;
 
-use curlew_edge::ViewPublisher;
+use curlew_server::ViewPublisher;
 
 /// Time for the last readers of the previous epoch's table to finish.
 const RELEASE_DELAY: Duration = Duration::from_secs(2);

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use curlew_client::proto::node_status::Usage;
+use curlew_rpc::proto::node_status::Usage;
 use parking_lot::Mutex;
 use procfs::process::Process;
 use prometheus_client::metrics::counter::Counter;

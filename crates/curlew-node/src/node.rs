@@ -6,8 +6,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use curlew_client::chain;
-use curlew_edge::{ConnectionLimits, ViewPublisher};
 use curlew_protocol::{DurableState, Replica, ReplicaConfig, StateMachine};
+use curlew_server::{ConnectionLimits, ViewPublisher};
 use curlew_types::{Cluster, View};
 
 use crate::epoch::{Host, StopSignals};

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_edge::ViewPublisher;
 use curlew_protocol::Status;
+use curlew_server::ViewPublisher;
 use curlew_types::{Cluster, NodeIndex, SealReply, View};
 use parking_lot::Mutex;
 use tokio::sync::broadcast;

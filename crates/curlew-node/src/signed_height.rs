@@ -1,7 +1,7 @@
 //! Keeps the `signed_height` that fresh reads ask for in step with the state machine.
 
-use curlew_edge::ViewPublisher;
 use curlew_protocol::{LogRecord, Role, Status};
+use curlew_server::ViewPublisher;
 
 /// Call it before `record` is written: a vote or a seal reply is sent only once it is synced.
 pub(crate) fn publish_record(publisher: &ViewPublisher, record: &LogRecord) {

@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_client::Connector;
-use curlew_client::proto::starting_tables_client::StartingTablesClient;
-use curlew_client::proto::starting_tables_server::{StartingTables, StartingTablesServer};
-use curlew_client::proto::{GetStartingChunkRequest, GetStartingChunkResponse};
 use curlew_protocol::Event;
+use curlew_rpc::proto::starting_tables_client::StartingTablesClient;
+use curlew_rpc::proto::starting_tables_server::{StartingTables, StartingTablesServer};
+use curlew_rpc::proto::{GetStartingChunkRequest, GetStartingChunkResponse};
 use curlew_table::{Chunk, ChunkQuery, KeyRange, Table};
 use curlew_types::{Hash, NodeSet, encode_borsh};
 use futures::future::select_ok;

@@ -1,7 +1,7 @@
 //! Which nodes can vote, and why the others cannot. All monitoring counts the quorum from this.
 
-use curlew_client::proto::node_status::VoterState;
 use curlew_protocol::{Role, Status};
+use curlew_rpc::proto::node_status::VoterState;
 use curlew_types::{Cluster, NodeIndex, NodeSet};
 
 use crate::shared::Shared;

@@ -62,3 +62,9 @@ macro_rules! ensure_input {
     };
 }
 pub(crate) use ensure_input;
+
+impl From<curlew_storage::files::InvalidFile> for Error {
+    fn from(error: curlew_storage::files::InvalidFile) -> Self {
+        curlew_client::Error::from(error).into()
+    }
+}

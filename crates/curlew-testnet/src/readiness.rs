@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use curlew_client::Connector;
-use curlew_client::proto::GetStatusRequest;
-use curlew_client::proto::monitor_client::MonitorClient;
-use curlew_client::proto::node_status::State;
+use curlew_rpc::proto::GetStatusRequest;
+use curlew_rpc::proto::monitor_client::MonitorClient;
+use curlew_rpc::proto::node_status::State;
 use curlew_types::NodeIndex;
 use tokio::time::Instant;
 

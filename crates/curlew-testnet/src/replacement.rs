@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use curlew_client::files;
 use curlew_node::NodeConfig;
+use curlew_storage::files;
 use curlew_types::{ClusterFile, NodeIndex, NodeKeys, deal_beacon};
 
 use crate::error::{Context, ensure_input};

@@ -10,6 +10,9 @@ use crate::{
     NodeIndex, NodeKey, Result, View, WireRequest, remove_redundant_requests,
 };
 
+/// Identifies one process, which enters each epoch at most once.
+pub type BootNonce = [u8; 16];
+
 /// The administrators' order to stop voting in an epoch.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Seal {

@@ -36,7 +36,7 @@ pub use crypto::{
     VerificationCounts, Verifier, get_verification_counts,
 };
 pub use curlew_table::{Hash, Height, NodeKey};
-pub use epoch::{CoordinatorToken, Seal, SealReplies, SealReply, StartingTable};
+pub use epoch::{BootNonce, CoordinatorToken, Seal, SealReplies, SealReply, StartingTable};
 pub use error::{Error, Result};
 pub use evidence::Evidence;
 pub use history::ViewHistory;

@@ -79,6 +79,16 @@ fn classify_cause(cause: &(dyn std::error::Error + 'static)) -> Option<Failure> 
     if let Some(error) = cause.downcast_ref() {
         return classify_archive_error(error);
     }
+    if let Some(error) = cause.downcast_ref::<curlew_admin::Error>() {
+        return Some(match error {
+            curlew_admin::Error::InvalidInput(_) => Failure::InvalidInput,
+            curlew_admin::Error::Unavailable(_) => Failure::Unavailable,
+            curlew_admin::Error::VerificationFailed(_) => Failure::VerificationFailed,
+        });
+    }
+    if cause.is::<curlew_storage::files::InvalidFile>() {
+        return Some(Failure::InvalidInput);
+    }
     use curlew_client::Error;
     Some(match cause.downcast_ref()? {
         Error::InvalidConfig { .. } | Error::InvalidRequest(_) => Failure::InvalidInput,

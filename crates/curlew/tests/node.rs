@@ -7,8 +7,8 @@ use std::process::Command;
 
 use common::{PROGRAM, TIMEOUT, fetch_http, wait_until};
 use curlew_client::Connector;
-use curlew_client::proto::updates_client::UpdatesClient;
-use curlew_client::proto::{SubmitRequest, SubmitStreamRequest, TaggedBytes};
+use curlew_rpc::proto::updates_client::UpdatesClient;
+use curlew_rpc::proto::{SubmitRequest, SubmitStreamRequest, TaggedBytes};
 use curlew_table::{Prefix, Route, Update};
 use curlew_testnet::{
     DiskState, Fault, PortBlock, RegionRef, StartOptions, Supervisor, Testnet, TestnetSpec,

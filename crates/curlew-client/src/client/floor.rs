@@ -10,11 +10,10 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use curlew_storage::files;
+use curlew_storage::height_file::HeightRecord;
 use curlew_types::{Hash, Height};
 use parking_lot::Mutex;
-
-use crate::files;
-use crate::height_file::HeightRecord;
 
 /// The record fits in this many bytes, which a disk writes atomically.
 const SECTOR_BYTES: usize = 512;

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use curlew_rpc::proto::GetCertificateRequest;
 use curlew_types::{Height, NodeIndex, WireCertificate};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -15,7 +16,6 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::failure::{FailureKind, FailureTally, NodeFailure};
 use super::read::build_views_client;
 use super::{Client, Read};
-use crate::proto::GetCertificateRequest;
 use crate::{Error, Result};
 
 /// Limit on one fresh read: new connections to all nodes, and a change of proposer.

@@ -21,6 +21,8 @@ use std::time::{Duration, SystemTime};
 pub use batch_writer::{BatchCommit, BatchWriter};
 use bytes::Bytes;
 use certificates::run_computation;
+use curlew_rpc::proto::monitor_client::MonitorClient;
+use curlew_rpc::proto::{GetStatusRequest, NodeStatus};
 use curlew_table::{Entry, Prefix, Proof, Route, Update};
 use curlew_types::{
     Certificate, Cluster, Height, MAX_REQUEST_UPDATE_COUNT, NodeIndex, OperatorKey,
@@ -40,8 +42,6 @@ use tokio::time::Instant;
 use versions::VersionTracker;
 pub use watch::ViewWatch;
 
-use crate::proto::monitor_client::MonitorClient;
-use crate::proto::{GetStatusRequest, NodeStatus};
 use crate::{ClientConfig, Connector, Error, Result};
 
 /// Limit on one status call, connection set-up included.

@@ -4,6 +4,8 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use curlew_rpc::proto::views_client::ViewsClient;
+use curlew_rpc::proto::{self, MAX_RESPONSE_BYTES};
 use curlew_table::{Entry, Prefix, Proof, VerifiedProof};
 use curlew_types::{Certificate, Height, NodeIndex, NodeSet, WireCertificate};
 use parking_lot::Mutex;
@@ -16,8 +18,6 @@ use super::failure::{FailureTally, NodeFailure};
 use super::floor::Durability;
 use super::selector::{NodeSelector, Selection};
 use super::{Client, get_unix_time_us};
-use crate::proto::views_client::ViewsClient;
-use crate::proto::{self, MAX_RESPONSE_BYTES};
 use crate::{Error, Result};
 
 /// Limit on one read.

@@ -25,9 +25,6 @@ pub use self::subscription::{Subscription, UnverifiedUpdate};
 use crate::client::failure::NodeFailure;
 use crate::{Connector, Error, Result};
 
-/// Most records in one delta of a subscription. A server starts a transfer instead of exceeding it.
-pub const MAX_DELTA_RECORD_COUNT: usize = 2_000_000;
-
 /// Most concurrent searches for a source by the followers of one configuration.
 const MAX_SEARCH_COUNT: usize = 64;
 /// Most concurrent comparison probes by the followers of one configuration.
@@ -46,7 +43,7 @@ pub struct FollowerConfig {
     pub first_node: Option<NodeIndex>,
     /// Edge relays (`HOST:PORT`) to prefer over the connector's nodes.
     pub upstream_relays: Vec<String>,
-    /// Holds a [`crate::chunk_file::ChunkFile`], which the caller removes once it has stored the view.
+    /// Holds a [`curlew_storage::chunk_file::ChunkFile`], which the caller removes once it has stored the view.
     pub chunk_directory: Option<PathBuf>,
 }
 

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use curlew_rpc::proto::MAX_DELTA_RECORD_COUNT;
 use curlew_table::{Delta, Table};
 use curlew_types::{Adoption, Certificate, Change, Height, View, WireCertificate};
 use futures::FutureExt;
 
+use super::Context;
 use super::subscription::{MAX_UNVERIFIED_BYTES, Subscription, UnverifiedUpdate};
 use super::transfer::Transfer;
-use super::{Context, MAX_DELTA_RECORD_COUNT};
 use crate::client::certificates::run_computation;
 use crate::client::failure::{FailureKind, NodeFailure};
 

@@ -5,6 +5,8 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use curlew_rpc::proto::GetCertificateRequest;
+use curlew_rpc::proto::views_client::ViewsClient;
 use curlew_types::{Height, NodeIndex, WireCertificate};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -15,8 +17,6 @@ use tonic::transport::Channel;
 
 use super::FollowerConfig;
 use crate::client::failure::{FailureKind, NodeFailure};
-use crate::proto::GetCertificateRequest;
-use crate::proto::views_client::ViewsClient;
 use crate::{Error, Result, get_unix_time_us};
 
 /// Limit on connecting to one candidate and getting its certificate.

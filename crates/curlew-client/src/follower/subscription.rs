@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
+use curlew_rpc::proto::views_client::ViewsClient;
+use curlew_rpc::proto::{SubscribeRequest, ViewUpdate};
 use curlew_types::{Height, WireCertificate};
 use tonic::transport::Channel;
 use tonic::{Code, Response, Status, Streaming};
 
 use crate::client::failure::NodeFailure;
-use crate::proto::views_client::ViewsClient;
-use crate::proto::{SubscribeRequest, ViewUpdate};
 
 /// Most bytes of deltas that a follower holds before it has verified them.
 pub(super) const MAX_UNVERIFIED_BYTES: usize = 128 << 20;

@@ -7,6 +7,9 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use curlew_rpc::proto::views_client::ViewsClient;
+use curlew_rpc::proto::{EndTransferRequest, GetChunkRequest, SplitKeySpaceRequest};
+use curlew_storage::chunk_file::ChunkFile;
 use curlew_table::{Chunk, Delta, KeyRange, Table, VerifiedChunk};
 use curlew_types::{Cluster, Height};
 use futures::future::try_join_all;
@@ -17,11 +20,8 @@ use tonic::transport::Channel;
 use super::Context;
 use super::replica::Batch;
 use super::subscription::{Subscription, finish_call};
-use crate::chunk_file::ChunkFile;
 use crate::client::certificates::run_computation;
 use crate::client::failure::{FailureKind, NodeFailure};
-use crate::proto::views_client::ViewsClient;
-use crate::proto::{EndTransferRequest, GetChunkRequest, SplitKeySpaceRequest};
 
 /// Key ranges that are fetched in parallel, each with one chunk in flight. As many verified chunks
 /// may wait to be joined.

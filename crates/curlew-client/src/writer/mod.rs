@@ -9,6 +9,7 @@ mod undecided;
 
 use std::path::{Path, PathBuf};
 
+use curlew_storage::files;
 use curlew_table::{Entry, Prefix, Route, Table, Update};
 use curlew_types::{Certificate, OperatorKey, Outcome, WireRequest, sign_request};
 use parking_lot::Mutex;
@@ -16,7 +17,7 @@ use parking_lot::Mutex;
 pub use self::pipeline::Pipeline;
 use self::undecided::{UndecidedRequests, iter_entries, remove_request};
 use crate::client::versions::VersionTracker;
-use crate::{Client, Commit, Error, Result, files, get_unix_time_us};
+use crate::{Client, Commit, Error, Result, get_unix_time_us};
 
 /// The local clock is used while it is at most this far ahead of a current certificate. It is
 /// shorter than [`crate::SUBMIT_TIMEOUT`], so time has passed a write's version when that write times out.

@@ -7,10 +7,9 @@ use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use curlew_storage::files;
 use curlew_table::{Entry, Prefix, Record};
 use curlew_types::{Cluster, WireRequest};
-
-use crate::files;
 
 const FILE_EXTENSION: &str = "request";
 

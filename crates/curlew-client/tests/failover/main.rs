@@ -6,8 +6,8 @@ mod mock;
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
-use curlew_client::tls::ClientAuthority;
 use curlew_client::{Client, Commit, Error, MAX_SUBMISSION_COUNT, Result};
+use curlew_rpc::tls::ClientAuthority;
 use curlew_table::{Prefix, Route};
 use curlew_types::{OperatorKey, Outcome};
 use futures::future::join_all;

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_client::proto::updates_server::{Updates, UpdatesServer};
-use curlew_client::proto::views_server::{Views, ViewsServer};
-use curlew_client::proto::*;
-use curlew_client::tls::{self, ClientAuthority, Credential};
 use curlew_client::{Client, Connector, get_unix_time_us};
+use curlew_rpc::proto::updates_server::{Updates, UpdatesServer};
+use curlew_rpc::proto::views_server::{Views, ViewsServer};
+use curlew_rpc::proto::*;
+use curlew_rpc::tls::{self, ClientAuthority, Credential};
 use curlew_table::{Prefix, Proof, Table};
 use curlew_types::genesis::{Generated, Spec, generate_cluster};
 use curlew_types::{

@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use curlew_client::follower::Subscription;
-use curlew_client::tls::Credential;
-use curlew_client::{Connector, files, get_unix_time_us};
-use curlew_edge::ServerOptions;
+use curlew_client::{Connector, get_unix_time_us};
+use curlew_rpc::tls::Credential;
+use curlew_server::ServerOptions;
+use curlew_storage::files;
 use curlew_table::Delta;
 use curlew_types::Cluster;
 use tokio::task::JoinSet;

@@ -6,7 +6,8 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use curlew_edge::{KernelConfig, Relay, RelayConfig, ServerOptions};
+use curlew_edge::{KernelConfig, Relay, RelayConfig};
+use curlew_server::ServerOptions;
 use curlew_table::{Route, Table};
 use netlink_packet_core::{
     Emitable, NLM_F_CREATE, NLM_F_EXCL, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload,

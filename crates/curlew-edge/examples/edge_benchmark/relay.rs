@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use curlew_client::get_unix_time_us;
-use curlew_edge::{Relay, RelayConfig, RouteMatch, ServerOptions};
+use curlew_edge::{Relay, RelayConfig, RouteMatch};
+use curlew_server::ServerOptions;
 use curlew_table::Table;
 
 use crate::fixture::Fixture;

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use curlew_client::follower::{CertificateFollower, FollowerConfig};
-use curlew_edge::ServerOptions;
+use curlew_server::ServerOptions;
 
 use crate::fan_out::read_server_cpu_s;
 use crate::fixture::Fixture;

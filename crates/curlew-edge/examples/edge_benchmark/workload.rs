@@ -6,7 +6,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use curlew_client::get_unix_time_us;
-use curlew_edge::ViewPublisher;
+use curlew_server::ViewPublisher;
 use curlew_table::{Delta, Entry, Prefix, Record, Route};
 use rand::random_range;
 

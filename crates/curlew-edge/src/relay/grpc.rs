@@ -4,13 +4,15 @@ use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
 
-use curlew_client::proto::cluster_files_server::ClusterFilesServer;
-use curlew_client::proto::views_server;
-use curlew_client::{Connector, tls};
+use curlew_client::Connector;
+use curlew_rpc::proto::cluster_files_server::ClusterFilesServer;
+use curlew_rpc::proto::views_server;
+use curlew_rpc::tls;
+use curlew_server::{GrpcServer, ServerOptions, add_health_service};
 use tonic::service::Routes;
 
 use super::State;
-use crate::{GrpcServer, Result, ServerOptions, add_health_service};
+use crate::Result;
 
 /// The returned future owns the server. It restarts the server in each epoch, which disconnects the
 /// holders of revoked credentials.

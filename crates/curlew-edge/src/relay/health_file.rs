@@ -4,7 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use curlew_client::files::{read_durable, write_atomically};
+use curlew_storage::files::{read_durable, write_atomically};
 use curlew_types::encode_borsh;
 use curlew_types::frame::{FileFormat, Framing};
 use tokio::task::spawn_blocking;

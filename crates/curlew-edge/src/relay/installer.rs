@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_client::follower::Follower;
+use curlew_server::build_initial_adoption;
 use curlew_types::Adoption;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until};
@@ -12,7 +13,6 @@ use tokio_util::sync::CancellationToken;
 
 use super::State;
 use super::store::Store;
-use crate::publisher::build_initial_adoption;
 
 /// Pause after a failed write. The retry of a view writes a whole snapshot.
 pub(super) const RETRY_DELAY: Duration = Duration::from_secs(1);

@@ -23,6 +23,7 @@ use std::time::Duration;
 
 use curlew_client::Connector;
 use curlew_client::follower::{Follower, FollowerConfig, FollowerStatus};
+use curlew_server::{ViewPublisher, serve_http};
 use curlew_types::View;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
@@ -42,7 +43,7 @@ pub use self::netlink::route::ForwardingPath;
 pub use self::resolver::Resolution;
 use self::resolver::{HostMonitor, KernelWriter, Resolver};
 pub use self::store::Store;
-use crate::{Error, Result, ViewPublisher, serve_http};
+use crate::{Error, Result};
 
 #[derive(Clone)]
 pub struct RelayConfig {

@@ -8,8 +8,8 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use curlew_client::files::add_path;
-use curlew_client::height_file::HeightRecord;
+use curlew_storage::files::add_path;
+use curlew_storage::height_file::HeightRecord;
 use curlew_types::Height;
 
 const FILE_NAME: &str = "served-height";

@@ -10,8 +10,8 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use curlew_client::chunk_file::ChunkFile;
-use curlew_client::files::{add_path, lock_data_directory, read_durable, sync_directory};
+use curlew_storage::chunk_file::ChunkFile;
+use curlew_storage::files::{add_path, lock_data_directory, read_durable, sync_directory};
 use curlew_table::{Delta, KeyRange, Table};
 use curlew_types::frame::{FileFormat, Framing, HeaderError, Tail};
 use curlew_types::{

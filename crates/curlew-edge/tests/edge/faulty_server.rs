@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use curlew_client::proto::views_server::{Views, ViewsServer};
-use curlew_client::proto::*;
+use curlew_rpc::proto::views_server::{Views, ViewsServer};
+use curlew_rpc::proto::*;
 use curlew_table::{ChunkQuery, Table};
 use curlew_types::{View, encode_borsh};
 use futures::stream::{self, BoxStream, StreamExt};

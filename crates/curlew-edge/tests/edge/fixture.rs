@@ -3,9 +3,9 @@
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 
-use curlew_client::tls::{self, ClientAuthority, Credential};
 use curlew_client::{Connector, get_unix_time_us};
-use curlew_edge::{GrpcServer, ServerOptions, ViewPublisher, add_health_service};
+use curlew_rpc::tls::{self, ClientAuthority, Credential};
+use curlew_server::{GrpcServer, ServerOptions, ViewPublisher, add_health_service};
 use curlew_table::{Delta, Table};
 use curlew_types::genesis::{Spec, generate_cluster};
 use curlew_types::{

@@ -2,7 +2,7 @@ use curlew_client::Error;
 use curlew_client::follower::{
     CertificateFollower, Follower, FollowerConfig, FollowerStatus, Source,
 };
-use curlew_edge::ServerOptions;
+use curlew_server::ServerOptions;
 use curlew_table::Delta;
 use futures::FutureExt;
 
@@ -301,11 +301,9 @@ async fn pass_over_many_forging_sources_without_backoff() {
     let view = fixture.publish_view(&[], generate_routes(1, 0..10));
     let (listener, connector) = (fixture.listen_as_node(0).0, &fixture.connector);
     let port = listener.local_addr().unwrap().port();
-    let tls_config = curlew_client::tls::build_server_config(
-        connector.get_cluster(),
-        connector.get_credential(),
-    )
-    .unwrap();
+    let tls_config =
+        curlew_rpc::tls::build_server_config(connector.get_cluster(), connector.get_credential())
+            .unwrap();
     let _faulty_relay = serve_faulty_view(listener, tls_config, &view, Fault::ForgedCertificate);
     let mut config = FollowerConfig::new(fixture.connector.clone());
     // Leading zeros make one server count as 60 sources.

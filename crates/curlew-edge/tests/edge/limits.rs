@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use curlew_client::Connector;
 use curlew_client::follower::Subscription;
-use curlew_client::proto::GetCertificateRequest;
-use curlew_client::proto::views_client::ViewsClient;
-use curlew_client::tls::{self, ServerIdentity};
-use curlew_edge::ServerOptions;
+use curlew_rpc::proto::GetCertificateRequest;
+use curlew_rpc::proto::views_client::ViewsClient;
+use curlew_rpc::tls::{self, ServerIdentity};
+use curlew_server::ServerOptions;
 use curlew_table::Delta;
 use curlew_types::Height;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};

@@ -1,14 +1,15 @@
 use std::sync::Arc;
 
 use curlew_client::follower::Subscription;
-use curlew_client::proto::views_client::ViewsClient;
-use curlew_client::proto::{
+use curlew_client::{Client, Connector};
+use curlew_edge::{Relay, RelayConfig};
+use curlew_rpc::proto::views_client::ViewsClient;
+use curlew_rpc::proto::{
     GetCertificateRequest, GetChunkRequest, GetEntriesRequest, LookupAddressRequest, ProofResponse,
     SplitKeySpaceRequest,
 };
-use curlew_client::tls::ClientAuthority;
-use curlew_client::{Client, Connector};
-use curlew_edge::{Relay, RelayConfig, ServerOptions};
+use curlew_rpc::tls::ClientAuthority;
+use curlew_server::ServerOptions;
 use curlew_table::Delta;
 use curlew_types::Height;
 use futures::StreamExt;
@@ -265,7 +266,7 @@ async fn enforce_transfer_subscriber_and_connection_limits() {
             .await
             .unwrap();
     let status = client
-        .subscribe(curlew_client::proto::SubscribeRequest::default())
+        .subscribe(curlew_rpc::proto::SubscribeRequest::default())
         .await
         .unwrap_err();
     assert!(

@@ -6,7 +6,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use curlew_client::follower::{Follower, FollowerConfig};
-use curlew_edge::{Relay, RelayConfig, ServerOptions};
+use curlew_edge::{Relay, RelayConfig};
+use curlew_server::ServerOptions;
 use curlew_table::{Delta, Entry, Prefix, Record, Route};
 use curlew_types::{Adoption, View};
 

@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use curlew_client::proto::epochs_server::{Epochs, EpochsServer};
-use curlew_client::proto::{self, COORDINATOR_TOKEN_KEY, CertifiedDelta};
 use curlew_protocol::{Decided, Event};
+use curlew_rpc::proto::epochs_server::{Epochs, EpochsServer};
+use curlew_rpc::proto::{self, COORDINATOR_TOKEN_KEY, CertifiedDelta};
 use curlew_table::Delta;
 use curlew_types::{
-    Cluster, ClusterFile, CoordinatorToken, NodeKey, NodeKeys, Seal, SignedSealReply, View,
-    verify_certificate, verify_requests,
+    BootNonce, Cluster, ClusterFile, CoordinatorToken, NodeKey, NodeKeys, Seal, SignedSealReply,
+    View, verify_certificate, verify_requests,
 };
 use parking_lot::Mutex;
 use tonic::service::Routes;
@@ -18,7 +18,7 @@ use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Response, Status};
 
 use crate::NodeConfig;
-use crate::handover::{BootNonce, StoredStart, decode_delta};
+use crate::handover::{StoredStart, decode_delta};
 use crate::membership::check_plan_keys;
 use crate::shared::Shared;
 use crate::standby::Standby;

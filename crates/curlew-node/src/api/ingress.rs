@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use curlew_edge::ConnectionId;
 use curlew_protocol::{Event, Refusal};
+use curlew_server::ConnectionId;
 use curlew_types::{DELTA, Height, Request, RequestId, View, WireRequest};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;

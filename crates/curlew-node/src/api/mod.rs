@@ -1,4 +1,4 @@
-//! The gRPC API. `curlew_edge` adds the `Views` service, which runs on threads of lower priority.
+//! The gRPC API. `curlew_server` adds the `Views` service, which runs on threads of lower priority.
 
 mod admitted_requests;
 mod epochs;
@@ -15,12 +15,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_client::chain::ClusterChain;
-use curlew_client::proto::cluster_files_server::ClusterFilesServer;
-use curlew_client::proto::monitor_server::MonitorServer;
-use curlew_client::proto::updates_server::UpdatesServer;
-use curlew_client::proto::{updates_server, views_server};
-use curlew_client::tls::build_node_server_config;
-use curlew_edge::{GrpcServer, ServerOptions, ViewPublisher, add_health_service};
+use curlew_rpc::proto::cluster_files_server::ClusterFilesServer;
+use curlew_rpc::proto::monitor_server::MonitorServer;
+use curlew_rpc::proto::updates_server::{self, UpdatesServer};
+use curlew_rpc::proto::views_server;
+use curlew_rpc::tls::build_node_server_config;
+use curlew_server::{GrpcServer, ServerOptions, ViewPublisher, add_health_service};
 use curlew_types::MAX_REQUEST_BYTES;
 use tokio::runtime::Runtime;
 

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use curlew_client::proto::monitor_server::Monitor;
-use curlew_client::proto::node_status::{CatchUp, Peer, State};
-use curlew_client::proto::{GetStatusRequest, NodeStatus};
 use curlew_protocol::{Role, Status};
+use curlew_rpc::proto::monitor_server::Monitor;
+use curlew_rpc::proto::node_status::{CatchUp, Peer, State};
+use curlew_rpc::proto::{GetStatusRequest, NodeStatus};
 use curlew_types::{Height, NodeSet};
 use tonic::{Request, Response};
 

@@ -4,8 +4,8 @@
 use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use curlew_client::proto::{MAX_MESSAGE_REQUEST_COUNT, TaggedBytes};
-use curlew_edge::ConnectionId;
+use curlew_rpc::proto::{MAX_MESSAGE_REQUEST_COUNT, TaggedBytes};
+use curlew_server::ConnectionId;
 use parking_lot::{Condvar, Mutex};
 
 use super::responses::Responder;

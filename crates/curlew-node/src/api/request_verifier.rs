@@ -75,7 +75,7 @@ pub(super) fn verify_candidates(
 mod tests {
     use std::time::{Duration, Instant};
 
-    use curlew_client::proto::TaggedBytes;
+    use curlew_rpc::proto::TaggedBytes;
     use curlew_table::Update;
     use curlew_types::genesis::{Generated, Spec, generate_cluster};
     use curlew_types::sign_request;

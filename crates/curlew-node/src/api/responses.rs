@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use curlew_client::proto::{SubmitStreamResponse, TaggedBytes, TaggedRefusal, split_into_messages};
+use curlew_rpc::proto::{SubmitStreamResponse, TaggedBytes, TaggedRefusal, split_into_messages};
 use curlew_types::{View, WireRequest};
 use tokio::sync::mpsc;
 use tonic::{Code, Status};

@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use curlew_client::proto::updates_server::Updates;
-use curlew_client::proto::{
+use curlew_rpc::proto::updates_server::Updates;
+use curlew_rpc::proto::{
     MAX_MESSAGE_REQUEST_COUNT, SubmitRequest, SubmitResponse, SubmitStreamRequest,
     SubmitStreamResponse, TaggedBytes,
 };
-use curlew_edge::ConnectionId;
+use curlew_server::ConnectionId;
 use curlew_types::DELTA;
 use futures::StreamExt;
 use futures::stream::BoxStream;

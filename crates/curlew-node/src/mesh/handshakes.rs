@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, HashMap};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
+use curlew_rpc::tls::SERVER_NAME;
 use curlew_types::NodeIndex;
 use quinn_proto::{ClientConfig, ConnectionEvent, ConnectionHandle, Event, Incoming};
 
 use super::endpoint::{Endpoint, QuicConnection};
-use curlew_client::tls::SERVER_NAME;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_client::tls::{self, Credential, PeerVerifier};
+use curlew_rpc::tls::{self, Credential, PeerVerifier};
 use curlew_types::{Cluster, NodeIndex, NodeKeys};
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::{

@@ -3,7 +3,6 @@
 //! [`Storage`] is synchronous and uses no thread or clock, so the simulator runs it unchanged.
 //! [`StorageThread`] runs it for the real node.
 
-mod disk;
 mod recovery;
 mod segment;
 mod snapshot;
@@ -13,12 +12,12 @@ use std::io;
 use std::sync::Arc;
 
 use curlew_protocol::{DurableState, LogRecord, RecoveryError};
+pub use curlew_storage::disk::{Disk, DiskFile, FileDisk};
 use curlew_types::frame::HeaderError;
 use curlew_types::{Cluster, Height};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
-pub use disk::{Disk, DiskFile, FileDisk};
 use recovery::LoadError;
 pub use segment::LOG_FILE_NAMES;
 use segment::{Segment, SegmentId};

@@ -3,9 +3,9 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use curlew_client::files;
-use curlew_client::tls::ClientAuthority;
 use curlew_node::NodeConfig;
+use curlew_rpc::tls::ClientAuthority;
+use curlew_storage::files;
 use curlew_types::genesis::{self, Generated};
 use curlew_types::{NodeIndex, NodeKeys, OperatorId, OperatorKey};
 use serde::Serialize;

@@ -6,7 +6,8 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use curlew_client::{ClientConfig, files};
+use curlew_client::ClientConfig;
+use curlew_storage::files;
 use curlew_table::Prefix;
 use curlew_types::{Cluster, NodeIndex, OperatorKey, RegionIndex};
 use serde::{Deserialize, Serialize};

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use clap::CommandFactory;
 use clap_complete::Shell;
-use curlew_client::files::add_path;
+use curlew_storage::files::add_path;
 
 use crate::{CommandLine, output};
 

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use clap::Args;
-use curlew_client::proto::NodeStatus;
-use curlew_client::proto::node_status::{State, VoterState};
-use curlew_client::{Client, files};
+use curlew_client::Client;
 use curlew_node::{Voters, get_voter_state_name};
+use curlew_rpc::proto::NodeStatus;
+use curlew_rpc::proto::node_status::{State, VoterState};
+use curlew_storage::files;
 use curlew_types::{Certificate, Cluster, Evidence, NodeIndex};
 use futures::future::join_all;
 use serde_json::{Value, json};

@@ -5,7 +5,8 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use clap::Args;
-use curlew_client::{ClientConfig, files};
+use curlew_client::ClientConfig;
+use curlew_storage::files;
 use curlew_types::{Author, Cluster, Evidence, Outcome, Receipt};
 use serde::Deserialize;
 use serde::de::IgnoredAny;

@@ -1,7 +1,7 @@
 //! Single updates, their receipts, and who may submit them.
 
 use curlew_client::ClientConfig;
-use curlew_client::tls::ClientAuthority;
+use curlew_rpc::tls::ClientAuthority;
 use curlew_table::{Route, Update};
 use curlew_types::genesis::{Spec, generate_cluster};
 use curlew_types::{Evidence, Header, NodeKeys, OperatorKey, Vote, sign_request};

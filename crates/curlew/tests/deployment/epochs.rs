@@ -3,9 +3,9 @@
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use curlew_client::proto::GetClusterFileRequest;
-use curlew_client::proto::cluster_files_client::ClusterFilesClient;
 use curlew_client::{Client, ClientConfig, Connector};
+use curlew_rpc::proto::GetClusterFileRequest;
+use curlew_rpc::proto::cluster_files_client::ClusterFilesClient;
 use curlew_types::Receipt;
 use serde_json::json;
 use tokio::runtime::Runtime;

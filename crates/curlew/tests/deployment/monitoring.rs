@@ -116,7 +116,7 @@ fn revoke_credential_that_holds_all_connections_under_low_descriptor_limit() {
     );
     let _context = runtime.enter();
     let (mut channels, mut streams) = (Vec::new(), Vec::new());
-    curlew_edge::raise_descriptor_limit().unwrap();
+    curlew_server::raise_descriptor_limit().unwrap();
     for host in (0..4).flat_map(|host| [host; 200]) {
         let channel = connector.connect_node(host as _).unwrap();
         wait_until(|| runtime.block_on(is_serving(channel.clone(), "")).is_ok());

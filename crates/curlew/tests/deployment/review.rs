@@ -65,7 +65,7 @@ fn connect_with_credential_from_signing_request() {
     deployment.edit_file("lab.toml", "lab.pem", "remote.pem");
     deployment.run_json("admin check lab.toml");
     deployment.add_route("192.0.2.1", "--config lab.toml");
-    let credential = curlew_client::tls::Credential::load(&deployment.get_path("remote.pem"));
+    let credential = curlew_rpc::tls::Credential::load(&deployment.get_path("remote.pem"));
     assert_eq!(
         issued["fingerprint"],
         json!(credential.unwrap().get_fingerprint())

@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 
+use curlew_rpc::proto::{SubmitStreamResponse, TaggedBytes};
 use curlew_types::{NodeIndex, Outcome, WireRequest};
 use futures::StreamExt;
 use futures::future::BoxFuture;
@@ -19,7 +20,6 @@ use super::timeouts::{FAILOVER_TIMEOUT, SUBMIT_TIMEOUT};
 use super::{Commit, Tag};
 use crate::client::failure::NodeFailure;
 use crate::client::{Client, SharedState};
-use crate::proto::{SubmitStreamResponse, TaggedBytes};
 use crate::{Connector, Result};
 
 /// Most responses between two runs of the timers, so that a node cannot stop those by flooding.

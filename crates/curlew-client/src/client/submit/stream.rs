@@ -1,6 +1,10 @@
 //! One `SubmitStream` call on a connection of its own, and the verification of its receipts.
 
 use bytes::Bytes;
+use curlew_rpc::proto::updates_client::UpdatesClient;
+use curlew_rpc::proto::{
+    MAX_RESPONSE_BYTES, SubmitStreamRequest, SubmitStreamResponse, TaggedBytes, split_into_messages,
+};
 use curlew_types::{Certificate, NodeIndex, Receipt, WireRequest};
 use futures::stream::{self, AbortHandle, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt};
@@ -14,10 +18,6 @@ use crate::client::failure::{FailureKind, NodeFailure};
 use crate::client::floor::Durability;
 use crate::client::pool::Connection;
 use crate::client::{Client, MAX_INLINE_PROOF_BYTES};
-use crate::proto::updates_client::UpdatesClient;
-use crate::proto::{
-    MAX_RESPONSE_BYTES, SubmitStreamRequest, SubmitStreamResponse, TaggedBytes, split_into_messages,
-};
 
 /// Further messages to a node that does not read are dropped, and their requests time out.
 const MAX_UNSENT_MESSAGE_COUNT: usize = 8192;

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use curlew_rpc::tls::ClientAuthority;
 use curlew_table::Update;
 use curlew_types::genesis::{Spec, generate_cluster};
 use curlew_types::{NodeIndex, WireRequest, sign_request};
@@ -15,7 +16,6 @@ use tokio::time::Instant;
 use super::dispatcher::{Command, Dispatcher};
 use super::{SUBMIT_TIMEOUT, Tag};
 use crate::client::failure::{FailureKind, NodeFailure};
-use crate::tls::ClientAuthority;
 use crate::{Connector, Error};
 
 /// From the client in region 0. Node `i` is in region `i % 8`.

@@ -3,15 +3,15 @@
 use std::path::{Path, PathBuf};
 
 use clap::Args;
-use curlew_client::files;
+use curlew_admin::read_backup;
 use curlew_node::NodeConfig;
-use curlew_types::backup::{decode_backup, encode_backup};
-use curlew_types::{Cluster, View};
+use curlew_storage::files;
+use curlew_types::View;
+use curlew_types::backup::encode_backup;
 use serde_json::json;
 
-use super::{Report, build_input_error, check_absent};
+use super::{Report, check_absent};
 use crate::commands::block_on;
-use crate::exit::Failure;
 use crate::{GlobalOptions, output};
 
 #[derive(Args)]
@@ -40,19 +40,6 @@ pub(super) fn write_backup(
     let view = block_on(async { Ok(client.read_view().await?) })?;
     files::write_secret(&arguments.file, encode_backup(&view))?;
     Ok(describe_view("saved", &view))
-}
-
-/// Reads and verifies a backup of `cluster`'s epoch.
-pub(super) fn read_backup(path: &Path, cluster: &Cluster) -> anyhow::Result<View> {
-    let bytes = std::fs::read(path)
-        .map_err(|error| build_input_error(files::add_path(error, "read", path)))?;
-    decode_backup(&bytes, cluster).map_err(|error| {
-        Failure::VerificationFailed.with_message(format!(
-            "{} is not a valid backup of epoch {}: {error}",
-            path.display(),
-            cluster.get_epoch()
-        ))
-    })
 }
 
 pub(super) fn restore_backup(

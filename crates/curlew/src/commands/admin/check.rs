@@ -4,9 +4,11 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use clap::Args;
-use curlew_client::tls::{Credential, PeerVerifier};
-use curlew_client::{ClientConfig, Connector, files};
+use curlew_admin::check_credential;
+use curlew_client::{ClientConfig, Connector};
 use curlew_node::{Membership, NodeConfig};
+use curlew_rpc::tls::PeerVerifier;
+use curlew_storage::files;
 use curlew_types::{Cluster, ClusterFile, Hash, PublicKey};
 use serde_json::json;
 
@@ -201,18 +203,6 @@ fn check_client(config: &ClientConfig) -> anyhow::Result<String> {
              expected one of the operators of epoch {epoch}"
         ))),
     }
-}
-
-pub(super) fn check_credential(credential: &Credential, file: &ClusterFile) -> anyhow::Result<()> {
-    PeerVerifier::for_credentials_and_nodes(file, Vec::new())?
-        .verify_credential(credential)
-        .map_err(|error| {
-            build_input_error(format!(
-                "credential_file has fingerprint {}, which epoch {} does not accept: {error}",
-                credential.get_fingerprint(),
-                file.epoch
-            ))
-        })
 }
 
 pub(super) fn initialize_node(config_path: &Path) -> anyhow::Result<Report> {

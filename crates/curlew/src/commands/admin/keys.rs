@@ -1,15 +1,12 @@
-//! `curlew admin generate-key` and `issue-credential`, and the public key files.
+//! `curlew admin generate-key` and `issue-credential`.
 
 use std::path::{Path, PathBuf};
 
 use clap::{Args, Subcommand};
-use curlew_client::files;
-use curlew_client::tls::{ClientAuthority, SigningRequest};
-use curlew_types::{
-    AdministratorKey, DerCertificate, FORMAT_VERSION, NodeKeys, OperatorId, OperatorKey, PublicKey,
-    format_toml,
-};
-use serde::{Deserialize, Serialize};
+use curlew_admin::KeyFiles;
+use curlew_rpc::tls::{ClientAuthority, SigningRequest};
+use curlew_storage::files;
+use curlew_types::OperatorId;
 use serde_json::json;
 
 use super::{Report, check_absent};
@@ -55,65 +52,13 @@ pub struct CredentialArguments {
     name: String,
 }
 
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct OperatorPublicFile {
-    format_version: u32,
-    pub operator_id: OperatorId,
-    pub operator_key: PublicKey,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct AdministratorPublicFile {
-    format_version: u32,
-    pub administrator_key: PublicKey,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct AuthorityPublicFile {
-    format_version: u32,
-    pub authority_certificate: DerCertificate,
-}
-
 pub(super) fn generate_key(kind: KeyKind) -> anyhow::Result<Report> {
-    let (rng, format_version) = (&mut rand::rng(), FORMAT_VERSION);
-    let (KeyFile { file }, secret, public) = match kind {
+    let (KeyFile { file }, KeyFiles { secret, public }) = match kind {
         KeyKind::Credential(key_file) => return generate_signing_request(&key_file.file),
-        KeyKind::Node(key_file) => {
-            let keys = NodeKeys::generate(rng);
-            (
-                key_file,
-                keys.to_toml(),
-                format_toml(&keys.to_public_keys()),
-            )
-        }
-        KeyKind::Operator { key_file, id } => {
-            let key = OperatorKey::generate(id, rng);
-            let public = OperatorPublicFile {
-                format_version,
-                operator_id: id,
-                operator_key: key.get_public_key(),
-            };
-            (key_file, key.to_toml(), format_toml(&public))
-        }
-        KeyKind::Administrator(key_file) => {
-            let key = AdministratorKey::generate(rng);
-            let public = AdministratorPublicFile {
-                format_version,
-                administrator_key: key.get_public_key(),
-            };
-            (key_file, key.to_toml(), format_toml(&public))
-        }
-        KeyKind::Authority(key_file) => {
-            let authority = ClientAuthority::generate()?;
-            let public = AuthorityPublicFile {
-                format_version,
-                authority_certificate: authority.get_certificate_der(),
-            };
-            (key_file, authority.to_pem(), format_toml(&public))
-        }
+        KeyKind::Node(key_file) => (key_file, KeyFiles::generate_node()),
+        KeyKind::Operator { key_file, id } => (key_file, KeyFiles::generate_operator(id)),
+        KeyKind::Administrator(key_file) => (key_file, KeyFiles::generate_administrator()),
+        KeyKind::Authority(key_file) => (key_file, KeyFiles::generate_authority()?),
     };
     write_key_files(&file, &secret, "pub", &public)
 }

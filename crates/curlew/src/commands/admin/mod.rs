@@ -1,9 +1,8 @@
 //! `curlew admin`: keys, cluster files, credentials and epoch changes.
 
-mod administrator;
-mod assemble;
 mod backup;
 mod check;
+mod cluster_file;
 mod epoch;
 mod keys;
 mod sign;
@@ -11,9 +10,9 @@ mod sign;
 use std::path::Path;
 
 use clap::Subcommand;
+use curlew_admin::build_input_error;
 use serde_json::Value;
 
-use crate::exit::Failure;
 use crate::{GlobalOptions, output};
 
 #[derive(Subcommand)]
@@ -24,7 +23,7 @@ pub enum AdminCommand {
     /// Issue the credential with which a client or an edge relay connects
     IssueCredential(keys::CredentialArguments),
     /// Build an unsigned cluster file from a specification and public keys
-    Assemble(assemble::AssembleArguments),
+    Assemble(cluster_file::AssembleArguments),
     /// Add one administrator's signature to a cluster file
     Sign(sign::SignArguments),
     /// Create the data directory of a new cluster's node; --config names the node's configuration
@@ -49,7 +48,7 @@ pub fn run_admin(command: AdminCommand, options: &GlobalOptions) -> anyhow::Resu
     let report = match command {
         AdminCommand::GenerateKey(kind) => keys::generate_key(kind),
         AdminCommand::IssueCredential(arguments) => keys::issue_credential(&arguments),
-        AdminCommand::Assemble(arguments) => assemble::assemble_cluster(&arguments, options),
+        AdminCommand::Assemble(arguments) => cluster_file::assemble_cluster(&arguments, options),
         AdminCommand::Sign(arguments) => sign::sign_file(&arguments),
         AdminCommand::InitNode => check::initialize_node(options.get_config_path()?),
         AdminCommand::ChangeEpoch(arguments) => epoch::change_epoch(&arguments, options),
@@ -69,10 +68,6 @@ pub fn run_admin(command: AdminCommand, options: &GlobalOptions) -> anyhow::Resu
         output::print_line(report.text)?;
     }
     Ok(())
-}
-
-fn build_input_error(message: impl std::fmt::Display) -> anyhow::Error {
-    Failure::InvalidInput.with_message(message)
 }
 
 /// A key or a signed cluster file cannot be recreated, so no subcommand overwrites one.

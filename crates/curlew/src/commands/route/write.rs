@@ -4,8 +4,9 @@ use std::path::Path;
 
 use anyhow::Context;
 use curlew_client::{
-    Client, ClientConfig, Commit, PlannedChange, SUBMIT_TIMEOUT, VersionPolicy, Writer, files,
+    Client, ClientConfig, Commit, PlannedChange, SUBMIT_TIMEOUT, VersionPolicy, Writer,
 };
+use curlew_storage::files;
 use curlew_table::{Prefix, Route};
 use curlew_types::{Outcome, Receipt};
 use serde_json::json;
@@ -76,7 +77,7 @@ async fn overwrite_entry(
     Ok((commit, has_stale_version))
 }
 
-fn check_receipt_path(path: &Path) -> curlew_client::Result<()> {
+fn check_receipt_path(path: &Path) -> Result<(), files::InvalidFile> {
     files::check_output_path("--receipt", path, |text| Receipt::from_json(text).is_ok())
 }
 

@@ -1,0 +1,17 @@
+//! Administration of a cluster: keys, cluster files, their signatures, and epoch changes.
+
+mod administrator;
+mod assemble;
+mod epoch;
+mod error;
+mod inputs;
+mod keys;
+mod sign;
+
+pub use administrator::Administrator;
+pub use assemble::assemble_cluster;
+pub use epoch::{EpochChange, EpochChangeOptions};
+pub use error::{Error, build_input_error};
+pub use inputs::{check_credential, read_backup};
+pub use keys::KeyFiles;
+pub use sign::{check_and_sign_file, read_proof, read_signer_input};

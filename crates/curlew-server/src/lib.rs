@@ -1,0 +1,12 @@
+//! What nodes and edge relays both serve: reads, subscriptions, table transfers and HTTP, within
+//! limits that are fair between clients.
+
+mod http_server;
+mod limits;
+mod publisher;
+mod server;
+
+pub use http_server::serve_http;
+pub use limits::{ConnectionLimits, raise_descriptor_limit};
+pub use publisher::{ViewPublisher, build_initial_adoption};
+pub use server::{ConnectionId, GrpcServer, ServerMetrics, ServerOptions, add_health_service};

@@ -1,0 +1,138 @@
+//! TLS handshakes, scheduled so that a reconnect storm converges and delays no writer.
+//!
+//! A follower marks its `ClientHello` as low priority, and its handshake waits for its turn on the
+//! reader threads. All other handshakes run on the handshake thread, at normal priority.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_rpc::tls::{LOW_PRIORITY_PROTOCOL, compute_fingerprint};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::runtime::Handle;
+use tokio::time::{Instant, timeout, timeout_at};
+use tokio_rustls::server::TlsStream;
+use tokio_rustls::{Accept, LazyConfigAcceptor, StartHandshake};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::ServerMetrics;
+use crate::limits::{Budget, FairQueue, Overflow, Peer};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A low-priority handshake that has not started after this long is closed. A client waits 2 s, so a
+/// longer queue would spend every key exchange on a client that has left.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Most key exchanges per pass over a runtime's run queue, so that subscribers and
+/// handshakes in progress go ahead of new connections.
+const MAX_KEY_EXCHANGE_COUNT: usize = 8;
+/// Most input that is read and discarded after a failed handshake.
+const MAX_DISCARDED_BYTES: u64 = 64 << 10;
+
+pub(super) struct Handshaker {
+    config: Arc<rustls::ServerConfig>,
+    reader_runtime: Handle,
+    /// Connections before and after their `ClientHello`. Silent ones thus evict no handshake.
+    silent_connections: Arc<Budget>,
+    handshakes: Arc<Budget>,
+    /// Of normal and of low priority.
+    key_exchanges: [FairQueue; 2],
+}
+
+impl Handshaker {
+    pub fn new(
+        config: rustls::ServerConfig,
+        reader_runtime: Handle,
+        max_handshake_count: usize,
+        metrics: &ServerMetrics,
+    ) -> Arc<Self> {
+        let build_budget = || {
+            let budget = Budget::new("max_handshake_count", max_handshake_count, metrics);
+            Arc::new(budget.with_overflow(Overflow::EvictLeastRecentlyActive))
+        };
+        Arc::new(Self {
+            config: Arc::new(config),
+            reader_runtime,
+            silent_connections: build_budget(),
+            handshakes: build_budget(),
+            key_exchanges: [MAX_KEY_EXCHANGE_COUNT; 2].map(FairQueue::new),
+        })
+    }
+
+    /// Returns the stream, and a prefix of its credential's fingerprint.
+    pub async fn run_handshake(
+        self: &Arc<Self>,
+        stream: TcpStream,
+        peer: Arc<Peer>,
+    ) -> io::Result<(TlsStream<TcpStream>, u128)> {
+        let started_at = Instant::now();
+        let charge_peer =
+            |budget: &Arc<Budget>| budget.charge_unit(&peer).map_err(io::Error::other);
+        let handshake = async {
+            let charge = charge_peer(&self.silent_connections)?;
+            let start = LazyConfigAcceptor::new(Default::default(), stream).await?;
+            drop(charge);
+            let _charge = charge_peer(&self.handshakes)?;
+            let is_low_priority = start.client_hello().alpn().is_some_and(|mut protocols| {
+                protocols.any(|protocol| protocol == LOW_PRIORITY_PROTOCOL)
+            });
+            let handshake = Arc::clone(self).answer_hello(
+                start,
+                Arc::clone(&peer),
+                is_low_priority,
+                started_at,
+            );
+            if is_low_priority {
+                AbortOnDropHandle::new(self.reader_runtime.spawn(handshake)).await?
+            } else {
+                handshake.await
+            }
+        };
+        let handshake = peer.closure.run_until_cancelled(Box::pin(handshake));
+        let stream = (timeout(HANDSHAKE_TIMEOUT, handshake).await?)
+            .ok_or_else(|| io::Error::other("evicted at max_handshake_count"))??;
+        let certificate = (stream.get_ref().1.peer_certificates())
+            .and_then(<[_]>::first)
+            .ok_or_else(|| io::Error::other("the client has no certificate"))?;
+        let fingerprint = compute_fingerprint(certificate).map_err(io::Error::other)?;
+        let credential_id = u128::from_be_bytes(std::array::from_fn(|index| fingerprint.0[index]));
+        Ok((stream, credential_id))
+    }
+
+    async fn answer_hello(
+        self: Arc<Self>,
+        start: StartHandshake<TcpStream>,
+        peer: Arc<Peer>,
+        is_low_priority: bool,
+        started_at: Instant,
+    ) -> io::Result<TlsStream<TcpStream>> {
+        let priority_index = usize::from(is_low_priority);
+        let deadline = started_at + [HANDSHAKE_TIMEOUT, QUEUE_TIMEOUT][priority_index];
+        let permit = self.key_exchanges[priority_index].acquire_permit(&peer);
+        let permit = timeout_at(deadline, permit).await?;
+        if Instant::now() >= deadline {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        peer.record_activity();
+        // This call computes the key exchange and the signature.
+        let handshake = start.into_stream(Arc::clone(&self.config));
+        tokio::task::yield_now().await;
+        drop(permit);
+        finish_handshake(handshake).await
+    }
+}
+
+async fn finish_handshake(handshake: Accept<TcpStream>) -> io::Result<TlsStream<TcpStream>> {
+    let (error, mut stream) = match handshake.into_fallible().await {
+        Ok(stream) => return Ok(stream),
+        Err(failure) => failure,
+    };
+    // Closing with unread input sends a reset, which can discard the alert that tells a client why
+    // its credential is rejected.
+    stream.shutdown().await.ok();
+    let mut input = stream.take(MAX_DISCARDED_BYTES);
+    tokio::io::copy(&mut input, &mut tokio::io::sink())
+        .await
+        .ok();
+    Err(error)
+}

@@ -1,0 +1,190 @@
+//! The gRPC server of nodes and relays: TLS, limits, and the `Views` service.
+//!
+//! All work for readers runs on a few low-priority threads that the server owns.
+
+mod batched_stream;
+mod connection;
+mod delta_cache;
+mod feed;
+mod handshake;
+mod health;
+mod metrics;
+mod pacer;
+mod request_body;
+mod response_body;
+mod service;
+mod subscriber;
+mod transfers;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_rpc::proto::FILE_DESCRIPTOR_SET;
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio_util::sync::CancellationToken;
+use tonic::service::Routes;
+
+pub use self::connection::ConnectionId;
+use self::connection::{Acceptor, Budgets};
+use self::feed::Feed;
+use self::handshake::Handshaker;
+pub use self::health::add_health_service;
+pub use self::metrics::ServerMetrics;
+use self::service::ViewService;
+use crate::ViewPublisher;
+use crate::limits::{ConnectionLimits, Listener, MAX_GRPC_CONNECTION_COUNT};
+
+/// Added to the nice value of reader threads. Against a voter's thread, one gets a quarter of a core.
+const READER_NICE_INCREMENT: i32 = 5;
+
+#[derive(Clone, Copy, Debug)]
+pub struct ServerOptions {
+    /// Most authenticated connections. The descriptor limit may lower this value.
+    pub max_connection_count: usize,
+    /// At most three quarters of the connections may subscribe, so that writers can connect.
+    pub max_subscriber_count: usize,
+    /// Most readers that fetch the table by chunks at one time.
+    pub max_transfer_count: usize,
+    /// Longest pause between two updates of a subscription. With few subscribers it is shorter.
+    pub update_interval: Duration,
+    /// Threads that serve readers' connections. As many again build chunks and large proofs.
+    pub reader_thread_count: usize,
+}
+
+impl Default for ServerOptions {
+    fn default() -> Self {
+        Self {
+            max_connection_count: MAX_GRPC_CONNECTION_COUNT,
+            max_subscriber_count: 4096,
+            max_transfer_count: 4,
+            update_interval: Duration::from_millis(100),
+            reader_thread_count: 2,
+        }
+    }
+}
+
+/// A running server. Dropping it closes the listener and every connection.
+pub struct GrpcServer {
+    shutdown: CancellationToken,
+    _runtimes: Arc<Runtimes>,
+}
+
+/// A task that has moved to the writers' runtime keeps its timers in these, and polling a timer of a
+/// stopped runtime panics. So such tasks share their ownership.
+struct Runtimes(Vec<Runtime>);
+
+impl Drop for Runtimes {
+    fn drop(&mut self) {
+        for runtime in self.0.drain(..) {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+impl GrpcServer {
+    /// Serves the views of `publisher`, gRPC reflection, and `routes`, on `listener`.
+    ///
+    /// Must be called within a tokio runtime. That runtime runs the calls of `routes`.
+    pub fn start(
+        listener: std::net::TcpListener,
+        tls_config: rustls::ServerConfig,
+        publisher: &ViewPublisher,
+        routes: Routes,
+        mut options: ServerOptions,
+    ) -> io::Result<Self> {
+        let limits = ConnectionLimits::from_descriptor_limit()?;
+        if limits.grpc_count < options.max_connection_count {
+            options.max_connection_count = limits.grpc_count;
+            tracing::warn!(
+                max_connection_count = limits.grpc_count,
+                "the hard limit on open files restricts connections: raise `ulimit -n` or LimitNOFILE"
+            );
+        }
+        options.max_subscriber_count = options
+            .max_subscriber_count
+            .min(options.max_connection_count * 3 / 4);
+        options.reader_thread_count = options.reader_thread_count.max(1);
+
+        let routes = add_standard_services(routes).map_err(io::Error::other)?;
+
+        let reader_runtime = build_reader_runtime(options.reader_thread_count)?;
+        let handshake_runtime = Builder::new_multi_thread()
+            .thread_name("handshakes")
+            .worker_threads(1)
+            .enable_all()
+            .build()?;
+        let reader_handle = reader_runtime.handle().clone();
+        let handshake_handle = handshake_runtime.handle().clone();
+        let runtimes = Arc::new(Runtimes(vec![reader_runtime, handshake_runtime]));
+        let (metrics, shutdown) = (publisher.get_metrics(), CancellationToken::new());
+        let acceptor = Acceptor {
+            handshaker: Handshaker::new(
+                tls_config,
+                reader_handle.clone(),
+                limits.handshake_count,
+                metrics,
+            ),
+            budgets: Budgets::new(options.max_connection_count, metrics),
+            routes: routes.prepare(),
+            views: ViewService::build_server(Feed::start(publisher, options, &reader_handle)),
+            writer_runtime: Handle::current(),
+            reader_runtime: reader_handle,
+            runtimes: Arc::downgrade(&runtimes),
+            metrics: metrics.clone(),
+            shutdown: shutdown.clone(),
+        };
+
+        // Unauthenticated sockets belong to the handshake thread, so they wake no writer's thread.
+        let _context = handshake_handle.enter();
+        listener.set_nonblocking(true)?;
+        let listener = Listener::new(
+            tokio::net::TcpListener::from_std(listener)?,
+            options.max_connection_count + 2 * limits.handshake_count,
+        )?;
+        let accept_loop = Arc::new(acceptor).accept_connections(listener);
+        tokio::spawn(shutdown.clone().run_until_cancelled_owned(accept_loop));
+        Ok(Self {
+            shutdown,
+            _runtimes: runtimes,
+        })
+    }
+}
+
+impl Drop for GrpcServer {
+    fn drop(&mut self) {
+        self.shutdown.cancel();
+    }
+}
+
+fn add_standard_services(routes: Routes) -> Result<Routes, tonic_reflection::server::Error> {
+    let configure_reflection = || {
+        tonic_reflection::server::Builder::configure()
+            .register_encoded_file_descriptor_set(FILE_DESCRIPTOR_SET)
+            .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+    };
+    Ok(routes
+        .add_service(configure_reflection().build_v1()?)
+        .add_service(configure_reflection().build_v1alpha()?))
+}
+
+fn build_reader_runtime(thread_count: usize) -> io::Result<Runtime> {
+    Builder::new_multi_thread()
+        .thread_name("readers")
+        .worker_threads(thread_count)
+        // One more than bulk work may use, for the delta that current subscribers wait for.
+        .max_blocking_threads(thread_count + 1)
+        .on_thread_start(|| {
+            // On Linux the nice value belongs to the thread, and a new thread inherits it. The
+            // process id names the main thread.
+            let main_thread = Some(rustix::process::getpid());
+            let result = rustix::process::getpriority_process(main_thread).and_then(|nice| {
+                rustix::process::setpriority_process(None, nice + READER_NICE_INCREMENT)
+            });
+            if let Err(error) = result {
+                tracing::warn!(%error, "cannot lower the priority of a reader thread");
+            }
+        })
+        .enable_all()
+        .build()
+}

@@ -1,0 +1,208 @@
+//! The `Views` gRPC service.
+
+use std::net::IpAddr;
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use curlew_rpc::proto::views_server::{Views, ViewsServer};
+use curlew_rpc::proto::{
+    EndTransferRequest, EndTransferResponse, GetCertificateRequest, GetCertificateResponse,
+    GetChunkRequest, GetChunkResponse, GetEntriesRequest, LookupAddressRequest, ProofResponse,
+    SplitKeySpaceRequest, SplitKeySpaceResponse, SubscribeRequest, UnverifiedRoute, ViewUpdate,
+};
+use curlew_table::{ChunkQuery, Entry, Prefix, Proof};
+use curlew_types::{MAX_REQUEST_UPDATE_COUNT, encode_borsh};
+use futures::stream::{self, BoxStream};
+use tonic::{Request, Response, Status};
+
+use super::feed::{Feed, ServedView};
+use super::subscriber::Subscriber;
+use crate::limits::Peer;
+
+/// Largest request. It fits [`MAX_REQUEST_UPDATE_COUNT`] IPv6 prefixes as text.
+const MAX_REQUEST_BYTES: usize = 512 << 10;
+/// A proof of more prefixes is built on a blocking thread.
+const MAX_INLINE_PREFIX_COUNT: usize = 128;
+/// Most ranges in a split of the key space.
+const MAX_PART_COUNT: u32 = 256;
+
+type Reply<T> = Result<Response<T>, Status>;
+
+pub(super) struct ViewService {
+    feed: Arc<Feed>,
+}
+
+impl ViewService {
+    pub fn build_server(feed: Arc<Feed>) -> ViewsServer<Self> {
+        ViewsServer::new(Self { feed }).max_decoding_message_size(MAX_REQUEST_BYTES)
+    }
+}
+
+#[tonic::async_trait]
+impl Views for ViewService {
+    type SubscribeStream = BoxStream<'static, Result<ViewUpdate, Status>>;
+
+    async fn get_certificate(
+        &self,
+        request: Request<GetCertificateRequest>,
+    ) -> Reply<GetCertificateResponse> {
+        let ServedView { certificate, .. } = self
+            .feed
+            .wait_for_view(request.into_inner().minimum_height)
+            .await?;
+        Ok(Response::new(GetCertificateResponse {
+            certificate,
+            signed_height: self.feed.publisher.get_signed_height().map(Into::into),
+        }))
+    }
+
+    async fn get_entries(&self, request: Request<GetEntriesRequest>) -> Reply<ProofResponse> {
+        let (peer, request) = split_request(request)?;
+        let prefix_count = request.prefixes.len();
+        if prefix_count > MAX_REQUEST_UPDATE_COUNT {
+            return Err(Status::invalid_argument(format!(
+                "prefixes has length {prefix_count}, expected at most {MAX_REQUEST_UPDATE_COUNT}"
+            )));
+        }
+        let prefixes: Vec<Prefix> = request
+            .prefixes
+            .into_iter()
+            .map(|text| parse_field("prefixes", &text))
+            .collect::<Result<_, _>>()?;
+        let ServedView { view, certificate } =
+            self.feed.wait_for_view(request.minimum_height).await?;
+        let build_response = move || {
+            let table = view.get_table();
+            let listed_prefixes = prefixes.iter().take_while(|_| request.include_routes);
+            Response::new(ProofResponse {
+                certificate,
+                routes: listed_prefixes
+                    .filter_map(|prefix| describe_route((*prefix, table.get_entry(prefix)?)))
+                    .collect(),
+                proof: encode_proof(&table.prove_prefixes(prefixes)),
+            })
+        };
+        self.feed.metrics.reads.inc();
+        if prefix_count <= MAX_INLINE_PREFIX_COUNT {
+            Ok(build_response())
+        } else {
+            self.feed.run_bulk_work(&peer, build_response).await
+        }
+    }
+
+    async fn lookup_address(&self, request: Request<LookupAddressRequest>) -> Reply<ProofResponse> {
+        let request = request.into_inner();
+        let address: IpAddr = parse_field("address", &request.address)?;
+        let ServedView { view, certificate } =
+            self.feed.wait_for_view(request.minimum_height).await?;
+        let table = view.get_table();
+        let route = request
+            .include_routes
+            .then(|| describe_route(table.find_longest_match(address)?));
+        self.feed.metrics.reads.inc();
+        Ok(Response::new(ProofResponse {
+            certificate,
+            proof: encode_proof(&table.prove_longest_match(address)),
+            routes: route.flatten().into_iter().collect(),
+        }))
+    }
+
+    async fn subscribe(&self, request: Request<SubscribeRequest>) -> Reply<Self::SubscribeStream> {
+        let (peer, request) = split_request(request)?;
+        let subscriber = Subscriber::new(Arc::clone(&self.feed), peer, request)?;
+        let messages = stream::try_unfold(subscriber, |mut subscriber| async {
+            Ok(Some((subscriber.build_message().await?, subscriber)))
+        });
+        Ok(Response::new(Box::pin(messages)))
+    }
+
+    async fn split_key_space(
+        &self,
+        request: Request<SplitKeySpaceRequest>,
+    ) -> Reply<SplitKeySpaceResponse> {
+        let part_count = request.into_inner().part_count;
+        if !(1..=MAX_PART_COUNT).contains(&part_count) {
+            return Err(Status::invalid_argument(format!(
+                "part_count is {part_count}, expected 1 to {MAX_PART_COUNT}"
+            )));
+        }
+        let ranges = self
+            .feed
+            .get_view()?
+            .view
+            .get_table()
+            .split_key_space(part_count as usize);
+        let ranges = ranges
+            .iter()
+            .map(|range| encode_borsh(range).into())
+            .collect();
+        Ok(Response::new(SplitKeySpaceResponse { ranges }))
+    }
+
+    async fn get_chunk(&self, request: Request<GetChunkRequest>) -> Reply<GetChunkResponse> {
+        let (peer, request) = split_request(request)?;
+        self.feed
+            .transfers
+            .renew_transfer(request.transfer_id, Instant::now())?;
+        let query: ChunkQuery = borsh::from_slice(&request.query)
+            .map_err(|error| Status::invalid_argument(format!("query is malformed: {error}")))?;
+        let feed = Arc::clone(&self.feed);
+        let build_response = move || {
+            let ServedView { view, certificate } = feed.get_view()?;
+            let chunk = encode_borsh(&view.get_table().build_chunk(&query));
+            feed.metrics.sent_chunk_bytes.inc_by(chunk.len() as u64);
+            Ok(Response::new(GetChunkResponse {
+                certificate,
+                chunk: chunk.into(),
+            }))
+        };
+        self.feed.run_bulk_work(&peer, build_response).await?
+    }
+
+    async fn end_transfer(
+        &self,
+        request: Request<EndTransferRequest>,
+    ) -> Reply<EndTransferResponse> {
+        self.feed
+            .transfers
+            .end_transfer(request.into_inner().transfer_id);
+        Ok(Response::new(EndTransferResponse {}))
+    }
+}
+
+fn split_request<T>(mut request: Request<T>) -> Result<(Arc<Peer>, T), Status> {
+    let peer = request.extensions_mut().remove();
+    let peer = peer.ok_or_else(|| Status::internal("the request has no Peer extension"))?;
+    Ok((peer, request.into_inner()))
+}
+
+/// Equals [`encode_borsh`], without a reallocation.
+fn encode_proof(proof: &Proof) -> Bytes {
+    let mut bytes = Vec::with_capacity(size_of::<u32>() + proof.get_bytes().len());
+    borsh::to_writer(&mut bytes, proof).expect("writing to a Vec cannot fail");
+    bytes.into()
+}
+
+fn parse_field<T: FromStr<Err: ToString>>(name: &str, text: &str) -> Result<T, Status> {
+    text.parse().map_err(|error: T::Err| {
+        Status::invalid_argument(format!(
+            "{name} has the invalid value \"{text:.64}\": {:.200}",
+            error.to_string()
+        ))
+    })
+}
+
+fn describe_route((prefix, entry): (Prefix, Entry)) -> Option<UnverifiedRoute> {
+    let route = entry.route?;
+    Some(UnverifiedRoute {
+        prefix: prefix.to_string(),
+        next_hops: route
+            .get_next_hops()
+            .iter()
+            .map(IpAddr::to_string)
+            .collect(),
+        metric: route.get_metric(),
+    })
+}

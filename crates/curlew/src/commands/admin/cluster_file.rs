@@ -1,0 +1,48 @@
+//! `curlew admin assemble`.
+
+use std::path::PathBuf;
+
+use clap::Args;
+use curlew_client::ClientConfig;
+use curlew_storage::files;
+
+use super::check::describe_cluster;
+use super::{Report, check_absent};
+use crate::GlobalOptions;
+
+#[derive(Args)]
+pub struct AssembleArguments {
+    /// Lists the nodes, operators, administrators and authorities; its paths are relative to it
+    specification: PathBuf,
+    /// The cluster file to create
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    /// Plan the next epoch of the cluster that --config names, instead of creating a cluster
+    #[arg(long)]
+    next_epoch: bool,
+    /// Drop all tombstones. Requests of earlier epochs expire, and relays download the table again
+    #[arg(long, requires = "next_epoch")]
+    collect_tombstones: bool,
+}
+
+pub(super) fn assemble_cluster(
+    arguments: &AssembleArguments,
+    options: &GlobalOptions,
+) -> anyhow::Result<Report> {
+    check_absent(&arguments.output)?;
+    let current = if arguments.next_epoch {
+        Some(ClientConfig::load(options.get_config_path()?)?.load_cluster()?)
+    } else {
+        None
+    };
+    let file = curlew_admin::assemble_cluster(
+        &arguments.specification,
+        current.as_ref(),
+        arguments.collect_tombstones,
+    )?;
+    files::write_new(&arguments.output, file.to_toml())?;
+    Ok(describe_cluster(
+        &format!("wrote {}", arguments.output.display()),
+        &file,
+    ))
+}

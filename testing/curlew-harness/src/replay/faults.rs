@@ -1,0 +1,198 @@
+//! Applies each fault action at its time, or records when another program applied it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use curlew_simulator::byzantine::{AttackConfig, Behavior};
+use curlew_testnet::{Fault, Testnet};
+use curlew_types::{NodeIndex, NodeSet};
+use serde_json::{Value, json};
+
+use super::actions::{Action, ScheduledAction, resolve_fault};
+use super::epoch_change::change_epoch;
+use super::selectors::{NodeSelector, Selection};
+use super::timeline::Timeline;
+use super::{Run, affinity, sampler};
+use crate::faulty_node::write_attack_config;
+
+/// Shorter than the delay between regions, so a new proposer is found before requests reach it.
+const PROPOSER_POLL_INTERVAL: Duration = Duration::from_millis(4);
+/// After this long, `next_proposer` selects the faulty proposer that has kept its term.
+const NEXT_PROPOSER_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct AppliedFaults {
+    /// Each action with its selectors resolved, and the time at which it had taken effect.
+    pub actions: Vec<Value>,
+    /// The `at_s` of each action.
+    pub times_s: Vec<f64>,
+    pub attacks: Vec<AttackStart>,
+}
+
+impl AppliedFaults {
+    fn add_action(&mut self, mut fields: Value, at_s: f64, nodes: NodeSet, applied_at: Duration) {
+        fields["at_s"] = json!(at_s);
+        fields["applied_s"] = json!(applied_at.as_secs_f64());
+        if !nodes.is_empty() {
+            fields["nodes"] = json!(nodes);
+        }
+        self.actions.push(fields);
+        self.times_s.push(at_s);
+    }
+}
+
+/// One `byzantine` action with its selectors resolved.
+pub struct AttackStart {
+    pub at_s: f64,
+    pub behaviors: BTreeMap<NodeIndex, Behavior>,
+    /// Includes the nodes of earlier actions.
+    pub faulty_nodes: NodeSet,
+}
+
+impl AttackStart {
+    pub fn write_configs(&self, testnet: &Testnet) -> Result<()> {
+        let faulty_nodes = self.faulty_nodes;
+        self.behaviors.iter().try_for_each(|(&node, &behavior)| {
+            let config = AttackConfig {
+                behavior,
+                faulty_nodes,
+            };
+            write_attack_config(&testnet.get_node_config_path(node), &config)
+        })
+    }
+}
+
+/// Builds the timeline of `actions` that another program applied, each between its `at_s` and `applied_s`.
+pub fn build_external_timeline(
+    actions: Vec<ScheduledAction>,
+    testnet: &Testnet,
+) -> Result<(Timeline, AppliedFaults)> {
+    let (mut timeline, mut applied) = (Timeline::new(testnet), AppliedFaults::default());
+    let (mut selection, cluster) = (Selection::default(), testnet.get_cluster());
+    for scheduled in actions {
+        let (at_s, applied_s) = (scheduled.at_s, scheduled.applied_s);
+        let applied_at = (applied_s.filter(|applied_s| *applied_s >= at_s))
+            .and_then(|applied_s| Duration::try_from_secs_f64(applied_s).ok())
+            .with_context(|| {
+                format!("applied_s is {applied_s:?}, expected at least at_s {at_s}")
+            })?;
+        // A node of another region as the proposer must change nothing.
+        let mut alternative = Selection {
+            proposer: 1,
+            ..selection
+        };
+        let message = "selects the proposer, expected explicit nodes and regions";
+        let nodes = scheduled.select_nodes(&mut selection, testnet)?;
+        ensure!(
+            nodes == scheduled.select_nodes(&mut alternative, testnet)?,
+            "the action at_s {at_s} {message}"
+        );
+        let fields = match &scheduled.action {
+            Action::Testnet(fault) => {
+                let resolved = resolve_fault(fault, nodes, &selection, cluster)?;
+                ensure!(
+                    resolved == resolve_fault(fault, nodes, &alternative, cluster)?,
+                    "the action at_s {at_s} {message}"
+                );
+                timeline.begin_fault(&resolved, cluster)?;
+                json!(resolved)
+            }
+            Action::Byzantine { behavior, .. } => {
+                timeline.begin_attack(nodes, cluster);
+                applied.attacks.push(AttackStart {
+                    at_s,
+                    behaviors: behavior.assign_behaviors(nodes),
+                    faulty_nodes: selection.faulty,
+                });
+                json!(scheduled.action)
+            }
+            _ => bail!("the action at_s {at_s} is not a fault of a process or a link"),
+        };
+        timeline.set_action_period(Duration::from_secs_f64(at_s), applied_at);
+        applied.add_action(fields, at_s, nodes, applied_at);
+    }
+    Ok((timeline, applied))
+}
+
+pub async fn play_faults(
+    run: Arc<Run>,
+    actions: Vec<ScheduledAction>,
+    start: Instant,
+) -> Result<AppliedFaults> {
+    let (mut applied, mut selection) = (AppliedFaults::default(), Selection::default());
+    let cluster = run.testnet.get_cluster();
+    for scheduled in actions {
+        let at_s = scheduled.at_s;
+        tokio::time::sleep_until((start + Duration::from_secs_f64(at_s)).into()).await;
+        if scheduled
+            .get_selectors()
+            .contains(&NodeSelector::NextProposer)
+        {
+            tokio::time::timeout(NEXT_PROPOSER_TIMEOUT, wait_for_honest_proposer(&run))
+                .await
+                .ok();
+        }
+        (selection.proposer, selection.is_proposer_known) = (run.proposer.lock().1, true);
+        selection.stopped = run.timeline.lock().get_stopped_nodes();
+        let nodes = scheduled.select_nodes(&mut selection, &run.testnet)?;
+        let fields = match scheduled.action {
+            Action::Testnet(ref fault) => {
+                let fault = resolve_fault(fault, nodes, &selection, cluster)?;
+                apply_fault(&run, fault.clone()).await?;
+                json!(fault)
+            }
+            Action::ChangeEpoch { .. } => {
+                let mut fields = json!(scheduled.action);
+                fields["result"] = change_epoch(&run).await?;
+                fields
+            }
+            Action::SetCores {
+                percent,
+                nodes_only,
+            } => {
+                tokio::task::block_in_place(|| affinity::set_cores(&run, percent, nodes_only))?;
+                json!(scheduled.action)
+            }
+            Action::Byzantine { behavior, .. } => {
+                let attack = AttackStart {
+                    at_s,
+                    behaviors: behavior.assign_behaviors(nodes),
+                    faulty_nodes: selection.faulty,
+                };
+                run.timeline.lock().begin_attack(nodes, cluster);
+                tokio::task::block_in_place(|| {
+                    affinity::move_nodes(&run, nodes, &run.cpus.faulty)?;
+                    attack.write_configs(&run.testnet)
+                })?;
+                run.timeline.lock().finish_action();
+                applied.attacks.push(attack);
+                json!(scheduled.action)
+            }
+        };
+        applied.add_action(fields, at_s, nodes, start.elapsed());
+    }
+    Ok(applied)
+}
+
+async fn wait_for_honest_proposer(run: &Run) {
+    let (nodes, cluster) = (run.get_measured_nodes(), run.testnet.get_cluster());
+    let polled_nodes = (run.regions.iter())
+        .filter_map(|region| (cluster.get_region_nodes(*region) & nodes).iter().next())
+        .collect();
+    while !nodes.contains(run.proposer.lock().1) {
+        tokio::time::sleep(PROPOSER_POLL_INTERVAL).await;
+        sampler::poll_statuses(run, polled_nodes).await;
+    }
+}
+
+pub async fn apply_fault(run: &Arc<Run>, fault: Fault) -> Result<()> {
+    run.timeline
+        .lock()
+        .begin_fault(&fault, run.testnet.get_cluster())?;
+    let task_run = run.clone();
+    tokio::task::spawn_blocking(move || task_run.testnet.apply_fault(&fault)).await??;
+    run.timeline.lock().finish_action();
+    Ok(())
+}

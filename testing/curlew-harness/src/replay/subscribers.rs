@@ -1,0 +1,221 @@
+//! Lightweight subscribers: real connections that verify certificates and keep no table.
+//!
+//! They run in child processes, each of which prints its totals as lines of JSON.
+
+use std::io::Write;
+use std::iter::Sum;
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use curlew_client::follower::{CertificateFollower, FollowerConfig, FollowerStatus};
+use curlew_client::{Connector, get_unix_time_us};
+use curlew_testnet::Testnet;
+use curlew_types::NodeIndex;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::{Child, Command};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use super::SETUP_TIMEOUT;
+use super::sampler::{STALE_AGE_MS, read_cpu_s};
+
+/// Subscribers of one process and its single runtime thread. Each may open 16 connections while it
+/// searches for a source, so a process needs up to 16,000 descriptors.
+const MAX_PROCESS_SUBSCRIBER_COUNT: usize = 1000;
+/// Subscribers that start per second, over all processes.
+const RAMP_RATE: usize = 2000;
+const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, clap::Args)]
+pub struct SubscriberOptions {
+    /// Lightweight subscribers, spread over the regions. They connect without the proxy.
+    #[arg(long, default_value_t = 0)]
+    pub subscribers: usize,
+    /// The only node that the subscribers use. Samples report its CPU time.
+    #[arg(long)]
+    pub subscriber_node: Option<NodeIndex>,
+}
+
+#[derive(clap::Args)]
+pub struct SubscriberProcessOptions {
+    testnet_directory: PathBuf,
+    #[command(flatten)]
+    options: SubscriberOptions,
+    /// The subscribers start evenly over this time.
+    #[arg(long)]
+    ramp_ms: usize,
+}
+
+/// Totals since the subscribers started, before the trace.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct SubscriberTotals {
+    pub connected_count: usize,
+    /// Those whose last verified certificate is younger than [`STALE_AGE_MS`].
+    pub current_count: usize,
+    /// Subscriptions opened, including each subscriber's first.
+    pub subscription_count: u64,
+    /// Verified certificates delivered.
+    pub view_count: u64,
+    /// Deltas and certificates, without gRPC and TLS framing.
+    pub received_bytes: u64,
+    /// CPU time of the subscribers' processes.
+    pub cpu_s: f64,
+}
+
+impl Sum for SubscriberTotals {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        let mut sum = Self::default();
+        for totals in parts {
+            sum.connected_count += totals.connected_count;
+            sum.current_count += totals.current_count;
+            sum.subscription_count += totals.subscription_count;
+            sum.view_count += totals.view_count;
+            sum.received_bytes += totals.received_bytes;
+            sum.cpu_s += totals.cpu_s;
+        }
+        sum
+    }
+}
+
+/// The last totals of each child process.
+#[derive(Clone)]
+pub struct Subscribers(Arc<Mutex<Vec<SubscriberTotals>>>);
+
+impl Subscribers {
+    /// Starts the processes, and waits until every subscriber is connected. A process ends with its
+    /// task in `tasks`, or at its first report after this process has ended.
+    pub async fn start(
+        testnet: &Testnet,
+        options: &SubscriberOptions,
+        tasks: &mut JoinSet<Result<()>>,
+    ) -> Result<Self> {
+        let process_count = options.subscribers.div_ceil(MAX_PROCESS_SUBSCRIBER_COUNT);
+        let totals = vec![SubscriberTotals::default(); process_count];
+        let subscribers = Self(Arc::new(Mutex::new(totals)));
+        let ramp_ms = options.subscribers * 1000 / RAMP_RATE;
+        for index in 0..process_count {
+            let subscriber_count = (options.subscribers + index) / process_count;
+            let node = options.subscriber_node;
+            let child = Command::new(std::env::current_exe()?)
+                .arg("subscribers")
+                .arg(testnet.get_directory())
+                .arg(format!("--subscribers={subscriber_count}"))
+                .arg(format!("--ramp-ms={ramp_ms}"))
+                .args(node.map(|node| format!("--subscriber-node={node}")))
+                .stdout(Stdio::piped())
+                .kill_on_drop(true)
+                .spawn()?;
+            tasks.spawn(subscribers.clone().read_reports(index, child));
+        }
+        let deadline = Instant::now() + Duration::from_millis(ramp_ms as u64) + SETUP_TIMEOUT;
+        loop {
+            let totals = subscribers.get_totals();
+            if totals.connected_count == options.subscribers {
+                return Ok(subscribers);
+            }
+            if let Some(ended) = tasks.try_join_next() {
+                ended??;
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "expected {} connected subscribers, found {totals:?}",
+                options.subscribers
+            );
+            sleep(REPORT_INTERVAL).await;
+        }
+    }
+
+    async fn read_reports(self, index: usize, mut child: Child) -> Result<()> {
+        let mut lines = BufReader::new(child.stdout.take().expect("stdout is piped")).lines();
+        loop {
+            let line = lines.next_line().await?;
+            let line = line.with_context(|| format!("subscriber process {index} has ended"))?;
+            self.0.lock()[index] = serde_json::from_str(&line)?;
+        }
+    }
+
+    pub fn get_totals(&self) -> SubscriberTotals {
+        self.0.lock().iter().copied().sum()
+    }
+}
+
+struct Subscriber {
+    status: watch::Receiver<FollowerStatus>,
+    view_count: AtomicU64,
+    view_timestamp_us: AtomicU64,
+}
+
+impl Subscriber {
+    fn start(config: FollowerConfig) -> Arc<Self> {
+        let mut follower = CertificateFollower::start_without_table(config);
+        let subscriber = Arc::new(Self {
+            status: follower.watch_status(),
+            view_count: 0.into(),
+            view_timestamp_us: 0.into(),
+        });
+        let progress = subscriber.clone();
+        tokio::spawn(async move {
+            loop {
+                // After an error the follower keeps trying.
+                if let Ok(certificate) = follower.receive_certificate().await {
+                    let timestamp_us = certificate.get_header().timestamp_us;
+                    progress.view_timestamp_us.store(timestamp_us, Relaxed);
+                    progress.view_count.fetch_add(1, Relaxed);
+                }
+            }
+        });
+        subscriber
+    }
+
+    fn add_to_totals(&self, totals: &mut SubscriberTotals, now_us: u64) {
+        let status = self.status.borrow();
+        let age_ms = now_us.saturating_sub(self.view_timestamp_us.load(Relaxed)) / 1000;
+        totals.connected_count += usize::from(status.source.is_some());
+        totals.current_count += usize::from(age_ms < STALE_AGE_MS);
+        totals.subscription_count += status.subscription_count;
+        totals.view_count += self.view_count.load(Relaxed);
+        totals.received_bytes += status.delta_bytes;
+    }
+}
+
+/// The body of a child process. Runs until its standard output is closed.
+#[tokio::main(flavor = "current_thread")]
+pub async fn run_subscribers(process: &SubscriberProcessOptions) -> Result<()> {
+    curlew_server::raise_descriptor_limit()?;
+    let (testnet, options) = (Testnet::open(&process.testnet_directory)?, &process.options);
+    let mut connector = Connector::from_config(&testnet.get_direct_client_config(0), None)?;
+    if let Some(node) = options.subscriber_node {
+        connector = connector.with_pinned_node(node)?;
+    }
+    let config = FollowerConfig::new(connector);
+    let region_count = testnet.get_cluster().get_region_count();
+    let (start, mut subscribers) = (Instant::now(), Vec::new());
+    loop {
+        let elapsed_ms = start.elapsed().as_millis() as usize;
+        let due_count = options.subscribers * elapsed_ms / process.ramp_ms.max(1);
+        for index in subscribers.len()..due_count.min(options.subscribers) {
+            let config = config.clone().with_region(index % region_count);
+            subscribers.push(Subscriber::start(config));
+        }
+        let mut totals = SubscriberTotals {
+            cpu_s: read_cpu_s(std::process::id()),
+            ..SubscriberTotals::default()
+        };
+        let now_us = get_unix_time_us();
+        for subscriber in &subscribers {
+            subscriber.add_to_totals(&mut totals, now_us);
+        }
+        if writeln!(std::io::stdout(), "{}", serde_json::to_string(&totals)?).is_err() {
+            return Ok(());
+        }
+        sleep(REPORT_INTERVAL).await;
+    }
+}

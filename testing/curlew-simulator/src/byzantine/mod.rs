@@ -1,0 +1,102 @@
+//! Faulty nodes for `replay` and the simulator.
+//!
+//! A faulty node runs a real replica, so that it knows the current term and tables, behind an
+//! [`Attack`] that drops, delays, rewrites and adds to everything that the replica receives and sends.
+
+mod bad_signature;
+mod collude;
+mod context;
+mod equivocate;
+mod flood;
+mod forgery;
+mod machine;
+mod silent;
+mod slow;
+mod split_announcements;
+mod stale_read;
+mod trickle;
+mod withhold;
+
+use curlew_protocol::message::Message;
+use curlew_protocol::{Action, Event};
+use curlew_types::{Adoption, NodeIndex, NodeSet, Request, RequestId, View};
+use serde::{Deserialize, Serialize};
+
+use self::context::Context;
+pub use self::machine::{AttackConfig, Control, FaultyNode, OperatorSigner};
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, clap::ValueEnum,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Behavior {
+    Silent,
+    Equivocate,
+    Withhold,
+    Flood,
+    BadSignature,
+    StaleRead,
+    Slow,
+    SustainedFlood,
+    Oscillate,
+    SplitAnnouncements,
+    Trickle,
+    Collude,
+}
+
+impl Behavior {
+    /// The basic behaviors, which `mixed` combines.
+    pub const ALL: [Self; 7] = [
+        Self::Silent,
+        Self::Equivocate,
+        Self::Withhold,
+        Self::Flood,
+        Self::BadSignature,
+        Self::StaleRead,
+        Self::Slow,
+    ];
+
+    fn build_attack(self) -> Box<dyn Attack> {
+        match self {
+            Self::Silent => Box::new(silent::Silent),
+            Self::Equivocate => Box::<equivocate::Equivocate>::default(),
+            Self::Withhold => Box::new(withhold::Withhold),
+            Self::Flood => Box::new(flood::Flood::new(false)),
+            Self::BadSignature => Box::new(bad_signature::BadSignature),
+            Self::StaleRead => Box::<stale_read::StaleRead>::default(),
+            Self::Slow => Box::new(slow::Slow::new(false)),
+            Self::SustainedFlood => Box::new(flood::Flood::new(true)),
+            Self::Oscillate => Box::new(slow::Slow::new(true)),
+            Self::SplitAnnouncements => Box::<split_announcements::SplitAnnouncements>::default(),
+            Self::Trickle => Box::<trickle::Trickle>::default(),
+            Self::Collude => Box::<collude::Collude>::default(),
+        }
+    }
+}
+
+/// The points at which a behavior departs from the protocol. Each default is the honest step.
+trait Attack: Send {
+    fn receive_message(&mut self, context: &mut Context, from: NodeIndex, message: Message) {
+        context.deliver_message(from, &message);
+    }
+
+    fn receive_requests(&mut self, context: &mut Context, requests: Vec<Request>) {
+        context.deliver_event(Event::Submit(requests));
+    }
+
+    fn send_message(&mut self, context: &mut Context, to: NodeSet, message: Message) {
+        context.send_message(to, &message);
+    }
+
+    fn send_receipt(&mut self, context: &mut Context, request_id: RequestId, view: View) {
+        context.send_receipt(request_id, view);
+    }
+
+    /// Decides what the node serves to readers and edge relays.
+    fn publish_view(&mut self, context: &mut Context, adoption: Adoption) {
+        context.push_action(Action::Publish(adoption));
+    }
+
+    /// Runs every `machine::ATTACK_INTERVAL`.
+    fn handle_timer(&mut self, _context: &mut Context) {}
+}

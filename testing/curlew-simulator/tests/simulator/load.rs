@@ -1,0 +1,82 @@
+//! Open-loop loads on nodes with limited cores and links. All times are simulated.
+
+use anyhow::{Context, Result};
+use clap::{Parser, ValueEnum};
+use curlew_simulator::byzantine::Behavior;
+use curlew_simulator::{LoadOptions, LoadReport, run_load};
+
+use crate::{COMMIT_TIMEOUT, SECOND};
+
+/// The size of a request with one update.
+const REQUEST_BYTES: u64 = 107;
+
+fn simulate_load(arguments: &str) -> Result<LoadReport> {
+    println!("{arguments}");
+    let arguments = ["simulate-load"].into_iter().chain(arguments.split(' '));
+    let report = run_load(LoadOptions::try_parse_from(arguments)?)?;
+    println!("{report}");
+    Ok(report)
+}
+
+#[test]
+fn limit_throughput_by_cores_and_by_bandwidth() -> Result<()> {
+    let load = "healthy --nodes 4 --rate 4000 --duration-s 2 --fault-at-s 1";
+    let ample = simulate_load(load)?;
+    assert!(ample.windows[1].receipts_per_s > 3_800.0 && ample.total.p99 < SECOND / 3);
+    assert_eq!(simulate_load(load)?.windows, ample.windows);
+    // A tenth of a core verifies and joins at most 3,200 requests/s.
+    assert!(
+        simulate_load(&format!("{load} --cores 0.1"))?
+            .total
+            .receipts_per_s
+            < 3_200.0
+    );
+    // A request has over 100 bytes, so a node's three links carry under 1,900 requests/s.
+    assert!(
+        simulate_load(&format!("{load} --link-mbit-s 0.5"))?
+            .total
+            .receipts_per_s
+            < 2_500.0
+    );
+    Ok(())
+}
+
+#[test]
+fn verify_and_receive_each_request_about_once_through_failover() -> Result<()> {
+    let report = simulate_load("kill-proposer --nodes 8 --rate 4000 --duration-s 5")?;
+    assert_eq!(
+        (report.total.failed_count, report.term_changes.len()),
+        (0, 1)
+    );
+    assert!(report.total.worst_region_p99 <= COMMIT_TIMEOUT);
+    let request_count = report.total.request_count as u64;
+    for usage in report.usages {
+        assert!(usage.operator_signature_count < request_count * 3 / 2);
+        assert!(usage.received_bytes < request_count * 4 * REQUEST_BYTES);
+    }
+    Ok(())
+}
+
+#[test]
+fn keep_latency_promise_under_each_attack_with_one_faulty_proposer() -> Result<()> {
+    for behavior in Behavior::value_variants() {
+        let name = serde_json::to_value(behavior)?;
+        let name = name.as_str().context("a behavior's name is a string")?;
+        for seed in 1.. {
+            let report = simulate_load(&format!(
+                "{name} --nodes 10 --rate 500 --duration-s 6 --fault-at-s 1 --seed {seed}"
+            ))?;
+            assert_eq!(report.total.failed_count, 0);
+            // The promise does not bind two faulty proposers in a row.
+            if report.term_changes.iter().all(|change| !change.is_faulty) {
+                assert!(report.total.worst_region_p99 <= COMMIT_TIMEOUT);
+                assert!(
+                    report.term_changes.len() <= 1,
+                    "an honest proposer is replaced"
+                );
+                break;
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,53 @@
+//! An operator's `max_updates_per_second` binds all nodes together.
+
+use anyhow::Result;
+use curlew_protocol::Refusal;
+use curlew_simulator::{Config, Operators, build_update};
+
+use crate::{COMMIT_TIMEOUT, SECOND, get_term, start_cluster};
+
+const RATE: u32 = 10;
+const DURATION_S: u32 = 12;
+
+#[test]
+fn limit_operator_that_submits_through_all_nodes() -> Result<()> {
+    for (node_count, update_count, rounds_per_second) in [(16, 1, 10), (16, 25, 2), (7, 9_000, 1)] {
+        let (mut simulator, proposer) = start_cluster(Config {
+            operators: Operators {
+                max_updates_per_second: RATE,
+                ..Operators::default()
+            },
+            ..Config::new(node_count, 1)
+        })?;
+        let (term, mut requests) = (get_term(&simulator), Vec::new());
+        for _ in 0..DURATION_S * rounds_per_second {
+            for node in simulator.get_all_processes().iter() {
+                let updates = vec![build_update(requests.len() as u32, 1, Some(1)); update_count];
+                let request = simulator.sign_updates_as(0, &updates)?;
+                simulator.submit_request(node, &request);
+                requests.push(request);
+            }
+            simulator.run_for(SECOND / rounds_per_second)?;
+        }
+        let other_request = simulator.sign_updates_as(1, &[build_update(1 << 20, 1, None)])?;
+        let view = simulator.commit_request(proposer, &other_request, SECOND / 2)?;
+        simulator.run_for(COMMIT_TIMEOUT)?;
+
+        let decided = (requests.iter()).filter(|request| request.is_dominated_by(view.get_table()));
+        let decided_count = decided.count() * update_count;
+        let permitted_count = (RATE * DURATION_S) as usize;
+        println!("update_count {update_count}: decided_count {decided_count}");
+        assert!(
+            (permitted_count * 3 / 4..=2 * permitted_count + update_count).contains(&decided_count)
+        );
+        for request in &requests {
+            let reply = simulator.get_reply(request);
+            assert!(
+                matches!(reply, Some(Ok(_) | Err(Refusal::Overloaded(_)))),
+                "{reply:?}"
+            );
+        }
+        assert_eq!(get_term(&simulator), term);
+    }
+    Ok(())
+}

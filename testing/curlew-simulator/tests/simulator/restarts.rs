@@ -1,0 +1,110 @@
+//! Nodes that start or stop while the rest of the cluster works.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use curlew_protocol::message::Message;
+use curlew_protocol::{Refusal, Role};
+use curlew_simulator::{Config, DiskFault, Fault, Simulator, build_update};
+use curlew_types::{NodeIndex, NodeSet};
+
+use crate::{
+    SECOND, TIMEOUT, commit_update, find_failover_term, get_term, heal_and_converge, restart_nodes,
+    select_others, start_cluster,
+};
+
+fn get_role(simulator: &Simulator, node: NodeIndex) -> Option<Role> {
+    simulator.get_status(node).map(|status| status.role)
+}
+
+#[test]
+fn refuse_cold_start_in_healthy_cluster() -> Result<()> {
+    let clock_faults =
+        [3_000_000, 3_600_000_000].map(|offset_us| Fault::SetClockOffset { offset_us });
+    for fault in clock_faults
+        .into_iter()
+        .chain([Fault::Pause, Fault::Isolate])
+    {
+        let (mut simulator, proposer) = start_cluster(Config::new(7, 1))?;
+        let [node] = select_others(&simulator, proposer);
+        let nodes = NodeSet::from_node(node);
+        simulator.set_message_filter(move |from, _, message| {
+            let may_hold_boot_record =
+                matches!(message, Message::BootRequests(_) | Message::Envelope(_));
+            (from != node || !may_hold_boot_record).then_some(Duration::ZERO)
+        });
+        restart_nodes(&mut simulator, nodes, Fault::Kill)?;
+        // Every peer has answered before the fault.
+        simulator.run_for(SECOND)?;
+        simulator.apply_fault(nodes, fault)?;
+        simulator.run_for(3 * SECOND)?;
+        for end in [Fault::Resume, Fault::Heal] {
+            simulator.apply_fault(simulator.get_all_processes(), end)?;
+        }
+        simulator.run_for(5 * SECOND)?;
+        assert_eq!(get_role(&simulator, node), Some(Role::Fenced), "{fault:?}");
+        heal_and_converge(&mut simulator)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn withdraw_published_view_when_disk_turns_out_old() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(4, 2))?;
+    let [node, absent] = select_others(&simulator, proposer);
+    let nodes = NodeSet::from_node(node);
+    // Every later certificate holds a vote that the saved disk lacks.
+    simulator.apply_fault(NodeSet::from_node(absent), Fault::Kill)?;
+    simulator.apply_fault(nodes, Fault::SaveDisk)?;
+    commit_update(&mut simulator, proposer, TIMEOUT)?;
+    simulator.apply_fault(nodes, Fault::Isolate)?;
+    restart_nodes(&mut simulator, nodes, Fault::DamageDisk(DiskFault::Old))?;
+    simulator.wait_until(TIMEOUT, |simulator| {
+        simulator.get_published_view(node).is_some()
+    })?;
+    simulator.apply_fault(simulator.get_all_processes(), Fault::Heal)?;
+    simulator.wait_until(TIMEOUT, |simulator| {
+        get_role(simulator, node) == Some(Role::Lost)
+    })?;
+    assert!(simulator.get_published_view(node).is_none());
+    heal_and_converge(&mut simulator).map(drop)
+}
+
+#[test]
+fn name_lost_disks_and_remedy_when_too_few_nodes_can_vote() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(7, 3))?;
+    let lost = NodeSet::from_iter(select_others::<3>(&simulator, proposer));
+    restart_nodes(&mut simulator, lost, Fault::DamageDisk(DiskFault::Empty))?;
+    simulator.run_for(5 * SECOND)?;
+    for node in 0..7 {
+        let request = simulator.sign_updates(&[build_update(node.into(), 1, Some(1))])?;
+        simulator.submit_request(node, &request);
+        simulator.run_for(SECOND / 100)?;
+        let reply = simulator.get_reply(&request);
+        assert!(
+            matches!(reply, Some(Err(Refusal::Unavailable(cause)))
+                if cause.contains(&format!("{lost:?}")) && cause.contains("disaster recovery")),
+            "node {node}: {reply:?}"
+        );
+    }
+    Ok(())
+}
+
+/// The stopping proposer keeps working, so no timeout can end its term.
+#[test]
+fn hand_over_role_of_stopping_proposer() -> Result<()> {
+    for seed in 0..4 {
+        let (mut simulator, proposer) = start_cluster(Config::new(16, seed))?;
+        let (next_term, [ingress]) = (
+            find_failover_term(&simulator),
+            select_others(&simulator, proposer),
+        );
+        simulator.apply_fault(NodeSet::from_node(proposer), Fault::Stop)?;
+        simulator.wait_until(SECOND / 3, |simulator| get_term(simulator) == next_term)?;
+        simulator.apply_fault(NodeSet::from_node(proposer), Fault::Kill)?;
+        commit_update(&mut simulator, ingress, SECOND / 2)?;
+        simulator.run_for(2 * SECOND)?;
+        assert_eq!(get_term(&simulator), next_term);
+    }
+    Ok(())
+}

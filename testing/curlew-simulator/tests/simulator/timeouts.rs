@@ -1,0 +1,145 @@
+//! The timeouts on long links, and against a proposer that stays just inside them.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use curlew_protocol::message::Message;
+use curlew_protocol::tuning::OVERDUE_TIMEOUT;
+use curlew_simulator::adversary::build_attack_factory;
+use curlew_simulator::byzantine::{AttackConfig, Behavior};
+use curlew_simulator::{Config, Fault, Simulator, build_update};
+use curlew_types::NodeSet;
+
+use crate::{
+    COMMIT_TIMEOUT, SECOND, build_large_updates, find_failover_term, get_counters, get_term,
+    start_cluster,
+};
+
+const REQUEST_INTERVAL: Duration = Duration::from_millis(25);
+
+/// Submits `request_count` requests at the honest nodes in turn, and returns their sorted latencies.
+fn measure_latencies(simulator: &mut Simulator, request_count: usize) -> Result<Vec<Duration>> {
+    let nodes: Vec<_> = simulator.get_honest_nodes().iter().collect();
+    let mut submissions = (0..).zip(nodes.iter().cycle()).take(request_count);
+    let (mut pending, mut latencies) = (Vec::new(), Vec::new());
+    while latencies.len() < request_count {
+        let now = simulator.get_time();
+        if let Some((index, &node)) = submissions.next() {
+            let update = build_update(index, now.as_micros() as u64, Some(1));
+            let request = simulator.sign_updates(&[update])?;
+            simulator.submit_request(node, &request);
+            pending.push((request, now));
+        }
+        let committed = pending.extract_if(.., |(request, _)| {
+            matches!(simulator.get_reply(request), Some(Ok(_)))
+        });
+        latencies.extend(committed.map(|(_, submitted_at)| now - submitted_at));
+        ensure!(
+            pending.iter().all(|(_, time)| now < *time + COMMIT_TIMEOUT),
+            "no receipt within {COMMIT_TIMEOUT:?}\n{simulator}"
+        );
+        simulator.run_for(REQUEST_INTERVAL)?;
+    }
+    latencies.sort();
+    Ok(latencies)
+}
+
+#[test]
+fn keep_term_and_rarely_announce_with_long_round_trips() -> Result<()> {
+    for round_trips_ms in [100..=300, 300..=300, 150..=450, 450..=450] {
+        let (mut simulator, proposer) = start_cluster(Config {
+            round_trips_ms: Some(round_trips_ms.clone()),
+            ..Config::new(16, 1)
+        })?;
+        let count_announcements = |simulator: &Simulator| -> u64 {
+            (simulator.get_honest_nodes().iter())
+                .map(|node| get_counters(simulator, node).announced_request_count)
+                .sum()
+        };
+        let (term, previous_count) = (get_term(&simulator), count_announcements(&simulator));
+        let latencies = measure_latencies(&mut simulator, 200)?;
+        let announcement_count = count_announcements(&simulator) - previous_count;
+        println!(
+            "{round_trips_ms:?}: {announcement_count} announcements, median {:?}",
+            latencies[100]
+        );
+        assert!(announcement_count <= 10);
+        assert_eq!(get_term(&simulator), term);
+
+        let next_term = find_failover_term(&simulator);
+        simulator.apply_fault(NodeSet::from_node(proposer), Fault::Kill)?;
+        simulator.run_for(5 * SECOND)?;
+        assert_eq!(get_term(&simulator), next_term);
+    }
+    Ok(())
+}
+
+#[test]
+fn commit_in_time_under_slow_proposer_that_keeps_its_term() -> Result<()> {
+    for seed in 0..3 {
+        let (_, proposer) = start_cluster(Config::new(16, seed))?;
+        let faulty_nodes: NodeSet = (proposer..).take(5).map(|node| node % 16).collect();
+        let factory = build_attack_factory(AttackConfig {
+            behavior: Behavior::Slow,
+            faulty_nodes,
+        });
+        let (mut simulator, proposer) = start_cluster(Config {
+            behaviors: faulty_nodes
+                .iter()
+                .map(|node| (node, factory.clone()))
+                .collect(),
+            ..Config::new(16, seed)
+        })?;
+        assert!(faulty_nodes.contains(proposer));
+        let term = get_term(&simulator);
+        let latencies = measure_latencies(&mut simulator, 800)?;
+        println!(
+            "seed {seed}: median {:?}, maximum {:?}",
+            latencies[400], latencies[799]
+        );
+        assert_eq!(get_term(&simulator), term);
+        assert!(
+            latencies[400] >= OVERDUE_TIMEOUT * 9 / 10,
+            "the attack is too weak"
+        );
+    }
+    Ok(())
+}
+
+/// The load has the bytes of 20,000 updates/s. Its first burst gives the proposer a backlog to start from.
+#[test]
+fn commit_in_time_under_proposer_that_releases_requests_in_bursts() -> Result<()> {
+    for (release_interval_ms, burst_count) in [(2_500, 80), (2_900, 200)] {
+        let (mut simulator, proposer) = start_cluster(Config::new(7, 1))?;
+        simulator.mark_faulty(proposer)?;
+        let time_to_release = Rc::new(Cell::new(Duration::ZERO));
+        let delay = time_to_release.clone();
+        simulator.set_message_filter(move |_, to, message| match message {
+            Message::Forward { .. } if to == proposer => Some(delay.get()),
+            _ => Some(Duration::ZERO),
+        });
+        let nodes = Vec::from(simulator.get_honest_nodes());
+        let mut submissions = (1..).zip(nodes.iter().cycle());
+        let (mut pending, mut max_latency_ms) = (Vec::new(), 0);
+        for time_ms in (0..10_000).step_by(50) {
+            let request_count = if time_ms == 0 { burst_count } else { 2 };
+            for (index, &node) in submissions.by_ref().take(request_count) {
+                let request = simulator.sign_updates(&build_large_updates(index, 1, 53))?;
+                simulator.submit_request(node, &request);
+                pending.push((request, time_ms));
+            }
+            simulator.run_for(Duration::from_millis(50))?;
+            let now_ms = time_ms + 50;
+            time_to_release.set(Duration::from_millis(
+                release_interval_ms - now_ms % release_interval_ms,
+            ));
+            max_latency_ms = max_latency_ms.max(now_ms - pending[0].1);
+            pending.retain(|(request, _)| !matches!(simulator.get_reply(request), Some(Ok(_))));
+        }
+        println!("release_interval_ms {release_interval_ms}: max_latency_ms {max_latency_ms}");
+        assert!(Duration::from_millis(max_latency_ms) <= COMMIT_TIMEOUT);
+    }
+    Ok(())
+}

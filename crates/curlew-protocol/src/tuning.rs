@@ -28,7 +28,7 @@ pub const PROGRESS_TIMEOUT: Duration = multiply_delta(6.0);
 /// The same for a term's first certificate, which may need a nack and a fetch.
 pub const FIRST_PROGRESS_TIMEOUT: Duration = multiply_delta(9.0);
 /// An ingress announces a request that is undecided this long after it was forwarded.
-pub const LATE_TIMEOUT: Duration = multiply_delta(4.0);
+pub const LATE_TIMEOUT: Duration = multiply_delta(3.5);
 /// A node complains about a request that is undecided this long after its announcement arrived.
 pub const OVERDUE_TIMEOUT: Duration = multiply_delta(7.5);
 /// A standing complaint is repeated at this interval, and counts for twice as long.

@@ -16,7 +16,7 @@ use crate::tuning::{
 };
 
 /// A link's round trip is the minimum of this many samples.
-const ROUND_TRIP_SAMPLE_COUNT: usize = 3;
+const ROUND_TRIP_SAMPLE_COUNT: usize = 16;
 
 fn get_steady_interval_count(node_count: usize) -> u32 {
     node_count.div_ceil(STEADY_HEARTBEAT_COUNT) as u32
@@ -54,15 +54,6 @@ struct Link {
 impl Link {
     fn get_round_trip(&self) -> Option<Duration> {
         self.round_trips.iter().min().copied()
-    }
-
-    /// Probes that waited for a cut or a pause to end give samples that are too long, and that disagree.
-    fn is_measured(&self) -> bool {
-        let (min, max) = (
-            self.get_round_trip(),
-            self.round_trips.iter().max().copied(),
-        );
-        self.round_trips.len() == ROUND_TRIP_SAMPLE_COUNT && max <= min.map(|min| min + DELTA)
     }
 
     fn has_received_within(&self, interval: Duration, now: Duration) -> bool {
@@ -188,7 +179,9 @@ impl Links {
             while now >= link.next_heartbeat_at {
                 link.next_heartbeat_at += HEARTBEAT_INTERVAL;
                 link.interval_count += 1;
-                let may_skip = is_steady && self.peers.contains(peer) && link.is_measured();
+                let may_skip = is_steady
+                    && self.peers.contains(peer)
+                    && link.round_trips.len() >= ROUND_TRIP_SAMPLE_COUNT / 4;
                 if !may_skip
                     || link
                         .interval_count

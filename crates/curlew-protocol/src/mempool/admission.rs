@@ -309,6 +309,18 @@ mod tests {
     }
 
     #[test]
+    fn lower_floor_only_while_cluster_decides_more_than_peak() {
+        let (mut admission, mut total_cost) = (Admission::new(120), 0);
+        for (second, (cost, expected_window)) in
+            (1..).zip([(220_000, 3300), (900_000, 825), (0, 3300)])
+        {
+            total_cost += cost;
+            admission.record_cluster_cost(total_cost, Duration::from_secs(second));
+            assert_eq!(admission.get_window(), expected_window);
+        }
+    }
+
+    #[test]
     fn admit_one_request_larger_than_window() {
         let mut model = Model::new(120, 1, 0);
         assert!(model.submit_request(0, 10_010));

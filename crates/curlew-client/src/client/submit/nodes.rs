@@ -251,9 +251,12 @@ impl NodeTable {
             );
         }
         nodes.retain(|&node| {
-            node != primary && self.is_usable(node, now) && self.get_fault_time(node).is_none()
+            node != primary
+                && self.is_usable(node, now)
+                && self.get_fault_time(node).is_none()
+                && (extra_count > 0 || !self.is_region_avoided(node, now))
         });
-        // A penalized region is better than no credit: a stall or loss penalizes honest ones too.
+        // For a busy client a penalized region is better than no credit: loss penalizes honest ones too.
         nodes.sort_by_key(|&node| self.is_region_avoided(node, now));
         let (mut home, remote): (Vec<_>, Vec<_>) = nodes
             .iter()

@@ -11,6 +11,7 @@ use anyhow::Result;
 use curlew_client::{Commit, Error, Pipeline, PlannedChange, VersionPolicy, Writer};
 use curlew_table::{Entry, Prefix, Route};
 use curlew_types::{Height, View};
+use futures::FutureExt;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 
@@ -135,15 +136,19 @@ impl Importer {
                 self.submit_changes(woken_at)
             })?;
             tokio::select! {
-                // The pipeline sends only while it is polled.
                 biased;
-                Some(((signed_at, batch), result)) = self.pipeline.receive_result() => {
-                    self.handle_result(signed_at, batch, result).await?;
-                }
                 _ = report_timer.tick() => {
                     self.report_counts(&mut reported_counts);
                     self.changed_prefixes.append(&mut self.refused_prefixes);
                     self.pipeline.get_writer().find_undecided_prefixes(self.view.get_table());
+                }
+                // Precedes the frequent events, since the pipeline sends only while it is polled.
+                Some(first) = self.pipeline.receive_result() => {
+                    let mut next = Some(first);
+                    while let Some(((signed_at, batch), result)) = next {
+                        self.handle_result(signed_at, batch, result).await?;
+                        next = self.pipeline.receive_result().now_or_never().flatten();
+                    }
                 }
                 result = self.state.views.changed() => result?,
                 () = sleep_until(self.next_pass_at), if self.next_pass_at > woken_at => {}
@@ -178,10 +183,13 @@ impl Importer {
 
     /// Fills the pipeline's window. Each claim is durable before the pipeline is polled again.
     fn submit_changes(&mut self, now: Instant) -> Result<()> {
+        if !self.pipeline.has_capacity() {
+            return Ok(());
+        }
         let claims = self.state.claims.clone();
         let claims = &mut *claims.lock();
         let is_permitted = self.pipeline.get_writer().build_scope_filter()?;
-        if self.pass.is_empty() && self.pipeline.has_capacity() && self.next_pass_at <= now {
+        if self.pass.is_empty() && self.next_pass_at <= now {
             let mut prefixes = self.state.rib.take_changed_prefixes();
             prefixes.append(&mut self.changed_prefixes);
             let mut pass: Vec<_> = (prefixes.into_iter())
@@ -306,9 +314,11 @@ impl Importer {
     }
 
     fn report_counts(&self, reported_counts: &mut [usize; 4]) {
-        let route_count = self.state.rib.get_route_count();
-        let pending_count =
-            self.pass.len() + self.in_flight_prefixes.len() + self.refused_prefixes.len();
+        let (route_count, changed_count) = self.state.rib.get_counts();
+        let pending_count = changed_count
+            + self.pass.len()
+            + self.in_flight_prefixes.len()
+            + self.refused_prefixes.len();
         let (rejected_count, certified_count) =
             (self.rejected_prefixes.len(), self.certified_count);
         let counts = [route_count, pending_count, rejected_count, certified_count];

@@ -105,8 +105,10 @@ impl Rib {
         self.state.lock().announcements.get(prefix).cloned()
     }
 
-    pub fn get_route_count(&self) -> usize {
-        self.state.lock().announcements.len()
+    /// Returns the numbers of announcements and of changed prefixes.
+    pub fn get_counts(&self) -> (usize, usize) {
+        let state = self.state.lock();
+        (state.announcements.len(), state.changed_prefixes.len())
     }
 
     pub fn take_changed_prefixes(&self) -> BTreeSet<Prefix> {

@@ -121,6 +121,8 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [066](066-real-files-on-16-nodes.md) Real routing files on 16 nodes
 - [312](312-exports.md) Exports that cannot destroy routes
 - [320](320-ambiguous-route-files.md) Route files with two readings
+- [380](380-bgp-library.md) Which part of a BGP library to use
+- [381](381-bgp-ownership.md) Which routes a gateway may withdraw
 - [385](385-archive-and-revert.md) The archive, and what a revert restores
 
 ## Relays and subscriptions
@@ -188,3 +190,5 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [250](250-second-reading-of-review-fixes.md) A second reading of the review fixes
 - [251](251-tests-that-the-reviews-weakened.md) Tests that the reviews had weakened
 - [361](361-porting-the-fault-tests.md) Porting the fault tests to batches and announcements
+- [400](400-second-reading-of-changed-fault-tests.md) Second reading of the changed fault tests
+- [401](401-known-faults-as-a-user.md) The known faults, repeated as a user

@@ -13,10 +13,6 @@ use super::timeouts::{FAILOVER_TIMEOUT, IDLE_TIMEOUT, SUBMIT_TIMEOUT};
 use crate::client::failure::{FailureKind, FailureTally, NodeFailure};
 use crate::{Connector, Error};
 
-/// Copies and standbys open no stream beyond this many, so a stall cannot make every client connect
-/// to every node. It allows the primary, five standbys and two probes.
-const MAX_STREAM_COUNT: usize = 8;
-
 pub enum Command {
     Open(NodeIndex),
     Send(NodeIndex, Tag, WireRequest),
@@ -469,8 +465,15 @@ impl Dispatcher {
         (self.requests.total_cost / INITIAL_CREDIT).min(self.requests.get_count())
     }
 
+    /// Copies and standbys open no stream beyond this many, so a stall cannot make every client
+    /// connect to every node. It allows the primary, a standby per region and one replacement: with
+    /// fewer, the probes that rotate through the regions would reconnect without end.
+    fn get_max_stream_count(&self) -> usize {
+        self.nodes.regions.len() + 2
+    }
+
     fn may_open_stream(&self) -> bool {
-        self.nodes.streams.len() < MAX_STREAM_COUNT + 2 * self.count_extra_nodes()
+        self.nodes.streams.len() < self.get_max_stream_count() + 2 * self.count_extra_nodes()
     }
 
     /// Returns whether a stream to `node` exists or may be opened, if need be in place of an idle one.
@@ -597,7 +600,7 @@ impl Dispatcher {
             }
         }
         needed.extend(self.selector.primary);
-        let idle_timeout = if self.nodes.streams.len() < MAX_STREAM_COUNT {
+        let idle_timeout = if self.nodes.streams.len() < self.get_max_stream_count() {
             IDLE_TIMEOUT
         } else {
             DELTA

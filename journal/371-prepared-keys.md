@@ -36,3 +36,7 @@ are sorted by key before they are split over threads, so that merging survives t
 | Join, in groups of 50 / 200 / 1,000 | 2.7 / 2.4 / 2.2 |
 | Build a proof; verify it (each includes about 0.6 for the clock) | 3.2; 5.6 |
 | Sign | 24 |
+
+**Withdrawn.** An independent reading pointed out that this is our own implementation of signature verification, however well it is compared with zebra. One
+disagreement between single and batch verification would split honest nodes for good, and 2 to 6 µs per request does not pay for that risk. Verification is
+`ed25519-zebra`'s again. The prepared keys are in `b193620`; the way to get this gain is a batch interface for decompressed keys in the library.

@@ -62,7 +62,7 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [032](032-credentials.md) TLS identities and revocation
 - [114](114-operator-signatures.md) The cost of one signature per update
 - [210](210-cryptography-review.md) Review of the cryptographic assumptions
-- [371](371-prepared-keys.md) Decompress operators' keys once
+- [371](371-prepared-keys.md) Decompress operators' keys once (withdrawn)
 
 ## Transport between nodes
 

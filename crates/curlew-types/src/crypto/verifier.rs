@@ -4,7 +4,6 @@ use blst::MultiPoint;
 use blst::min_sig::{self, AggregatePublicKey};
 
 use super::counts::count_ed25519_verifications;
-use super::ed25519::PreparedKey;
 use super::{
     BlsPublicKey, BlsSignature, Domain, OperatorSignature, PublicKey, Signature, Verifier, bls,
     ed25519, threshold,
@@ -16,8 +15,8 @@ use crate::{
 
 /// The decoded public keys of a cluster file.
 pub(crate) struct ClusterVerifier {
-    identity_keys: Vec<PreparedKey>,
-    operator_keys: HashMap<OperatorId, PreparedKey>,
+    identity_keys: Vec<PublicKey>,
+    operator_keys: HashMap<OperatorId, PublicKey>,
     all_nodes: NodeSet,
     vote_keys: Vec<min_sig::PublicKey>,
     vote_key_sum: AggregatePublicKey,
@@ -45,12 +44,12 @@ impl ClusterVerifier {
             identity_keys: file
                 .nodes
                 .iter()
-                .map(|node| PreparedKey::new(PublicKey(node.identity_key)))
+                .map(|node| PublicKey(node.identity_key))
                 .collect(),
             operator_keys: file
                 .operators
                 .iter()
-                .map(|operator| (operator.id, PreparedKey::new(operator.public_key)))
+                .map(|operator| (operator.id, operator.public_key))
                 .collect(),
             all_nodes: (0..file.nodes.len() as NodeIndex).collect(),
             vote_key_sum: vote_keys.add(),
@@ -105,20 +104,21 @@ impl Verifier for ClusterVerifier {
     ) -> bool {
         count_ed25519_verifications(1);
         let key = self.identity_keys.get(usize::from(node));
-        key.is_some_and(|key| key.verify_message(domain, message, signature))
+        key.is_some_and(|&key| ed25519::verify_message(key, domain, message, signature))
     }
 
     fn verify_operator_signatures(&self, signatures: &[OperatorSignature]) -> bool {
         count_ed25519_verifications(signatures.len());
         let build_item = |signed: &OperatorSignature| {
-            self.operator_keys.get(&signed.operator_id)?.build_item(
+            Some(ed25519::build_item(
+                *self.operator_keys.get(&signed.operator_id)?,
                 Domain::OperatorRequest,
                 &signed.message,
                 &signed.signature,
-            )
+            ))
         };
         let items: Option<Vec<_>> = signatures.iter().map(build_item).collect();
-        items.is_some_and(ed25519::verify_items)
+        items.is_some_and(|items| ed25519::verify_items(&items))
     }
 
     fn aggregate_votes(&self, signatures: &[BlsSignature]) -> Option<BlsSignature> {
@@ -150,5 +150,86 @@ impl Verifier for ClusterVerifier {
 
     fn verify_term_signature(&self, message: &[u8], signature: &BlsSignature) -> bool {
         bls::verify_signature(&self.beacon_key, Domain::TermVote, message, signature)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::genesis::{Spec, generate_cluster};
+
+    /// The eight points of small order, up to the sign bit, then non-canonical encodings of some.
+    const SMALL_ORDER_POINTS: [&str; 7] = [
+        "0000000000000000000000000000000000000000000000000000000000000000",
+        "0100000000000000000000000000000000000000000000000000000000000000",
+        "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+        "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
+        "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
+        "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+        "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+    ];
+    /// A non-canonical encoding of the scalar 0.
+    const GROUP_ORDER: &str = "edd3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010";
+
+    fn iter_small_order_encodings() -> impl Iterator<Item = [u8; 32]> {
+        SMALL_ORDER_POINTS.into_iter().flat_map(|text| {
+            [0, 0x80].map(|sign_bit| {
+                let mut point: [u8; 32] = hex::FromHex::from_hex(text).unwrap();
+                point[31] |= sign_bit;
+                point
+            })
+        })
+    }
+
+    #[test]
+    fn reject_invalid_signature_in_any_part_of_parallel_batch() {
+        let secret_key = ed25519_zebra::SigningKey::from([1; 32]);
+        let (key, domain) = (
+            ed25519::get_public_key(&secret_key),
+            Domain::OperatorRequest,
+        );
+        let signature = ed25519::sign_message(&secret_key, domain, b"signed");
+        let valid_items = vec![ed25519::build_item(key, domain, b"signed", &signature); 1001];
+        assert!(ed25519::verify_items(&valid_items));
+        for index in (0..valid_items.len()).step_by(100) {
+            let mut items = valid_items.clone();
+            items[index] = ed25519::build_item(key, domain, b"forged", &signature);
+            assert!(!ed25519::verify_items(&items), "index {index}");
+        }
+    }
+
+    /// Nodes verify one request in different batches, so the result must not depend on the batch.
+    #[test]
+    fn follow_zip_215_in_single_and_batch_verification() {
+        let generated = generate_cluster(&Spec::new(4), &mut rand::rng()).unwrap();
+        let mut verifier = ClusterVerifier::new(generated.cluster.get_file()).unwrap();
+        let (secret_key, message) = (ed25519_zebra::SigningKey::from([1; 32]), [2; 64]);
+        (verifier.operator_keys).insert(0, ed25519::get_public_key(&secret_key));
+        let valid = ed25519::sign_message(&secret_key, Domain::OperatorRequest, &message);
+        let scalars = [
+            (vec![0; 32], true),
+            (vec![1; 32], false),
+            (hex::decode(GROUP_ORDER).unwrap(), false),
+        ];
+        for key in iter_small_order_encodings().map(PublicKey) {
+            assert!(!ed25519::is_valid_key(key));
+            verifier.operator_keys.insert(1, key);
+            for point in iter_small_order_encodings() {
+                for (scalar, is_valid) in &scalars {
+                    let crafted = Signature([&point[..], scalar].concat().try_into().unwrap());
+                    let batch = [(0, valid), (1, crafted)].map(|(operator_id, signature)| {
+                        OperatorSignature {
+                            operator_id,
+                            message,
+                            signature,
+                        }
+                    });
+                    for signatures in [&batch[1..], &batch] {
+                        let result = verifier.verify_operator_signatures(signatures);
+                        assert_eq!(result, *is_valid, "key {key}, signature {crafted}");
+                    }
+                }
+            }
+        }
     }
 }

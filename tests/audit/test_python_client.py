@@ -275,3 +275,17 @@ async def test_client_follows_epoch_changes(proxy, deployment):
         reply = await client.connections[0].get_cluster_file(GetClusterFileRequest(epoch=3))
     with pytest.raises(VerificationError, match="epoch is 3"):
         Cluster.decode(reply.cluster_file, proxy.config.cluster)
+
+
+@run_in_event_loop
+async def test_discard_and_weighted_routes_are_committed_and_read(proxy):
+    next_hops = tuple(map(ip_address, ["192.0.2.1", "2001:db8::1", "192.0.2.3"]))
+    routes = {
+        next(PREFIXES): Route(discard=True, metric=5),
+        next(PREFIXES): Route(next_hops, weights=(3, 1)),
+    }
+    async with Client(proxy.config) as client:
+        commit = await write_routes(client, routes)
+        assert commit.outcomes == ["applied", "applied"]
+        table = (await client.read_table()).value
+    assert {prefix: table.get_entry(prefix).route for prefix in routes} == routes

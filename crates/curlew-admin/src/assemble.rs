@@ -8,8 +8,8 @@ use curlew_storage::files;
 use curlew_table::{Prefix, Table};
 use curlew_types::genesis::{DEFAULT_MAX_ENTRY_COUNT, DEFAULT_MAX_UPDATES_PER_SECOND};
 use curlew_types::{
-    Cluster, ClusterFile, FORMAT_VERSION, Hash, NodeInfo, NodePublicKeys, OperatorInfo,
-    deal_beacon, parse_toml,
+    CLUSTER_FORMAT_VERSION, Cluster, ClusterFile, Hash, NodeInfo, NodePublicKeys, OperatorInfo,
+    PrefixLengths, deal_beacon, parse_toml,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -49,6 +49,9 @@ struct OperatorSpecification {
     public_key_file: PathBuf,
     scopes: Vec<Prefix>,
     max_updates_per_second: Option<u32>,
+    ipv4_prefix_lengths: Option<PrefixLengths>,
+    ipv6_prefix_lengths: Option<PrefixLengths>,
+    next_hop_scopes: Option<Vec<Prefix>>,
 }
 
 /// Builds the unsigned file of a new cluster from the specification at `path`, or with `current`
@@ -57,12 +60,19 @@ pub fn assemble_cluster(
     path: &Path,
     current: Option<&Cluster>,
     collect_tombstones: bool,
+    format_version: Option<u32>,
 ) -> anyhow::Result<ClusterFile> {
     let specification = files::parse_file("specification", path, |text| parse_toml("TOML", text))?;
     let mut file = build_first_epoch(specification, files::get_parent_directory(path))
         .map_err(build_input_error)?;
+    file.format_version = format_version
+        .or(current.map(|current| current.get_file().format_version))
+        .unwrap_or(file.format_version);
     if let Some(current) = current {
         file = build_plan(file, current);
+        current
+            .check_next_format_version(&file)
+            .map_err(build_input_error)?;
     }
     if collect_tombstones {
         file.minimum_request_epoch = file.epoch;
@@ -114,7 +124,7 @@ fn build_first_epoch(
     let (beacon, shares) = deal_beacon(specification.nodes.len(), rng)?;
     let majority = specification.administrators.len() as u32 / 2 + 1;
     let mut file = ClusterFile {
-        format_version: FORMAT_VERSION,
+        format_version: CLUSTER_FORMAT_VERSION,
         cluster_id: Hash(rand::random()),
         epoch: 1,
         previous_hash: None,
@@ -194,6 +204,9 @@ fn build_first_epoch(
             max_updates_per_second: operator
                 .max_updates_per_second
                 .unwrap_or(DEFAULT_MAX_UPDATES_PER_SECOND),
+            ipv4_prefix_lengths: operator.ipv4_prefix_lengths,
+            ipv6_prefix_lengths: operator.ipv6_prefix_lengths,
+            next_hop_scopes: operator.next_hop_scopes,
         });
     }
     Ok(file)

@@ -33,7 +33,12 @@ impl MessageCodec {
         } else {
             Type::AsPath
         };
-        let route_attributes = [Type::Origin, Type::NextHop, Type::MultiExitDiscriminator];
+        let route_attributes = [
+            Type::Origin,
+            Type::NextHop,
+            Type::MultiExitDiscriminator,
+            Type::Communities,
+        ];
         Self {
             inner: BgpCodec::new_from_ctx(true, context),
             parsed_attributes: [&PREFIX_ATTRIBUTES[..], &route_attributes, &[loop_attribute]]

@@ -188,7 +188,8 @@ impl Importer {
         }
         let claims = self.state.claims.clone();
         let claims = &mut *claims.lock();
-        let is_permitted = self.pipeline.get_writer().build_scope_filter()?;
+        let check_change = self.pipeline.get_writer().build_policy_check()?;
+        let is_permitted = |prefix, route: Option<&Route>| check_change(prefix, route).is_ok();
         if self.pass.is_empty() && self.next_pass_at <= now {
             let mut prefixes = self.state.rib.take_changed_prefixes();
             prefixes.append(&mut self.changed_prefixes);
@@ -217,15 +218,22 @@ impl Importer {
         &mut self,
         prefix: Prefix,
         claims: &mut Claims,
-        is_permitted: &impl Fn(&Prefix) -> bool,
+        is_permitted: &impl Fn(Prefix, Option<&Route>) -> bool,
     ) -> Option<PlannedChange> {
         if self.in_flight_prefixes.contains(&prefix) {
             return None;
         }
         self.rejected_prefixes.remove(&prefix);
         let current = self.view.get_table().get_entry(&prefix);
+        // A forbidden route counts as a withdrawal, since the peer has given up its previous route.
+        let mut announcement = self.state.rib.get_announcement(&prefix);
+        if matches!(&announcement, Some(Announcement::Current(route)) if !is_permitted(prefix, Some(route)))
+        {
+            self.rejected_prefixes.insert(prefix);
+            announcement = None;
+        }
         let action = select_action(
-            self.state.rib.get_announcement(&prefix),
+            announcement,
             claims.get_claim(&prefix),
             current.as_ref(),
             self.pipeline.get_writer().get_key().get_operator_id(),
@@ -236,7 +244,7 @@ impl Importer {
             Action::Release => claims.set_claim(prefix, Claim::default()),
             Action::Submit(route) => {
                 let highest_rank = (self.view.get_height().epoch, u64::MAX);
-                if is_permitted(&prefix)
+                if is_permitted(prefix, route.as_ref())
                     && (current.as_ref())
                         .is_none_or(|entry| (entry.epoch, entry.version) < highest_rank)
                 {

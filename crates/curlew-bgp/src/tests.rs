@@ -80,9 +80,11 @@ fn decode_frame(frame: &[u8], local_as: u32) -> Option<Vec<RouteChange>> {
 fn treat_unusable_announcement_as_withdrawal() {
     for (attributes, local_as, is_accepted) in [
         (ATTRIBUTES.to_owned(), 65000, true),
-        // Malformed communities, and a partial Only-to-Customer attribute.
+        // Malformed communities could hide BLACKHOLE (RFC 7606 section 7.8).
+        (format!("{ATTRIBUTES} c00803 010203"), 65000, false),
+        // Malformed large communities, and a partial Only-to-Customer attribute.
         (
-            format!("{ATTRIBUTES} c00803 010203 e02304 0000fde9"),
+            format!("{ATTRIBUTES} c02003 010203 e02304 0000fde9"),
             65000,
             true,
         ),
@@ -330,4 +332,29 @@ fn recover_claims_before_torn_append_and_refuse_damage() {
     std::fs::write(&path, bytes).unwrap();
     let error = ClaimLog::open(directory.path()).err().unwrap();
     assert!(error.to_string().contains("invalid checksum"), "{error}");
+}
+
+#[test]
+fn export_discard_routes_and_next_hop_of_highest_weight() {
+    let next_hops = [1, 2, 3].map(|byte| [10, 0, 0, byte].into());
+    let mut routes = [
+        (
+            "192.0.2.0/24",
+            Route::new_weighted(&next_hops, &[1, 3], 0).unwrap(),
+        ),
+        ("198.51.100.1/32", Route::new_discard(5)),
+        ("2001:db8::/32", Route::new_discard(0)),
+    ]
+    .map(|(prefix, route)| (parse_prefix(prefix), Some(route)));
+    let messages =
+        build_exporter(false).build_updates(build_table(1, &routes), &mut Claims::default(), false);
+    routes[0].1 = Some(build_route("10.0.0.2"));
+    assert_eq!(receive_changes(messages), routes);
+    assert_eq!(
+        decode_frame(
+            &build_update(&format!("{ATTRIBUTES} c00804 ffff029a")),
+            65000
+        ),
+        Some(vec![(routes[0].0, Some(Route::new_discard(0)))])
+    );
 }

@@ -1,6 +1,7 @@
 //! Conversion between UPDATE messages and routes.
 
-use std::net::IpAddr;
+use std::cmp::Reverse;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use curlew_client::RouteChange;
 use curlew_table::{Prefix, Route, check_next_hop};
@@ -24,6 +25,13 @@ pub const FAMILIES: [AddressType; 2] = [AddressType::Ipv4Unicast, AddressType::I
 /// This many IPv6 host routes and their attributes fit a message of 4,096 bytes.
 pub const MAX_UPDATE_PREFIX_COUNT: usize = 230;
 const LOCAL_PREFERENCE: u32 = 100;
+/// The community of RFC 7999, which marks a discard route.
+const BLACKHOLE: u32 = 0xffff_029a;
+/// BGP needs a next hop even for a discard route. Routers conventionally discard these (RFC 5635, RFC 6666).
+const DISCARD_NEXT_HOPS: [IpAddr; 2] = [
+    IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)),
+    IpAddr::V6(Ipv6Addr::new(0x100, 0, 0, 0, 0, 0, 0, 1)),
+];
 
 pub fn get_family(prefix: &Prefix) -> AddressType {
     FAMILIES[usize::from(prefix.get_address().is_ipv6())]
@@ -35,6 +43,7 @@ pub fn decode_changes(update: &BgpUpdateMessage, config: &GatewayConfig) -> Vec<
     let mut withdrawn = decode_ipv4(update.withdraw_routes());
     let (mut next_hop, mut metric, mut multiprotocol) = (None, 0, (None, Vec::new()));
     let (mut has_origin, mut is_loop_free) = (false, config.is_internal());
+    let mut is_discard = false;
     for attribute in update.path_attributes() {
         match attribute.value() {
             Value::Origin(_) => has_origin = true,
@@ -42,6 +51,9 @@ pub fn decode_changes(update: &BgpUpdateMessage, config: &GatewayConfig) -> Vec<
                 is_loop_free = !Vec::from(path.clone()).contains(&config.local_as);
             }
             Value::Originator(originator) => is_loop_free = originator.id() != config.router_id,
+            Value::Communities(value) => {
+                is_discard = value.communities().contains(&Community::new(BLACKHOLE));
+            }
             Value::NextHop(value) => next_hop = Some(value.next_hop().into()),
             Value::MultiExitDiscriminator(value) => metric = value.metric(),
             Value::MpUnreach(MpUnreach::Ipv4Unicast { nlri }) => {
@@ -67,8 +79,13 @@ pub fn decode_changes(update: &BgpUpdateMessage, config: &GatewayConfig) -> Vec<
     let announced = (next_hop, decode_ipv4(update.nlri()));
     for (next_hop, prefixes) in [(None, withdrawn), announced, multiprotocol] {
         let route = next_hop
-            .filter(|address| has_origin && is_loop_free && is_routable(address))
-            .and_then(|address| Route::new(&[address.to_canonical()], metric).ok());
+            .filter(|address| has_origin && is_loop_free && (is_discard || is_routable(address)))
+            .and_then(|address| {
+                if is_discard {
+                    return Some(Route::new_discard(metric));
+                }
+                Route::new(&[address.to_canonical()], metric).ok()
+            });
         changes.extend(prefixes.into_iter().map(|prefix| (prefix, route.clone())));
     }
     changes
@@ -99,6 +116,7 @@ fn decode_networks(networks: impl Iterator<Item = IpNet>) -> Vec<Prefix> {
 pub struct Path {
     next_hop: IpAddr,
     metric: u32,
+    is_discard: bool,
 }
 
 /// Returns `None` if the session can carry no next hop of `route`.
@@ -107,12 +125,19 @@ pub fn select_path(prefix: &Prefix, route: &Route, parameters: &Parameters) -> O
         next_hop.is_ipv6() == prefix.get_address().is_ipv6()
             || next_hop.is_ipv6() && parameters.has_extended_next_hop
     };
-    let next_hops = route.get_next_hops().iter().map(IpAddr::to_canonical);
-    let next_hop = next_hops.filter(is_routable).find(is_encodable)?;
+    let next_hop = if route.is_discard() {
+        DISCARD_NEXT_HOPS[usize::from(prefix.get_address().is_ipv6())]
+    } else {
+        let candidates = (route.iter_next_hops())
+            .map(|next_hop| (next_hop.address.to_canonical(), next_hop.weight))
+            .filter(|(address, _)| is_routable(address) && is_encodable(address));
+        candidates.min_by_key(|(_, weight)| Reverse(*weight))?.0
+    };
     // RFC 4271 section 5.1.3.
     (next_hop != parameters.config.peer.ip()).then_some(Path {
         next_hop,
         metric: route.get_metric(),
+        is_discard: route.is_discard(),
     })
 }
 
@@ -156,7 +181,8 @@ pub fn encode_update(
         }),
     };
     // The table has no AS paths, so a route that left the peer's AS would look like a hijack.
-    let communities = vec![Community::new(WellKnownCommunity::NoExport as u32)];
+    let mut communities = vec![Community::new(WellKnownCommunity::NoExport as u32)];
+    communities.extend(path.is_discard.then(|| Community::new(BLACKHOLE)));
     let mut values = vec![
         Value::Origin(Origin::Incomplete),
         Value::AsPath(build_as_path(parameters)),

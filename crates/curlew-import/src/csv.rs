@@ -8,9 +8,7 @@ use curlew_table::{Prefix, Route};
 
 use super::lines::{Line, Lines};
 use super::route_list::RouteList;
-use super::{
-    FileFormat, MAX_QUOTED_CHARACTERS, RouteFile, parse_address, parse_metric, quote_value,
-};
+use super::{FileFormat, MAX_QUOTED_CHARACTERS, RouteFile, parse_field, parse_metric, quote_value};
 
 const DELIMITERS: [char; 3] = [',', ';', '\t'];
 /// Further lines of a row whose quoted fields contain line endings.
@@ -292,12 +290,16 @@ fn parse_row(
         let route = default_route.with_context(|| {
             format!("prefix {prefix} has no next_hop: add that column, or pass --next-hop IP for the rows without one")
         })?;
-        Route::new(route.get_next_hops(), metric.unwrap_or(route.get_metric()))?
+        route.with_metric(metric.unwrap_or(route.get_metric()))
+    } else if next_hops.eq_ignore_ascii_case("discard") {
+        Route::new_discard(metric.unwrap_or(0))
     } else {
-        let addresses = next_hops
+        let expected =
+            "an IPv4 or IPv6 address, optionally with @WEIGHT from 1 to 255, or only discard";
+        let next_hops = next_hops
             .split(['|', ','])
-            .map(|text| parse_address("next_hop", text.trim()));
-        Route::new(&addresses.collect::<Result<Vec<_>>>()?, metric.unwrap_or(0))?
+            .map(|text| parse_field("next_hop", text.trim(), expected));
+        Route::from_next_hops(&next_hops.collect::<Result<Vec<_>>>()?, metric.unwrap_or(0))?
     };
     Ok(Some((prefix, route)))
 }

@@ -27,7 +27,12 @@ struct Export {
 )]
 struct RowFields {
     prefix: Prefix,
-    next_hops: Vec<IpAddr>,
+    /// Only a discard route may omit it, so that a mistake cannot withdraw a route.
+    next_hops: Option<Vec<IpAddr>>,
+    #[serde(default)]
+    weights: Vec<u8>,
+    #[serde(default)]
+    discard: bool,
     #[serde(default, deserialize_with = "deserialize_metric")]
     metric: u32,
     /// The importing operator signs with its own identifier and versions.
@@ -58,21 +63,28 @@ impl TryFrom<RowFields> for Row {
         RowFields {
             prefix,
             next_hops,
+            weights,
+            discard,
             metric,
             ..
         }: RowFields,
     ) -> Result<Self, String> {
-        let route =
-            Route::new(&next_hops, metric).map_err(|error| format!("route {prefix}: {error}"))?;
+        let next_hops =
+            (next_hops.or(discard.then(Vec::new))).ok_or("missing field `next_hops`")?;
+        let route = Route::from_fields(&next_hops, &weights, discard, metric)
+            .map_err(|error| format!("route {prefix}: {error}"))?;
         Ok(Self(prefix, route))
     }
 }
 
-/// Parses one route of a JSON export. An empty `next_hops` is a withdrawal.
+/// Parses one route of a JSON export. An empty `next_hops` without `discard` is a withdrawal.
 pub fn parse_route_line(line: &[u8]) -> Result<(Prefix, Option<Route>)> {
     let line = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line);
     let fields: RowFields = serde_json::from_slice(line.trim_ascii_end())?;
-    if fields.next_hops.is_empty() {
+    if fields.next_hops.as_ref().is_some_and(Vec::is_empty)
+        && fields.weights.is_empty()
+        && !fields.discard
+    {
         return Ok((fields.prefix, None));
     }
     let Row(prefix, route) = fields.try_into().map_err(anyhow::Error::msg)?;

@@ -6,10 +6,11 @@ use std::cmp::Ordering;
 use std::net::{IpAddr, Ipv4Addr};
 
 use crate::key::{BOOT_KIND, IPV4_KIND, IPV6_KIND, KEY_SIZES, Key, KeyRange};
+use crate::route::EXTENDED_FLAG;
 use crate::{BootRecord, Entry, Error, Height, MAX_NEXT_HOP_COUNT, Prefix, Record, Result, Route};
 
-/// The size of a record with an IPv6 key, the largest integers and 8 IPv6 next hops.
-pub(crate) const MAX_RECORD_BYTES: usize = 1 + 18 + 9 + 9 + 5 + 3 + 128 + 5;
+/// The size of a record with an IPv6 key, the largest integers and 8 weighted IPv6 next hops.
+pub(crate) const MAX_RECORD_BYTES: usize = 1 + 18 + 9 + 9 + 5 + 3 + 128 + 8 + 5;
 /// The size of a tombstone with one-byte integers.
 const MIN_VALUE_BYTES: usize = 4;
 /// The largest integer that is encoded as one byte.
@@ -67,6 +68,7 @@ fn write_route(output: &mut Vec<u8>, route: &Route) {
             IpAddr::V6(address) => output.extend_from_slice(&address.octets()),
         }
     }
+    output.extend_from_slice(route.get_encoded_weights());
     write_integer(output, route.get_metric().into());
 }
 
@@ -178,17 +180,22 @@ impl<'a> Reader<'a> {
     }
 
     fn read_route(&mut self) -> Result<Option<Route>> {
-        let family_bits =
-            self.read_limited_integer("family_bits", (2 << MAX_NEXT_HOP_COUNT) - 1)?;
+        let family_bits = self.read_limited_integer("family_bits", 2 * EXTENDED_FLAG - 1)?;
         if family_bits == TOMBSTONE_FAMILY_BITS.into() {
             return Ok(None);
         }
+        let is_extended = family_bits > EXTENDED_FLAG;
+        let family_bits = family_bits & !EXTENDED_FLAG;
         let mut next_hops = [IpAddr::V4(Ipv4Addr::UNSPECIFIED); MAX_NEXT_HOP_COUNT];
         let next_hop_count = family_bits.checked_ilog2().unwrap_or(0) as usize;
         for (next_hop, shift) in next_hops.iter_mut().zip((0..next_hop_count).rev()) {
             *next_hop = self.read_address(family_bits >> shift & 1 == 1)?;
         }
+        let weights = self.read_bytes(next_hop_count * usize::from(is_extended))?;
         let metric = self.read_limited_integer("metric", u32::MAX as usize)? as u32;
+        if is_extended {
+            return Route::decode_extended(&next_hops[..next_hop_count], weights, metric).map(Some);
+        }
         Route::new(&next_hops[..next_hop_count], metric).map(Some)
     }
 
@@ -333,7 +340,7 @@ impl<'a> EncodedRecord<'a> {
         value.split_at((0..3).fold(0, |offset, _| offset + get_integer_size(value[offset])))
     }
 
-    /// Splits the value into its three leading integers, its next hops, and its metric or nonce.
+    /// Splits the value into its three leading integers, its next hops with their weights, and its metric or nonce.
     #[inline(always)]
     pub fn split_value(self) -> [&'a [u8]; 3] {
         let (integers, rest) = self.split_integers();
@@ -344,8 +351,10 @@ impl<'a> EncodedRecord<'a> {
             byte @ ..=MAX_SHORT_INTEGER => byte.into(),
             _ => Reader(rest).read_integer().expect("the record is valid"),
         };
-        let address_bytes = 4 * family_bits.ilog2() + 12 * (family_bits.count_ones() - 1);
-        let (next_hops, metric) = rest.split_at(get_integer_size(rest[0]) + address_bytes as usize);
+        let weight_bytes = u32::from(family_bits > EXTENDED_FLAG as u64);
+        let family_bits = family_bits & !(EXTENDED_FLAG as u64);
+        let size = (4 + weight_bytes) * family_bits.ilog2() + 12 * (family_bits.count_ones() - 1);
+        let (next_hops, metric) = rest.split_at(get_integer_size(rest[0]) + size as usize);
         [integers, next_hops, metric]
     }
 

@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use crate::{Hash, MAX_NEXT_HOP_COUNT, Prefix};
+use crate::{Hash, MAX_NEXT_HOP_COUNT, NextHop, Prefix};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -24,6 +24,16 @@ pub enum Error {
     },
     #[error("route next_hop_count is {next_hop_count}, expected 1 to {MAX_NEXT_HOP_COUNT}")]
     InvalidNextHopCount { next_hop_count: usize },
+    #[error("next hop {text:?} is invalid, expected IP or IP@WEIGHT with a weight from 1 to 255")]
+    InvalidNextHop { text: String },
+    #[error("weights is {weights:?}, expected 1 to 255 for each of the leading next hops")]
+    InvalidWeights { weights: Vec<u8> },
+    #[error("next hop {next_hop} follows one without a weight, expected weighted next hops first")]
+    WeightedBackup { next_hop: NextHop },
+    #[error("next hop {address} has two weights, expected distinct weighted next hops")]
+    RepeatedNextHop { address: IpAddr },
+    #[error("discard is true, expected empty next_hops and weights")]
+    DiscardWithNextHops,
     #[error("next hop {address} is {class}, expected the unicast address of a router")]
     ImpossibleNextHop {
         address: IpAddr,

@@ -1,8 +1,43 @@
-//! Which addresses can be a next hop.
+//! The text form of a next hop, and which addresses can be one.
 
+use std::fmt;
 use std::net::IpAddr;
+use std::num::NonZeroU8;
+use std::str::FromStr;
 
 use crate::{Error, Result, Route};
+
+/// `IP` or `IP@WEIGHT`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NextHop {
+    pub address: IpAddr,
+    pub weight: Option<u8>,
+}
+
+impl FromStr for NextHop {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let parse_parts = || {
+            let (address, weight) = match text.split_once('@') {
+                Some((address, weight)) => (address, Some(weight.parse::<NonZeroU8>().ok()?.get())),
+                None => (text, None),
+            };
+            let address = address.parse().ok()?;
+            Some(Self { address, weight })
+        };
+        parse_parts().ok_or_else(|| Error::InvalidNextHop { text: text.into() })
+    }
+}
+
+impl fmt::Display for NextHop {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.weight {
+            Some(weight) => write!(formatter, "{}@{weight}", self.address),
+            None => self.address.fmt(formatter),
+        }
+    }
+}
 
 /// Refuses an `address` that no router can have. An IPv4-mapped address counts as its IPv4 address.
 ///

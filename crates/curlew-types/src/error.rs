@@ -1,6 +1,8 @@
+use std::net::IpAddr;
+
 use curlew_table::Prefix;
 
-use crate::{Author, Hash, NodeIndex, OperatorId};
+use crate::{Author, Hash, NodeIndex, OperatorId, PrefixLengths};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -11,11 +13,12 @@ pub enum Error {
         format: &'static str,
         reason: String,
     },
-    #[error(
-        "{format} has format_version {version}, expected {}",
-        crate::FORMAT_VERSION
-    )]
-    UnknownVersion { format: &'static str, version: u32 },
+    #[error("{format} has format_version {version}, expected {max_version}")]
+    UnknownVersion {
+        format: &'static str,
+        version: u32,
+        max_version: u32,
+    },
     #[error("cluster file field {field} is {value}, expected {expected}")]
     InvalidCluster {
         field: String,
@@ -46,6 +49,25 @@ pub enum Error {
         operator_id: OperatorId,
         prefix: Prefix,
     },
+    #[error("prefix {prefix} is outside the {field} {lengths} of operator_id {operator_id}")]
+    ForbiddenPrefixLength {
+        operator_id: OperatorId,
+        prefix: Prefix,
+        field: &'static str,
+        lengths: PrefixLengths,
+    },
+    #[error(
+        "next hop {next_hop} of prefix {prefix} is outside the next_hop_scopes of operator_id {operator_id}"
+    )]
+    ForbiddenNextHop {
+        operator_id: OperatorId,
+        prefix: Prefix,
+        next_hop: IpAddr,
+    },
+    #[error(
+        "prefix {0} has a discard or weighted route, which needs a cluster file with format_version 2"
+    )]
+    UnsupportedRouteType(Prefix),
     #[error("request signature does not match the cluster file's key for {0}")]
     InvalidRequestSignature(Author),
     #[error("{0} signature is invalid")]
@@ -65,11 +87,16 @@ pub enum Error {
 }
 
 impl Error {
-    /// Whether a request was refused because of its key or its prefix scopes.
+    /// Whether a request was refused because of its key or its operator's policy.
     pub fn is_unauthorized(&self) -> bool {
         matches!(
             self,
-            Self::UnknownOperator(_) | Self::OutOfScope { .. } | Self::InvalidRequestSignature(_)
+            Self::UnknownOperator(_)
+                | Self::OutOfScope { .. }
+                | Self::ForbiddenPrefixLength { .. }
+                | Self::ForbiddenNextHop { .. }
+                | Self::UnsupportedRouteType(_)
+                | Self::InvalidRequestSignature(_)
         )
     }
 

@@ -28,6 +28,7 @@ pub struct Spec {
     /// Operators get the ids `0..operator_count`.
     pub operator_count: usize,
     pub operator_scopes: Vec<Prefix>,
+    pub format_version: u32,
     pub max_updates_per_second: u32,
     pub max_entry_count: u64,
     /// The threshold is a majority of these keys.
@@ -58,6 +59,7 @@ impl Spec {
             api_addresses: addresses,
             operator_count: 4,
             operator_scopes: scopes.to_vec(),
+            format_version: FORMAT_VERSION,
             max_updates_per_second: DEFAULT_MAX_UPDATES_PER_SECOND,
             max_entry_count: DEFAULT_MAX_ENTRY_COUNT,
             administrator_count: 1,
@@ -130,9 +132,12 @@ pub fn generate_cluster(spec: &Spec, rng: &mut impl CryptoRng) -> Result<Generat
         public_key: key.get_public_key(),
         scopes: spec.operator_scopes.clone(),
         max_updates_per_second: spec.max_updates_per_second,
+        ipv4_prefix_lengths: None,
+        ipv6_prefix_lengths: None,
+        next_hop_scopes: None,
     });
     let file = ClusterFile {
-        format_version: FORMAT_VERSION,
+        format_version: spec.format_version,
         cluster_id: Hash(rng.random()),
         epoch: 1,
         previous_hash: None,

@@ -28,8 +28,9 @@ pub use certificate::{
     Certificate, Header, PartialCertificate, Vote, WireCertificate, verify_certificate,
 };
 pub use cluster::{
-    AdministratorSignature, Beacon, Cluster, ClusterFile, DerCertificate, EncryptedShare,
-    FileChange, NodeInfo, OperatorInfo, compute_max_faulty_count, compute_quorum,
+    AdministratorSignature, Beacon, CLUSTER_FORMAT_VERSION, Cluster, ClusterFile, DerCertificate,
+    EncryptedShare, FileChange, NodeInfo, OperatorInfo, Policy, PrefixLengths,
+    compute_max_faulty_count, compute_quorum,
 };
 pub use crypto::{
     BlsPublicKey, BlsSignature, Domain, OperatorSignature, PublicKey, Signature, Signer,
@@ -55,7 +56,7 @@ pub use term::{
     Candidates, TermCertificate, TermVote, WireTermCertificate, combine_term_votes,
     verify_term_certificate,
 };
-pub use text::{FORMAT_VERSION, format_toml, parse_toml};
+pub use text::{FORMAT_VERSION, format_toml, parse_toml, parse_versioned_toml};
 pub use view::{Adoption, Change, CompressedChange, SavedChunks, View, merge_changes};
 
 /// Index into [`ClusterFile::nodes`].

@@ -184,6 +184,10 @@ struct UpdateFields {
     version: u64,
     next_hops: Vec<IpAddr>,
     metric: Option<u32>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    weights: Vec<u8>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    discard: bool,
 }
 
 impl UpdateFields {
@@ -201,20 +205,27 @@ impl UpdateFields {
             prefix,
             version,
             next_hops,
+            weights: route
+                .as_ref()
+                .map(Route::get_weights)
+                .unwrap_or_default()
+                .into(),
+            discard: route.as_ref().is_some_and(Route::is_discard),
             metric: route.map(|route| route.get_metric()),
         }
     }
 
     fn to_update(&self) -> Result<Update> {
-        if self.metric.is_none() && !self.next_hops.is_empty() {
+        let has_route = self.discard || !self.next_hops.is_empty() || !self.weights.is_empty();
+        if self.metric.is_none() && has_route {
             return Err(Error::new_malformed(
                 "receipt",
-                format!("prefix {} has next_hops but no metric", self.prefix),
+                format!("prefix {} has a route but no metric", self.prefix),
             ));
         }
         let route = self
             .metric
-            .map(|metric| Route::new(&self.next_hops, metric))
+            .map(|metric| Route::from_fields(&self.next_hops, &self.weights, self.discard, metric))
             .transpose()?;
         Ok(Update {
             prefix: self.prefix,

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
 
-/// Version of every format that this crate defines.
+/// Version of every format that this crate defines, and the first version of the cluster file.
 pub const FORMAT_VERSION: u32 = 1;
 
 #[derive(Deserialize)]
@@ -14,8 +14,20 @@ struct Versioned {
 }
 
 pub(crate) fn check_version(format: &'static str, version: u32) -> Result<()> {
-    if version != FORMAT_VERSION {
-        return Err(Error::UnknownVersion { format, version });
+    check_version_up_to(format, version, FORMAT_VERSION)
+}
+
+pub(crate) fn check_version_up_to(
+    format: &'static str,
+    version: u32,
+    max_version: u32,
+) -> Result<()> {
+    if !(FORMAT_VERSION..=max_version).contains(&version) {
+        return Err(Error::UnknownVersion {
+            format,
+            version,
+            max_version,
+        });
     }
     Ok(())
 }
@@ -36,6 +48,15 @@ fn format_location(text: &str, offset: usize) -> String {
 /// Checks `format_version` before any other field. Errors give the line's number and field, and never
 /// quote it: a secret key file can be passed by mistake wherever a file is expected.
 pub fn parse_toml<T: DeserializeOwned>(format: &'static str, text: &str) -> Result<T> {
+    parse_versioned_toml(format, text, FORMAT_VERSION)
+}
+
+/// Like [`parse_toml`], for a `format_version` of up to `max_version`.
+pub fn parse_versioned_toml<T: DeserializeOwned>(
+    format: &'static str,
+    text: &str,
+    max_version: u32,
+) -> Result<T> {
     let convert_error = |error: toml::de::Error| {
         let location = (error.span().filter(|span| span.end > 0))
             .map_or_else(String::new, |span| format_location(text, span.start));
@@ -44,7 +65,7 @@ pub fn parse_toml<T: DeserializeOwned>(format: &'static str, text: &str) -> Resu
     let document = toml::de::DeTable::parse(text).map_err(convert_error)?;
     if let Some(value) = document.get_ref().get("format_version") {
         let version = u32::deserialize(toml::de::ValueDeserializer::from(value.clone()));
-        check_version(format, version.map_err(convert_error)?)?;
+        check_version_up_to(format, version.map_err(convert_error)?, max_version)?;
     }
     T::deserialize(toml::de::Deserializer::from(document)).map_err(convert_error)
 }

@@ -96,10 +96,10 @@ pub fn format_certificate(certificate: &Certificate) -> String {
     )
 }
 
-pub fn join_items(items: &[impl ToString], separator: &str) -> String {
+pub fn join_items(items: impl IntoIterator<Item: ToString>, separator: &str) -> String {
     items
-        .iter()
-        .map(ToString::to_string)
+        .into_iter()
+        .map(|item| item.to_string())
         .collect::<Vec<_>>()
         .join(separator)
 }

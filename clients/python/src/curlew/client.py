@@ -104,11 +104,11 @@ class Client(Session):
         if route:
             route.check_next_hops()
         operator_id = self._get_operator_key().operator_id
-        if not self.config.cluster.is_in_scope(operator_id, prefix):
-            # A later epoch may have widened the scopes.
+        if self.config.cluster.find_violation(operator_id, prefix, route):
+            # A later epoch may allow it.
             await self.get_entries([prefix])
-            if not self.config.cluster.is_in_scope(operator_id, prefix):
-                raise ValueError(f"prefix {prefix} is out of scope for operator_id {operator_id}")
+            if reason := self.config.cluster.find_violation(operator_id, prefix, route):
+                raise ValueError(reason)
         commit, index = await self._batcher.submit_item((prefix, route))
         return ChangeResult(commit.outcomes[index], commit)
 

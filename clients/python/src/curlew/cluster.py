@@ -19,9 +19,11 @@ from curlew.encoding import (
     encode_list,
     is_signature_valid,
 )
-from curlew.table import KEY_SIZES, Prefix, decode_key, encode_key
+from curlew.table import KEY_SIZES, Prefix, Route, decode_key, encode_key, to_canonical
 
 CLUSTER_TAG = b"CURLEW-V1-CLUSTER:"
+# Adds discard routes, weights, prefix lengths and next-hop scopes.
+EXTENDED_FORMAT_VERSION = 2
 BLS_PUBLIC_KEY_SIZE = 192
 BLS_SIGNATURE_SIZE = 96
 
@@ -38,6 +40,9 @@ class Node:
 class Operator:
     public_key: bytes
     scopes: list[Prefix]
+    # By IP version. An absent one is not limited.
+    prefix_lengths: dict[int, range] = field(default_factory=dict)
+    next_hop_scopes: list[Prefix] | None = None
 
 
 @dataclass(frozen=True, eq=False)
@@ -51,6 +56,7 @@ class Cluster:
     administrator_keys: list[bytes] = field(default_factory=list)
     administrator_threshold: int = 1
     previous: "Cluster | None" = field(default=None, repr=False)
+    format_version: int = 1
 
     @property
     def max_faulty_count(self) -> int:
@@ -60,11 +66,24 @@ class Cluster:
     def quorum(self) -> int:
         return (len(self.nodes) + self.max_faulty_count) // 2 + 1
 
-    def is_in_scope(self, operator_id: int, prefix: Prefix) -> bool:
-        return operator_id in self.operators and any(
+    def find_violation(self, operator_id: int, prefix: Prefix, route: Route | None) -> str | None:
+        """Returns why the operator may not sign this change, or None if it may."""
+        operator = self.operators.get(operator_id)
+        if operator is None or not any(
             prefix.network_address in scope and prefix.prefixlen >= scope.prefixlen
-            for scope in self.operators[operator_id].scopes
-        )
+            for scope in operator.scopes
+        ):
+            return f"prefix {prefix} is out of scope for operator_id {operator_id}"
+        if prefix.prefixlen not in operator.prefix_lengths.get(prefix.version, [prefix.prefixlen]):
+            name = f"ipv{prefix.version}_prefix_lengths"
+            return f"prefix {prefix} is outside the {name} of operator_id {operator_id}"
+        if route and route.is_extended and self.format_version < EXTENDED_FORMAT_VERSION:
+            return f"the route of prefix {prefix} needs a cluster file with format_version 2"
+        if route and operator.next_hop_scopes is not None:
+            for next_hop in map(to_canonical, route.next_hops):
+                if not any(next_hop in scope for scope in operator.next_hop_scopes):
+                    return f"{next_hop} is outside the next_hop_scopes of operator_id {operator_id}"
+        return None
 
     def select_epoch(self, epoch: int) -> "Cluster":
         """Returns the file of `epoch`, or the nearest one in the chain that ends with this file."""
@@ -76,14 +95,19 @@ class Cluster:
     @classmethod
     def load(cls, path: Path) -> Self:
         fields = tomllib.loads(path.read_text(encoding="utf-8"))
-        check_format_version("cluster file", fields["format_version"])
+        check_format_version("cluster file", fields["format_version"], EXTENDED_FORMAT_VERSION)
         return cls.decode(_encode_cluster(fields))
 
     @classmethod
     def decode(cls, data: bytes, previous: "Cluster | None" = None) -> Self:
         """Verifies the canonical bytes `data`, as the successor of `previous` if that is given."""
         reader = Reader(data)
-        check_format_version("cluster file", reader.read_unsigned(4))
+        version = reader.read_unsigned(4)
+        check_format_version("cluster file", version, EXTENDED_FORMAT_VERSION)
+        if previous and version < previous.format_version:
+            raise VerificationError(
+                f"format_version is {version}, expected at least {previous.format_version}"
+            )
         cluster_id, epoch = reader.read_bytes(32), reader.read_unsigned(8)
         previous_hash, _starting_root = reader.read_optional_bytes(32), reader.read_bytes(32)
         minimum_request_epoch, _max_entry_count = reader.read_unsigned(8), reader.read_unsigned(8)
@@ -93,6 +117,10 @@ class Cluster:
         _beacon = reader.read_bytes(BLS_PUBLIC_KEY_SIZE), reader.read_arrays(BLS_PUBLIC_KEY_SIZE)
         node_fields = reader.read_list(lambda: _read_node_fields(reader))
         operator_fields = reader.read_list(lambda: _read_operator_fields(reader))
+        operators = {}
+        for operator_id, public_key, scopes in operator_fields:
+            policy = _read_policy(reader) if version >= EXTENDED_FORMAT_VERSION else ({}, None)
+            operators[operator_id] = Operator(public_key, scopes, *policy)
         unhashed_size = reader.remaining_size
         if _encrypted_shares := reader.read_list(reader.read_sized_bytes):
             unhashed_size = reader.remaining_size
@@ -112,12 +140,8 @@ class Cluster:
             )
             for region, api_address, identity_key, vote_key in node_fields
         ]
-        operators = {
-            operator_id: Operator(public_key, list(map(decode_key, scopes)))
-            for operator_id, public_key, scopes in operator_fields
-        }
-        epochs = epoch, minimum_request_epoch
-        return cls(cluster_hash, cluster_id, *epochs, nodes, operators, keys, threshold, previous)
+        epochs, signers = (epoch, minimum_request_epoch), (keys, threshold)
+        return cls(cluster_hash, cluster_id, *epochs, nodes, operators, *signers, previous, version)
 
     def _check_successor(
         self, cluster_id: bytes, epoch: int, previous_hash: bytes | None, minimum_request_epoch: int
@@ -171,13 +195,30 @@ def _read_node_fields(reader: Reader) -> tuple[int, str, bytes, bytes]:
     return region, api_address, identity_key, vote_key
 
 
-def _read_operator_fields(reader: Reader) -> tuple[int, bytes, list[bytes]]:
-    def read_scope() -> bytes:
+def _read_scopes(reader: Reader) -> list[Prefix]:
+    def read_scope() -> Prefix:
         kind = reader.read_bytes(1)
-        return kind + reader.read_bytes(KEY_SIZES[kind != b"\0"] - 1)
+        key = kind + reader.read_bytes(KEY_SIZES[kind != b"\0"] - 1)
+        try:
+            return decode_key(key)
+        except ValueError as error:
+            raise VerificationError(f"scope {key.hex()} is invalid: {error}") from error
 
+    return reader.read_list(read_scope)
+
+
+def _read_policy(reader: Reader) -> tuple[dict[int, range], list[Prefix] | None]:
+    prefix_lengths = {
+        version: range(bounds[0], bounds[1] + 1)
+        for version in (4, 6)
+        if (bounds := reader.read_optional_bytes(2))
+    }
+    return prefix_lengths, _read_scopes(reader) if reader.read_byte() else None
+
+
+def _read_operator_fields(reader: Reader) -> tuple[int, bytes, list[Prefix]]:
     operator_id, _name = reader.read_unsigned(4), reader.read_sized_bytes()
-    public_key, scopes = reader.read_bytes(32), reader.read_list(read_scope)
+    public_key, scopes = reader.read_bytes(32), _read_scopes(reader)
     _max_updates_per_second = reader.read_unsigned(4)
     return operator_id, public_key, scopes
 
@@ -211,18 +252,30 @@ def _encode_node(node: dict[str, Any]) -> bytes:
     )
 
 
+def _encode_scopes(scopes: list[str]) -> bytes:
+    return encode_list([encode_key(ip_network(scope)) for scope in scopes])
+
+
+def _encode_policy(operator: dict[str, Any]) -> bytes:
+    lengths = (operator.get(f"ipv{version}_prefix_lengths") for version in (4, 6))
+    data = b"".join(b"\0" if bounds is None else bytes([1, *bounds]) for bounds in lengths)
+    scopes = operator.get("next_hop_scopes")
+    return data + (b"\0" if scopes is None else b"\1" + _encode_scopes(scopes))
+
+
 def _encode_operator(operator: dict[str, Any]) -> bytes:
     return (
         struct.pack("<I", operator["id"])
         + encode_bytes(operator["name"].encode())
         + bytes.fromhex(operator["public_key"])
-        + encode_list([encode_key(ip_network(scope)) for scope in operator["scopes"]])
+        + _encode_scopes(operator["scopes"])
         + struct.pack("<I", operator["max_updates_per_second"])
     )
 
 
 def _encode_cluster(fields: dict[str, Any]) -> bytes:
     signatures = [item["public_key"] + item["signature"] for item in fields.get("signatures", [])]
+    has_policies = fields["format_version"] >= EXTENDED_FORMAT_VERSION
     return (
         struct.pack("<I", fields["format_version"])
         + bytes.fromhex(fields["cluster_id"])
@@ -239,6 +292,7 @@ def _encode_cluster(fields: dict[str, Any]) -> bytes:
         + _encode_hex_arrays(fields["beacon"]["share_keys"])
         + encode_list([_encode_node(node) for node in fields["nodes"]])
         + encode_list([_encode_operator(operator) for operator in fields["operators"]])
+        + b"".join(_encode_policy(operator) for operator in fields["operators"] if has_policies)
         + _encode_hex_lists(fields.get("encrypted_beacon_shares", []))
         + _encode_hex_arrays(signatures)
     )

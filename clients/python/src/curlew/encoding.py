@@ -22,9 +22,9 @@ def compute_hash(data: bytes) -> bytes:
     return hashlib.sha256(data).digest()
 
 
-def check_format_version(name: str, version: int) -> None:
-    if version != FORMAT_VERSION:
-        raise VerificationError(f"{name} format version is {version}, expected {FORMAT_VERSION}")
+def check_format_version(name: str, version: int, max_version: int = FORMAT_VERSION) -> None:
+    if not FORMAT_VERSION <= version <= max_version:
+        raise VerificationError(f"{name} format version is {version}, expected {max_version}")
 
 
 def is_signature_valid(public_key: bytes, message: bytes, signature: bytes) -> bool:

@@ -17,7 +17,10 @@ Outcome = Literal["applied", "superseded"]
 
 def parse_json_route(fields: dict[str, Any]) -> Route | None:
     next_hops = tuple(map(ip_address, fields["next_hops"]))
-    return Route(next_hops, fields["metric"]) if next_hops else None
+    weights, discard = tuple(fields.get("weights", ())), fields.get("discard", False)
+    if not (next_hops or weights or discard):
+        return None
+    return Route(next_hops, fields["metric"], weights, discard)
 
 
 @dataclass(frozen=True)

@@ -23,6 +23,7 @@ REQUEST_TAG = b"CURLEW-V1-REQUEST:"
 OPERATOR_REQUEST_KIND = 0
 IPV6_FLAG = 0x10
 VERSION_FLAG = 0x20
+EXTENDED_FLAG = 0x40
 
 
 @dataclass(frozen=True)
@@ -45,7 +46,8 @@ class Update:
             next_hops = self.route.next_hops
             families = sum((hop.version == 6) << index for index, hop in enumerate(next_hops))
             data += struct.pack("<IB", self.route.metric, families)
-            data += b"".join(hop.packed for hop in next_hops)
+            data += self.route.encode_next_hops()
+            flags |= EXTENDED_FLAG * self.route.is_extended
         return bytes([flags, self.prefix.prefixlen]) + data
 
 
@@ -95,10 +97,8 @@ class Request:
         ):
             raise VerificationError(f"request is not signed by operator_id {self.operator_id}")
         for update in self.updates:
-            if not cluster.is_in_scope(self.operator_id, update.prefix):
-                raise VerificationError(
-                    f"prefix {update.prefix} is out of scope for operator_id {self.operator_id}"
-                )
+            if reason := cluster.find_violation(self.operator_id, update.prefix, update.route):
+                raise VerificationError(reason)
 
 
 @dataclass(frozen=True)

@@ -16,6 +16,9 @@ Address = IPv4Address | IPv6Address
 Prefix = IPv4Network | IPv6Network
 
 MAX_NEXT_HOP_COUNT = 8
+MAX_WEIGHT = 255
+# Marks a discard or weighted route in `family_bits`.
+EXTENDED_BIT = 0x200
 MAX_DIGIT_COUNT = 131
 BOOT_KIND = 2
 MAX_KEY_SIZE = 33
@@ -23,23 +26,53 @@ MAX_KEY_SIZE = 33
 KEY_SIZES = {0: 6, 1: 18, BOOT_KIND: MAX_KEY_SIZE}
 
 
+def to_canonical(address: Address) -> Address:
+    return getattr(address, "ipv4_mapped", None) or address
+
+
 @dataclass(frozen=True)
 class Route:
-    next_hops: tuple[Address, ...]
+    """The leading next hops that have `weights` share the traffic, and later ones are backups.
+
+    Without weights the first next hop carries all traffic. `Route(discard=True)` drops it.
+    """
+
+    next_hops: tuple[Address, ...] = ()
     metric: int = 0
+    weights: tuple[int, ...] = ()
+    discard: bool = False
 
     def __post_init__(self) -> None:
-        if not 1 <= len(self.next_hops) <= MAX_NEXT_HOP_COUNT:
+        if self.discard and self.next_hops:
+            raise ValueError("discard is true, expected empty next_hops")
+        if not self.discard and not 1 <= len(self.next_hops) <= MAX_NEXT_HOP_COUNT:
             raise ValueError(
                 f"next_hops has {len(self.next_hops)} items, expected 1 to {MAX_NEXT_HOP_COUNT}"
             )
         if not 0 <= self.metric < 2**32:
             raise ValueError(f"metric is {self.metric}, expected 0 to {2**32 - 1}")
+        weighted = set(map(to_canonical, self.next_hops[: len(self.weights)]))
+        if len(weighted) != len(self.weights) or not all(
+            1 <= weight <= MAX_WEIGHT for weight in self.weights
+        ):
+            raise ValueError(
+                f"weights is {self.weights}, expected 1 to {MAX_WEIGHT} "
+                "for each of the leading next hops, which must be distinct"
+            )
+
+    @property
+    def is_extended(self) -> bool:
+        """Whether the route needs a cluster file of format version 2."""
+        return self.discard or bool(self.weights)
+
+    def encode_next_hops(self) -> bytes:
+        weights = bytes(self.weights).ljust(len(self.next_hops), b"\0") if self.weights else b""
+        return b"".join(next_hop.packed for next_hop in self.next_hops) + weights
 
     def check_next_hops(self) -> None:
         """Refuses an address that no router can have. Only signers apply this rule."""
         for next_hop in self.next_hops:
-            address = getattr(next_hop, "ipv4_mapped", None) or next_hop
+            address = to_canonical(next_hop)
             is_reserved = address.version == 4 and not 0 < address.packed[0] < 240
             if address.is_unspecified or address.is_loopback or address.is_multicast or is_reserved:
                 raise ValueError(
@@ -64,17 +97,22 @@ class Entry:
         family_bits = 1
         for next_hop in self.route.next_hops:
             family_bits = family_bits << 1 | (next_hop.version == 6)
-        next_hops = b"".join(next_hop.packed for next_hop in self.route.next_hops)
+        family_bits |= EXTENDED_BIT * self.route.is_extended
+        next_hops = self.route.encode_next_hops()
         return value + encode_integer(family_bits) + next_hops + encode_integer(self.route.metric)
 
     @classmethod
     def decode(cls, value: bytes) -> Self:
         reader = Reader(value)
         epoch, version, operator_id, family_bits = (reader.read_integer() for _ in range(4))
+        is_extended, family_bits = divmod(family_bits, EXTENDED_BIT)
         next_hops = tuple(
             ip_address(reader.read_bytes(16 if bit == "1" else 4)) for bit in f"{family_bits:b}"[1:]
         )
-        route = Route(next_hops, reader.read_integer()) if next_hops else None
+        if not (next_hops or is_extended):
+            return cls(epoch, version, operator_id, None)
+        weights = tuple(reader.read_bytes(len(next_hops)).rstrip(b"\0")) if is_extended else ()
+        route = Route(next_hops, reader.read_integer(), weights, discard=not next_hops)
         return cls(epoch, version, operator_id, route)
 
 

@@ -119,6 +119,9 @@ impl Coordinator {
                 cluster.get_epoch()
             )));
         }
+        cluster
+            .check_next_format_version(plan)
+            .map_err(build_input_error)?;
         let key = signers.find_key(&cluster)?;
         let mut channels = Vec::new();
         let mut build_client = |channel: Channel, identity_key: &NodeKey| {
@@ -212,6 +215,15 @@ impl Coordinator {
         .await?;
         for (member, boot_nonce) in self.members.iter_mut().zip(&results) {
             member.boot_nonce = *boot_nonce;
+        }
+        // A node that cannot read the new format would be left out of the epoch.
+        if self.plan.format_version > self.cluster.get_file().format_version
+            && let Some(index) = results.iter().position(Option::is_none)
+        {
+            return Err(build_input_error(format!(
+                "node {:?} did not accept a plan with format_version {}: start or upgrade it first",
+                self.plan.nodes[index].name, self.plan.format_version
+            )));
         }
         // An unchanged member may be down. A failure of a new key would cost fault tolerance unnoticed.
         let is_new =

@@ -83,11 +83,10 @@ impl Client {
             && routes.all(|route| route.check_next_hops().is_ok())
             && self
                 .get_cluster()
-                .get_operator(key.get_operator_id())
-                .is_some_and(|operator| {
-                    changes.iter().all(|(prefix, _)| {
-                        operator.scopes.iter().any(|scope| scope.contains(prefix))
-                    })
+                .get_policy(key.get_operator_id())
+                .is_ok_and(|policy| {
+                    (changes.iter())
+                        .all(|(prefix, route)| policy.check_change(*prefix, route.as_ref()).is_ok())
                 })
     }
 

@@ -109,15 +109,24 @@ impl Writer {
     /// Returns a test of whether the operator may update a prefix in the newest known epoch.
     /// Fails for an unknown key.
     pub fn build_scope_filter(&self) -> Result<impl Fn(&Prefix) -> bool + use<>> {
+        let check_change = self.build_policy_check()?;
+        Ok(move |prefix: &Prefix| check_change(*prefix, None).is_ok())
+    }
+
+    /// Like [`Self::build_scope_filter`], for a prefix with its new route, and with the reason.
+    pub fn build_policy_check(
+        &self,
+    ) -> Result<impl Fn(Prefix, Option<&Route>) -> Result<()> + use<>> {
         let (client, operator_id) = (self.client.clone(), self.key.get_operator_id());
         let operator = client.get_cluster().get_operator(operator_id);
         if operator.is_none_or(|operator| operator.public_key != self.key.get_public_key()) {
             let message = format!("the cluster file has no operator {operator_id} with this key");
             return Err(Error::Unauthorized(message));
         }
-        Ok(move |prefix: &Prefix| {
-            (client.get_cluster().get_operator(operator_id))
-                .is_some_and(|operator| operator.scopes.iter().any(|scope| scope.contains(prefix)))
+        Ok(move |prefix, route: Option<&Route>| {
+            (client.get_cluster().get_policy(operator_id))
+                .and_then(|policy| policy.check_change(prefix, route))
+                .map_err(Error::from_invalid_request)
         })
     }
 

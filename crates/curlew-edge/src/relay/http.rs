@@ -74,7 +74,7 @@ async fn lookup_address(state: SharedState, Path(text): Path<String>) -> Result<
     );
     let found = entry
         .as_ref()
-        .and_then(|(prefix, entry)| RouteMatch::from_entry(*prefix, entry, &resolver));
+        .and_then(|(prefix, entry)| RouteMatch::from_entry(address, *prefix, entry, &resolver));
     let reply = match found {
         Some(found) => {
             let (gateway, unresolved_reason) = match found.resolution {
@@ -82,11 +82,16 @@ async fn lookup_address(state: SharedState, Path(text): Path<String>) -> Result<
                 Resolution::Unresolved(reason) => (None, Some(reason)),
                 Resolution::Discard { .. } | Resolution::Delegated => (None, None),
             };
+            let shares = super::forwarding::iter_shares(found.prefix, found.route, &resolver).map(
+                |(selection, weight)| json!({ "next_hop": selection.next_hop, "weight": weight }),
+            );
             let fields = json!({
                 "prefix": found.prefix,
                 "next_hops": found.route.get_next_hops(),
                 "metric": found.route.get_metric(),
-                "next_hop": found.next_hop,
+                "weights": found.route.get_weights(),
+                "shares": Vec::from_iter(shares),
+                "next_hop": (!found.route.is_discard()).then_some(found.next_hop),
                 "healthy": found.is_healthy,
                 "gateway": gateway,
                 "discard": matches!(found.resolution, Resolution::Discard { .. }),

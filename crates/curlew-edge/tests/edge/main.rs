@@ -8,6 +8,7 @@ mod limits;
 mod namespace;
 mod relay;
 mod resolver;
+mod route_types;
 mod server;
 mod storage;
 mod support;

@@ -20,16 +20,16 @@ const EVENT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(25);
 const RTNLGRP_NEXTHOP: u32 = 32;
 
 /// A host with the links `v0` (10.0.0.0/24, fd00::/64) and `w0` (10.0.1.0/24, fd01::/64).
-struct Router {
+pub struct Router {
     fixture: Fixture,
     server: Server,
-    config: RelayConfig,
+    pub config: RelayConfig,
     directory: TempDir,
     version: u64,
 }
 
 impl Router {
-    fn new() -> Self {
+    pub fn new() -> Self {
         set_up_link();
         run_commands(&[
             "link add w0 up type veth peer name w1",
@@ -63,17 +63,17 @@ impl Router {
         self.config.follower = FollowerConfig::new(connector.unwrap().with_pinned_node(0).unwrap());
     }
 
-    async fn start_relay(&self) -> Relay {
+    pub async fn start_relay(&self) -> Relay {
         Relay::start(self.config.clone()).await.unwrap()
     }
 
-    fn publish_routes(&mut self, routes: &[&str]) {
+    pub fn publish_routes(&mut self, routes: &[&str]) {
         self.version += 1;
         (self.fixture).publish_view(&[&self.server], parse_routes(self.version, routes));
     }
 }
 
-fn run_commands(commands: &[&str]) {
+pub fn run_commands(commands: &[&str]) {
     commands.iter().for_each(|command| drop(run_ip(command)));
 }
 
@@ -86,7 +86,7 @@ fn get_kernel_gateway(address: &str) -> String {
     }
 }
 
-async fn wait_for_value(expected: Value, mut get_value: impl AsyncFnMut() -> Value) {
+pub async fn wait_for_value(expected: Value, mut get_value: impl AsyncFnMut() -> Value) {
     let mut actual = Value::Null;
     let wait = wait_until(async || {
         actual = get_value().await;
@@ -102,7 +102,7 @@ async fn wait_for_kernel(address: &str, gateway: &str) {
 }
 
 /// Waits until both the kernel and a lookup give `gateway`.
-async fn wait_for_agreement(relay: &Relay, address: &str, gateway: &str) {
+pub async fn wait_for_agreement(relay: &Relay, address: &str, gateway: &str) {
     wait_for_value(json!([address, gateway, gateway]), async || {
         let (_, found) = get_path(relay, &format!("/v1/lookup/{address}")).await;
         let answer = match (found["discard"].as_bool(), found["resolved"].as_bool()) {
@@ -115,7 +115,7 @@ async fn wait_for_agreement(relay: &Relay, address: &str, gateway: &str) {
     .await;
 }
 
-async fn wait_for_status(relay: &Relay, field: &str, expected: Value) {
+pub async fn wait_for_status(relay: &Relay, field: &str, expected: Value) {
     let get_value = async || get_path(relay, "/v1/status").await.1[field].clone();
     wait_for_value(expected, get_value).await;
 }

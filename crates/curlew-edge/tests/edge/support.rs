@@ -8,7 +8,7 @@ use std::time::Duration;
 use curlew_client::follower::{Follower, FollowerConfig};
 use curlew_edge::{Relay, RelayConfig};
 use curlew_server::ServerOptions;
-use curlew_table::{Delta, Entry, Prefix, Record, Route};
+use curlew_table::{Delta, Entry, NextHop, Prefix, Record, Route};
 use curlew_types::{Adoption, View};
 
 use crate::fixture::{Fixture, Server};
@@ -58,27 +58,33 @@ pub fn start_cluster() -> (Fixture, Server) {
 }
 
 fn build_record(prefix: Prefix, version: u64, next_hops: &[IpAddr]) -> Record {
+    build_route_record(prefix, version, Route::new(next_hops, 10).ok())
+}
+
+fn build_route_record(prefix: Prefix, version: u64, route: Option<Route>) -> Record {
     Record::Route(
         prefix,
         Entry {
             epoch: 1,
             version,
             operator_id: 0,
-            route: Route::new(next_hops, 10).ok(),
+            route,
         },
     )
 }
 
-/// Each route is a prefix and its next hops, separated by spaces. Without next hops it is a withdrawal.
+/// Each route is a prefix and its next hops or `discard`, separated by spaces. Without next hops it is a withdrawal.
 pub fn parse_routes(version: u64, routes: &[&str]) -> Delta {
     let parse_route = |text: &&str| {
         let mut words = text.split(' ');
         let prefix = words.next().unwrap().parse().unwrap();
-        build_record(
-            prefix,
-            version,
-            &Vec::from_iter(words.map(|word| word.parse().unwrap())),
-        )
+        let route = if text.ends_with(" discard") {
+            Some(Route::new_discard(10))
+        } else {
+            let next_hops: Vec<NextHop> = words.map(|word| word.parse().unwrap()).collect();
+            Route::from_next_hops(&next_hops, 10).ok()
+        };
+        build_route_record(prefix, version, route)
     };
     routes.iter().map(parse_route).collect()
 }

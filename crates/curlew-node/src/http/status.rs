@@ -96,6 +96,8 @@ pub(super) async fn look_up_address(
             let fields = json!({
                 "prefix": prefix,
                 "next_hops": route.get_next_hops(),
+                "weights": route.get_weights(),
+                "discard": route.is_discard(),
                 "metric": route.get_metric(),
                 "operator_id": operator_id,
             });

@@ -204,5 +204,7 @@ fn describe_route((prefix, entry): (Prefix, Entry)) -> Option<UnverifiedRoute> {
             .map(IpAddr::to_string)
             .collect(),
         metric: route.get_metric(),
+        discard: route.is_discard(),
+        weights: route.get_weights().iter().copied().map(u32::from).collect(),
     })
 }

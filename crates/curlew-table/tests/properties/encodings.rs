@@ -1,6 +1,6 @@
 use std::net::IpAddr;
 
-use curlew_table::{Delta, Entry, Error, KeyRange, Prefix, Record, Route};
+use curlew_table::{Delta, Entry, Error, Hash, KeyRange, NextHop, Prefix, Record, Route};
 use proptest::prelude::*;
 
 use crate::model::*;
@@ -100,4 +100,59 @@ fn refuse_invalid_values() {
         assert!(borsh::from_slice::<Route>(&bytes).is_err());
     }
     assert!(borsh::from_slice::<KeyRange>(&[7; 66]).is_err());
+}
+
+fn parse_route(next_hops: &str) -> Result<Route, Error> {
+    let next_hops: Result<Vec<NextHop>, _> = next_hops.split(',').map(str::parse).collect();
+    Route::from_next_hops(&next_hops?, 10)
+}
+
+#[test]
+fn match_documented_records_of_each_route_type() {
+    let routes = [
+        (
+            parse_route("192.0.2.1").unwrap(),
+            "12000a0000001001f903e80702c00002010a",
+        ),
+        (Route::new_discard(10), "10000a0000001001f903e807f902010a"),
+        (
+            parse_route("192.0.2.1@3,192.0.2.2@1,192.0.2.3").unwrap(),
+            "1f000a0000001001f903e807f90208c0000201c0000202c00002030301000a",
+        ),
+    ];
+    for (route, expected) in routes {
+        let entry = Entry {
+            epoch: 1,
+            version: 1000,
+            operator_id: 7,
+            route: Some(route),
+        };
+        let table = build_table(&[Record::Route("10.0.0.0/16".parse().unwrap(), entry)]);
+        assert_eq!(
+            table.get_root(),
+            Hash::compute(&hex::decode(expected).unwrap())
+        );
+        assert!(include_str!("../../../../docs/table-format.md").contains(expected));
+    }
+}
+
+#[test]
+fn keep_borsh_bytes_of_unweighted_route() {
+    let route = parse_route("192.0.2.1,2001:db8::1").unwrap();
+    let expected = borsh::to_vec(&(route.get_next_hops(), 10u32)).unwrap();
+    assert_eq!(borsh::to_vec(&route).unwrap(), expected);
+}
+
+#[test]
+fn refuse_invalid_weights() {
+    for (next_hops, expected) in [
+        ("192.0.2.1@0", "from 1 to 255"),
+        ("192.0.2.1@256", "from 1 to 255"),
+        ("192.0.2.1@", "from 1 to 255"),
+        ("192.0.2.1,192.0.2.2@1", "weighted next hops first"),
+        ("192.0.2.1@1,::ffff:192.0.2.1@2", "two weights"),
+    ] {
+        let message = parse_route(next_hops).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
 }

@@ -123,7 +123,12 @@ pub fn generate_record(rng: &mut SmallRng) -> Record {
     }
     let next_hop_count = *[0, 0, 0, 1, 1, 2, 3, 7, 8].choose(rng).unwrap();
     let next_hops: Vec<_> = (0..next_hop_count).map(|_| generate_address(rng)).collect();
-    let route = Route::new(&next_hops, metric as u32).ok();
+    let weight_count = rng.random_range(0..=next_hop_count) * usize::from(rng.random_bool(0.4));
+    let weights = Vec::from_iter((0..weight_count).map(|_| *[1, 2, 255].choose(rng).unwrap()));
+    let discard = next_hops.is_empty() && rng.random_bool(0.2);
+    let route = Route::from_fields(&next_hops, &weights, discard, metric as u32)
+        .or_else(|_| Route::new(&next_hops, metric as u32))
+        .ok();
     Record::Route(
         generate_prefix(rng),
         Entry {

@@ -1,4 +1,4 @@
-//! The fields of the cluster file. Their order defines its hash.
+//! The fields of the cluster file.
 
 use std::net::SocketAddr;
 
@@ -6,18 +6,21 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use curlew_table::{Prefix, Table};
 use serde::{Deserialize, Serialize};
 
+use super::PrefixLengths;
 use crate::crypto::ed25519;
-use crate::text::{format_toml, parse_toml};
+use crate::text::{format_toml, parse_versioned_toml};
 use crate::{
     AdministratorKey, BlsPublicKey, BlsSignature, Domain, Hash, NodeKey, OperatorId, PublicKey,
     RegionIndex, Result, Seal, Signature, encode_borsh,
 };
 
+/// The newest `format_version` of a cluster file.
+pub const CLUSTER_FORMAT_VERSION: u32 = 2;
 /// The `starting_root` of a plan.
 const UNKNOWN_ROOT: Hash = Hash([0; 32]);
 
 /// The membership and keys of one epoch, not yet validated: see [`crate::Cluster`].
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClusterFile {
     pub format_version: u32,
@@ -80,6 +83,17 @@ pub struct OperatorInfo {
     pub scopes: Vec<Prefix>,
     /// Applies at admission only, never to validity.
     pub max_updates_per_second: u32,
+    /// `None` is no limit, as in the next two fields. [`ClusterFile`] encodes all three.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ipv4_prefix_lengths: Option<PrefixLengths>,
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ipv6_prefix_lengths: Option<PrefixLengths>,
+    /// An empty list allows only discard routes and withdrawals.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next_hop_scopes: Option<Vec<Prefix>>,
 }
 
 /// Public data of the threshold key that signs term certificates.
@@ -115,7 +129,12 @@ impl AdministratorSignature {
 
 impl ClusterFile {
     pub fn from_toml(text: &str) -> Result<Self> {
-        parse_toml("cluster file", text)
+        parse_versioned_toml("cluster file", text, CLUSTER_FORMAT_VERSION)
+    }
+
+    /// Whether `format_version` has discard routes, weights, prefix lengths and next-hop scopes.
+    pub fn is_extended(&self) -> bool {
+        self.format_version >= 2
     }
 
     /// Checks every field and key, but not the signatures.

@@ -1,7 +1,9 @@
 //! The validated cluster file.
 
 mod changes;
+mod encoding;
 mod file;
+mod policy;
 mod validation;
 
 use std::collections::HashMap;
@@ -10,9 +12,10 @@ use std::sync::Arc;
 
 pub use changes::FileChange;
 pub use file::{
-    AdministratorSignature, Beacon, ClusterFile, DerCertificate, EncryptedShare, NodeInfo,
-    OperatorInfo,
+    AdministratorSignature, Beacon, CLUSTER_FORMAT_VERSION, ClusterFile, DerCertificate,
+    EncryptedShare, NodeInfo, OperatorInfo,
 };
+pub use policy::{Policy, PrefixLengths};
 pub(crate) use validation::{build_field_error, check_node_count, check_range};
 
 use crate::crypto::ClusterVerifier;
@@ -155,6 +158,7 @@ impl Cluster {
             self.hash,
             self.hash,
         )?;
+        self.check_next_format_version(file)?;
         // So a table needs replacing exactly if its epoch is below `minimum_request_epoch`.
         if file.minimum_request_epoch != self.file.minimum_request_epoch {
             check_range(
@@ -165,6 +169,16 @@ impl Cluster {
             )?;
         }
         self.verify_file_signatures(next)
+    }
+
+    /// The version never decreases, since the table may hold routes that an older one lacks.
+    pub fn check_next_format_version(&self, next: &ClusterFile) -> Result<()> {
+        check_range(
+            "format_version",
+            next.format_version,
+            self.file.format_version,
+            CLUSTER_FORMAT_VERSION,
+        )
     }
 
     /// Validates `file` as the following epoch's. The result remembers this epoch.

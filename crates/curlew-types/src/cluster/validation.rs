@@ -5,8 +5,8 @@ use std::fmt::Display;
 use std::net::SocketAddr;
 
 use crate::crypto::{ClusterVerifier, bls, ed25519};
-use crate::text::check_version;
-use crate::{ClusterFile, Error, MAX_NODE_COUNT, PublicKey, Result};
+use crate::text::check_version_up_to;
+use crate::{CLUSTER_FORMAT_VERSION, ClusterFile, Error, MAX_NODE_COUNT, PublicKey, Result};
 
 /// The smallest cluster that tolerates one faulty node.
 const MIN_NODE_COUNT: usize = 4;
@@ -71,7 +71,7 @@ pub(crate) fn check_node_count(node_count: usize) -> Result<()> {
 }
 
 pub(super) fn check_fields(file: &ClusterFile) -> Result<()> {
-    check_version("cluster file", file.format_version)?;
+    check_version_up_to("cluster file", file.format_version, CLUSTER_FORMAT_VERSION)?;
     // TOML integers are signed.
     check_range("epoch", file.epoch, 1, i64::MAX as u64)?;
     check_range("max_entry_count", file.max_entry_count, 1, i64::MAX as u64)?;
@@ -95,6 +95,7 @@ pub(super) fn check_fields(file: &ClusterFile) -> Result<()> {
     check_nodes(file)?;
     check_regions(file)?;
     check_operators(file)?;
+    check_policies(file)?;
     let plan_bytes = crate::encode_borsh(&file.to_plan()).len();
     check_range("the encoded size in bytes", plan_bytes, 0, MAX_PLAN_BYTES)?;
 
@@ -230,6 +231,33 @@ fn check_operators(file: &ClusterFile) -> Result<()> {
                 u32::MAX,
             )
         })
+}
+
+fn check_policies(file: &ClusterFile) -> Result<()> {
+    for (index, operator) in file.operators.iter().enumerate() {
+        let build_error = |field: &str, value: &dyn Display, expected: &str| {
+            build_field_error(format!("operators[{index}].{field}"), value, expected)
+        };
+        // The hash of version 1 omits these fields, so its signatures would not cover them.
+        let check_format = |field| {
+            let expected =
+                "none in format_version 1 (see `curlew admin assemble --format-version`)";
+            (file.is_extended().then_some(())).ok_or_else(|| build_error(field, &"set", expected))
+        };
+        for (is_ipv6, limit) in [(false, 32), (true, 128)] {
+            if let (field, Some(lengths)) = operator.get_prefix_lengths(is_ipv6) {
+                check_format(field)?;
+                if lengths.min > lengths.max || lengths.max > limit {
+                    let expected = format!("[MIN, MAX] with MIN <= MAX <= {limit}");
+                    return Err(build_error(field, &lengths, &expected));
+                }
+            }
+        }
+        if operator.next_hop_scopes.is_some() {
+            check_format("next_hop_scopes")?;
+        }
+    }
+    Ok(())
 }
 
 fn check_ed25519_keys(

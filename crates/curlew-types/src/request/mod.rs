@@ -112,7 +112,7 @@ fn check_requests(requests: &[WireRequest], cluster: &Cluster) -> Result<()> {
         let signature = request.get_signature();
         match request.get_kind() {
             Kind::Updates { operator_id, .. } => {
-                check_scopes(request, operator_id, cluster)?;
+                check_policy(request, operator_id, cluster)?;
                 batch.push(OperatorSignature {
                     operator_id,
                     message,
@@ -165,19 +165,9 @@ fn check_epoch(epoch: u64, cluster: &Cluster) -> Result<()> {
     Ok(())
 }
 
-fn check_scopes(request: &WireRequest, operator_id: OperatorId, cluster: &Cluster) -> Result<()> {
-    let scopes = &cluster
-        .get_operator(operator_id)
-        .ok_or(Error::UnknownOperator(operator_id))?
-        .scopes;
-    match request
-        .iter_prefixes()
-        .find(|prefix| !scopes.iter().any(|scope| scope.contains(prefix)))
-    {
-        Some(prefix) => Err(Error::OutOfScope {
-            operator_id,
-            prefix,
-        }),
-        None => Ok(()),
-    }
+fn check_policy(request: &WireRequest, operator_id: OperatorId, cluster: &Cluster) -> Result<()> {
+    let policy = cluster.get_policy(operator_id)?;
+    (request.iter_encoded()).try_for_each(|update| {
+        policy.check_update(update.prefix, update.is_extended, update.iter_next_hops())
+    })
 }

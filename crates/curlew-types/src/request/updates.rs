@@ -6,11 +6,13 @@ use curlew_table::{MAX_NEXT_HOP_COUNT, Prefix, Route, Update};
 
 use crate::{Error, Result};
 
-/// The flag bits that hold the number of next hops. Zero is a withdrawal.
+/// The flag bits that hold the number of next hops. Zero is a withdrawal or a discard route.
 const NEXT_HOP_COUNT_MASK: u8 = 0x0f;
 const IPV6_FLAG: u8 = 0x10;
 /// Set exactly if the version differs from the previous update's, or from 0 in the first update.
 const VERSION_FLAG: u8 = 0x20;
+/// Set exactly for a discard or weighted route.
+const EXTENDED_FLAG: u8 = 0x40;
 
 pub(super) fn encode_updates(updates: &[Update], output: &mut Vec<u8>) {
     let mut previous_version = 0;
@@ -21,7 +23,8 @@ pub(super) fn encode_updates(updates: &[Update], output: &mut Vec<u8>) {
         previous_version = update.version;
         let flags = next_hops.len() as u8
             | (IPV6_FLAG * u8::from(address.is_ipv6()))
-            | (VERSION_FLAG * u8::from(has_version));
+            | (VERSION_FLAG * u8::from(has_version))
+            | (EXTENDED_FLAG * u8::from(update.route.as_ref().is_some_and(Route::is_extended)));
         output.extend([flags, length]);
         let prefix_end = output.len() + usize::from(length.div_ceil(8));
         encode_address(address, output);
@@ -39,6 +42,7 @@ pub(super) fn encode_updates(updates: &[Update], output: &mut Vec<u8>) {
             for &next_hop in next_hops {
                 encode_address(next_hop, output);
             }
+            output.extend(route.get_encoded_weights());
         }
     }
 }
@@ -71,31 +75,50 @@ fn decode_address(bytes: &[u8], size: usize, is_ipv6: bool) -> IpAddr {
     }
 }
 
-/// A validated update whose route is still encoded: validation and scope checks never build it.
+/// A validated update whose route is still encoded: policy checks never build it.
 pub(super) struct EncodedUpdate<'a> {
     pub prefix: Prefix,
     version: u64,
     metric: u32,
+    pub is_extended: bool,
     next_hop_count: usize,
     /// Bit `i` is set if next hop `i` is IPv6.
     families: u8,
     /// The next hops, followed by the later updates.
     addresses: &'a [u8],
+    weights: &'a [u8],
 }
 
 impl EncodedUpdate<'_> {
+    pub fn iter_next_hops(&self) -> impl Iterator<Item = IpAddr> {
+        let mut remaining = self.addresses;
+        (0..self.next_hop_count).map(move |index| {
+            let is_ipv6 = self.families >> index & 1 == 1;
+            let next_hop = decode_address(remaining, get_address_size(is_ipv6), is_ipv6);
+            remaining = &remaining[get_address_size(is_ipv6)..];
+            next_hop
+        })
+    }
+
+    #[inline]
+    fn build_route(&self) -> curlew_table::Result<Route> {
+        let next_hops =
+            &mut [IpAddr::V4(Ipv4Addr::UNSPECIFIED); MAX_NEXT_HOP_COUNT][..self.next_hop_count];
+        for (next_hop, address) in next_hops.iter_mut().zip(self.iter_next_hops()) {
+            *next_hop = address;
+        }
+        if self.is_extended {
+            return Route::decode_extended(next_hops, self.weights, self.metric);
+        }
+        Route::new(next_hops, self.metric)
+    }
+
+    fn has_route(&self) -> bool {
+        self.next_hop_count > 0 || self.is_extended
+    }
+
     pub fn to_update(&self) -> Update {
-        let route = (self.next_hop_count > 0).then(|| {
-            let next_hops =
-                &mut [IpAddr::V4(Ipv4Addr::UNSPECIFIED); MAX_NEXT_HOP_COUNT][..self.next_hop_count];
-            let mut remaining = self.addresses;
-            for (index, next_hop) in next_hops.iter_mut().enumerate() {
-                let is_ipv6 = self.families >> index & 1 == 1;
-                *next_hop = decode_address(remaining, get_address_size(is_ipv6), is_ipv6);
-                remaining = &remaining[get_address_size(is_ipv6)..];
-            }
-            Route::new(next_hops, self.metric).expect("next_hop_count is 1 to 8")
-        });
+        let route = (self.has_route()).then(|| self.build_route().expect("the update is valid"));
         Update {
             prefix: self.prefix,
             version: self.version,
@@ -142,7 +165,7 @@ impl<'a> UpdateReader<'a> {
     fn read_update(&mut self) -> Result<EncodedUpdate<'a>, Box<Error>> {
         let [flags, length] = self.read_array()?;
         let next_hop_count = usize::from(flags & NEXT_HOP_COUNT_MASK);
-        if flags & !(NEXT_HOP_COUNT_MASK | IPV6_FLAG | VERSION_FLAG) != 0
+        if flags & !(NEXT_HOP_COUNT_MASK | IPV6_FLAG | VERSION_FLAG | EXTENDED_FLAG) != 0
             || next_hop_count > MAX_NEXT_HOP_COUNT
         {
             return Err(build_error(format_args!(
@@ -172,11 +195,13 @@ impl<'a> UpdateReader<'a> {
             prefix,
             version: self.version,
             metric: 0,
+            is_extended: flags & EXTENDED_FLAG != 0,
             next_hop_count,
             families: 0,
             addresses: &[],
+            weights: &[],
         };
-        if next_hop_count > 0 {
+        if update.has_route() {
             update.metric = u32::from_le_bytes(self.read_array()?);
             let [families] = self.read_array()?;
             if u32::from(families) >> next_hop_count != 0 {
@@ -187,6 +212,12 @@ impl<'a> UpdateReader<'a> {
             update.families = families;
             update.addresses = self.remaining;
             self.read_bytes(4 * next_hop_count + 12 * families.count_ones() as usize)?;
+        }
+        if update.is_extended {
+            update.weights = self.read_bytes(next_hop_count)?;
+            update
+                .build_route()
+                .map_err(|error| build_error(format_args!("{error}")))?;
         }
         Ok(update)
     }

@@ -17,8 +17,8 @@ use crate::{
 
 /// Maximum number of updates under one signature.
 pub const MAX_REQUEST_UPDATE_COUNT: usize = 10_000;
-/// Maximum size of a request. [`MAX_REQUEST_UPDATE_COUNT`] updates of the maximum 159 bytes fit.
-pub const MAX_REQUEST_BYTES: usize = 1_600_000;
+/// Maximum size of a request. [`MAX_REQUEST_UPDATE_COUNT`] updates of the maximum 167 bytes fit.
+pub const MAX_REQUEST_BYTES: usize = 1_680_000;
 /// Verifying a request's signature costs about as much as joining this many updates.
 const SIGNATURE_COST: usize = 10;
 
@@ -224,7 +224,7 @@ impl WireRequest {
         self.0.bytes.len() + size_of::<Decoded>()
     }
 
-    fn iter_encoded(&self) -> impl Iterator<Item = EncodedUpdate<'_>> {
+    pub(super) fn iter_encoded(&self) -> impl Iterator<Item = EncodedUpdate<'_>> {
         UpdateReader::new(&self.0.bytes[self.0.updates.clone()])
             .map(|update| update.expect("decoding checked every update"))
     }

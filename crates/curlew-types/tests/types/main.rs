@@ -2,6 +2,7 @@ mod certificates;
 mod cluster;
 mod epochs;
 mod history;
+mod policy;
 mod receipts;
 mod requests;
 mod vectors;

@@ -7,7 +7,13 @@ use proptest::prelude::*;
 
 use super::*;
 
-static GENERATED: LazyLock<Generated> = LazyLock::new(|| create_cluster(4));
+static GENERATED: LazyLock<Generated> = LazyLock::new(|| {
+    let mut generated = create_cluster(4);
+    generated
+        .edit_cluster(|file| file.format_version = CLUSTER_FORMAT_VERSION)
+        .unwrap();
+    generated
+});
 
 fn sign_updates(updates: &[Update]) -> Result<WireRequest> {
     sign_request(&GENERATED.cluster, &GENERATED.operator_keys[1], updates)
@@ -40,6 +46,7 @@ fn generate_update() -> impl Strategy<Value = Update> {
             1..=8,
         ),
         any::<u32>(),
+        proptest::option::of(vec(1..=255u8, 0..=8)),
     ));
     (
         any::<(u128, bool)>(),
@@ -55,7 +62,11 @@ fn generate_update() -> impl Strategy<Value = Update> {
             } else {
                 Ipv4Addr::from_bits((bits >> 96) as u32).into()
             };
-            let route = route.map(|(next_hops, metric)| Route::new(&next_hops, metric).unwrap());
+            let route = route.map(|(next_hops, metric, weights)| match weights {
+                Some(weights) if weights.is_empty() => Route::new_discard(metric),
+                _ => Route::new_weighted(&next_hops, &weights.unwrap_or_default(), metric)
+                    .unwrap_or_else(|_| Route::new(&next_hops, metric).unwrap()),
+            });
             Update {
                 prefix: Prefix::new(address, length).unwrap(),
                 version,
@@ -130,15 +141,19 @@ fn refuse_every_modified_byte() {
 
 #[test]
 fn enforce_size_limits() {
+    let next_hops = Vec::from_iter((1..=8).map(|byte| IpAddr::from([byte; 16])));
     let largest: Vec<_> = (1..=10_001)
-        .map(|version| create_update("2001:db8::1/128", version, &["fd00::1"; 8]))
+        .map(|version| Update {
+            route: Some(Route::new_weighted(&next_hops, &[1; 8], 0).unwrap()),
+            ..create_update("2001:db8::1/128", version, &[])
+        })
         .collect();
     WireRequest::decode(sign_updates(&largest[1..]).unwrap().get_bytes()).unwrap();
     assert_error(sign_updates(&largest), "update_count is 10001");
     assert_error(sign_updates(&[]), "update_count is 0");
     assert_error(
         WireRequest::decode(&vec![1; MAX_REQUEST_BYTES + 1]),
-        "size is 1600001",
+        "size is 1680001",
     );
     assert_error(
         WireRequest::decode(&[2; 100]),

@@ -41,6 +41,9 @@ pub struct EdgeArguments {
     /// Metric of all the relay's kernel routes
     #[arg(long, value_name = "N", requires = "kernel_table", default_value_t = KernelConfig::DEFAULT_PRIORITY)]
     kernel_metric: u32,
+    /// Install only next hops that carry traffic, for a routing daemon that learns the table; a failover then rewrites each route
+    #[arg(long, requires = "kernel_table")]
+    kernel_hide_backups: bool,
 }
 
 /// A failure is not a usage error: a service manager must retry until the resolver is up.
@@ -79,6 +82,7 @@ pub fn run_edge(arguments: EdgeArguments, options: &GlobalOptions) -> anyhow::Re
             table_id,
             protocol: arguments.kernel_protocol,
             priority: arguments.kernel_metric,
+            hide_backups: arguments.kernel_hide_backups,
         }),
         ..RelayConfig::new(connector, arguments.data_directory)
     };

@@ -34,6 +34,7 @@ fn filter_export_and_name_each_author() {
     let export = cluster.retry_json(&format!("route export --operator {}", read["operator_id"]));
     let expected = json!([{
         "prefix": "198.51.100.128/25", "next_hops": ["192.0.2.2"], "metric": 0,
+        "weights": [], "discard": false,
         "operator_id": read["operator_id"], "version": read["version"],
     }]);
     assert_eq!(
@@ -196,4 +197,45 @@ fn answer_each_streamed_line_in_order() {
     assert_eq!(stream.0.wait().unwrap().code(), Some(2));
     let expected = (9_500..10_000).map(|index| format!("{},192.0.2.1,{index}", get_prefix(index)));
     assert!(export_rows(&cluster, "") == expected.collect::<Vec<_>>());
+}
+
+#[test]
+fn keep_route_types_through_stream_export_import_and_drain() {
+    let cluster = TestCluster::start("--nodes 4");
+    cluster.retry_json("route add 10.1.0.0/16 --next-hop 192.0.2.1@200,192.0.2.2@100,192.0.2.4@50");
+    let lines = [
+        json!({ "prefix": "10.2.0.0/16", "next_hops": [], "discard": true, "metric": 7 }),
+        json!({ "prefix": "10.3.0.0/16", "next_hops": ["192.0.2.1", "192.0.2.3", "192.0.2.2"], "weights": [3, 1] }),
+    ];
+    cluster.write_file("lines", format!("{}\n{}\n", lines[0], lines[1]));
+    let input = std::fs::File::open(cluster.get_path("lines")).unwrap();
+    let output = cluster
+        .build_command("route stream")
+        .stdin(input)
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let expected = [
+        "10.1.0.0/16,192.0.2.1@200|192.0.2.2@100|192.0.2.4@50,0",
+        "10.2.0.0/16,discard,7",
+        "10.3.0.0/16,192.0.2.1@3|192.0.2.3@1|192.0.2.2,0",
+    ];
+    assert_eq!(export_rows(&cluster, ""), expected);
+    for format in ["csv", "json"] {
+        cluster.write_file(
+            "export",
+            cluster.run_text(&format!("route export --format {format}"), 0),
+        );
+        cluster.retry_json("route drain 192.0.2.1 --to 192.0.2.2");
+        cluster.retry_json("route withdraw 10.2.0.0/16");
+        assert_eq!(
+            export_rows(&cluster, ""),
+            [
+                "10.1.0.0/16,192.0.2.2@150|192.0.2.4@25,0",
+                "10.3.0.0/16,192.0.2.2@3|192.0.2.3@1,0"
+            ]
+        );
+        cluster.retry_json("route import export");
+        assert_eq!(export_rows(&cluster, ""), expected);
+    }
 }

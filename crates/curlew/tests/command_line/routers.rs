@@ -57,16 +57,7 @@ fn fail_over_in_bird_after_carrier_loss() {
         "192.0.2.0/24,10.0.1.1|10.0.0.1,0\n2001:db8::/32,10.0.0.1|fd00::1,0\n",
         "bird",
     );
-    cluster.write_file(
-        "bird.conf",
-        "router id 10.0.0.100; protocol device {}\nprotocol kernel { ipv4 { export all; }; }\n\
-         protocol kernel { ipv6 { export all; }; }\ninclude \"export\";\n",
-    );
-    let mut command = Command::new("bird");
-    command
-        .args(["-f", "-c", "bird.conf", "-s", "bird.ctl"])
-        .current_dir(cluster.get_path(""));
-    let _bird = ChildGuard(command.spawn().expect("BIRD 2 is in PATH"));
+    let _bird = start_bird(&cluster);
     let wait_for_gateway = |address, expected| {
         wait_until(expected, || {
             (get_kernel_gateway(address) == expected).then_some(())
@@ -76,4 +67,57 @@ fn fail_over_in_bird_after_carrier_loss() {
     wait_for_gateway("2001:db8::1", "fd00::1");
     run_ip("link set w1 down");
     wait_for_gateway("192.0.2.1", "10.0.0.1");
+}
+
+fn start_bird(cluster: &TestCluster) -> ChildGuard {
+    cluster.write_file(
+        "bird.conf",
+        "router id 10.0.0.100; protocol device {}\nprotocol kernel { ipv4 { export all; }; }\n\
+         protocol kernel { ipv6 { export all; }; }\ninclude \"export\";\n",
+    );
+    let mut command = Command::new("bird");
+    command
+        .args(["-f", "-c", "bird.conf", "-s", "bird.ctl"])
+        .current_dir(cluster.get_path(""));
+    ChildGuard(command.spawn().expect("BIRD 2 is in PATH"))
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+fn export_discard_and_weighted_routes() {
+    if !enter_namespace() {
+        return;
+    }
+    let rows =
+        "192.0.2.0/24,10.0.0.1@3|10.0.0.2@1|172.16.0.1@1|10.0.0.3,0\n2001:db8::/32,discard,5\n";
+    let cluster = export_table(rows, "bird");
+    let _bird = start_bird(&cluster);
+    cluster.write_file("batch", cluster.run_text("route export --format ip", 0));
+    Command::new("ip")
+        .arg("-batch")
+        .arg(cluster.get_path("batch"))
+        .output()
+        .unwrap();
+    for protocol in ["bird", "204"] {
+        let [weighted, discard] = ["-4", "-6"].map(|family| {
+            wait_until(protocol, || {
+                run_ip(&format!("{family} route show proto {protocol}"))
+                    .into_iter()
+                    .next()
+            })
+        });
+        let paths = (weighted["nexthops"].as_array().unwrap().iter())
+            .map(|path| format!("{}@{}", path["gateway"].as_str().unwrap(), path["weight"]));
+        assert_eq!(Vec::from_iter(paths), ["10.0.0.1@3", "10.0.0.2@1"]);
+        assert_eq!(discard["type"], "blackhole");
+    }
+    let text = cluster.run_text("route export --format frr", 0);
+    for line in [
+        "! omitted: 192.0.2.0/24 weights [3, 1, 1]",
+        "ip route 192.0.2.0/24 10.0.0.2 1",
+        "ip route 192.0.2.0/24 10.0.0.3 4",
+        "ipv6 route 2001:db8::/32 blackhole tag 5 1",
+    ] {
+        assert!(text.lines().any(|other| other == line), "{text}");
+    }
 }

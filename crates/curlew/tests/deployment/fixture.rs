@@ -27,6 +27,8 @@ impl Drop for Process {
 pub struct Deployment {
     /// The soft and hard limit on open files of new processes, as `SOFT:HARD`.
     pub descriptor_limits: Option<&'static str>,
+    /// The binary of new processes.
+    pub program: String,
     processes: BTreeMap<u16, Process>,
     directory: TempDir,
     ports: PortBlock,
@@ -35,7 +37,12 @@ pub struct Deployment {
 impl Deployment {
     /// Generates all keys, and assembles the unsigned `cluster.toml` of hosts 0 to 3.
     pub fn assemble() -> Self {
+        Self::assemble_with(PROGRAM, "")
+    }
+
+    pub fn assemble_with(program: &str, options: &str) -> Self {
         let deployment = Self {
+            program: program.into(),
             descriptor_limits: None,
             processes: BTreeMap::new(),
             directory: tempfile::tempdir().unwrap(),
@@ -49,12 +56,17 @@ impl Deployment {
         deployment.configure_client("noc", 1);
         deployment.configure_client("lab", 2);
         deployment.write_specification(&[0, 1, 2, 3], &["noc", "lab"]);
-        deployment.run_json("admin assemble specification.toml --output cluster.toml");
+        deployment.run_json(&format!(
+            "admin assemble specification.toml --output cluster.toml {options}"
+        ));
         deployment
     }
 
     pub fn start() -> Self {
-        let mut deployment = Self::assemble();
+        Self::start_assembled(Self::assemble())
+    }
+
+    pub fn start_assembled(mut deployment: Self) -> Self {
         deployment.run_json("admin sign cluster.toml --key alice.key");
         deployment.run_json("admin sign cluster.toml --key bob.key");
         for host in 0..4 {
@@ -140,10 +152,10 @@ impl Deployment {
     }
 
     fn build_command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(PROGRAM);
+        let mut command = Command::new(&self.program);
         if let Some(limits) = self.descriptor_limits {
             command = Command::new("prlimit");
-            command.args([&format!("--nofile={limits}"), PROGRAM]);
+            command.args([&format!("--nofile={limits}"), &self.program]);
         }
         command
             .args(shlex::split(arguments).unwrap())

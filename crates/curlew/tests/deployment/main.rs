@@ -12,3 +12,4 @@ mod review;
 mod setup;
 mod signing;
 mod steps;
+mod upgrade;

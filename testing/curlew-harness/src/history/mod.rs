@@ -152,11 +152,7 @@ fn compute_fingerprint(value: impl std::hash::Hash) -> u64 {
 }
 
 fn compute_update_fingerprint(prefix: &Prefix, entry: &Entry) -> u64 {
-    let route = entry
-        .route
-        .as_ref()
-        .map(|route| (route.get_next_hops(), route.get_metric()));
-    compute_fingerprint((prefix, get_rank(entry), route))
+    compute_fingerprint((prefix, get_rank(entry), &entry.route))
 }
 
 /// The rank without its last component: either of two entries that tie here may win.

@@ -11,13 +11,15 @@
 //!
 //! The tail keeps the group, and so its routes, in existence. Neither operation walks a routing
 //! table. Adding a member does (`journal/301-failback-by-redirection.md`), so that comes last.
+//!
+//! A weighted list has an ordinary multipath group instead, of only the next hops that carry traffic.
 
 use std::collections::{HashMap, HashSet};
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use curlew_table::MAX_NEXT_HOP_COUNT;
+use curlew_table::{MAX_NEXT_HOP_COUNT, Route};
 
 use super::KernelConfig;
 use super::compatibility_mode::SuspendedCompatibilityMode;
@@ -34,6 +36,21 @@ pub(super) struct Member {
     /// The leading part of a list that it stands for. Empty for a tail, which never changes.
     next_hops: Box<[IpAddr]>,
     path: ForwardingPath,
+    /// Set in a weighted group, where each member stands for one next hop.
+    weight: Option<u8>,
+}
+
+/// Lists the members for the weighted next hops of `route` that can forward.
+pub(super) fn list_weighted_members(route: &Route, resolver: &Resolver) -> Vec<Member> {
+    let members =
+        (resolver.iter_shares(route.iter_next_hops())).filter_map(|(selection, weight)| {
+            Some(Member::new_weighted(
+                selection.next_hop,
+                selection.get_path()?,
+                weight,
+            ))
+        });
+    members.collect()
 }
 
 /// Lists the members that the group of `next_hops` should have, given the selected `path`.
@@ -58,8 +75,7 @@ pub(super) fn list_members(
         }
         // The kernel deletes a link's objects one by one, so the last of several backups has only the tail.
         if selection.is_usable() && index < (next_hops.len() - 1).max(2) {
-            let next_hops = next_hops[..=index].into();
-            members.push(Member { next_hops, path });
+            members.push(Member::new(&next_hops[..=index], path));
         }
     }
     members.push(Member::new_tail(tail_path));
@@ -67,9 +83,27 @@ pub(super) fn list_members(
 }
 
 impl Member {
+    fn new(next_hops: &[IpAddr], path: ForwardingPath) -> Self {
+        Self {
+            next_hops: next_hops.into(),
+            path,
+            weight: None,
+        }
+    }
+
     fn new_tail(path: ForwardingPath) -> Self {
-        let next_hops = Box::default();
-        Self { next_hops, path }
+        Self::new(&[], path)
+    }
+
+    pub fn new_weighted(next_hop: IpAddr, path: ForwardingPath, weight: u8) -> Self {
+        Self {
+            weight: Some(weight),
+            ..Self::new(&[next_hop], path)
+        }
+    }
+
+    pub fn get_path(&self) -> ForwardingPath {
+        self.path
     }
 
     /// A group's first member has the best of its next hops, and a later one the last.
@@ -85,6 +119,14 @@ impl Member {
     fn has_usable_path(&self, resolver: &Resolver) -> bool {
         (self.next_hops.iter())
             .any(|other| resolver.resolve_next_hop(*other).get_usable_path() == Some(self.path))
+    }
+}
+
+fn build_group(members: &[Member], member_ids: &[u32]) -> Nexthop {
+    let weighted = (member_ids.iter().zip(members)).map(|(id, member)| Some((*id, member.weight?)));
+    match weighted.collect() {
+        Some(members) => Nexthop::WeightedGroup(members),
+        None => Nexthop::Group(member_ids.into()),
     }
 }
 
@@ -127,6 +169,7 @@ impl Groups {
         let (objects, ids) = (dump_nexthops()?, self.config.get_nexthop_id_range());
         let mut previous = std::mem::take(&mut self.members);
         (self.groups, self.foreign_ids, self.is_rejecting_groups) = Default::default();
+        let mut weights = Vec::new();
         for (id, protocol, object) in objects.into_iter().filter(|(id, ..)| ids.contains(id)) {
             match object.filter(|_| protocol == self.config.protocol) {
                 Some(Nexthop::Path(path)) => {
@@ -134,8 +177,18 @@ impl Groups {
                     self.members.insert(id, Member { path, ..member });
                 }
                 Some(Nexthop::Group(member_ids)) => drop(self.groups.insert(id, member_ids)),
+                Some(Nexthop::WeightedGroup(members)) => {
+                    self.groups
+                        .insert(id, members.iter().map(|(id, _)| *id).collect());
+                    weights.extend(members);
+                }
                 None => drop(self.foreign_ids.insert(id)),
             }
+        }
+        for (id, weight) in weights {
+            self.members
+                .entry(id)
+                .and_modify(|member| member.weight = Some(weight));
         }
         (self.member_ids).retain(|member, id| self.members.get(id) == Some(member));
         Ok(())
@@ -147,8 +200,14 @@ impl Groups {
         let mut suspension = None;
         loop {
             let first_ids: HashSet<u32> = self.groups.values().map(|ids| ids[0]).collect();
+            let has_share = |id: &u32| {
+                (self.members.get(id)).is_some_and(|member| {
+                    member.weight.is_some() && member.has_usable_path(resolver)
+                })
+            };
             // Deleting one of these would delete routes.
             let last_ids: HashSet<u32> = (self.groups.values())
+                .filter(|ids| !ids.iter().any(has_share))
                 .map(|ids| ids[ids.len() - 1])
                 .collect();
             let changes = (self.members.iter())
@@ -196,12 +255,13 @@ impl Groups {
     pub fn create_group(&mut self, members: &[Member]) -> io::Result<Option<u32>> {
         let used_count = self.members.len() + self.groups.len() + self.foreign_ids.len();
         let id_count = self.config.get_nexthop_id_range().count();
-        if self.is_rejecting_groups || used_count + members.len() >= id_count {
+        let is_resilient = members[0].weight.is_none();
+        if self.is_rejecting_groups && is_resilient || used_count + members.len() >= id_count {
             return Ok(None);
         }
         let (member_ids, id) = (self.create_members(members)?, self.allocate_id()?);
-        let result = self.write_object(id, &Nexthop::Group(member_ids.clone()), false);
-        result.inspect_err(|_| self.is_rejecting_groups = true)?;
+        let result = self.write_object(id, &build_group(members, &member_ids), false);
+        result.inspect_err(|_| self.is_rejecting_groups |= is_resilient)?;
         self.groups.insert(id, member_ids);
         Ok(Some(id))
     }
@@ -210,29 +270,34 @@ impl Groups {
     pub fn replace_group(&mut self, id: u32, members: &[Member]) -> io::Result<()> {
         let member_ids = self.create_members(members)?;
         let _suspension = SuspendedCompatibilityMode::acquire();
-        self.write_object(id, &Nexthop::Group(member_ids.clone()), true)?;
+        self.write_object(id, &build_group(members, &member_ids), true)?;
         self.groups.insert(id, member_ids);
         Ok(())
     }
 
     /// Infers what the members of an earlier run's group stand for. Returns whether the group exists.
     pub fn adopt_group(&mut self, id: u32, next_hops: &[IpAddr], resolver: &Resolver) -> bool {
-        let Some((_, member_ids)) = self.groups.get(&id).and_then(|ids| ids.split_last()) else {
+        let Some(member_ids) = self.groups.get(&id).cloned() else {
             return false;
         };
         let get_path = |next_hop: &IpAddr| resolver.resolve_next_hop(*next_hop).get_path();
-        for member_id in Vec::from(member_ids) {
+        for member_id in &member_ids {
             if let Some(&Member {
                 next_hops: ref known,
                 path,
-            }) = self.members.get(&member_id)
+                weight,
+            }) = self.members.get(member_id)
                 && known.is_empty()
                 && let Some(index) = next_hops
                     .iter()
                     .position(|other| get_path(other) == Some(path))
             {
-                let next_hops = next_hops[..=index].into();
-                self.record_member(member_id, Member { next_hops, path });
+                let member = match weight {
+                    Some(weight) => Member::new_weighted(next_hops[index], path, weight),
+                    None if member_ids.last() == Some(member_id) => continue,
+                    None => Member::new(&next_hops[..=index], path),
+                };
+                self.record_member(*member_id, member);
             }
         }
         true

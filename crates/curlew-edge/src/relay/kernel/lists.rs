@@ -1,14 +1,13 @@
 //! The distinct next-hop lists of the view, and the kernel action that all routes of a list share.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use curlew_table::{Prefix, Route, Table};
+use curlew_table::{NextHop, Prefix, Route, Table};
 use foldhash::HashMap;
 
-use super::groups::{Groups, list_members};
+use super::groups::{Groups, Member, list_members, list_weighted_members};
 use super::routes::RouteMap;
 use super::status::ErrorReporter;
 use crate::relay::netlink::route::Action;
@@ -26,6 +25,8 @@ struct List {
     route_count: usize,
     /// `None` if no next hop resolves. Such routes are not in the kernel.
     action: Option<Action>,
+    /// What its group should hold. Recorded only with `hide_backups`.
+    members: Option<Vec<Member>>,
     /// With the reason.
     unresolved_next_hops: Vec<(IpAddr, &'static str)>,
 }
@@ -49,32 +50,39 @@ enum Repair {
 
 pub(super) struct Lists {
     pub groups: Groups,
-    lists: HashMap<Arc<[IpAddr]>, List>,
+    hide_backups: bool,
+    lists: HashMap<ListKey, List>,
     /// The lists whose groups must be replaced, each with whether its traffic waits for that. Those are last.
-    incomplete_lists: Vec<(bool, Arc<[IpAddr]>)>,
+    incomplete_lists: Vec<(bool, ListKey)>,
     /// Routes whose action has changed since the last [`Self::take_changed_route_count`].
     changed_route_count: usize,
     has_garbage: bool,
     errors: ErrorReporter,
 }
 
-/// The canonical next hops of `route` that the kernel allows for `prefix`.
-fn get_list_key(prefix: Prefix, route: &Route) -> Cow<'_, [IpAddr]> {
-    let next_hops = route.get_next_hops();
-    let valid = (next_hops.iter())
-        .filter(|next_hop| is_valid_gateway(prefix, next_hop))
-        .map(IpAddr::to_canonical);
-    if valid.clone().eq(next_hops.iter().copied()) {
-        next_hops.into()
+/// A route without its metric, and with only the canonical next hops that the kernel allows for its
+/// prefix. `None` if it allows none.
+type ListKey = Option<Route>;
+
+fn get_list_key(prefix: Prefix, route: &Route) -> ListKey {
+    let valid = (route.iter_next_hops())
+        .filter(|next_hop| is_valid_gateway(prefix, &next_hop.address))
+        .map(|next_hop| NextHop {
+            address: next_hop.address.to_canonical(),
+            ..next_hop
+        });
+    if valid.clone().eq(route.iter_next_hops()) {
+        Some(route.with_metric(0))
     } else {
-        valid.collect()
+        Route::from_next_hops(&Vec::from_iter(valid), 0).ok()
     }
 }
 
 impl Lists {
-    pub fn new(groups: Groups, errors: ErrorReporter) -> Self {
+    pub fn new(groups: Groups, hide_backups: bool, errors: ErrorReporter) -> Self {
         Self {
             groups,
+            hide_backups,
             lists: HashMap::default(),
             incomplete_lists: Vec::new(),
             changed_route_count: 0,
@@ -84,24 +92,26 @@ impl Lists {
     }
 
     pub fn get_action(&self, prefix: Prefix, route: &Route) -> Option<Action> {
-        let list = self.lists.get(&*get_list_key(prefix, route))?;
+        let list = self.lists.get(&get_list_key(prefix, route))?;
         list.action.clone()
     }
 
     /// Adds the first view. A list adopts the group of an earlier run that only its own routes use,
     /// so that a restart rewrites no route.
     pub fn add_table(&mut self, table: &Table, installed: &RouteMap, resolver: &Resolver) {
-        let mut owners = HashMap::<u32, Option<Arc<[IpAddr]>>>::default();
+        let mut owners = HashMap::<u32, ListKey>::default();
         for (prefix, route) in table.iter_routes().take_while(|_| !installed.is_empty()) {
             if let Some(Action::Object(id)) = installed.get(&prefix) {
                 let key = get_list_key(prefix, &route);
-                let owner = owners.entry(*id).or_insert_with(|| Some(key[..].into()));
-                owner.take_if(|owner| **owner != *key);
+                let owner = owners.entry(*id).or_insert_with(|| key.clone());
+                owner.take_if(|owner| Some(&*owner) != key.as_ref());
             }
         }
         for (id, owner) in owners {
-            if let Some(key) = owner.filter(|key| self.groups.adopt_group(id, key, resolver)) {
-                self.lists.entry(key).or_default().action = Some(Action::Object(id));
+            if let Some(key) =
+                owner.filter(|key| self.groups.adopt_group(id, key.get_next_hops(), resolver))
+            {
+                self.lists.entry(Some(key)).or_default().action = Some(Action::Object(id));
             }
         }
         for (prefix, route) in table.iter_routes() {
@@ -112,15 +122,15 @@ impl Lists {
 
     pub fn add_route(&mut self, prefix: Prefix, route: &Route, resolver: &Resolver) {
         let key = get_list_key(prefix, route);
-        if let Some(list) = self.lists.get_mut(&*key) {
+        if let Some(list) = self.lists.get_mut(&key) {
             list.route_count += 1;
         } else {
-            (self.update_list(key.into(), resolver, Repair::Defer)).route_count = 1;
+            (self.update_list(key, resolver, Repair::Defer)).route_count = 1;
         }
     }
 
     pub fn remove_route(&mut self, prefix: Prefix, route: &Route) {
-        if let Some(list) = self.lists.get_mut(&*get_list_key(prefix, route)) {
+        if let Some(list) = self.lists.get_mut(&get_list_key(prefix, route)) {
             list.route_count -= 1;
             self.has_garbage |= list.route_count == 0;
         }
@@ -153,18 +163,15 @@ impl Lists {
         }
     }
 
-    fn update_list(
-        &mut self,
-        key: Arc<[IpAddr]>,
-        resolver: &Resolver,
-        repair: Repair,
-    ) -> &mut List {
+    fn update_list(&mut self, key: ListKey, resolver: &Resolver, repair: Repair) -> &mut List {
         let action = self.prepare_action(&key, resolver, repair);
         let find_reason = |&next_hop| match resolver.resolve_next_hop(next_hop).resolution {
             Resolution::Unresolved(reason) => Some((next_hop, reason)),
             _ => None,
         };
-        let unresolved_next_hops = key.iter().filter_map(find_reason).collect();
+        let unresolved_next_hops = (key.iter().flat_map(Route::get_next_hops))
+            .filter_map(find_reason)
+            .collect();
         let list = self.lists.entry(key).or_default();
         if list.action != action {
             self.changed_route_count += list.route_count;
@@ -176,28 +183,48 @@ impl Lists {
     /// Returns the action for the list `key`, and writes the objects that it needs.
     fn prepare_action(
         &mut self,
-        key: &Arc<[IpAddr]>,
+        key: &ListKey,
         resolver: &Resolver,
         repair: Repair,
     ) -> Option<Action> {
-        let path = match resolver.select_next_hop(key.iter())?.resolution {
-            Resolution::Forward(path) => path,
-            Resolution::Discard { .. } => return Some(Action::Discard),
-            Resolution::Unresolved(_) | Resolution::Delegated => return None,
-        };
-        let build_direct_action = || Action::Forward(Arc::new(path));
-        // A single neighbor has no other path to move to.
-        if path.gateway.as_slice() == &key[..] {
-            return Some(build_direct_action());
+        let route = key.as_ref()?;
+        if route.is_discard() {
+            return Some(Action::Discard);
         }
-        let members = list_members(key, path, resolver);
-        if let Some(id) = self.lists.get(key).and_then(List::get_group_id)
+        let (next_hops, mut members) = (
+            route.get_next_hops(),
+            list_weighted_members(route, resolver),
+        );
+        if members.is_empty() {
+            let selection = resolver.select_next_hop(next_hops)?;
+            let path = match selection.resolution {
+                Resolution::Forward(path) => path,
+                Resolution::Discard { .. } => return Some(Action::Discard),
+                Resolution::Unresolved(_) | Resolution::Delegated => return None,
+            };
+            members = if route.is_weighted() {
+                vec![Member::new_weighted(selection.next_hop, path, 1)]
+            } else if self.hide_backups || path.gateway.as_slice() == next_hops {
+                // A single neighbor has no other path to move to.
+                return Some(Action::Forward(Arc::new(path)));
+            } else {
+                list_members(next_hops, path, resolver)
+            };
+        }
+        let build_direct_action = || Action::Forward(Arc::new(members[0].get_path()));
+        // Linux notifies routing daemons of a route's new group, but not of a deleted member.
+        let needs_new_group = self.hide_backups && {
+            let list = self.lists.entry(key.clone()).or_default();
+            (list.members.replace(members.clone())).is_some_and(|previous| previous != members)
+        };
+        if !needs_new_group
+            && let Some(id) = self.lists.get(key).and_then(List::get_group_id)
             && let Some((has_first, is_complete)) = self.groups.compare_group(id, &members)
         {
             let is_kept = match repair {
                 _ if is_complete => true,
                 Repair::Defer => {
-                    self.incomplete_lists.push((!has_first, Arc::clone(key)));
+                    self.incomplete_lists.push((!has_first, key.clone()));
                     true
                 }
                 Repair::Replace => {

@@ -32,7 +32,7 @@ use crate::{Error, Result};
 /// Lower protocol numbers mark the routes of the kernel and of administrators.
 const MIN_PROTOCOL: u8 = 5;
 
-/// The relay owns exactly the kernel routes that have all three values.
+/// The relay owns exactly the kernel routes that have its table, protocol and priority.
 #[derive(Clone, Copy, Debug)]
 pub struct KernelConfig {
     /// 254 is the main table.
@@ -40,6 +40,9 @@ pub struct KernelConfig {
     pub protocol: u8,
     /// The metric of `ip route`. Another program's route with a lower one takes precedence.
     pub priority: u32,
+    /// Keeps backups out of the kernel, where a routing daemon would take them for active paths. Off
+    /// by default, since a failover then rewrites each route (`journal/396-weights-and-backups-in-the-kernel.md`).
+    pub hide_backups: bool,
 }
 
 impl KernelConfig {
@@ -53,6 +56,7 @@ impl KernelConfig {
             table_id,
             protocol: Self::DEFAULT_PROTOCOL,
             priority: Self::DEFAULT_PRIORITY,
+            hide_backups: false,
         }
     }
 

@@ -74,7 +74,11 @@ impl Synchronizer {
             resolver: Resolver::default(),
             sources: BTreeSet::new(),
             routes: Routes::load(Arc::clone(&netlink), config, errors.clone())?,
-            lists: Lists::new(Groups::load(netlink, config)?, errors.clone()),
+            lists: Lists::new(
+                Groups::load(netlink, config)?,
+                config.hide_backups,
+                errors.clone(),
+            ),
             errors,
             pins: Pins::new(config.table_id),
             pinned_routes: RouteMap::new(),

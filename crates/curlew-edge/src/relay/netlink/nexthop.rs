@@ -39,6 +39,8 @@ pub enum Nexthop {
     Path(ForwardingPath),
     /// The ids of its members, in order of preference.
     Group(Vec<u32>),
+    /// The id and weight of each member. All of them carry traffic.
+    WeightedGroup(Vec<(u32, u8)>),
 }
 
 /// Lists the id, protocol and contents of each object. A blackhole or a tunnel has no contents.
@@ -57,10 +59,17 @@ fn parse_nexthop(message: &RawMessage) -> Option<(u32, u8, Option<Nexthop>)> {
     };
     let parse_contents = || {
         if let Some(members) = find_value(NHA_GROUP) {
-            let ids = members.chunks(MEMBER_BYTES).filter_map(<[u8]>::first_chunk);
-            return Some(Nexthop::Group(
-                ids.copied().map(u32::from_ne_bytes).collect(),
-            ));
+            let members = members.chunks_exact(MEMBER_BYTES).filter_map(|member| {
+                let (id, weight) = member.split_first_chunk()?;
+                Some((u32::from_ne_bytes(*id), weight[0].saturating_add(1)))
+            });
+            let is_resilient =
+                find_value(NHA_GROUP_TYPE) == Some(&NEXTHOP_GRP_TYPE_RES.to_ne_bytes()[..]);
+            return Some(if is_resilient {
+                Nexthop::Group(members.map(|(id, _)| id).collect())
+            } else {
+                Nexthop::WeightedGroup(members.collect())
+            });
         }
         let path = ForwardingPath {
             gateway: find_value(NHA_GATEWAY).and_then(|value| parse_ip(value).ok()),
@@ -87,6 +96,9 @@ impl Netlink {
         let mut attributes = vec![DefaultNla::new(NHA_ID, id.to_ne_bytes().into())];
         match nexthop {
             Nexthop::Group(member_ids) => attributes.extend(encode_group(member_ids)?),
+            Nexthop::WeightedGroup(members) => {
+                attributes.push(encode_members(members.iter().copied()))
+            }
             Nexthop::Path(path) => {
                 header[0] = path.gateway.map_or(AddressFamily::Inet6, get_family).into();
                 if path.is_onlink {
@@ -118,22 +130,25 @@ impl Netlink {
     }
 }
 
+fn encode_members(members: impl Iterator<Item = (u32, u8)>) -> DefaultNla {
+    let bytes = members.flat_map(|(id, weight)| [id.to_ne_bytes(), [weight - 1, 0, 0, 0]]);
+    DefaultNla::new(NHA_GROUP, bytes.flatten().collect())
+}
+
 /// Encodes a resilient group with one bucket, which Linux gives to the first member that weighs as
 /// much as all later ones. So only the first of at most 8 `member_ids` carries traffic, also after
 /// others have been deleted.
 fn encode_group(member_ids: &[u32]) -> io::Result<[DefaultNla; 3]> {
-    let mut members = Vec::new();
-    for (member_id, later_count) in member_ids.iter().zip((0..member_ids.len()).rev()) {
-        members.extend(member_id.to_ne_bytes());
-        members.extend([(1 << later_count) - 1, 0, 0, 0]);
-    }
+    let weights = (0..member_ids.len())
+        .rev()
+        .map(|later_count| 1 << later_count);
     // With an idle timer of 0, the bucket also moves while it carries traffic.
     let settings = encode_attributes(&[
         DefaultNla::new(NHA_RES_GROUP_BUCKETS, 1u16.to_ne_bytes().into()),
         DefaultNla::new(NHA_RES_GROUP_IDLE_TIMER, 0u32.to_ne_bytes().into()),
     ])?;
     Ok([
-        DefaultNla::new(NHA_GROUP, members),
+        encode_members(member_ids.iter().copied().zip(weights)),
         DefaultNla::new(NHA_GROUP_TYPE, NEXTHOP_GRP_TYPE_RES.to_ne_bytes().into()),
         DefaultNla::new(NHA_RES_GROUP | NLA_F_NESTED, settings),
     ])

@@ -173,6 +173,9 @@ impl Host {
         match self.interfaces.objects.get(&id)? {
             Nexthop::Path(path) => self.resolve_path(*path),
             Nexthop::Group(ids) => ids.iter().find_map(|id| self.resolve_object(*id)),
+            Nexthop::WeightedGroup(members) => {
+                members.iter().find_map(|(id, _)| self.resolve_object(*id))
+            }
         }
     }
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use curlew_table::Prefix;
+use curlew_table::{NextHop, Prefix};
 
 pub(super) use self::host::Host;
 pub(super) use self::monitor::{ForeignChange, HostMonitor, KernelWriter};
@@ -117,9 +117,27 @@ impl Resolver {
         }
         first.resolution = Resolution::Unresolved("an IPv6 route needs an IPv6 next hop");
         first.is_healthy = false;
-        let is_valid =
-            |next_hop: &&IpAddr| !self.host.has_routes() || is_valid_gateway(prefix, next_hop);
+        let is_valid = |next_hop: &&IpAddr| self.is_candidate(prefix, next_hop);
         (self.select_next_hop(next_hops.iter().filter(is_valid))).or(Some(first))
+    }
+
+    pub fn is_candidate(&self, prefix: Prefix, next_hop: &IpAddr) -> bool {
+        !self.host.has_routes() || is_valid_gateway(prefix, next_hop)
+    }
+
+    /// Yields the weighted `next_hops` that can forward, with their weights. They share a route's
+    /// traffic. Without any, [`Self::select_next_hop`] applies.
+    pub fn iter_shares(
+        &self,
+        next_hops: impl Iterator<Item = NextHop> + Clone,
+    ) -> impl Iterator<Item = (Selection, u8)> + Clone {
+        next_hops
+            .map_while(|NextHop { address, weight }| {
+                weight.map(|weight| (self.resolve_next_hop(address), weight))
+            })
+            .filter(|(selection, _)| {
+                selection.is_usable() && !matches!(selection.resolution, Resolution::Discard { .. })
+            })
     }
 }
 

@@ -185,6 +185,11 @@ function renderLookupAge() {
   setText("lookup-age", lookupViewTimeMs === null ? "" : `view age ${formatDuration(Date.now() - lookupViewTimeMs)}`);
 }
 
+function formatNextHops({ discard, next_hops, weights }) {
+  if (discard) return "discard";
+  return `via ${next_hops.map((address, index) => weights[index] ? `${address}@${weights[index]}` : address).join(", ")}`;
+}
+
 async function lookUpAddress(event) {
   event.preventDefault();
   const address = getElement("address").value.trim();
@@ -194,7 +199,7 @@ async function lookUpAddress(event) {
     const answer = await fetchJson(`v1/lookup/${encodeURIComponent(address)}`);
     lookupViewTimeMs = requestTimeMs - answer.age_ms;
     setText("lookup-answer", answer.error ??
-      `${answer.prefix} via ${answer.next_hops.join(", ")}\nmetric ${answer.metric}, operator ${answer.operator_id}`, "");
+      `${answer.prefix} ${formatNextHops(answer)}\nmetric ${answer.metric}, operator ${answer.operator_id}`, "");
   } catch (error) {
     lookupViewTimeMs = null;
     setText("lookup-answer", error.message, "error");

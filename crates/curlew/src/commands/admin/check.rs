@@ -59,8 +59,9 @@ pub(super) fn check_file(
 ) -> anyhow::Result<Report> {
     let path = &arguments.file;
     // This parser never quotes a line, which may hold a secret key.
-    let fields: toml::Table =
-        files::parse_file("file", path, |text| curlew_types::parse_toml("TOML", text))?;
+    let fields: toml::Table = files::parse_file("file", path, |text| {
+        curlew_types::parse_versioned_toml("TOML", text, curlew_types::CLUSTER_FORMAT_VERSION)
+    })?;
     let has_any_field = |names: &[&str]| names.iter().any(|name| fields.contains_key(*name));
     let text = if has_any_field(&["cluster_id", "beacon"]) {
         let file = files::parse_file("cluster file", path, ClusterFile::from_toml)?;

@@ -23,6 +23,10 @@ pub struct AssembleArguments {
     /// Drop all tombstones. Requests of earlier epochs expire, and relays download the table again
     #[arg(long, requires = "next_epoch")]
     collect_tombstones: bool,
+    /// 2 adds discard routes, weights and operator policy; upgrade every node, relay and client first
+    /// [default: 2, or the current epoch's with --next-epoch]
+    #[arg(long, value_name = "N")]
+    format_version: Option<u32>,
 }
 
 pub(super) fn assemble_cluster(
@@ -39,6 +43,7 @@ pub(super) fn assemble_cluster(
         &arguments.specification,
         current.as_ref(),
         arguments.collect_tombstones,
+        arguments.format_version,
     )?;
     files::write_new(&arguments.output, file.to_toml())?;
     Ok(describe_cluster(

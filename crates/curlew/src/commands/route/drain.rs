@@ -3,11 +3,11 @@
 use std::net::IpAddr;
 
 use clap::Args;
-use curlew_table::{Route, Table};
+use curlew_table::{NextHop, Route, Table, check_next_hop};
 use serde_json::json;
 
+use super::has_next_hop;
 use super::rewrite::Rewrite;
-use super::{build_route, has_next_hop};
 use crate::GlobalOptions;
 use crate::exit::Failure;
 
@@ -30,7 +30,7 @@ impl DrainArguments {
             return Ok(());
         };
         if replacement.to_canonical() == self.next_hop.to_canonical()
-            || build_route(&[replacement], 0).is_err()
+            || check_next_hop(replacement).is_err()
         {
             return Err(Failure::InvalidInput.with_message(format!(
                 "--to is {replacement}, expected a possible next hop other than {}",
@@ -40,15 +40,30 @@ impl DrainArguments {
         Ok(())
     }
 
-    /// Returns `None` if no next hop remains.
+    /// Returns `None` if no next hop remains. A repeated next hop gets the sum of its weights.
     fn drain_route(&self, route: &Route) -> anyhow::Result<Option<Route>> {
-        let mut next_hops: Vec<IpAddr> = Vec::new();
-        for &original in route.get_next_hops() {
-            let is_drained = original.to_canonical() == self.next_hop.to_canonical();
-            let next_hop = if is_drained { self.to } else { Some(original) };
-            next_hops.extend(next_hop.filter(|next_hop| !next_hops.contains(next_hop)));
+        let mut shares: Vec<(IpAddr, u32)> = Vec::new();
+        for NextHop { address, weight } in route.iter_next_hops() {
+            let is_drained = address.to_canonical() == self.next_hop.to_canonical();
+            let Some(address) = (if is_drained { self.to } else { Some(address) }) else {
+                continue;
+            };
+            let weight = u32::from(weight.unwrap_or(0));
+            match (shares.iter_mut())
+                .find(|(other, _)| other.to_canonical() == address.to_canonical())
+            {
+                Some((_, sum)) => *sum += weight,
+                None => shares.push((address, weight)),
+            }
         }
-        let drained = (!next_hops.is_empty()).then(|| Route::new(&next_hops, route.get_metric()));
+        // At most two weights were added, so halving makes their sum fit.
+        let divisor = 1 + u32::from(shares.iter().any(|(_, sum)| *sum > u32::from(u8::MAX)));
+        let next_hops = Vec::from_iter(shares.into_iter().map(|(address, sum)| NextHop {
+            address,
+            weight: (sum > 0).then_some(sum.div_ceil(divisor) as u8),
+        }));
+        let drained =
+            (!next_hops.is_empty()).then(|| Route::from_next_hops(&next_hops, route.get_metric()));
         Ok(drained.transpose()?)
     }
 }

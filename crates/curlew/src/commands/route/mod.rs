@@ -18,7 +18,7 @@ use std::path::PathBuf;
 
 use clap::{Args, Subcommand};
 use curlew_client::{Client, Error};
-use curlew_table::{Entry, Prefix, Route};
+use curlew_table::{Entry, NextHop, Prefix, Route};
 use serde_json::{Value, json};
 
 use super::block_on;
@@ -32,14 +32,17 @@ pub enum RouteCommand {
     Add {
         /// An IPv4 or IPv6 prefix, such as 203.0.113.0/24
         prefix: Prefix,
-        /// 1 to 8 next hops; later ones are backups
+        /// 1 to 8 next hops; leading ones with a weight (1 to 255) share the traffic, and later ones are backups
         #[arg(
             long = "next-hop",
-            required = true,
+            required_unless_present = "discard",
             value_delimiter = ',',
-            value_name = "IP[,IP...]"
+            value_name = "IP[@WEIGHT],..."
         )]
-        next_hops: Vec<IpAddr>,
+        next_hops: Vec<NextHop>,
+        /// Drop the traffic of the prefix
+        #[arg(long, conflicts_with = "next_hops")]
+        discard: bool,
         /// The metric of the route
         #[arg(long, default_value_t = 0, value_name = "N")]
         metric: u32,
@@ -93,10 +96,15 @@ pub fn run_route(command: RouteCommand, options: &GlobalOptions) -> anyhow::Resu
             RouteCommand::Add {
                 prefix,
                 next_hops,
+                discard,
                 metric,
                 receipt,
             } => {
-                let route = build_route(&next_hops, metric)?;
+                let route = if discard {
+                    Route::new_discard(metric)
+                } else {
+                    build_route(&next_hops, metric)?
+                };
                 write::write_route(prefix, Some(route), receipt.as_deref(), options).await
             }
             RouteCommand::Withdraw { prefix, receipt } => {
@@ -156,8 +164,8 @@ fn report_lag_as_unavailable(error: Error) -> Error {
     }
 }
 
-fn build_route(next_hops: &[IpAddr], metric: u32) -> anyhow::Result<Route> {
-    Route::new(next_hops, metric)
+fn build_route(next_hops: &[NextHop], metric: u32) -> anyhow::Result<Route> {
+    Route::from_next_hops(next_hops, metric)
         .and_then(|route| route.check_next_hops().map(|()| route))
         .map_err(|error| Failure::InvalidInput.with_message(format!("invalid --next-hop: {error}")))
 }
@@ -167,6 +175,8 @@ pub fn describe_route(prefix: Option<Prefix>, route: Option<&Route>) -> Value {
     json!({
         "prefix": prefix,
         "next_hops": route.map(Route::get_next_hops).unwrap_or_default(),
+        "weights": route.map(Route::get_weights).unwrap_or_default(),
+        "discard": route.is_some_and(Route::is_discard),
         "metric": route.map(Route::get_metric),
     })
 }
@@ -186,9 +196,12 @@ fn has_next_hop(route: &Route, next_hop: IpAddr) -> bool {
 
 pub fn format_route(prefix: Prefix, route: Option<&Route>) -> String {
     match route {
+        Some(route) if route.is_discard() => {
+            format!("{prefix} discard metric {}", route.get_metric())
+        }
         Some(route) => format!(
             "{prefix} via {} metric {}",
-            join_items(route.get_next_hops(), ","),
+            join_items(route.iter_next_hops(), ","),
             route.get_metric()
         ),
         None => format!("{prefix} withdrawn"),

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use clap::Args;
 use curlew_client::{Client, PlannedChange, Writer};
-use curlew_table::{Prefix, Route};
+use curlew_table::{NextHop, Prefix, Route};
 use curlew_types::{Certificate, TABLE_FULL_REMEDY, View};
 use serde_json::{Value, json};
 
@@ -28,8 +28,12 @@ pub struct FileArguments {
     #[arg(long, value_name = "IP")]
     peer: Option<IpAddr>,
     /// Next hops for a file that lists only prefixes
-    #[arg(long = "next-hop", value_delimiter = ',', value_name = "IP[,IP...]")]
-    next_hops: Vec<IpAddr>,
+    #[arg(
+        long = "next-hop",
+        value_delimiter = ',',
+        value_name = "IP[@WEIGHT],..."
+    )]
+    next_hops: Vec<NextHop>,
     /// Metric for a file that lists only prefixes
     #[arg(long, default_value_t = 0, requires = "next_hops", value_name = "N")]
     metric: u32,
@@ -153,10 +157,9 @@ impl Plan {
     ) -> anyhow::Result<()> {
         let client = writer.get_client();
         let changes = self.changes.iter().filter(|change| is_submitted(change));
-        client.check_authorization(
-            writer.get_key(),
-            changes.clone().map(|change| change.prefix),
-        )?;
+        let check_change = writer.build_policy_check()?;
+        (changes.clone())
+            .try_for_each(|change| check_change(change.prefix, change.route.as_ref()))?;
         let new_count = changes.filter(|change| change.current.is_none()).count();
         let entry_count = self.entry_count.unwrap_or(0) + new_count;
         let max_entry_count = client.get_cluster().get_file().max_entry_count;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use curlew_client::{Commit, Pipeline, PlannedChange, VersionPolicy};
-use curlew_table::Prefix;
+use curlew_table::{Prefix, Route};
 use serde_json::json;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
@@ -29,9 +29,9 @@ type Line<T> = (u64, anyhow::Result<T>);
 pub async fn stream_routes(options: &GlobalOptions) -> anyhow::Result<()> {
     let (client, config) = options.open_client()?;
     let writer = open_writer(&client, config.load_operator_key()?, &config).await?;
-    let is_in_scope = writer.build_scope_filter()?;
+    let check_change = writer.build_policy_check()?;
     let (sender, mut receiver) = mpsc::channel(MAX_QUEUED_LINE_COUNT);
-    let reader = tokio::task::spawn_blocking(move || read_lines(is_in_scope, &sender));
+    let reader = tokio::task::spawn_blocking(move || read_lines(check_change, &sender));
     let mut pipeline = Pipeline::new(writer);
     let mut results = ResultPrinter::default();
     let (mut lines, mut next_batch_at) = (Vec::new(), Instant::now());
@@ -71,7 +71,7 @@ pub async fn stream_routes(options: &GlobalOptions) -> anyhow::Result<()> {
 
 /// Sends each line of standard input that is not blank, until its end.
 fn read_lines(
-    is_in_scope: impl Fn(&Prefix) -> bool,
+    check_change: impl Fn(Prefix, Option<&Route>) -> Result<(), curlew_client::Error>,
     sender: &mpsc::Sender<Line<PlannedChange>>,
 ) -> io::Result<()> {
     let (mut input, mut bytes) = (io::stdin().lock(), Vec::new());
@@ -93,14 +93,14 @@ fn read_lines(
             curlew_import::parse_route_line(&bytes)
         };
         let change = match parsed {
-            Ok((prefix, route)) if is_in_scope(&prefix) => Ok(PlannedChange {
-                prefix,
-                route,
-                current: None,
-            }),
-            Ok((prefix, _)) => Err(Failure::Unauthorized.with_message(format!(
-                "unauthorized: prefix {prefix} is outside the operator's scopes"
-            ))),
+            Ok((prefix, route)) => match check_change(prefix, route.as_ref()) {
+                Ok(()) => Ok(PlannedChange {
+                    prefix,
+                    route,
+                    current: None,
+                }),
+                Err(error) => Err(Failure::Unauthorized.with_message(error)),
+            },
             Err(error) => Err(Failure::InvalidInput.with_message(error)),
         };
         if sender.blocking_send((number, change)).is_err() {

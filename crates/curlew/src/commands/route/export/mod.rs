@@ -106,7 +106,11 @@ pub async fn export_routes(
 fn write_csv(routes: impl Iterator<Item = (Prefix, Route)>) -> io::Result<()> {
     let mut text = TextOutput::start("prefix,next_hop,metric")?;
     for (prefix, route) in routes {
-        let next_hops = output::join_items(route.get_next_hops(), "|");
+        let next_hops = if route.is_discard() {
+            "discard".into()
+        } else {
+            output::join_items(route.iter_next_hops(), "|")
+        };
         text.write_line(format_args!("{prefix},{next_hops},{}", route.get_metric()))?;
     }
     text.finish()

@@ -1,5 +1,6 @@
 //! The export formats that configure a router: BIRD, FRR and `ip -batch`.
 
+use std::fmt::Display;
 use std::io;
 use std::net::IpAddr;
 
@@ -19,16 +20,24 @@ const KERNEL_METRIC: u32 = 2_040_000;
 /// Marks the routes of the `ip` format. It is not assigned in `rt_protos`, and not a relay's default.
 const KERNEL_PROTOCOL: u8 = 204;
 
-/// One next hop of a route. The primary has `index` 0.
+/// One next hop of a route. The primary and all weighted ones have `index` 0.
 #[derive(Clone, Copy)]
 struct RoutePath {
     prefix: Prefix,
     next_hop: IpAddr,
+    weight: Option<u8>,
     metric: u32,
     index: u32,
 }
 
 impl RoutePath {
+    fn format_gateway(&self, family: &str) -> String {
+        match self.weight {
+            Some(weight) => format!("via {family}{} weight {weight}", self.next_hop),
+            None => format!("via {family}{}", self.next_hop),
+        }
+    }
+
     /// Whether `next_hop` can be a gateway without the name of an interface.
     fn has_gateway(&self) -> bool {
         let next_hop = self.next_hop;
@@ -48,14 +57,13 @@ impl RoutePath {
     }
 }
 
-fn iter_paths(routes: impl Iterator<Item = (Prefix, Route)>) -> impl Iterator<Item = RoutePath> {
-    routes.flat_map(|(prefix, route)| {
-        (0..route.get_next_hops().len()).map(move |index| RoutePath {
-            prefix,
-            next_hop: route.get_next_hops()[index].to_canonical(),
-            metric: route.get_metric(),
-            index: index as u32,
-        })
+fn iter_paths(prefix: Prefix, route: &Route) -> impl Iterator<Item = RoutePath> {
+    (route.iter_next_hops().zip(0..)).map(move |(next_hop, index)| RoutePath {
+        prefix,
+        next_hop: next_hop.address.to_canonical(),
+        weight: next_hop.weight,
+        metric: route.get_metric(),
+        index: if next_hop.weight.is_some() { 0 } else { index },
     })
 }
 
@@ -92,6 +100,20 @@ impl StatementWriter {
         Ok(())
     }
 
+    /// Writes one statement for all weighted `paths`, and a comment for each that Linux refuses.
+    fn write_multipath(
+        &mut self,
+        paths: impl Iterator<Item = RoutePath>,
+        format_statement: fn(&[RoutePath]) -> String,
+    ) -> io::Result<()> {
+        let (paths, omitted): (Vec<_>, Vec<_>) =
+            (paths.filter(|path| path.weight.is_some())).partition(RoutePath::has_kernel_gateway);
+        if !paths.is_empty() {
+            self.output.write_line(format_statement(&paths))?;
+        }
+        self.write_paths(omitted.into_iter(), |_| None)
+    }
+
     fn finish(self) -> io::Result<()> {
         self.output.finish()?;
         if self.omitted_count > 0 {
@@ -113,7 +135,15 @@ pub fn write_bird<I: Iterator<Item = (Prefix, Route)>>(
             "protocol static curlew_{family} {{\n\t{family};\n\tcheck link on;"
         ))?;
         let routes = iter_routes().filter(|(prefix, _)| prefix.get_address().is_ipv4() == is_ipv4);
-        writer.write_paths(iter_paths(routes), format_bird_statement)?;
+        for (prefix, route) in routes {
+            if route.is_discard() {
+                let statement = format_bird_route(prefix, "blackhole", 0, route.get_metric());
+                writer.output.write_line(statement)?;
+            }
+            writer.write_multipath(iter_paths(prefix, &route), format_bird_multipath)?;
+            let paths = iter_paths(prefix, &route).filter(|path| path.weight.is_none());
+            writer.write_paths(paths, format_bird_statement)?;
+        }
         writer.output.write_line("}")?;
     }
     writer.finish()
@@ -121,7 +151,26 @@ pub fn write_bird<I: Iterator<Item = (Prefix, Route)>>(
 
 pub fn write_frr(routes: impl Iterator<Item = (Prefix, Route)>) -> io::Result<()> {
     let mut writer = StatementWriter::start("! Curlew routes, for vtysh -f")?;
-    writer.write_paths(iter_paths(routes), format_frr_statement)?;
+    let mut unequal_count = 0;
+    for (prefix, route) in routes {
+        if route.is_discard() {
+            let statement = format_frr_route(prefix, "blackhole", 0, route.get_metric());
+            writer.output.write_line(statement)?;
+        }
+        let weights = route.get_weights();
+        if weights.iter().any(|weight| *weight != weights[0]) {
+            unequal_count += 1;
+            writer
+                .output
+                .write_line(format_args!("! omitted: {prefix} weights {weights:?}"))?;
+        }
+        writer.write_paths(iter_paths(prefix, &route), format_frr_statement)?;
+    }
+    if unequal_count > 0 {
+        output::print_notice(format!(
+            "warning: static routes of FRR 8 have no weights, so {unequal_count} routes share their traffic equally"
+        ));
+    }
     writer.finish()
 }
 
@@ -133,9 +182,22 @@ pub fn write_ip<I: Iterator<Item = (Prefix, Route)>>(
     let links = LocalLinks::load();
     let mut writer = StatementWriter::start("# Curlew routes, for ip -force -batch")?;
     for is_neighbor in [true, false] {
-        let paths = iter_paths(iter_routes());
-        let paths = paths.filter(|path| links.is_neighbor(path.next_hop) == is_neighbor);
-        writer.write_paths(paths, format_ip_statement)?;
+        let is_in_pass = |path: &RoutePath| links.is_neighbor(path.next_hop) == is_neighbor;
+        for (prefix, route) in iter_routes() {
+            if route.is_discard() && is_neighbor {
+                writer.output.write_line(format_args!(
+                    "route replace blackhole {prefix} metric {KERNEL_METRIC} proto {KERNEL_PROTOCOL}"
+                ))?;
+            }
+            // The second pass replaces the first one's route, unless the kernel refuses a gateway.
+            if iter_paths(prefix, &route).any(|path| path.weight.is_some() && is_in_pass(&path)) {
+                let paths =
+                    iter_paths(prefix, &route).filter(|path| !is_neighbor || is_in_pass(path));
+                writer.write_multipath(paths, format_ip_multipath)?;
+            }
+            let paths = iter_paths(prefix, &route).filter(|path| path.weight.is_none());
+            writer.write_paths(paths.filter(is_in_pass), format_ip_statement)?;
+        }
     }
     writer.finish()
 }
@@ -183,47 +245,80 @@ impl LocalLinks {
     }
 }
 
-fn format_bird_statement(path: RoutePath) -> Option<String> {
-    let RoutePath {
-        prefix,
-        next_hop,
-        metric,
-        index,
-    } = path;
+fn format_bird_route(prefix: Prefix, target: impl Display, index: u32, metric: u32) -> String {
     let preference = BIRD_STATIC_PREFERENCE - index;
+    format!("\troute {prefix} {target} {{ preference = {preference}; igp_metric = {metric}; }};")
+}
+
+fn format_bird_statement(path: RoutePath) -> Option<String> {
     // BIRD keeps a route selected that the kernel has refused, and never installs its backup.
     path.has_kernel_gateway().then(|| {
-        format!("\troute {prefix} via {next_hop} {{ preference = {preference}; igp_metric = {metric}; }};")
+        format_bird_route(
+            path.prefix,
+            path.format_gateway(""),
+            path.index,
+            path.metric,
+        )
     })
 }
 
-fn format_frr_statement(path: RoutePath) -> Option<String> {
-    let (family, gateway) = match (path.prefix.get_address(), path.next_hop) {
-        _ if !path.has_gateway() => return None,
-        (IpAddr::V6(_), IpAddr::V4(address)) => ("ipv6", address.to_ipv6_mapped().into()),
-        (IpAddr::V6(_), IpAddr::V6(_)) => ("ipv6", path.next_hop),
-        (IpAddr::V4(_), IpAddr::V4(_)) => ("ip", path.next_hop),
-        // FRR 8 would accept the statement, and take the address for an interface name.
-        (IpAddr::V4(_), IpAddr::V6(_)) => return None,
+fn format_bird_multipath(paths: &[RoutePath]) -> String {
+    let target = output::join_items(paths.iter().map(|path| path.format_gateway("")), " ");
+    format_bird_route(paths[0].prefix, target, 0, paths[0].metric)
+}
+
+fn format_frr_route(prefix: Prefix, target: impl Display, index: u32, metric: u32) -> String {
+    let family = if prefix.get_address().is_ipv4() {
+        "ip"
+    } else {
+        "ipv6"
     };
     // A static route has no metric, so the tag carries it. Tag 0 cannot be written.
-    let tag = match path.metric {
+    let tag = match metric {
         0 => String::new(),
         metric => format!(" tag {metric}"),
     };
-    let (prefix, distance) = (path.prefix, path.index + 1);
-    Some(format!("{family} route {prefix} {gateway}{tag} {distance}"))
+    format!("{family} route {prefix} {target}{tag} {}", index + 1)
+}
+
+fn format_frr_statement(path: RoutePath) -> Option<String> {
+    let gateway = match (path.prefix.get_address(), path.next_hop) {
+        _ if !path.has_gateway() => return None,
+        (IpAddr::V6(_), IpAddr::V4(address)) => address.to_ipv6_mapped().into(),
+        // FRR 8 would accept the statement, and take the address for an interface name.
+        (IpAddr::V4(_), IpAddr::V6(_)) => return None,
+        _ => path.next_hop,
+    };
+    Some(format_frr_route(
+        path.prefix,
+        gateway,
+        path.index,
+        path.metric,
+    ))
+}
+
+fn format_ip_gateway(path: &RoutePath) -> String {
+    let is_mixed = path.next_hop.is_ipv6() && path.prefix.get_address().is_ipv4();
+    path.format_gateway(if is_mixed { "inet6 " } else { "" })
 }
 
 fn format_ip_statement(path: RoutePath) -> Option<String> {
-    let (prefix, next_hop, metric) = (path.prefix, path.next_hop, KERNEL_METRIC + path.index);
-    let is_mixed = next_hop.is_ipv6() && prefix.get_address().is_ipv4();
-    let family = if is_mixed { "inet6 " } else { "" };
-    path.has_kernel_gateway().then(|| {
-        format!(
-            "route replace {prefix} via {family}{next_hop} metric {metric} proto {KERNEL_PROTOCOL}"
-        )
+    let (prefix, gateway, metric) = (
+        path.prefix,
+        format_ip_gateway(&path),
+        KERNEL_METRIC + path.index,
+    );
+    (path.has_kernel_gateway()).then(|| {
+        format!("route replace {prefix} {gateway} metric {metric} proto {KERNEL_PROTOCOL}")
     })
+}
+
+fn format_ip_multipath(paths: &[RoutePath]) -> String {
+    format!(
+        "route replace {} metric {KERNEL_METRIC} proto {KERNEL_PROTOCOL} nexthop {}",
+        paths[0].prefix,
+        output::join_items(paths.iter().map(format_ip_gateway), " nexthop ")
+    )
 }
 
 #[cfg(test)]
@@ -243,7 +338,10 @@ mod tests {
                 Route::new(&next_hops, metric).unwrap(),
             )
         });
-        let statements = iter_paths(routes.into_iter()).map(format_statement);
+        let statements = (routes
+            .iter()
+            .flat_map(|(prefix, route)| iter_paths(*prefix, route)))
+        .map(format_statement);
         statements.map(Option::unwrap_or_default).collect()
     }
 

@@ -1,0 +1,131 @@
+//! Which updates an operator may sign. The rules read only an update and the cluster file, so
+//! they are part of a request's validity.
+
+use std::fmt;
+use std::net::IpAddr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use curlew_table::{Prefix, Route};
+use serde::{Deserialize, Serialize};
+
+use super::{Cluster, OperatorInfo};
+use crate::{Error, OperatorId, Result};
+
+/// An inclusive range, written as `[min, max]`.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(try_from = "Vec<u8>", into = "Vec<u8>")]
+pub struct PrefixLengths {
+    pub min: u8,
+    pub max: u8,
+}
+
+impl TryFrom<Vec<u8>> for PrefixLengths {
+    type Error = String;
+
+    fn try_from(lengths: Vec<u8>) -> Result<Self, String> {
+        match lengths[..] {
+            [min, max] => Ok(Self { min, max }),
+            _ => Err(format!(
+                "prefix lengths are {lengths:?}, expected [MIN, MAX]"
+            )),
+        }
+    }
+}
+
+impl From<PrefixLengths> for Vec<u8> {
+    fn from(lengths: PrefixLengths) -> Self {
+        vec![lengths.min, lengths.max]
+    }
+}
+
+impl fmt::Display for PrefixLengths {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "[{}, {}]", self.min, self.max)
+    }
+}
+
+/// One operator's permissions in one epoch.
+#[derive(Clone, Copy)]
+pub struct Policy<'a> {
+    operator: &'a OperatorInfo,
+    has_extended_routes: bool,
+}
+
+impl Cluster {
+    pub fn get_policy(&self, operator_id: OperatorId) -> Result<Policy<'_>> {
+        Ok(Policy {
+            operator: (self.get_operator(operator_id))
+                .ok_or(Error::UnknownOperator(operator_id))?,
+            has_extended_routes: self.file.is_extended(),
+        })
+    }
+}
+
+impl Policy<'_> {
+    /// Checks an announcement of `route`, or a withdrawal.
+    pub fn check_change(self, prefix: Prefix, route: Option<&Route>) -> Result<()> {
+        let next_hops = route.map(Route::get_next_hops).unwrap_or_default();
+        self.check_update(
+            prefix,
+            route.is_some_and(Route::is_extended),
+            next_hops.iter().copied(),
+        )
+    }
+
+    #[inline]
+    pub(crate) fn check_update(
+        self,
+        prefix: Prefix,
+        is_extended: bool,
+        next_hops: impl Iterator<Item = IpAddr>,
+    ) -> Result<()> {
+        let (operator, operator_id) = (self.operator, self.operator.id);
+        if !operator.scopes.iter().any(|scope| scope.contains(&prefix)) {
+            return Err(Error::OutOfScope {
+                operator_id,
+                prefix,
+            });
+        }
+        if let (field, Some(lengths)) = operator.get_prefix_lengths(prefix.get_address().is_ipv6())
+            && !(lengths.min..=lengths.max).contains(&prefix.get_length())
+        {
+            return Err(Error::ForbiddenPrefixLength {
+                operator_id,
+                prefix,
+                field,
+                lengths,
+            });
+        }
+        if is_extended && !self.has_extended_routes {
+            return Err(Error::UnsupportedRouteType(prefix));
+        }
+        // Relays forward to an IPv4-mapped address as to its IPv4 address.
+        if let Some(scopes) = &operator.next_hop_scopes
+            && let Some(next_hop) = (next_hops.map(|next_hop| next_hop.to_canonical()))
+                .find(|next_hop| !scopes.iter().any(|scope| scope.contains_address(*next_hop)))
+        {
+            return Err(Error::ForbiddenNextHop {
+                operator_id,
+                prefix,
+                next_hop,
+            });
+        }
+        Ok(())
+    }
+}
+
+impl OperatorInfo {
+    /// Returns the field's name and value.
+    pub(super) fn get_prefix_lengths(
+        &self,
+        is_ipv6: bool,
+    ) -> (&'static str, Option<PrefixLengths>) {
+        if is_ipv6 {
+            ("ipv6_prefix_lengths", self.ipv6_prefix_lengths)
+        } else {
+            ("ipv4_prefix_lengths", self.ipv4_prefix_lengths)
+        }
+    }
+}

@@ -10,6 +10,7 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [150](150-leaderless-fast-path.md) The leaderless fast path
 - [220](220-platform-assumptions.md) Assumptions about files, transports, netlink and MRT
 - [230](230-design-review.md) Review of the design
+- [390](390-crates-by-job.md) Crates by job, and files of the release as a fixture
 
 ## Safety and restarts
 

@@ -71,6 +71,13 @@ fn refuse_ambiguous_or_oversized_text() {
         format!("{CLEAN_CSV}{}", " ".repeat(2 << 20)),
         &["line 5 is longer"],
     );
+    // Empty lines count toward no line's length, and do not hide the row after them.
+    let padded = format!("{CLEAN_CSV}{}", "\n".repeat(2 << 20));
+    assert_error(format!("{padded}::/0,::1"), &["line 2097157: "]);
+    assert_routes(
+        format!("{padded}11.0.0.0/8,192.0.2.1,0"),
+        &[EXPECTED[0], "11.0.0.0/8 192.0.2.1 0", EXPECTED[1]],
+    );
     assert_error(
         format!("BGP4MP|{}", "1".repeat(2 << 20)),
         &["line 1 is longer"],

@@ -1,13 +1,16 @@
 //! Honest nodes forward requests that their receiver does not need.
 //! The simulator fails if an honest node bans another.
 
+use std::cell::{Cell, RefCell};
+use std::collections::HashSet;
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use curlew_protocol::Refusal;
-use curlew_protocol::message::{BatchBody, Message};
+use curlew_protocol::message::{BatchBody, BatchId, Message};
 use curlew_simulator::{Config, Fault, Simulator, build_update};
-use curlew_types::{Height, NodeIndex, NodeSet, TermVote};
+use curlew_types::{Height, NodeIndex, NodeSet, Request, TermVote};
 
 use crate::{
     Announcer, COMMIT_TIMEOUT, SECOND, TIMEOUT, build_large_updates, certify_term, commit_update,
@@ -19,34 +22,99 @@ fn is_for_proposer(message: &Message) -> bool {
     matches!(message, Message::Forward { .. } | Message::Offer(_))
 }
 
-fn delay_forwards(simulator: &mut Simulator, sender: NodeIndex, delay: Duration) {
-    simulator.set_message_filter(move |from, _, message| {
+/// Each batch that a node offered after another had announced it.
+type Offers = Rc<RefCell<HashSet<(NodeIndex, BatchId)>>>;
+
+/// Sets the message filter, and records the offers. A node silently ignores an announcement with a
+/// wrong slot or term, so only its offer proves that it has accepted one.
+fn record_offers(
+    simulator: &mut Simulator,
+    filter: impl Fn(NodeIndex, NodeIndex, &Message) -> Option<Duration> + 'static,
+) -> Offers {
+    let offers = Offers::default();
+    let recorded = offers.clone();
+    simulator.set_message_filter(move |from, to, message| {
+        if let Message::Offer(announcements) = message {
+            let offered = announcements
+                .iter()
+                .filter(|offer| offer.node != from)
+                .map(|offer| (from, offer.batch_id));
+            recorded.borrow_mut().extend(offered);
+        }
+        filter(from, to, message)
+    });
+    offers
+}
+
+fn delay_forwards(simulator: &mut Simulator, sender: NodeIndex, delay: Duration) -> Offers {
+    record_offers(simulator, move |from, _, message| {
         let is_delayed = from == sender && is_for_proposer(message);
         Some(if is_delayed { delay } else { Duration::ZERO })
-    });
+    })
+}
+
+fn count_offers(offers: &Offers, sender: NodeIndex) -> usize {
+    let offers = offers.borrow();
+    offers.iter().filter(|(node, _)| *node == sender).count()
+}
+
+#[track_caller]
+fn assert_no_bans(simulator: &Simulator) {
+    assert_eq!(simulator.get_statistics().counts.get("bans"), None);
+}
+
+#[track_caller]
+fn assert_decided(simulator: &Simulator, node: NodeIndex, requests: &[Request]) {
+    let view = simulator.get_published_view(node).expect("no view");
+    let is_undecided = |request: &&Request| !request.is_dominated_by(view.get_table());
+    let undecided_count = requests.iter().filter(is_undecided).count();
+    assert_eq!(undecided_count, 0, "of {} requests", requests.len());
 }
 
 #[test]
 fn keep_honest_forwarder_of_announced_boot_records_connected() -> Result<()> {
     let (mut simulator, proposer) = start_cluster(Config::new(64, 1))?;
-    let mut announcer = Announcer::default();
     let [forwarder, faulty @ ..] = select_others::<22>(&simulator, proposer);
     let term = get_term(&simulator);
+    let forwarded_count = Rc::new(Cell::new(0));
+    let counter = forwarded_count.clone();
+    simulator.set_message_filter(move |from, _, message| {
+        if let Message::BootRequests(requests) = message
+            && from == forwarder
+        {
+            counter.set(counter.get() + requests.len());
+        }
+        Some(Duration::ZERO)
+    });
     for second in 0..40 {
         for node in faulty {
-            let sign_record =
-                |sequence| sign_boot_record(&simulator, node, Height::new(1, term + 1, sequence));
-            let requests: Vec<_> = (second * 70..).take(70).map(sign_record).collect();
-            announcer.announce_requests(&mut simulator, node, forwarder, &requests)?;
-            for request in requests {
+            for sequence in (second * 70..).take(70) {
+                let request =
+                    sign_boot_record(&simulator, node, Height::new(1, term + 1, sequence));
                 let message = Message::BootRequests(vec![request]);
                 simulator.inject_message(node, NodeSet::from_node(forwarder), &message)?;
             }
         }
         simulator.run_for(SECOND)?;
+        assert!(forwarded_count.take() >= faulty.len(), "second {second}");
     }
+    assert_no_bans(&simulator);
     assert_eq!(get_term(&simulator), term);
     commit_update(&mut simulator, forwarder, COMMIT_TIMEOUT).map(drop)
+}
+
+#[test]
+fn ban_node_that_announces_boot_record_in_batch() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(16, 1))?;
+    let [target, faulty] = select_others(&simulator, proposer);
+    let offers = delay_forwards(&mut simulator, target, Duration::ZERO);
+    let height = Height::new(1, get_term(&simulator) + 1, 0);
+    let request = sign_boot_record(&simulator, faulty, height);
+    Announcer::default().announce_requests(&mut simulator, faulty, target, &[request])?;
+    simulator.run_for(SECOND)?;
+    assert_eq!(get_counters(&simulator, target).disconnect_count, 1);
+    assert_eq!(count_offers(&offers, target), 0);
+    Ok(())
 }
 
 #[test]
@@ -55,7 +123,8 @@ fn keep_honest_forwarder_of_already_proposed_announcements_connected() -> Result
     let mut announcer = Announcer::default();
     let [forwarder, faulty @ ..] = select_others::<22>(&simulator, proposer);
     let term = get_term(&simulator);
-    delay_forwards(&mut simulator, forwarder, SECOND / 2);
+    let offers = delay_forwards(&mut simulator, forwarder, SECOND / 2);
+    let mut announced = Vec::new();
     for version in 1..=100 {
         let mut requests = Vec::new();
         for node in faulty {
@@ -69,9 +138,14 @@ fn keep_honest_forwarder_of_already_proposed_announcements_connected() -> Result
         for request in &requests {
             simulator.submit_request(proposer, request);
         }
+        announced.extend(requests);
     }
     assert_eq!(get_term(&simulator), term);
-    commit_update(&mut simulator, forwarder, COMMIT_TIMEOUT).map(drop)
+    commit_update(&mut simulator, forwarder, COMMIT_TIMEOUT)?;
+    assert_eq!(count_offers(&offers, forwarder), announced.len());
+    assert_decided(&simulator, forwarder, &announced);
+    assert_no_bans(&simulator);
+    Ok(())
 }
 
 #[test]
@@ -119,9 +193,10 @@ fn announce_to_each_node_alone(
     let faulty: [_; 39] = select_others(&simulator, proposer);
     let honest = simulator.get_honest_nodes() - NodeSet::from_iter(faulty);
     let term = get_term(&simulator);
-    simulator.set_message_filter(move |_, _, message| {
+    let offers = record_offers(&mut simulator, move |_, _, message| {
         Some(forward_delay * u32::from(is_for_proposer(message)))
     });
+    let mut announced = Vec::new();
     for version in 1..=10 {
         let update_count = if version == 1 { first_update_count } else { 1 };
         for (target, &sender) in honest.iter().zip(faulty.iter().cycle()) {
@@ -131,6 +206,7 @@ fn announce_to_each_node_alone(
                 update_count,
             ))?;
             announcer.announce_requests(&mut simulator, sender, target, &[request.to_wire()])?;
+            announced.push(request);
             simulator.inject_message(
                 sender,
                 honest,
@@ -144,6 +220,11 @@ fn announce_to_each_node_alone(
     }
     simulator.run_for(SECOND)?;
     assert_eq!(get_term(&simulator), term);
+    for target in (honest - NodeSet::from_node(proposer)).iter() {
+        assert_eq!(count_offers(&offers, target), 10, "target {target}");
+    }
+    assert_decided(&simulator, proposer, &announced);
+    assert_no_bans(&simulator);
     Ok(())
 }
 
@@ -152,7 +233,7 @@ fn keep_lagging_node_connected_when_decided_requests_are_announced_to_it() -> Re
     let (mut simulator, proposer) = start_cluster(Config::new(64, 5))?;
     let mut announcer = Announcer::default();
     let [lagging, faulty @ ..] = select_others::<10>(&simulator, proposer);
-    simulator.set_message_filter(move |_, to, message| {
+    let offers = record_offers(&mut simulator, move |_, to, message| {
         let is_dropped =
             to == lagging && matches!(message, Message::Proposal(_) | Message::CatchUp(_));
         (!is_dropped).then_some(Duration::ZERO)
@@ -165,7 +246,8 @@ fn keep_lagging_node_connected_when_decided_requests_are_announced_to_it() -> Re
         announcer.announce_requests(&mut simulator, node, lagging, &[request.to_wire()])?;
     }
     simulator.run_for(SECOND)?;
-    assert_eq!(get_counters(&simulator, proposer).disconnect_count, 0);
+    assert_eq!(count_offers(&offers, lagging), faulty.len());
+    assert_no_bans(&simulator);
     Ok(())
 }
 
@@ -219,19 +301,21 @@ fn keep_honest_forwarder_of_large_announcements_connected() -> Result<()> {
     let (mut simulator, proposer) = start_cluster(Config::new(64, 8))?;
     let mut announcer = Announcer::default();
     let [forwarder, faulty @ ..] = select_others::<10>(&simulator, proposer);
-    delay_forwards(&mut simulator, forwarder, SECOND / 2);
+    let offers = delay_forwards(&mut simulator, forwarder, SECOND / 2);
     let mut requests = Vec::new();
     for node in faulty {
         let request = simulator.sign_updates(&build_large_updates(node.into(), 1, 5_000))?;
         announcer.announce_requests(&mut simulator, node, forwarder, &[request.to_wire()])?;
-        requests.push((node, request));
+        requests.push(request);
     }
     simulator.run_for(3 * SECOND / 10)?;
-    for (node, request) in requests {
-        simulator.submit_request(node, &request);
+    for (node, request) in faulty.into_iter().zip(&requests) {
+        simulator.submit_request(node, request);
     }
     simulator.run_for(SECOND)?;
-    assert_eq!(get_counters(&simulator, proposer).disconnect_count, 0);
+    assert_eq!(count_offers(&offers, forwarder), requests.len());
+    assert_decided(&simulator, proposer, &requests);
+    assert_no_bans(&simulator);
     Ok(())
 }
 

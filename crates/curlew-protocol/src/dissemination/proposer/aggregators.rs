@@ -265,7 +265,142 @@ impl Aggregators {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::LazyLock;
+
+    use curlew_table::Hash;
+    use curlew_types::genesis::{Spec, generate_cluster};
+    use curlew_types::{Header, Vote};
+
     use super::*;
+    use crate::test_requests::build_context;
+    use crate::tuning::{DELTA, HOLD_INTERVAL};
+
+    /// Three of the 15 nodes of region 0.
+    const FIRST: NodeIndex = 8;
+    const SECOND: NodeIndex = 16;
+    const THIRD: NodeIndex = 24;
+
+    static CLUSTER: LazyLock<Arc<Cluster>> = LazyLock::new(|| {
+        let generated = generate_cluster(&Spec::new(120), &mut build_context(0).rng);
+        Arc::new(generated.unwrap().cluster)
+    });
+
+    struct Fixture {
+        context: Context,
+        aggregators: Aggregators,
+    }
+
+    impl Fixture {
+        /// The quorum needs `required_count` votes from region 0.
+        fn new(required_count: usize) -> Self {
+            let mut aggregators = Aggregators::new(CLUSTER.clone());
+            let mut remaining_count = CLUSTER.get_quorum() - required_count;
+            for region in &mut aggregators.regions[1..] {
+                region.vote_count = region.vote_count.min(remaining_count);
+                remaining_count -= region.vote_count;
+            }
+            let mut context = build_context(1);
+            context.cluster = CLUSTER.clone();
+            Self {
+                context,
+                aggregators,
+            }
+        }
+
+        /// All nodes of region 0 vote, and its aggregators deliver `vote_counts` on time, in that
+        /// order. Returns the aggregators that the region keeps.
+        fn evaluate_sample(&mut self, vote_counts: &[(NodeIndex, usize)]) -> Vec<NodeIndex> {
+            let Self {
+                context,
+                aggregators,
+            } = self;
+            let (members, now) = (CLUSTER.get_region_nodes(0), context.now);
+            let header = Header {
+                cluster_hash: Hash([0; 32]),
+                height: Height::default(),
+                timestamp_us: 0,
+                root: Hash([0; 32]),
+            };
+            let region = &mut aggregators.regions[0];
+            region.aggregators = vote_counts.iter().map(|&(node, _)| node).collect();
+            region.samples.push_back(Sample {
+                height: header.height,
+                sent_at: now,
+                deadline: now + DELTA,
+                partials: Vec::new(),
+            });
+            for voter in members.iter() {
+                aggregators.record_vote(voter, now);
+            }
+            let mut partial = Vote::sign(header, context.node, &*context.signer).to_partial();
+            for &(node, vote_count) in vote_counts {
+                partial.signers = members.iter().take(vote_count).collect();
+                aggregators.record_partial(node, &partial, now);
+            }
+            context.now += DELTA;
+            aggregators.evaluate_region(context, 0).into()
+        }
+
+        fn is_redundant(&self) -> bool {
+            self.aggregators.regions[0]
+                .redundancy
+                .is_active(self.context.now)
+        }
+    }
+
+    #[test]
+    fn keep_only_best_aggregator_and_replace_one_that_delivers_half() {
+        let mut fixture = Fixture::new(0);
+        assert_eq!(
+            fixture.evaluate_sample(&[(SECOND, 15), (FIRST, 15), (THIRD, 0)]),
+            [SECOND]
+        );
+        assert_eq!(fixture.evaluate_sample(&[(SECOND, 8)]), [SECOND]);
+        assert!(fixture.evaluate_sample(&[(SECOND, 7)]).is_empty());
+        let record = &fixture.aggregators.nodes[usize::from(SECOND)];
+        assert_eq!(record.failed_at, Some(fixture.context.now));
+    }
+
+    #[test]
+    fn add_aggregators_only_while_quorum_needs_missing_votes() {
+        for (required_count, expected) in [(10, false), (11, true)] {
+            let mut fixture = Fixture::new(required_count);
+            assert_eq!(
+                fixture.evaluate_sample(&[(FIRST, 10), (SECOND, 10)]),
+                [FIRST]
+            );
+            assert_eq!(fixture.is_redundant(), expected);
+        }
+    }
+
+    /// `FIRST` withholds batches, and is the first to deliver the votes that `THIRD`'s copies cause.
+    #[test]
+    fn double_redundancy_each_time_aggregator_takes_credit_for_another() {
+        let mut fixture = Fixture::new(15);
+        for factor in [1, 2, 4, 8] {
+            assert_eq!(fixture.evaluate_sample(&[(FIRST, 10)]), [FIRST]);
+            let ends_at = fixture.context.now + factor * HOLD_INTERVAL;
+            let vote_counts = [(FIRST, 15), (THIRD, 15)];
+            while fixture.context.now + DELTA < ends_at {
+                assert_eq!(fixture.evaluate_sample(&vote_counts), [FIRST, THIRD]);
+            }
+            assert_eq!(fixture.evaluate_sample(&vote_counts), [FIRST]);
+        }
+    }
+
+    #[test]
+    fn keep_redundant_aggregator_when_voters_favor_another() {
+        let mut fixture = Fixture::new(15);
+        assert_eq!(fixture.evaluate_sample(&[(FIRST, 10)]), [FIRST]);
+        assert_eq!(
+            fixture.evaluate_sample(&[(THIRD, 15), (FIRST, 10)]),
+            [FIRST, THIRD]
+        );
+        assert_eq!(
+            fixture.aggregators.nodes[usize::from(FIRST)].failed_at,
+            None
+        );
+    }
 
     #[test]
     fn prefer_first_of_largest_partials_and_ignore_claimed_signers() {

@@ -133,11 +133,14 @@ async fn report_unavailable_after_trying_all_regions() {
     assert!(matches!(submissions[0], (0 | 8, _)));
     let regions: HashSet<_> = submissions.iter().map(|(node, _)| node % 8).collect();
     assert_eq!(regions.len(), 8);
+    let nodes: HashSet<_> = submissions.iter().map(|(node, _)| node).collect();
+    assert_eq!(submissions.len(), nodes.len(), "{submissions:?}");
 }
 
-#[tokio::test(flavor = "multi_thread")]
+/// On one thread, the client has queued all requests before the first refusal pauses their operator.
+#[tokio::test]
 async fn limit_retries_under_overload_and_outage() {
-    // Without a limit, each request would go to all 16 nodes. The exact limit needs simulated time.
+    // Without a limit, each request would go to all 16 nodes.
     for (code, request_count) in [(Code::ResourceExhausted, 500), (Code::Unavailable, 1500)] {
         let mock = MockCluster::start().await;
         mock.set_behavior(0..16, Behavior::Refuse(code));
@@ -155,8 +158,17 @@ async fn limit_retries_under_overload_and_outage() {
                 "{code:?}: {result:?}"
             );
         }
-        let sent_count = mock.submissions.lock().len();
-        let limit = 3 * request_count + (22.0 * started_at.elapsed().as_secs_f64()) as u32;
+        let submissions = mock.submissions.lock();
+        let request_ids: HashSet<_> = submissions.iter().map(|(_, id)| id).collect();
+        let burst_count = if code == Code::ResourceExhausted {
+            20
+        } else {
+            2 * request_count
+        };
+        assert_eq!(request_ids.len(), request_count as usize, "{code:?}");
+        let sent_count = submissions.len();
+        let limit =
+            request_count + burst_count + (22.0 * started_at.elapsed().as_secs_f64()) as u32;
         assert!(
             sent_count <= limit as usize,
             "{code:?}: sent_count is {sent_count}, expected at most {limit}"

@@ -197,7 +197,7 @@ impl Dispatcher {
             self.nodes.get_region(node).overloaded_at = Some(now);
             self.nodes.get_record(node).failure = Some((now, failure.clone()));
             if let Some(pending) = self.requests.get_mut(tag) {
-                pending.is_retry = !is_delayed;
+                pending.is_retry = true;
             }
         }
         self.count_refusal(node, tag, failure, now);
@@ -347,8 +347,16 @@ impl Dispatcher {
     }
 
     fn send_copies(&mut self, tag: Tag, nodes: Vec<NodeIndex>, now: Instant) {
+        // A node that has failed the request gets no copy until all other nodes have been tried.
+        let excluded = (self.requests.get_mut(tag))
+            .filter(|pending| pending.recipients != self.nodes.connector.get_nodes())
+            .map(|pending| pending.failed_nodes)
+            .unwrap_or_default();
         for node in nodes {
-            if self.nodes.is_usable(node, now) && self.reserve_stream(node) {
+            if !excluded.contains(node)
+                && self.nodes.is_usable(node, now)
+                && self.reserve_stream(node)
+            {
                 self.send_request(node, tag, true, now);
             }
         }
@@ -361,6 +369,7 @@ impl Dispatcher {
         if pending.get_denying_nodes().contains(node) || !pending.holders.insert(node) {
             return;
         }
+        pending.recipients.insert(node);
         let (request, is_first) = (
             pending.request.clone(),
             *pending.first_sent_at.get_or_insert(now) == now,
@@ -504,7 +513,11 @@ impl Dispatcher {
         let extra_count = self.count_extra_nodes();
         let is_stalled = self.stalled_at.is_some_and(|time| now >= time);
         while let Some((tag, pending)) = self.requests.get_first_queued(operator) {
-            let (excluded, is_retry) = (pending.refusing_nodes, pending.is_retry || is_stalled);
+            let excluded = pending.refusing_nodes | pending.holders | pending.get_denying_nodes();
+            let is_retry = pending.is_retry || is_stalled;
+            let late_at = pending
+                .is_retry
+                .then_some(pending.submitted_at + FAILOVER_TIMEOUT);
             let can_send = |nodes: &NodeTable, node| {
                 // Retries go one at a time to a node that may be overloaded or stalled too.
                 let has_credit = |stream: &StreamState| {
@@ -541,6 +554,14 @@ impl Dispatcher {
                     return;
                 };
                 self.send_request(node, tag, false, now);
+                // Waiting for this node alone could exceed the latency promise, so a late retry stays
+                // queued for the first node that commits.
+                if late_at.is_some_and(|time| now + self.nodes.estimate_connect_delay(node) >= time)
+                    && !self.nodes.is_committing(node)
+                {
+                    self.requests.enqueue(operator, tag);
+                    continue;
+                }
                 if self
                     .requests
                     .get_mut(tag)

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use curlew_types::{NodeIndex, RegionIndex};
+use curlew_types::{DELTA, NodeIndex, RegionIndex};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
@@ -144,6 +144,15 @@ impl NodeTable {
 
     pub fn get_connect_time(&self, node: NodeIndex) -> Option<Duration> {
         self.streams.get(&node)?.connect_time
+    }
+
+    /// Returns how long a request for `node` may wait for handshakes, which take two round trips.
+    pub fn estimate_connect_delay(&self, node: NodeIndex) -> Duration {
+        if self.is_home(node) || self.get_connect_time(node).is_some() {
+            Duration::ZERO
+        } else {
+            4 * DELTA
+        }
     }
 
     pub fn is_usable(&self, node: NodeIndex, now: Instant) -> bool {

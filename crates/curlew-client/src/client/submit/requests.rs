@@ -13,6 +13,8 @@ pub struct PendingRequest {
     pub submitted_at: Instant,
     pub deadline: Instant,
     pub first_sent_at: Option<Instant>,
+    /// The nodes that the request was ever sent to.
+    pub recipients: NodeSet,
     /// The nodes from which a receipt is expected.
     pub holders: NodeSet,
     /// The nodes that have refused the request. The others are tried first.
@@ -63,6 +65,7 @@ impl PendingRequests {
             submitted_at: now,
             deadline,
             first_sent_at: None,
+            recipients: NodeSet::default(),
             holders: NodeSet::default(),
             refusing_nodes: NodeSet::default(),
             failed_nodes: NodeSet::default(),

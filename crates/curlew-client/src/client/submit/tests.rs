@@ -1,6 +1,6 @@
 //! The dispatcher against modeled nodes, in simulated time.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -477,20 +477,22 @@ fn use_capacity_only_for_requests_that_can_finish() {
 
 #[test]
 fn limit_retries_while_all_nodes_are_overloaded() {
-    // Slow refusals look like faults, and cause copies until other regions confirm the overload.
-    for (delay_ms, burst_count) in [(0, 20), (150, 4 * 500)] {
+    // With the longest round trip, the last delay is just under the failover timeout.
+    for delay_ms in [0, 90, 150, 240, 310] {
         for seed in 0..10 {
-            let run = Run::simulate(0, seed, 499_000, 2, |_| {
+            let mut run = Run::simulate(0, seed, 499_000, 2, |_| {
                 Refuse(FailureKind::Overloaded, delay_ms)
             });
-            assert_eq!(run.results.len(), 500);
+            run.name += &format!(", delay_ms {delay_ms}");
+            let sent_tags: HashSet<_> = run.transmissions.iter().map(|sent| sent.tag).collect();
+            assert_eq!((sent_tags.len(), run.results.len()), (500, 500));
             assert!(
                 run.results
                     .values()
                     .all(|(_, result)| matches!(result, Err(Error::Overloaded(_))))
             );
-            // 22 retries per second for 3.3 s.
-            run.check_extra_transmissions(burst_count + 73);
+            // A burst of 20 retries, then 22 per second for 3.3 s.
+            run.check_extra_transmissions(20 + 73);
         }
     }
 }

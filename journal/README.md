@@ -193,3 +193,4 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [361](361-porting-the-fault-tests.md) Porting the fault tests to batches and announcements
 - [400](400-second-reading-of-changed-fault-tests.md) Second reading of the changed fault tests
 - [401](401-known-faults-as-a-user.md) The known faults, repeated as a user
+- [402](402-restoring-the-weakened-tests.md) Restoring the weakened tests

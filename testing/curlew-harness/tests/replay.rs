@@ -157,6 +157,23 @@ fn keep_promises_during_partitions() {
 }
 
 #[test]
+fn commit_no_request_of_side_that_only_receives_from_proposer() {
+    let sides = json!([
+        ["other_region:0", "other_region:1"],
+        ["proposer_region", "other_region:2"]
+    ]);
+    let report = run_replay(
+        4,
+        8,
+        json!([
+            {"at_s": 1, "action": "partition", "sides": sides, "one_way": true},
+            {"at_s": 6, "action": "heal"},
+        ]),
+    );
+    assert_positive(&report["intervals"][1], "unavailable_count");
+}
+
+#[test]
 fn keep_promises_with_old_and_empty_disks() {
     run_replay(
         7,

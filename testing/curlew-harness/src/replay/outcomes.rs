@@ -131,7 +131,8 @@ impl ReadOutcome {
             _ if !access.is_isolated => return,
             Ok((height, age)) => {
                 let earliest_vote_time = self.finished_at.checked_sub(age + MAX_TIMESTAMP_LEAD);
-                if earliest_vote_time.is_some_and(|time| get_access_since(time).is_isolated) {
+                if earliest_vote_time.is_some_and(|time| get_access_since(time).lacks_quorum_votes)
+                {
                     IsolatedReply::NewView(height)
                 } else {
                     IsolatedReply::LastView
@@ -154,6 +155,11 @@ mod tests {
 
     /// Region 0 is cut off between seconds 20 and 22, and reconnected between 40 and 42.
     fn build_timeline() -> Timeline {
+        build_partition_timeline(1, false)
+    }
+
+    /// Like `build_timeline`, for the first `cut_region_count` of four regions.
+    fn build_partition_timeline(cut_region_count: usize, one_way: bool) -> Timeline {
         let hosts = (0..4).map(|index| {
             format!("127.0.1.{}=region-{index}", index + 1)
                 .parse()
@@ -162,8 +168,10 @@ mod tests {
         let spec = TestnetSpec::from_hosts(4, 7000, hosts.collect());
         let testnet = Testnet::create(tempfile::tempdir().unwrap().path(), &spec).unwrap();
         let partition = Fault::Partition {
-            sides: vec![vec![0.into()], (1..4).map(Into::into).collect()],
-            one_way: false,
+            sides: [0..cut_region_count, cut_region_count..4]
+                .map(|side| side.map(Into::into).collect())
+                .into(),
+            one_way,
         };
         let mut timeline = Timeline::new(&testnet);
         for (fault, at_s) in [(partition, 20), (Fault::Heal, 40)] {
@@ -233,6 +241,32 @@ mod tests {
             };
             let count = count_violations(|history| outcome.judge_reply(&timeline, history));
             assert_eq!(count, expected_count, "region {region}: {result:?}");
+        }
+    }
+
+    #[test]
+    fn accept_new_view_but_no_receipt_on_receiving_side_of_one_way_cut() {
+        let timeline = build_partition_timeline(2, true);
+        let (started_at, finished_at) = (Duration::from_secs(29), Duration::from_secs(30));
+        for (region, expected_counts) in [(0, [0, 1]), (2, [1, 1])] {
+            let read = ReadOutcome {
+                region,
+                started_at,
+                finished_at,
+                result: Ok((HEIGHT, Duration::from_secs(1))),
+            };
+            let mut request = Outcome {
+                scheduled_at: started_at,
+                finished_at,
+                region,
+                reply: Reply::Receipt(HEIGHT),
+                ..Outcome::default()
+            };
+            let counts = [
+                count_violations(|history| read.judge_reply(&timeline, history)),
+                count_violations(|history| request.judge_reply(&timeline, history)),
+            ];
+            assert_eq!(counts, expected_counts, "region {region}");
         }
     }
 }

@@ -13,6 +13,8 @@ pub struct Access {
     pub has_quorum: bool,
     /// No quorum is connected to them, even with the faulty nodes.
     pub is_isolated: bool,
+    /// No quorum's votes can arrive either. Differs from `is_isolated` only behind a one-way cut.
+    pub lacks_quorum_votes: bool,
     /// Their region has an honest node that has been running since the start.
     pub has_stable_node: bool,
 }
@@ -85,22 +87,26 @@ impl Timeline {
 
     fn begin_state(&mut self, cluster: &Cluster) {
         let regions = 0..cluster.get_region_count();
-        let is_linked = |left, right| {
-            left == right || !(self.links.is_cut(left, right) || self.links.is_cut(right, left))
-        };
-        let get_access = |region| {
+        let receives_from = |receiver, sender| !self.links.is_cut(sender, receiver);
+        let is_linked = |left, right| receives_from(left, right) && receives_from(right, left);
+        let find_running_nodes = |region, has_edge: &dyn Fn(usize, usize) -> bool| {
             let mut side = vec![region];
             while let Some(next) = regions.clone().find(|other| {
-                !side.contains(other) && side.iter().any(|member| is_linked(*member, *other))
+                !side.contains(other) && side.iter().any(|member| has_edge(*member, *other))
             }) {
                 side.push(next);
             }
-            let running = side.iter().fold(NodeSet::default(), |nodes, member| {
+            side.iter().fold(NodeSet::default(), |nodes, member| {
                 nodes | cluster.get_region_nodes(*member)
-            }) - self.stopped;
+            }) - self.stopped
+        };
+        let get_access = |region| {
+            let running = find_running_nodes(region, &is_linked);
+            let senders = find_running_nodes(region, &receives_from);
             Access {
                 has_quorum: (running - self.faulty).len() >= cluster.get_quorum(),
                 is_isolated: running.len() < cluster.get_quorum(),
+                lacks_quorum_votes: senders.len() < cluster.get_quorum(),
                 has_stable_node: !(cluster.get_region_nodes(region) - self.disturbed - self.faulty)
                     .is_empty(),
             }
@@ -152,6 +158,7 @@ impl Timeline {
         Access {
             has_quorum: has_held(|access| access.has_quorum),
             is_isolated: has_held(|access| access.is_isolated),
+            lacks_quorum_votes: has_held(|access| access.lacks_quorum_votes),
             has_stable_node: has_held(|access| access.has_stable_node),
         }
     }

@@ -31,6 +31,9 @@ pub struct GatewayConfig {
     /// The local address of outgoing connections.
     pub source_address: Option<IpAddr>,
     pub import: bool,
+    /// Import a route with the community BLACKHOLE as a discard route. RFC 7999 recommends an explicit
+    /// setting: enable it only if the router removes that community from untrusted routes.
+    pub accept_blackhole: bool,
     pub export: bool,
     /// How long each side keeps the other's routes without a session.
     pub grace_period: Duration,

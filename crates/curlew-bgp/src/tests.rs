@@ -30,6 +30,7 @@ fn build_config(local_as: u32) -> GatewayConfig {
         listen: None,
         source_address: None,
         import: true,
+        accept_blackhole: false,
         export: true,
         grace_period: Duration::from_secs(60),
     }
@@ -69,9 +70,19 @@ fn build_update(attributes: &str) -> Vec<u8> {
 }
 
 fn decode_frame(frame: &[u8], local_as: u32) -> Option<Vec<RouteChange>> {
-    let config = build_config(local_as);
+    decode_with_config(frame, &build_config(local_as))
+}
+
+fn build_blackhole_config(local_as: u32) -> GatewayConfig {
+    GatewayConfig {
+        accept_blackhole: true,
+        ..build_config(local_as)
+    }
+}
+
+fn decode_with_config(frame: &[u8], config: &GatewayConfig) -> Option<Vec<RouteChange>> {
     match MessageCodec::new(config.is_internal()).decode(&mut frame.into()) {
-        Ok(Some(BgpMessage::Update(update))) => Some(decode_changes(&update, &config)),
+        Ok(Some(BgpMessage::Update(update))) => Some(decode_changes(&update, config)),
         _ => None,
     }
 }
@@ -169,7 +180,7 @@ fn receive_changes(messages: Vec<BgpMessage>) -> Vec<RouteChange> {
             .encode(message, &mut frame)
             .unwrap();
         assert!(frame.len() <= 4096);
-        decode_frame(&frame, 65002).unwrap()
+        decode_with_config(&frame, &build_blackhole_config(65002)).unwrap()
     };
     messages.into_iter().flat_map(receive_message).collect()
 }
@@ -350,11 +361,18 @@ fn export_discard_routes_and_next_hop_of_highest_weight() {
         build_exporter(false).build_updates(build_table(1, &routes), &mut Claims::default(), false);
     routes[0].1 = Some(build_route("10.0.0.2"));
     assert_eq!(receive_changes(messages), routes);
-    assert_eq!(
-        decode_frame(
-            &build_update(&format!("{ATTRIBUTES} c00804 ffff029a")),
-            65000
-        ),
-        Some(vec![(routes[0].0, Some(Route::new_discard(0)))])
-    );
+}
+
+#[test]
+fn import_blackhole_community_as_discard_route_only_on_request() {
+    let frame = build_update(&format!("{ATTRIBUTES} c00804 ffff029a"));
+    for (config, expected_route) in [
+        (build_config(65000), build_route("10.0.0.1")),
+        (build_blackhole_config(65000), Route::new_discard(0)),
+    ] {
+        assert_eq!(
+            decode_with_config(&frame, &config),
+            Some(vec![(parse_prefix("192.0.2.0/24"), Some(expected_route))])
+        );
+    }
 }

@@ -51,7 +51,7 @@ pub fn decode_changes(update: &BgpUpdateMessage, config: &GatewayConfig) -> Vec<
                 is_loop_free = !Vec::from(path.clone()).contains(&config.local_as);
             }
             Value::Originator(originator) => is_loop_free = originator.id() != config.router_id,
-            Value::Communities(value) => {
+            Value::Communities(value) if config.accept_blackhole => {
                 is_discard = value.communities().contains(&Community::new(BLACKHOLE));
             }
             Value::NextHop(value) => next_hop = Some(value.next_hop().into()),

@@ -37,6 +37,9 @@ pub struct BgpArguments {
     /// Sign and submit the routes that the router announces
     #[arg(long, group = "direction")]
     import: bool,
+    /// Import routes with the community BLACKHOLE (65535:666) as discard routes
+    #[arg(long, requires = "import")]
+    accept_blackhole: bool,
     /// Announce the certified table to the router
     #[arg(long, group = "direction")]
     export: bool,
@@ -76,6 +79,7 @@ pub fn run_bgp(arguments: BgpArguments, options: &GlobalOptions) -> anyhow::Resu
             .transpose()?,
         source_address: arguments.source_address,
         import: arguments.import,
+        accept_blackhole: arguments.accept_blackhole,
         export: arguments.export,
         grace_period: Duration::from_secs(arguments.grace_period_s),
     };

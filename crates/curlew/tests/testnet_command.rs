@@ -102,3 +102,23 @@ fn control_detached_testnet_and_leave_no_orphans() {
     assert_eq!(testnet.run_command("down", 0)["was_running"], true);
     assert_eq!(testnet.run_command("down", 0)["was_running"], false);
 }
+
+#[test]
+fn create_testnet_with_requested_format_version() {
+    for (option, expected_version, other_version) in [("", 2, 1), (" --format-version 1", 1, 2)] {
+        let ports = curlew_testnet::reserve_port_block().unwrap();
+        let testnet = TestnetDirectory(tempfile::tempdir().unwrap());
+        let base_port = ports.get_base_port();
+        testnet.run_command(
+            &format!("up --detach --nodes 4 --base-port {base_port}{option}"),
+            0,
+        );
+        let created = curlew_testnet::Testnet::open(testnet.0.path()).unwrap();
+        assert_eq!(
+            created.get_cluster().get_file().format_version,
+            expected_version
+        );
+        let error = testnet.run_command(&format!("up --format-version {other_version}"), 2);
+        assert!(error.to_string().contains("format_version is"), "{error}");
+    }
+}

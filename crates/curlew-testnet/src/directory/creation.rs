@@ -166,7 +166,7 @@ fn generate_cluster(
             plan.get_api_address(spec.topology.get_node_region(node), node)
         }),
         operator_count: spec.operator_count + 1,
-        format_version: curlew_types::CLUSTER_FORMAT_VERSION,
+        format_version: spec.format_version,
         operator_scopes: spec
             .operator_scopes
             .clone()

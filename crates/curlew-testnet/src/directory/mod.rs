@@ -44,6 +44,13 @@ pub struct TestnetSpec {
     /// The machines that run the nodes. If it is empty, all run on this one, behind the proxy.
     #[serde(default)]
     pub hosts: Vec<Host>,
+    /// The `format_version` of the first cluster file.
+    #[serde(default = "get_first_format_version")]
+    pub format_version: u32,
+}
+
+fn get_first_format_version() -> u32 {
+    curlew_types::FORMAT_VERSION
 }
 
 impl TestnetSpec {
@@ -62,6 +69,7 @@ impl TestnetSpec {
             max_updates_per_second: 1_000_000,
             max_entry_count: None,
             hosts: Vec::new(),
+            format_version: curlew_types::CLUSTER_FORMAT_VERSION,
         }
     }
 }

@@ -6,9 +6,10 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use clap::Args;
+use clap::{Args, value_parser};
 use curlew_table::Prefix;
 use curlew_testnet::{Error, StartOptions, Testnet, TestnetSpec, Topology};
+use curlew_types::CLUSTER_FORMAT_VERSION;
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -44,6 +45,9 @@ pub(super) struct UpArguments {
     /// Table size at which new prefixes are refused
     #[arg(long, value_name = "COUNT")]
     max_entry_count: Option<u64>,
+    /// Format of the cluster file; clients and relays of 0.1.0 need 1 [default: 2]
+    #[arg(long, value_name = "VERSION", value_parser = value_parser!(u32).range(1..=i64::from(CLUSTER_FORMAT_VERSION)))]
+    format_version: Option<u32>,
     /// In a testnet on several machines, the index of this one
     #[arg(long, value_name = "INDEX")]
     host: Option<usize>,
@@ -73,6 +77,7 @@ impl UpArguments {
                 .unwrap_or(spec.max_updates_per_second),
             max_entry_count: self.max_entry_count.or(spec.max_entry_count),
             hosts: spec.hosts,
+            format_version: self.format_version.unwrap_or(spec.format_version),
         })
     }
 }

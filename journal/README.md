@@ -64,6 +64,7 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [114](114-operator-signatures.md) The cost of one signature per update
 - [210](210-cryptography-review.md) Review of the cryptographic assumptions
 - [371](371-prepared-keys.md) Decompress operators' keys once (withdrawn)
+- [395](395-route-types-and-policy-encoding.md) Route types and policy without changing existing bytes
 
 ## Transport between nodes
 
@@ -147,6 +148,7 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [300](300-next-hop-resolver.md) One next-hop resolver
 - [301](301-failback-by-redirection.md) Kernel failback by redirecting a member
 - [302](302-pins.md) The path to the sources
+- [396](396-weights-and-backups-in-the-kernel.md) Weights and backups in the kernel
 
 ## Operation
 
@@ -177,6 +179,7 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [140](140-harness-cost.md) What the harness costs
 - [141](141-replay-on-several-machines.md) Replay on several machines
 - [340](340-scenario-matrix.md) Scenarios as one matrix
+- [341](341-views-behind-a-one-way-cut.md) New views behind a one-way cut
 - [360](360-costs-in-the-simulator.md) Costs in the simulator
 - [362](362-what-the-simulator-found.md) What the simulator found in the new protocol
 

@@ -27,8 +27,8 @@ pub const SILENCE_TIMEOUT: Duration = multiply_delta(2.5);
 pub const PROGRESS_TIMEOUT: Duration = multiply_delta(6.0);
 /// The same for a term's first certificate, which may need a nack and a fetch.
 pub const FIRST_PROGRESS_TIMEOUT: Duration = multiply_delta(9.0);
-/// An ingress announces a request that is undecided this long after it was forwarded.
-pub const LATE_TIMEOUT: Duration = multiply_delta(3.5);
+/// An ingress announces a request that is undecided this long, plus one slot, after its admission.
+pub const LATE_TIMEOUT: Duration = multiply_delta(3.0);
 /// A node complains about a request that is undecided this long after its announcement arrived.
 pub const OVERDUE_TIMEOUT: Duration = multiply_delta(7.5);
 /// A standing complaint is repeated at this interval, and counts for twice as long.
@@ -65,7 +65,8 @@ pub const MIN_PLACEMENT_GAIN: Duration = multiply_delta(0.05);
 
 /// Lower bounds on the mean interval between proposals: see [`get_min_tick`].
 const MIN_TICK: Duration = multiply_delta(0.1);
-const TICK_PER_NODE: Duration = Duration::from_micros(125);
+/// An ingress also forwards only this often, which bounds the proposer's message rate.
+pub const TICK_PER_NODE: Duration = Duration::from_micros(250);
 const TICK_PER_HOST_NODE: Duration = Duration::from_micros(375);
 /// Requests and proposals compete for a host's cores, so the tick is at least this long for each unit
 /// of cost that the host's nodes together handle per second, up to `MAX_LOAD_TICK`.

@@ -86,7 +86,7 @@ impl Dissemination {
             take_unsent(
                 store,
                 &batch.get_id(),
-                self.proposer.as_ref()?.aggregators.get_recipients(),
+                self.proposer.as_ref()?.aggregators.get_suppliers(),
             )
         };
         batches.iter().filter_map(store_batch).collect()
@@ -103,7 +103,7 @@ impl Dissemination {
     ) -> Option<SignedProposal> {
         let selection = &mut self.proposer.as_mut()?.aggregators;
         let aggregators = selection.assign_aggregators(context, &self.links, header.height);
-        let recipients = selection.get_recipients();
+        let (recipients, suppliers) = (selection.get_recipients(), selection.get_suppliers());
         let batch_ids: Vec<_> = batches.iter().map(Batch::get_id).collect();
         let batch_hash = compute_batch_hash(batch_ids.iter().copied());
         let signed = SignedProposal::sign(
@@ -121,18 +121,15 @@ impl Dissemination {
         stored.transmissions.record_first(recipients);
         let mut proposal = build_message(context, safety, stored)?;
         let mut unsent = self.store_own_batches(context, store, batches);
-        let last = unsent.pop_if(|(to, _)| *to == recipients);
+        let last = unsent.pop_if(|(to, _)| *to == suppliers);
         proposal.batches.extend(last.map(|(_, body)| body));
         send_unsent(context, &unsent);
-        let for_region = Proposal {
-            is_for_region: true,
-            ..*proposal.clone()
-        };
-        (context.outbox).multicast(recipients, Message::Proposal(Box::new(for_region)));
+        proposal.is_for_region = true;
+        (context.outbox).multicast(suppliers, Message::Proposal(proposal.clone()));
+        (proposal.batches).retain(|body| body.get_byte_count() <= INLINE_BATCH_BYTES);
+        (context.outbox).multicast(recipients - suppliers, Message::Proposal(proposal.clone()));
         if is_direct_height(header.height) {
-            proposal
-                .batches
-                .retain(|body| body.get_byte_count() <= INLINE_BATCH_BYTES);
+            proposal.is_for_region = false;
             (context.outbox).multicast(
                 context.get_other_nodes() - recipients,
                 Message::Proposal(proposal),

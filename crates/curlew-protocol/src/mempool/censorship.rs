@@ -4,6 +4,7 @@
 //! proposer look like a censor by telling everyone but the proposer.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use curlew_types::{Cluster, Height, NodeIndex, NodeSet, Request};
 
@@ -25,7 +26,9 @@ pub(super) struct CensorshipMonitor {
     conflicts: BTreeMap<NodeIndex, Box<[Announcement; 2]>>,
     /// Each announced request, with the nodes that announced it.
     pub tracker: RequestTracker<NodeSet>,
-    unsent_offers: Vec<Announcement>,
+    /// Announcements that the chain did not hold on arrival.
+    unsent_offers: Vec<(Announcement, Batch)>,
+    next_offer_at: Duration,
 }
 
 fn check_signature(cluster: &Cluster, announcement: &Announcement) -> Result<(), Misbehavior> {
@@ -43,6 +46,7 @@ impl CensorshipMonitor {
             conflicts: BTreeMap::new(),
             tracker: RequestTracker::default(),
             unsent_offers: Vec::new(),
+            next_offer_at: Duration::ZERO,
         }
     }
 
@@ -147,7 +151,7 @@ impl CensorshipMonitor {
         let get_height = |request: &Request| proposed_heights.get(&request.get_id()).copied();
         if (batch.get_requests().iter()).any(|request| get_height(request).is_none()) {
             check_signature(&context.cluster, announcement)?;
-            self.unsent_offers.push(announcement.clone());
+            (self.unsent_offers).push((announcement.clone(), batch.clone()));
         }
         for request in batch.get_requests() {
             let entry = self
@@ -158,7 +162,7 @@ impl CensorshipMonitor {
         Ok(())
     }
 
-    pub fn poll(&mut self, context: &mut Context, chain: &ProposalChain, rate_limits: &RateLimits) {
+    pub fn poll(&mut self, context: &Context, chain: &ProposalChain, rate_limits: &RateLimits) {
         let now = context.now;
         (self.tracker).look_up_unproposed(chain, now, |entry| {
             rate_limits.is_in_debt(entry.request.get_author(), now)
@@ -168,7 +172,19 @@ impl CensorshipMonitor {
             context.scale_timeout(OVERDUE_TIMEOUT + RETENTION_TIMEOUT),
             now,
         );
-        let offers = std::mem::take(&mut self.unsent_offers);
+    }
+
+    /// An honest ingress has told the proposer too, so few announcements need an offer after a wait.
+    pub fn send_offers(&mut self, context: &mut Context, proposed_heights: &RecentIds<Height>) {
+        if self.unsent_offers.is_empty() || context.now < self.next_offer_at {
+            return;
+        }
+        self.next_offer_at = context.now + Duration::from_micros(self.min_slot_length_us) / 2;
+        let is_unproposed = |request: &Request| proposed_heights.get(&request.get_id()).is_none();
+        let offers: Vec<_> = (self.unsent_offers.drain(..))
+            .filter(|(_, batch)| batch.get_requests().iter().any(is_unproposed))
+            .map(|(announcement, _)| announcement)
+            .collect();
         if let Some(proposer) = context.get_proposer().filter(|node| *node != context.node) {
             for offers in offers.chunks(MAX_LIST_LENGTH) {
                 context

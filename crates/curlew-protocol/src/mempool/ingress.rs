@@ -18,11 +18,15 @@ use crate::recent_ids::RecentIds;
 use crate::safety::{MAX_CLOCK_OFFSET_US, Safety};
 use crate::tuning::{
     FIRST_PROGRESS_TIMEOUT, LATE_TIMEOUT, MAX_BATCH_BYTES, PROGRESS_TIMEOUT, REQUEST_LIFETIME,
+    TICK_PER_NODE,
 };
 
 #[derive(Default)]
 pub(super) struct Ingress {
     pub tracker: RequestTracker<()>,
+    /// Admitted requests that wait for `next_forward_at`.
+    unforwarded: Vec<Request>,
+    next_forward_at: Duration,
     /// No request's timer has started before this: the term's entry, or the end of a stall.
     restarted_at: Duration,
     adopted_at: Duration,
@@ -73,7 +77,20 @@ impl Ingress {
                 .insert(request, height, context.now)
                 .is_proposed()
         });
-        forward_requests(context, requests);
+        self.unforwarded.append(&mut requests);
+    }
+
+    /// Returns when [`Self::forward_admitted`] has requests to send.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        (!self.unforwarded.is_empty()).then_some(self.next_forward_at)
+    }
+
+    pub fn forward_admitted(&mut self, context: &mut Context) {
+        if self.get_deadline().is_some_and(|time| context.now >= time) {
+            let node_count = context.cluster.get_node_count() as u32;
+            self.next_forward_at = context.now + TICK_PER_NODE * node_count;
+            forward_requests(context, self.unforwarded.drain(..));
+        }
     }
 
     fn check_limits(
@@ -105,7 +122,8 @@ impl Ingress {
     }
 
     /// Sends the proposer what it may have missed, since the path to it is new.
-    pub fn forward_unproposed(&self, context: &mut Context) {
+    pub fn forward_unproposed(&mut self, context: &mut Context) {
+        self.unforwarded.clear();
         let unproposed = self.tracker.iter().filter(|entry| !entry.is_proposed());
         forward_requests(context, unproposed.map(|entry| entry.request.clone()));
     }
@@ -164,7 +182,9 @@ impl Ingress {
     }
 
     pub fn poll(&mut self, context: &mut Context, safety: &Safety, rate_limits: &RateLimits) {
-        let (now, late_timeout) = (context.now, context.scale_timeout(LATE_TIMEOUT));
+        let now = context.now;
+        let late_timeout = context.scale_timeout(LATE_TIMEOUT)
+            + Duration::from_micros(Announcement::get_min_slot_length_us(&context.cluster));
         for entry in self
             .tracker
             .look_up_unproposed(safety.get_chain(), now, |entry| {

@@ -132,7 +132,7 @@ impl Mempool {
         self.boot_requests.submit_request(context, request);
     }
 
-    pub fn handle_new_proposer_path(&self, context: &mut Context) {
+    pub fn handle_new_proposer_path(&mut self, context: &mut Context) {
         self.ingress.forward_unproposed(context);
     }
 
@@ -202,6 +202,7 @@ impl Mempool {
         let (chain, now) = (safety.get_chain(), context.now);
         self.ingress.poll(context, safety, &self.rate_limits);
         self.censorship.poll(context, chain, &self.rate_limits);
+        self.censorship.send_offers(context, &self.proposed_heights);
         self.intake
             .tracker
             .look_up_unproposed(chain, now, |_| false);
@@ -214,8 +215,13 @@ impl Mempool {
         self.store.remove_expired(context);
     }
 
-    /// Returns when [`Self::start_jobs`] has a job to start.
+    /// Returns when [`Self::start_jobs`] has requests to forward or a job to start.
     pub fn get_deadline(&self, context: &Context) -> Option<Duration> {
+        let deadlines = [self.ingress.get_deadline(), self.get_job_deadline(context)];
+        deadlines.into_iter().flatten().min()
+    }
+
+    fn get_job_deadline(&self, context: &Context) -> Option<Duration> {
         let may_start = self.queue_job_count < MAX_JOB_COUNT
             && self
                 .queue
@@ -225,6 +231,7 @@ impl Mempool {
     }
 
     pub fn start_jobs(&mut self, context: &mut Context, chain: &ProposalChain) {
+        self.ingress.forward_admitted(context);
         while self.store_job_count < MAX_JOB_COUNT
             && self.start_job(context, chain, |mempool| {
                 Some((Origin::Proposed, mempool.store.take_unverified()?))
@@ -234,7 +241,7 @@ impl Mempool {
         }
         let now = context.now;
         while self
-            .get_deadline(context)
+            .get_job_deadline(context)
             .is_some_and(|deadline| now >= deadline)
         {
             self.next_queue_job_at = now + VERIFICATION_INTERVAL;

@@ -49,14 +49,17 @@ impl Sample {
 
 struct Region {
     aggregators: NodeSet,
+    /// The one aggregator that gets the batches. Copies for the others would triple the traffic of
+    /// the proposer and the region just when a backlog needs it.
+    supplier: NodeSet,
     samples: VecDeque<Sample>,
     /// The votes that were on time in the last finished sample.
     vote_count: usize,
     /// When the region last sent a partial certificate.
     delivered_at: Duration,
     redundancy: HoldTimer,
-    /// One honest subscriber supplies the whole region, so its recipients at most double per round trip.
-    recipient_limit: usize,
+    /// One honest subscriber supplies the whole region, so its suppliers at most double per round trip.
+    supplier_limit: usize,
     next_limit_at: Duration,
 }
 
@@ -65,23 +68,26 @@ pub(in crate::dissemination) struct Aggregators {
     nodes: Vec<NodeRecord>,
     regions: Vec<Region>,
     recipients: NodeSet,
+    suppliers: NodeSet,
 }
 
 impl Aggregators {
     pub fn new(cluster: Arc<Cluster>) -> Self {
         let regions = (0..cluster.get_region_count()).map(|index| Region {
             aggregators: NodeSet::default(),
+            supplier: NodeSet::default(),
             samples: VecDeque::new(),
             vote_count: cluster.get_region_nodes(index).len(),
             delivered_at: Duration::ZERO,
             redundancy: HoldTimer::default(),
-            recipient_limit: 0,
+            supplier_limit: 0,
             next_limit_at: Duration::ZERO,
         });
         Self {
             nodes: vec![NodeRecord::default(); cluster.get_node_count()],
             regions: regions.collect(),
             recipients: NodeSet::default(),
+            suppliers: NodeSet::default(),
             cluster,
         }
     }
@@ -91,22 +97,28 @@ impl Aggregators {
         self.recipients
     }
 
-    /// Returns whether `node`, which lacks proposals or batches, is or becomes a recipient.
+    /// Returns the recipients that also get the batches: one aggregator per region, and the subscribers.
+    pub fn get_suppliers(&self) -> NodeSet {
+        self.suppliers
+    }
+
+    /// Returns whether `node`, which lacks proposals or batches, is or becomes a supplier.
     pub fn try_subscribe(&mut self, node: NodeIndex, now: Duration) -> bool {
         let index = self.cluster.get_region(node);
-        let (region, recipient_count) = (
+        let (region, supplier_count) = (
             &mut self.regions[index],
-            (self.recipients & self.cluster.get_region_nodes(index)).len(),
+            (self.suppliers & self.cluster.get_region_nodes(index)).len(),
         );
         if now >= region.next_limit_at {
-            (region.recipient_limit, region.next_limit_at) =
-                (2 * recipient_count.max(1), now + RETRY_TIMEOUT);
+            (region.supplier_limit, region.next_limit_at) =
+                (2 * supplier_count.max(1), now + RETRY_TIMEOUT);
         }
-        if !self.recipients.contains(node) && recipient_count < region.recipient_limit {
+        if !self.suppliers.contains(node) && supplier_count < region.supplier_limit {
             self.nodes[usize::from(node)].subscription.restart(now);
             self.recipients.insert(node);
+            self.suppliers.insert(node);
         }
-        self.recipients.contains(node)
+        self.suppliers.contains(node)
     }
 
     /// Chooses the aggregators for the proposal at `height`, and starts measuring their response.
@@ -116,7 +128,7 @@ impl Aggregators {
         links: &Links,
         height: Height,
     ) -> NodeSet {
-        let mut aggregators = NodeSet::default();
+        let (mut aggregators, mut suppliers) = (NodeSet::default(), NodeSet::default());
         for index in 0..self.regions.len() {
             let members = self.cluster.get_region_nodes(index);
             let connected = members & (links.get_peers() | NodeSet::from_node(context.node));
@@ -140,7 +152,12 @@ impl Aggregators {
                     node_count.saturating_sub(kept.len()),
                 );
 
+            let others = chosen & context.get_other_nodes();
+            if (self.regions[index].supplier & others).is_empty() {
+                self.regions[index].supplier = self.choose_nodes(context, others, 1);
+            }
             let region = &mut self.regions[index];
+            suppliers |= region.supplier;
             if chosen != previous {
                 region.aggregators = chosen;
                 region.samples.clear();
@@ -164,6 +181,7 @@ impl Aggregators {
         };
         let subscribers: NodeSet = self.recipients.iter().filter(is_subscriber).collect();
         self.recipients = (aggregators | subscribers) & context.get_other_nodes();
+        self.suppliers = suppliers | subscribers;
         aggregators
     }
 

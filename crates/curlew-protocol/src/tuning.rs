@@ -31,6 +31,8 @@ pub const FIRST_PROGRESS_TIMEOUT: Duration = multiply_delta(9.0);
 pub const LATE_TIMEOUT: Duration = multiply_delta(3.0);
 /// A node complains about a request that is undecided this long after its announcement arrived.
 pub const OVERDUE_TIMEOUT: Duration = multiply_delta(7.5);
+/// How long a new proposer may work off a backlog before all late requests are announced again.
+pub const RECOVERY_INTERVAL: Duration = multiply_delta(60.0);
 /// A standing complaint is repeated at this interval, and counts for twice as long.
 pub const COMPLAINT_INTERVAL: Duration = multiply_delta(5.0);
 /// A client's request that is undecided after this long is refused as `unavailable`.

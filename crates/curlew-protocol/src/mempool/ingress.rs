@@ -17,8 +17,8 @@ use crate::outbox::Effect;
 use crate::recent_ids::RecentIds;
 use crate::safety::{MAX_CLOCK_OFFSET_US, Safety};
 use crate::tuning::{
-    FIRST_PROGRESS_TIMEOUT, LATE_TIMEOUT, MAX_BATCH_BYTES, PROGRESS_TIMEOUT, REQUEST_LIFETIME,
-    TICK_PER_NODE,
+    FIRST_PROGRESS_TIMEOUT, LATE_TIMEOUT, MAX_BATCH_BYTES, OVERDUE_TIMEOUT, PROGRESS_TIMEOUT,
+    RECOVERY_INTERVAL, REQUEST_LIFETIME, TICK_PER_NODE,
 };
 
 #[derive(Default)]
@@ -41,6 +41,9 @@ pub(super) struct Ingress {
     immediate_announcements: HoldTimer,
     /// The proposer may be showing this node proposals that it shows no other.
     chain_distrust: HoldTimer,
+    /// A term that inherits late requests needs the links for that backlog. Until this time, one
+    /// request per `OVERDUE_TIMEOUT` is announced.
+    recovery_end: Duration,
 }
 
 impl Ingress {
@@ -130,7 +133,10 @@ impl Ingress {
 
     /// Gives the new proposer every request, with new timers.
     pub fn enter_term(&mut self, context: &mut Context) {
+        let has_backlog = (self.tracker.iter().next())
+            .is_some_and(|oldest| context.has_expired(oldest.added_at, LATE_TIMEOUT));
         *self = Self {
+            recovery_end: context.now + RECOVERY_INTERVAL * u32::from(has_backlog),
             tracker: std::mem::take(&mut self.tracker),
             restarted_at: context.now,
             ..Self::default()
@@ -206,7 +212,17 @@ impl Ingress {
                 Err(Refusal::Unavailable(cause)),
             );
         }
-        if now >= self.slot_end.0 && context.term.is_some() {
+        if now < self.slot_end.0 || context.term.is_none() {
+            return;
+        }
+        if now < self.recovery_end {
+            let late = (self.tracker.iter().next())
+                .filter(|oldest| now >= self.get_timer_start(oldest) + late_timeout);
+            if let Some(request) = late.map(|entry| entry.request.clone()) {
+                self.announce_requests(context, vec![request]);
+                self.slot_end.0 += context.scale_timeout(OVERDUE_TIMEOUT);
+            }
+        } else {
             let is_immediate = self.immediate_announcements.is_active(now);
             let requests = self.take_late_requests(late_timeout * u32::from(!is_immediate), now);
             self.announce_requests(context, requests);

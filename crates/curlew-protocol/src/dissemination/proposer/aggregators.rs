@@ -24,7 +24,7 @@ struct NodeRecord {
     voted_at: Option<Duration>,
     /// When the node last failed as aggregator.
     failed_at: Option<Duration>,
-    /// The node has had to fetch, so it gets proposals and batches like an aggregator.
+    /// The duration of the node's last subscription, even if another node has replaced it.
     subscription: HoldTimer,
 }
 
@@ -58,9 +58,9 @@ struct Region {
     /// When the region last sent a partial certificate.
     delivered_at: Duration,
     redundancy: HoldTimer,
-    /// One honest subscriber supplies the whole region, so its suppliers at most double per round trip.
-    supplier_limit: usize,
-    next_limit_at: Duration,
+    /// A node that has had to fetch, and gets proposals and batches like the supplier.
+    subscriber: NodeSet,
+    subscribed_at: Duration,
 }
 
 pub(in crate::dissemination) struct Aggregators {
@@ -80,8 +80,8 @@ impl Aggregators {
             vote_count: cluster.get_region_nodes(index).len(),
             delivered_at: Duration::ZERO,
             redundancy: HoldTimer::default(),
-            supplier_limit: 0,
-            next_limit_at: Duration::ZERO,
+            subscriber: NodeSet::default(),
+            subscribed_at: Duration::ZERO,
         });
         Self {
             nodes: vec![NodeRecord::default(); cluster.get_node_count()],
@@ -103,18 +103,18 @@ impl Aggregators {
     }
 
     /// Returns whether `node`, which lacks proposals or batches, is or becomes a supplier.
+    ///
+    /// One honest subscriber supplies the whole region, and more would worsen a delay that comes from
+    /// congestion. So it is replaced instead, once per round trip. A replaced node must wait for the
+    /// end of its subscription, which doubles, so faulty nodes cannot keep honest ones out.
     pub fn try_subscribe(&mut self, node: NodeIndex, now: Duration) -> bool {
-        let index = self.cluster.get_region(node);
-        let (region, supplier_count) = (
-            &mut self.regions[index],
-            (self.suppliers & self.cluster.get_region_nodes(index)).len(),
-        );
-        if now >= region.next_limit_at {
-            (region.supplier_limit, region.next_limit_at) =
-                (2 * supplier_count.max(1), now + RETRY_TIMEOUT);
-        }
-        if !self.suppliers.contains(node) && supplier_count < region.supplier_limit {
-            self.nodes[usize::from(node)].subscription.restart(now);
+        let region = &mut self.regions[self.cluster.get_region(node)];
+        let subscription = &mut self.nodes[usize::from(node)].subscription;
+        let may_replace =
+            now >= region.subscribed_at + RETRY_TIMEOUT && !subscription.is_active(now);
+        if !self.suppliers.contains(node) && (region.subscriber.is_empty() || may_replace) {
+            subscription.restart(now);
+            (region.subscriber, region.subscribed_at) = (NodeSet::from_node(node), now);
             self.recipients.insert(node);
             self.suppliers.insert(node);
         }
@@ -157,7 +157,10 @@ impl Aggregators {
                 self.regions[index].supplier = self.choose_nodes(context, others, 1);
             }
             let region = &mut self.regions[index];
-            suppliers |= region.supplier;
+            region.subscriber = (region.subscriber.iter())
+                .filter(|node| (self.nodes[usize::from(*node)].subscription).is_active(context.now))
+                .collect();
+            suppliers |= region.supplier | region.subscriber;
             if chosen != previous {
                 region.aggregators = chosen;
                 region.samples.clear();
@@ -174,14 +177,8 @@ impl Aggregators {
             }
             aggregators |= chosen;
         }
-        let is_subscriber = |node: &NodeIndex| {
-            self.nodes[usize::from(*node)]
-                .subscription
-                .is_active(context.now)
-        };
-        let subscribers: NodeSet = self.recipients.iter().filter(is_subscriber).collect();
-        self.recipients = (aggregators | subscribers) & context.get_other_nodes();
-        self.suppliers = suppliers | subscribers;
+        self.recipients = (aggregators | suppliers) & context.get_other_nodes();
+        self.suppliers = suppliers;
         aggregators
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use curlew_protocol::Refusal;
-use curlew_protocol::message::{BatchBody, BatchId, Message};
+use curlew_protocol::message::{Announcement, BatchBody, BatchId, Message};
 use curlew_simulator::{Config, Fault, Simulator, build_update};
 use curlew_types::{Height, NodeIndex, NodeSet, Request, TermVote};
 
@@ -216,7 +216,9 @@ fn announce_to_each_node_alone(
                 },
             )?;
         }
-        simulator.run_for(3 * SECOND / 10)?;
+        // Each faulty node has used up to three slots. Receivers would ignore a higher rate.
+        let slot_length_us = Announcement::get_min_slot_length_us(&simulator.get_keys().cluster);
+        simulator.run_for(Duration::from_micros(3 * slot_length_us))?;
     }
     simulator.run_for(SECOND)?;
     assert_eq!(get_term(&simulator), term);
@@ -339,7 +341,7 @@ fn admit_quiet_operator_while_another_holds_twice_the_limit() -> Result<()> {
             simulator.set_message_filter(move |from, _, message| {
                 let has_requests = matches!(
                     message,
-                    Message::Forward { .. } | Message::Announcement { .. }
+                    Message::Forward { .. } | Message::Announcement { .. } | Message::Offer(_)
                 );
                 (from != ingress || !has_requests).then_some(Duration::ZERO)
             });

@@ -158,7 +158,8 @@ mod tests {
             };
             queue.push_submission(ConnectionId(tag), submission).is_ok()
         };
-        assert_eq!((0..100).take_while(|_| push_request(1)).count(), 42);
+        // Half of 128 MiB, in requests of 1,680,000 bytes and their overhead.
+        assert_eq!((0..100).take_while(|_| push_request(1)).count(), 40);
         assert!(push_request(2));
         let tags = [(); 3].map(|()| queue.pop_batch().unwrap()[0].requests[0].tag);
         assert_eq!(tags, [1, 2, 1]);

@@ -65,7 +65,8 @@ impl Simulator {
         self.replies.get(&request.get_id())
     }
 
-    /// Submits `request`, again after each refusal, and returns the view of its receipt.
+    /// Submits `request` and returns the view of its receipt. Retries after each refusal, and after
+    /// each restart of `ingress`, which a real client observes as a closed connection.
     pub fn commit_request(
         &mut self,
         ingress: ProcessIndex,
@@ -76,7 +77,9 @@ impl Simulator {
         self.awaited_reply = Some((ingress, request.get_id()));
         self.submit_request(ingress, request);
         loop {
+            let start_count = self.get_process(ingress).start_count;
             self.run_for(RETRY_INTERVAL)?;
+            let has_restarted = self.get_process(ingress).start_count != start_count;
             let reply = self.get_reply(request);
             if let Some(Ok(view)) = reply {
                 ensure!(
@@ -89,7 +92,7 @@ impl Simulator {
                 self.now < deadline,
                 "no receipt from process {ingress} within {timeout:?}, last reply {reply:?}\n{self}"
             );
-            if reply.is_some() {
+            if reply.is_some() || has_restarted {
                 self.submit_request(ingress, request);
             }
         }

@@ -108,3 +108,19 @@ fn hand_over_role_of_stopping_proposer() -> Result<()> {
     }
     Ok(())
 }
+
+/// Only f = 1 node may cold start from an old disk. The simulator restarts the other three, which
+/// discards the request that waits at `ingress`.
+#[test]
+fn resubmit_request_when_ingress_restarts_at_cold_start() -> Result<()> {
+    for ingress in 0..4 {
+        let (mut simulator, _) = start_cluster(Config::new(4, 4))?;
+        let nodes = simulator.get_all_processes();
+        simulator.apply_fault(nodes, Fault::SaveDisk)?;
+        restart_nodes(&mut simulator, nodes, Fault::DamageDisk(DiskFault::Old))?;
+        simulator.run_for(SECOND)?;
+        assert_eq!(get_role(&simulator, ingress), Some(Role::Fenced));
+        commit_update(&mut simulator, ingress, TIMEOUT)?;
+    }
+    Ok(())
+}

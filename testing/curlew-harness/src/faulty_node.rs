@@ -9,7 +9,7 @@ use std::{fs, thread};
 use anyhow::{Context, Result};
 use curlew_node::{Hooks, NodeConfig, run_node_with};
 use curlew_simulator::byzantine::{AttackConfig, Control, FaultyNode, OperatorSigner};
-use curlew_storage::files::get_parent_directory;
+use curlew_storage::files::{get_parent_directory, write_atomically};
 use curlew_testnet::Testnet;
 use curlew_types::sign_request;
 use serde::Serialize;
@@ -88,11 +88,10 @@ fn replace_json_file(path: &Path, value: &impl Serialize) -> Result<()> {
     Ok(fs::rename(temporary_path, path)?)
 }
 
+/// Durable, so that the node resumes the attack after a power loss.
 pub fn write_attack_config(config_path: &Path, attack_config: &AttackConfig) -> Result<()> {
-    replace_json_file(
-        &config_path.with_extension(ATTACK_CONFIG_EXTENSION),
-        attack_config,
-    )
+    let path = config_path.with_extension(ATTACK_CONFIG_EXTENSION);
+    Ok(write_atomically(&path, serde_json::to_vec(attack_config)?)?)
 }
 
 /// Returns what the node has sent, withheld or delayed, by kind.

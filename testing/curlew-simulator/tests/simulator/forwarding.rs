@@ -198,6 +198,9 @@ fn announce_to_each_node_alone(
     });
     let mut announced = Vec::new();
     for version in 1..=10 {
+        // Each faulty node uses up to three slots per round. Receivers would ignore a higher rate.
+        let slot_length_us = Announcement::get_min_slot_length_us(&simulator.get_keys().cluster);
+        simulator.run_for(Duration::from_micros(3 * slot_length_us))?;
         let update_count = if version == 1 { first_update_count } else { 1 };
         for (target, &sender) in honest.iter().zip(faulty.iter().cycle()) {
             let request = simulator.sign_updates(&build_large_updates(
@@ -216,11 +219,8 @@ fn announce_to_each_node_alone(
                 },
             )?;
         }
-        // Each faulty node has used up to three slots. Receivers would ignore a higher rate.
-        let slot_length_us = Announcement::get_min_slot_length_us(&simulator.get_keys().cluster);
-        simulator.run_for(Duration::from_micros(3 * slot_length_us))?;
     }
-    simulator.run_for(SECOND)?;
+    simulator.run_for(13 * SECOND / 10)?;
     assert_eq!(get_term(&simulator), term);
     for target in (honest - NodeSet::from_node(proposer)).iter() {
         assert_eq!(count_offers(&offers, target), 10, "target {target}");

@@ -106,7 +106,7 @@ impl Aggregators {
     ///
     /// One honest subscriber supplies the whole region, and more would worsen a delay that comes from
     /// congestion. So it is replaced instead, once per round trip. A replaced node must wait for the
-    /// end of its subscription, which doubles, so faulty nodes cannot keep honest ones out.
+    /// end of its subscription, which doubles, so each faulty node displaces honest ones ever less often.
     pub fn try_subscribe(&mut self, node: NodeIndex, now: Duration) -> bool {
         let region = &mut self.regions[self.cluster.get_region(node)];
         let subscription = &mut self.nodes[usize::from(node)].subscription;

@@ -31,6 +31,9 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [160](160-liveness-review.md) Defects found by a review of the liveness rules
 - [161](161-timeouts-on-long-links.md) Timeouts for round trips above 180 ms
 - [231](231-faked-load.md) A proposer can fake load
+- [260](260-progress-design.md) Progress from batches, announcements and one delay bound
+- [261](261-peak-on-one-machine.md) What Peak load on real processes found
+- [262](262-peak-on-separate-machines.md) The new protocol collapsed on 24 machines
 
 ## Overload and admission
 
@@ -197,3 +200,4 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [400](400-second-reading-of-changed-fault-tests.md) Second reading of the changed fault tests
 - [401](401-known-faults-as-a-user.md) The known faults, repeated as a user
 - [402](402-restoring-the-weakened-tests.md) Restoring the weakened tests
+- [403](403-resubmitting-after-an-ingress-restart.md) Resubmitting after an ingress restart

@@ -36,3 +36,8 @@ its deadline of 1.3 s back, and also the checker's rule of entry 341.
 **Two lost runs.** The nodes did not return after the first two power losses. The copied testnet directory had not been synced, and then the harness's own attack file had not.
 
 **Lesson.** Run the full size first. An hour of tuning at 16 nodes could not show costs that grow with the size of a region.
+
+**The final run still collapsed.** With 39 `mixed` nodes, a region cut and a power loss, there was no violation and no lost receipt, but 87,903 updates failed and the term
+changed 20 times. Flooders shared hosts with honest nodes; we did not separate that from a fault of the rules. On one host, 16 nodes with 1,000 clients also missed
+`withhold`, `slow` and `mixed`, with 11,000 to 21,000 connection errors at the proxy. With one client per region, `withhold` had a p99 of 0.9 to 1.6 s. So the clients' reconnections are
+the next suspect. `slow` had a window of 1,991 ms before the changes above, on a quieter host, so they may have cost something at 16 nodes.

@@ -22,4 +22,4 @@ network namespaces. Each row is one run on an overloaded machine, so it gives no
 The test needs requests that are signed and sent directly.
 
 **What remains.** A CSV export that another program cuts between two rows, such as `head`, looks complete: `--replace` planned to withdraw 52 of 2,001 routes.
-No test runs the status page's JavaScript, and `scripts/test` does not run the alert rules' tests.
+No test ran the status page's JavaScript; tests/test_status_page.py now does, and fails on the release. `scripts/test` does not run the alert rules' tests.

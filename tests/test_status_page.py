@@ -1,0 +1,67 @@
+"""Runs the status page's script against a mock document, clock and server."""
+
+import json
+from pathlib import Path
+
+import pytest
+import quickjs
+
+SCRIPT_PATH = Path(__file__).parents[1] / "crates/curlew-node/src/http/page/page.js"
+MOCK_BROWSER = """
+var nowMs = 0, elements = {}, listeners = {}, intervalCallbacks = [], responses = {};
+Date.now = () => nowMs;
+var document = {
+  getElementById: (id) => elements[id] ??= {
+    textContent: "",
+    addEventListener: (type, listener) => listeners[type] = listener,
+  },
+};
+var AbortSignal = { timeout() {} };
+var setTimeout = () => {};
+var setInterval = (callback) => intervalCallbacks.push(callback);
+var fetch = (path) => new Promise((resolve) => path in responses && resolve(responses[path]));
+"""
+ROUTE = {"prefix": "192.0.2.0/24", "next_hops": ["10.0.0.1"], "weights": []}
+
+
+@pytest.fixture
+def page():
+    context = quickjs.Context()
+    context.eval(MOCK_BROWSER + SCRIPT_PATH.read_text(encoding="utf-8"))
+    return context
+
+
+def get_text(page):
+    return page.eval("Object.values(elements).map((element) => element.textContent).join()")
+
+
+@pytest.mark.parametrize(
+    ("body", "expected_text"),
+    [(ROUTE, "192.0.2.0/24 via 10.0.0.1"), ({"error": "no route"}, "no route")],
+)
+def test_advance_age_of_lookup(page, body, expected_text):
+    page.eval(f"""
+        var body = {json.dumps(body | {"age_ms": 300})};
+        responses["v1/lookup/192.0.2.1"] = {{ ok: !body.error, json: async () => body }};
+        document.getElementById("address").value = "192.0.2.1";
+        listeners.submit({{ preventDefault() {{}} }});
+    """)
+    while page.execute_pending_job():
+        pass
+    assert expected_text in get_text(page)
+    assert "300 ms" in get_text(page)
+    page.eval("nowMs += 5000; intervalCallbacks.forEach((callback) => callback())")
+    assert "5.3 s" in get_text(page)
+
+
+def test_name_unreachable_region_in_banner(page):
+    status = {
+        "node": 0,
+        "nodes": [{"name": "north-0", "region": 0}],
+        "regions": ["north"],
+        "state": "voting",
+        "problems": ["region east is unreachable"],
+    }
+    page.eval(f"renderHeader({json.dumps(status)})")
+    assert "region east is unreachable" in page.eval("elements.banner.textContent")
+    assert page.eval("elements.banner.className") == "warning"

@@ -46,7 +46,8 @@ async def kill_process(process: asyncio.subprocess.Process | None) -> None:
     if process:
         with suppress(ProcessLookupError):
             process.kill()
-        await process.wait()
+        # `wait` alone never returns while unread output has paused the pipe.
+        await process.communicate()
 
 
 async def run_curlew(*arguments: object) -> tuple[int, dict[str, Any]]:

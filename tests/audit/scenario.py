@@ -378,8 +378,9 @@ async def start_scenario(directory: Path) -> AsyncIterator[Scenario]:
             scenario = Scenario(deployment, workload, sessions)
             await scenario.wait_for_recovery()
             yield scenario
-            for task in tasks:
-                task.cancel()
+            # A gRPC call that fails at the same moment replaces the cancellation with its error.
+            while [task for task in tasks if task.cancel()]:
+                await asyncio.wait(tasks, timeout=5)
         for connection in workload.connections.values():
             connection.close()
         sessions.verify_receipts()

@@ -8,10 +8,17 @@ mod error;
 pub mod follower;
 mod writer;
 
+/// The submission state machine without its I/O, for a caller that supplies its own transport and clock.
+pub mod dispatch {
+    pub use crate::client::failure::{FailureKind, NodeFailure};
+    pub use crate::client::submit::Tag;
+    pub use crate::client::submit::dispatcher::{Command, Dispatcher};
+}
+
 pub use client::failure::sanitize_message;
 pub use client::{
     BatchCommit, BatchWriter, Client, Commit, MAX_SUBMISSION_COUNT, Read, RouteChange,
-    SUBMIT_TIMEOUT, ViewWatch, get_unix_time_us,
+    SUBMIT_TIMEOUT, SubmitCounts, ViewWatch, get_unix_time_us,
 };
 pub use config::ClientConfig;
 pub use connection::Connector;

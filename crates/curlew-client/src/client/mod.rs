@@ -10,7 +10,7 @@ mod fresh;
 mod pool;
 mod read;
 mod selector;
-mod submit;
+pub(crate) mod submit;
 pub(crate) mod versions;
 mod watch;
 
@@ -37,7 +37,7 @@ pub use read::Read;
 use read::ReadState;
 use selector::NodeSelector;
 use submit::SubmitState;
-pub use submit::{Commit, MAX_SUBMISSION_COUNT, SUBMIT_TIMEOUT};
+pub use submit::{Commit, MAX_SUBMISSION_COUNT, SUBMIT_TIMEOUT, SubmitCounts};
 use tokio::time::Instant;
 use versions::VersionTracker;
 pub use watch::ViewWatch;

@@ -10,6 +10,7 @@ use curlew_types::{NodeIndex, Outcome, WireRequest};
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::{BoxStream, FuturesUnordered, SelectAll};
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
 use tonic::Status;
@@ -17,7 +18,7 @@ use tonic::Status;
 use super::dispatcher::{Command, Dispatcher};
 use super::stream::{RequestStream, StreamEvent};
 use super::timeouts::{FAILOVER_TIMEOUT, SUBMIT_TIMEOUT};
-use super::{Commit, Tag};
+use super::{Commit, SubmitCounts, Tag};
 use crate::client::failure::NodeFailure;
 use crate::client::{Client, SharedState};
 use crate::{Connector, Result};
@@ -33,6 +34,11 @@ pub struct Submission {
     pub result: oneshot::Sender<Result<Commit>>,
 }
 
+struct Caller {
+    result: oneshot::Sender<Result<Commit>>,
+    is_sent: bool,
+}
+
 pub struct Driver {
     /// Weak, so that dropping the client ends this task.
     client: Weak<SharedState>,
@@ -40,7 +46,8 @@ pub struct Driver {
     dispatcher: Dispatcher,
     submissions: mpsc::UnboundedReceiver<Submission>,
     next_tag: Tag,
-    callers: HashMap<Tag, oneshot::Sender<Result<Commit>>>,
+    callers: HashMap<Tag, Caller>,
+    counts: Arc<Mutex<SubmitCounts>>,
     streams: BTreeMap<NodeIndex, RequestStream>,
     events: SelectAll<BoxStream<'static, StreamEvent>>,
     verifications: FuturesUnordered<BoxFuture<'static, Verification>>,
@@ -60,6 +67,7 @@ impl Driver {
             submissions,
             next_tag: 0,
             callers: HashMap::new(),
+            counts: client.0.submits.counts.clone(),
             streams: BTreeMap::new(),
             events: SelectAll::new(),
             verifications: FuturesUnordered::new(),
@@ -109,7 +117,9 @@ impl Driver {
                 })) => {
                     self.dispatcher
                         .submit_request(self.next_tag, request, deadline, now);
-                    self.callers.insert(self.next_tag, result);
+                    let is_sent = false;
+                    self.callers
+                        .insert(self.next_tag, Caller { result, is_sent });
                     self.next_tag += 1;
                 }
                 Poll::Ready(None) => return false,
@@ -156,7 +166,7 @@ impl Driver {
 
     fn send_result(&mut self, tag: Tag, result: Result<Commit>) {
         if let Some(caller) = self.callers.remove(&tag) {
-            caller.send(result).ok();
+            caller.result.send(result).ok();
         }
     }
 
@@ -209,9 +219,15 @@ impl Driver {
                     let (stream, events) = RequestStream::open(&self.connector, node);
                     self.streams.insert(node, stream);
                     self.events.push(events);
+                    self.counts.lock().opened_stream_count += 1;
                     has_opened = true;
                 }
                 Command::Send(node, tag, request) => {
+                    if let Some(caller) = self.callers.get_mut(&tag)
+                        && std::mem::replace(&mut caller.is_sent, true)
+                    {
+                        self.counts.lock().hedged_request_count += 1;
+                    }
                     if let Some(stream) = self.streams.get_mut(&node) {
                         stream.unsent.push(TaggedBytes {
                             tag,
@@ -232,7 +248,10 @@ impl Driver {
     fn remove_cancelled(&mut self, now: Instant) {
         if now >= self.next_cleanup_at {
             self.next_cleanup_at = now + FAILOVER_TIMEOUT;
-            for (tag, _) in self.callers.extract_if(|_, caller| caller.is_closed()) {
+            for (tag, _) in self
+                .callers
+                .extract_if(|_, caller| caller.result.is_closed())
+            {
                 self.dispatcher.cancel_request(tag);
             }
         }

@@ -1,6 +1,6 @@
 //! Submission of requests over streams, with failover (`docs/api.md`).
 
-mod dispatcher;
+pub mod dispatcher;
 mod driver;
 mod nodes;
 mod primary;
@@ -12,6 +12,7 @@ mod tests;
 mod timeouts;
 
 use std::num::NonZeroU32;
+use std::sync::Arc;
 
 use curlew_types::{Certificate, DELTA, NodeIndex, Outcome, Receipt, WireRequest};
 use parking_lot::Mutex;
@@ -29,7 +30,7 @@ use crate::{Error, Result};
 pub const MAX_SUBMISSION_COUNT: NonZeroU32 = NonZeroU32::new(1 << 17).unwrap();
 
 /// Identifies a submission within one client, on all its streams.
-type Tag = u64;
+pub type Tag = u64;
 
 /// A verified receipt.
 #[derive(Clone, Debug)]
@@ -42,9 +43,19 @@ pub struct Commit {
     pub node: NodeIndex,
 }
 
+/// The work that failures and delays have caused one client in its current epoch.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SubmitCounts {
+    /// Each stream has its own connection.
+    pub opened_stream_count: u64,
+    /// Transmissions of a request after its first one.
+    pub hedged_request_count: u64,
+}
+
 /// What all submissions of one client share.
 pub struct SubmitState {
     permits: Semaphore,
+    counts: Arc<Mutex<SubmitCounts>>,
     driver: Mutex<Option<mpsc::UnboundedSender<Submission>>>,
 }
 
@@ -52,12 +63,17 @@ impl Default for SubmitState {
     fn default() -> Self {
         Self {
             permits: Semaphore::new(MAX_SUBMISSION_COUNT.get() as usize),
+            counts: Arc::default(),
             driver: Mutex::default(),
         }
     }
 }
 
 impl Client {
+    pub fn get_submit_counts(&self) -> SubmitCounts {
+        *self.get_newest().0.submits.counts.lock()
+    }
+
     /// Submits `request` and verifies its receipt, within about [`SUBMIT_TIMEOUT`].
     ///
     /// After [`Error::Unavailable`] or [`Error::Overloaded`], wait and submit the same request again.

@@ -1,13 +1,10 @@
 use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error("data_directory {} cannot be used: {reason}", directory.display())]
-    DataDirectory { directory: PathBuf, reason: String },
     #[error("cannot listen on {address} for {protocol}: {cause}")]
     Listen {
         protocol: &'static str,

@@ -6,5 +6,5 @@ mod relay;
 pub use error::{Error, Result};
 pub use relay::{
     ForwardingPath, ForwardingTable, KernelConfig, KernelStatus, Relay, RelayConfig, Resolution,
-    RouteMatch, Store, run_edge,
+    RouteMatch, run_edge,
 };

@@ -5,3 +5,4 @@ pub mod chunk_file;
 pub mod disk;
 pub mod files;
 pub mod height_file;
+pub mod view_store;

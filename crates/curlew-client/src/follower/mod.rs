@@ -5,8 +5,10 @@
 
 mod backoff;
 mod driver;
+mod freshness;
 mod monitor;
 mod replica;
+mod source_addresses;
 mod sources;
 mod subscription;
 mod transfer;
@@ -19,7 +21,9 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::driver::Driver;
+pub use self::freshness::Freshness;
 use self::replica::{CertificateReplica, Replica, TableReplica};
+pub use self::source_addresses::{SourceAddresses, list_covering_prefixes, watch_source_addresses};
 pub use self::sources::Source;
 pub use self::subscription::{Subscription, UnverifiedUpdate};
 use crate::client::failure::NodeFailure;

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use curlew_client::follower::Follower;
 use curlew_server::build_initial_adoption;
+use curlew_storage::view_store::ViewStore;
 use curlew_types::Adoption;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use super::State;
-use super::store::Store;
 
 /// Pause after a failed write. The retry of a view writes a whole snapshot.
 pub(super) const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -22,7 +22,7 @@ const SUBJECT: &str = "the view";
 
 pub(super) struct Installer {
     state: Arc<State>,
-    store: Store,
+    store: ViewStore,
     /// With a damaged store, the last served height is unknown.
     needs_new_view: bool,
     /// The newest view whose write failed, and the time of the next attempt.
@@ -31,7 +31,7 @@ pub(super) struct Installer {
 
 impl Installer {
     /// Serves the view of `store`.
-    pub async fn new(state: Arc<State>, store: Store) -> io::Result<Self> {
+    pub async fn new(state: Arc<State>, store: ViewStore) -> io::Result<Self> {
         if let Some(damage) = store.get_damage() {
             let message =
                 format!("the stored view is damaged: {damage}; waiting for a newly certified view");

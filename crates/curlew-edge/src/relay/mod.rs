@@ -1,7 +1,6 @@
 //! Starts and stops an edge relay.
 
 mod forwarding;
-mod freshness;
 mod grpc;
 mod health;
 mod health_file;
@@ -11,8 +10,6 @@ mod kernel;
 mod metrics;
 mod netlink;
 mod resolver;
-mod served_height;
-mod store;
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
@@ -22,8 +19,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_client::Connector;
-use curlew_client::follower::{Follower, FollowerConfig, FollowerStatus};
+use curlew_client::follower::{Follower, FollowerConfig, FollowerStatus, Freshness};
 use curlew_server::{ViewPublisher, serve_http};
+use curlew_storage::view_store::ViewStore;
 use curlew_types::View;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
@@ -33,7 +31,6 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio_util::sync::CancellationToken;
 
 pub use self::forwarding::{ForwardingTable, RouteMatch};
-use self::freshness::Freshness;
 use self::health::{Checker, Health};
 use self::installer::Installer;
 pub use self::kernel::KernelConfig;
@@ -42,7 +39,6 @@ use self::metrics::RelayMetrics;
 pub use self::netlink::route::ForwardingPath;
 pub use self::resolver::Resolution;
 use self::resolver::{HostMonitor, KernelWriter, Resolver};
-pub use self::store::Store;
 use crate::{Error, Result};
 
 #[derive(Clone)]
@@ -159,7 +155,7 @@ impl Relay {
         let cluster = Arc::clone(connector.get_cluster());
         let health_path = config.data_directory.join(health_file::FILE_NAME);
         let open_files = move || {
-            let store = Store::open(&config.data_directory, &cluster)?;
+            let store = ViewStore::open(&config.data_directory, &cluster)?;
             Ok::<_, Error>((store, health_file::load_reports(&health_path), health_path))
         };
         let (store, reports, health_path) = spawn_blocking(open_files)

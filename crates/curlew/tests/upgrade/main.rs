@@ -137,7 +137,11 @@ fn keep_heights_of_client_and_relay() {
         expected["height"]
     );
 
-    let store = curlew_edge::Store::open(&fixture.get_path("relay"), client.get_cluster()).unwrap();
+    let store = curlew_storage::view_store::ViewStore::open(
+        &fixture.get_path("relay"),
+        client.get_cluster(),
+    )
+    .unwrap();
     let view = store.get_view().unwrap();
     let expected = fixture.read_json("expected-relay.json");
     assert_eq!(json!(view.get_height()), expected["height"]);

@@ -7,13 +7,13 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::Result;
-use curlew_edge::Store;
 use curlew_node::storage::{LOG_FILE_NAMES, SNAPSHOT_FILE_NAME, Storage};
 use curlew_protocol::{
     Decided, DurableState, EpochChange, Event, LogRecord, LoggedChange, Now, Replica,
     ReplicaConfig, StateMachine,
 };
 use curlew_simulator::{Keys, SimulatedDisk, build_update};
+use curlew_storage::view_store::ViewStore;
 use curlew_table::{Delta, Table};
 use curlew_types::frame::{FileFormat, Framing};
 use curlew_types::{Evidence, Header, Height, View, Vote, WireRequest, encode_borsh};
@@ -263,7 +263,7 @@ pub fn check_relay_files(input: &[u8]) -> Result<()> {
             .unwrap();
         }
     }
-    let store = Store::open(directory.path(), &KEYS.cluster)?;
+    let store = ViewStore::open(directory.path(), &KEYS.cluster)?;
     store.get_view().into_iter().for_each(assert_certified);
     anyhow::ensure!(store.get_view().is_some(), "no view is recovered");
     Ok(())

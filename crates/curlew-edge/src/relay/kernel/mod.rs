@@ -5,7 +5,6 @@ mod groups;
 mod lists;
 mod pins;
 mod routes;
-mod source_addresses;
 mod status;
 mod synchronizer;
 
@@ -16,12 +15,11 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::sync::Arc;
 
-use curlew_client::follower::FollowerConfig;
+use curlew_client::follower::{FollowerConfig, watch_source_addresses};
 use curlew_table::Prefix;
 use tokio::sync::mpsc;
 
 use self::routes::delete_route;
-use self::source_addresses::watch_source_addresses;
 pub use self::status::KernelStatus;
 use self::synchronizer::Synchronizer;
 use super::Relay;

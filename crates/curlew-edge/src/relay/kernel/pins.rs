@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use curlew_table::{Prefix, Table};
+use curlew_client::follower::list_covering_prefixes;
+use curlew_table::Table;
 
 use super::routes::RouteMap;
 use crate::relay::netlink::route::{Action, ForwardingPath, LOCAL_TABLE_ID};
@@ -123,10 +124,4 @@ impl PinInputs<'_> {
         let is_down = |gateway| self.resolver.down_next_hops.contains(&gateway);
         self.resolver.host.can_forward(path) && !path.gateway.is_some_and(is_down)
     }
-}
-
-/// The longest first.
-fn list_covering_prefixes(address: IpAddr) -> impl Iterator<Item = Prefix> {
-    let lengths = (0..=Prefix::from(address).get_length()).rev();
-    lengths.filter_map(move |length| Prefix::new_truncated(address, length).ok())
 }

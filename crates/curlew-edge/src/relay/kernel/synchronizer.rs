@@ -7,6 +7,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
+use curlew_client::follower::SourceAddresses;
 use curlew_table::{KeyRange, Prefix, Record, Route, Table};
 use futures::future::OptionFuture;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -17,7 +18,6 @@ use super::groups::Groups;
 use super::lists::Lists;
 use super::pins::{PinInputs, Pins};
 use super::routes::{RouteMap, Routes, list_routes};
-use super::source_addresses::SourceAddresses;
 use super::status::ErrorReporter;
 use crate::relay::netlink::Netlink;
 use crate::relay::resolver::{ForeignChange, Resolver};

@@ -1,7 +1,9 @@
-//! The relay's view on disk: a snapshot, and log segments with one delta per later view.
+//! A relay's or gateway's view on disk: a snapshot, and log segments with one delta per later view.
 //!
 //! Every file is a header and checksummed frames, of which the first holds the cluster id. The
 //! snapshot is replaced only once the log is larger, so the bytes written follow the changes.
+
+mod served_height;
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -10,8 +12,6 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use curlew_storage::chunk_file::ChunkFile;
-use curlew_storage::files::{add_path, lock_data_directory, read_durable, sync_directory};
 use curlew_table::{Delta, KeyRange, Table};
 use curlew_types::frame::{FileFormat, Framing, HeaderError, Tail};
 use curlew_types::{
@@ -19,9 +19,9 @@ use curlew_types::{
     verify_certificate,
 };
 
-use super::freshness::get_timestamp_us;
-use super::served_height::ServedHeightFile;
-use crate::{Error, Result};
+use self::served_height::ServedHeightFile;
+use crate::chunk_file::ChunkFile;
+use crate::files::{add_path, lock_data_directory, read_durable, sync_directory};
 
 const FORMAT: FileFormat = FileFormat {
     name: "edge relay view",
@@ -56,8 +56,8 @@ impl LoadError {
     }
 }
 
-/// A locked data directory of a relay.
-pub struct Store {
+/// A locked directory that holds one view.
+pub struct ViewStore {
     directory: Directory,
     view: Option<View>,
     damage: Option<String>,
@@ -76,13 +76,9 @@ pub struct Store {
     _lock: File,
 }
 
-impl Store {
+impl ViewStore {
     /// Locks `path`, and loads and verifies its view. Damaged files stay until a write replaces them.
-    pub fn open(path: &Path, cluster: &Cluster) -> Result<Self> {
-        let build_error = |reason| Error::DataDirectory {
-            directory: path.to_owned(),
-            reason,
-        };
+    pub fn open(path: &Path, cluster: &Cluster) -> io::Result<Self> {
         let lock = lock_data_directory(path)?;
         let directory = Directory {
             path: path.to_owned(),
@@ -98,7 +94,12 @@ impl Store {
                     .map(|(served_height, _)| format!("its height is {height}, expected at least the served height {served_height}"));
                 (view, damage)
             }
-            Err(LoadError::Refused(reason)) => return Err(build_error(reason)),
+            Err(LoadError::Refused(reason)) => {
+                return Err(io::Error::other(format!(
+                    "data_directory {} cannot be used: {reason}",
+                    path.display()
+                )));
+            }
             Err(LoadError::Damaged(reason)) => (None, Some(reason)),
         };
         let get_size = |path: PathBuf| fs::metadata(path).map(|metadata| metadata.len());
@@ -131,19 +132,20 @@ impl Store {
     }
 
     /// Why the files that [`Self::open`] found do not hold the last served view.
-    pub(super) fn get_damage(&self) -> Option<&str> {
+    pub fn get_damage(&self) -> Option<&str> {
         self.damage.as_deref()
     }
 
     /// An earlier run has served at least this height.
-    pub(super) fn get_served_height(&self) -> Height {
+    pub fn get_served_height(&self) -> Height {
         self.served.unwrap_or_default().0
     }
 
     /// Returns the stored view's timestamp plus the time since it was stored, or `None` for a new directory.
-    pub(super) fn estimate_cluster_time_us(&self) -> Option<u64> {
+    pub fn estimate_cluster_time_us(&self) -> Option<u64> {
         let elapsed_us = self.served.unwrap_or_default().1.as_micros() as u64;
-        let stored_us = self.view.as_ref().map(get_timestamp_us);
+        let stored_us =
+            (self.view.as_ref()).map(|view| view.get_certificate().get_header().timestamp_us);
         Some(stored_us.or(self.damage.is_some().then_some(0))? + elapsed_us)
     }
 
@@ -238,7 +240,7 @@ impl Store {
     }
 }
 
-impl Drop for Store {
+impl Drop for ViewStore {
     fn drop(&mut self) {
         self.join_snapshot_thread().ok();
     }

@@ -8,9 +8,10 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use curlew_storage::files::add_path;
-use curlew_storage::height_file::HeightRecord;
 use curlew_types::Height;
+
+use crate::files::add_path;
+use crate::height_file::HeightRecord;
 
 const FILE_NAME: &str = "served-height";
 

@@ -1,15 +1,17 @@
-//! The addresses that a relay needs in order to receive views.
+//! The addresses that a follower needs in order to receive views.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use curlew_client::Connector;
-use curlew_client::follower::FollowerConfig;
+use curlew_table::Prefix;
 use tokio::net::lookup_host;
 use tokio::sync::watch;
 use tokio::time::sleep;
+
+use super::FollowerConfig;
+use crate::Connector;
 
 /// Interval at which the names of upstream relays are resolved.
 const NAME_LOOKUP_INTERVAL: Duration = Duration::from_secs(30);
@@ -17,7 +19,7 @@ const NAME_LOOKUP_INTERVAL: Duration = Duration::from_secs(30);
 const NAME_SERVER_FILES: [&str; 2] = ["/etc/resolv.conf", "/run/systemd/resolve/resolv.conf"];
 
 #[derive(Clone, Default)]
-pub(super) struct SourceAddresses {
+pub struct SourceAddresses {
     nodes: Vec<SocketAddr>,
     /// By `HOST:PORT`.
     upstream_relays: BTreeMap<String, Vec<SocketAddr>>,
@@ -36,7 +38,7 @@ impl SourceAddresses {
 }
 
 /// Returns the addresses, and the task that updates them.
-pub(super) fn watch_source_addresses(
+pub fn watch_source_addresses(
     config: &FollowerConfig,
 ) -> (
     watch::Receiver<SourceAddresses>,
@@ -99,4 +101,10 @@ async fn read_name_servers() -> Vec<IpAddr> {
         }));
     }
     servers
+}
+
+/// Returns the prefixes whose routes can redirect `address`, the longest first.
+pub fn list_covering_prefixes(address: IpAddr) -> impl Iterator<Item = Prefix> {
+    let lengths = (0..=Prefix::from(address).get_length()).rev();
+    lengths.filter_map(move |length| Prefix::new_truncated(address, length).ok())
 }

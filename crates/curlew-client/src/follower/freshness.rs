@@ -1,13 +1,14 @@
-//! The age of a view, and whether the relay knows that its view is recent.
+//! The age of a view, and whether a follower knows that its view is recent.
 //!
-//! A slow system clock would make every view look new. So the relay also derives the cluster's time
+//! A slow system clock would make every view look new. So a follower also derives the cluster's time
 //! from the timestamps that it has received and from its monotonic clock, and uses the later time.
 
 use std::time::{Duration, Instant};
 
-use curlew_client::get_unix_time_us;
 use curlew_types::View;
 use parking_lot::Mutex;
+
+use crate::get_unix_time_us;
 
 /// Nodes certify no timestamp that is further ahead of their clocks.
 const MAX_TIMESTAMP_LEAD_US: u64 = 500_000;
@@ -15,7 +16,7 @@ const MAX_TIMESTAMP_LEAD_US: u64 = 500_000;
 /// exceeds the drift of a clock, and undoes a timestamp that was ahead.
 const DECAY_DIVISOR: u64 = 1000;
 
-pub(super) struct Freshness {
+pub struct Freshness {
     started_at_us: u64,
     state: Mutex<State>,
 }
@@ -75,7 +76,7 @@ impl Freshness {
     pub fn check_confirmed(&self) -> Result<(), &'static str> {
         let state = self.state.lock();
         if state.may_be_rolled_back {
-            Err("no view that was proposed after the relay started has arrived yet")
+            Err("no view that was proposed after this process started has arrived yet")
         } else if state.is_age_unknown {
             Err("the clock is behind the view's timestamp, and no second view has arrived yet")
         } else {
@@ -84,6 +85,6 @@ impl Freshness {
     }
 }
 
-pub(super) fn get_timestamp_us(view: &View) -> u64 {
+fn get_timestamp_us(view: &View) -> u64 {
     view.get_certificate().get_header().timestamp_us
 }

@@ -35,6 +35,7 @@ impl Driver {
             cluster_hash: self.shared.cluster.get_hash(),
             table: status.table,
             is_lost: status.role == Role::Lost,
+            rate_limits: status.rate_limits,
         };
         (self.storage.stop(), handover)
     }

@@ -180,6 +180,7 @@ impl Host {
                     cluster_hash: cluster.get_hash(),
                     table,
                     is_lost: true,
+                    rate_limits: Default::default(),
                 },
             )
         }))

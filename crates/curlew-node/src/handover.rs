@@ -7,7 +7,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use curlew_protocol::{DurableState, EpochChange, LogRecord};
+use curlew_protocol::{DurableState, EpochChange, LogRecord, RateLimitState};
 use curlew_storage::files;
 use curlew_table::{Delta, Table};
 use curlew_types::frame::{FileFormat, Framing, HeaderError};
@@ -91,6 +91,7 @@ pub struct Handover {
     /// The decided table at the end of the log.
     pub table: Table,
     pub is_lost: bool,
+    pub rate_limits: RateLimitState,
 }
 
 impl Handover {
@@ -99,6 +100,7 @@ impl Handover {
             cluster_hash: state.cluster_hash,
             table: state.decided.get_table().clone(),
             is_lost: state.is_lost,
+            rate_limits: state.rate_limits.clone(),
         }
     }
 
@@ -140,7 +142,11 @@ impl Handover {
             change,
             is_lost,
         };
-        (record, DurableState::new_epoch(cluster, table, is_lost))
+        let state = DurableState {
+            rate_limits: self.rate_limits,
+            ..DurableState::new_epoch(cluster, table, is_lost)
+        };
+        (record, state)
     }
 
     /// Durably enters the epoch of `cluster` as `node`.

@@ -12,7 +12,7 @@ use curlew_types::{
 };
 
 use crate::catch_up::{Job, JobOutput, Progress};
-use crate::{LogRecord, VerificationJob, VerificationOutput};
+use crate::{LogRecord, RateLimitState, VerificationJob, VerificationOutput};
 
 /// Upper bound on one encoded message between nodes.
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
@@ -162,6 +162,8 @@ pub struct Status {
     pub complaint: Option<&'static str>,
     /// Peers whose direct link is up.
     pub peers: Vec<PeerStatus>,
+    /// The other reachable nodes, each in the state that most of its own peers report.
+    pub indirect_peers: Vec<PeerStatus>,
     /// Nodes with a direct or relayed path, this node included.
     pub reachable: NodeSet,
     /// This node's wall clock minus the median of its peers' clocks.
@@ -170,6 +172,7 @@ pub struct Status {
     pub pending_request_count: usize,
     pub forwarded_request_count: usize,
     pub evidence: Vec<Evidence>,
+    pub rate_limits: RateLimitState,
     pub counters: Counters,
 }
 

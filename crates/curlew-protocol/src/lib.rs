@@ -37,7 +37,8 @@ pub use interface::{
 pub use mempool::{Admission, AdmissionPermit, VerificationJob, VerificationOutput};
 pub use replica::Replica;
 pub use safety::durable::{
-    Checkpoint, Decided, DurableState, EpochChange, LogRecord, LoggedChange,
+    Checkpoint, Decided, Deficits, DurableState, EpochChange, LogRecord, LoggedChange,
+    RateLimitState,
 };
 pub use safety::recovery::{Recovery, RecoveryError};
 

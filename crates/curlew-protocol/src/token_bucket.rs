@@ -33,6 +33,20 @@ impl TokenBucket {
         (self.compute_balance(now) - token_count as f64) / self.tokens_per_second
     }
 
+    /// Returns by how many tokens the balance is below zero.
+    pub fn get_deficit(&self, now: Duration) -> u32 {
+        -self.compute_balance(now) as u32
+    }
+
+    pub fn get_refill_duration(&self, token_count: u32) -> Duration {
+        Duration::from_secs_f64(f64::from(token_count) / self.tokens_per_second)
+    }
+
+    /// Sets the balance that reaches zero after `duration`.
+    pub fn exhaust_for(&mut self, duration: Duration, now: Duration) {
+        (self.balance, self.updated_at) = (-duration.as_secs_f64() * self.tokens_per_second, now);
+    }
+
     /// Subtracts `token_count` and returns `true`, unless the bucket is exhausted.
     pub fn try_take(&mut self, token_count: usize, now: Duration) -> bool {
         (self.balance, self.updated_at) = (self.compute_balance(now), now);

@@ -46,9 +46,10 @@ struct Link {
     round_trips: VecDeque<Duration>,
     clock_offset_us: i64,
     reported_peers: NodeSet,
+    reported_fenced_peers: NodeSet,
+    reported_lost_peers: NodeSet,
+    reported_sealed_peers: NodeSet,
     reported_round_trips_ms: Vec<Option<u16>>,
-    role: Role,
-    is_sealed: bool,
 }
 
 impl Link {
@@ -70,6 +71,10 @@ pub(crate) struct Links {
     /// Peers that have echoed a probe since this node started.
     responders: NodeSet,
     stopping_peers: NodeSet,
+    /// The nodes whose last heartbeat claimed that state.
+    fenced_nodes: NodeSet,
+    lost_nodes: NodeSet,
+    sealed_nodes: NodeSet,
 }
 
 impl Links {
@@ -95,6 +100,9 @@ impl Links {
             peers: NodeSet::default(),
             responders: NodeSet::default(),
             stopping_peers: NodeSet::default(),
+            fenced_nodes: NodeSet::default(),
+            lost_nodes: NodeSet::default(),
+            sealed_nodes: NodeSet::default(),
         }
     }
 
@@ -104,6 +112,11 @@ impl Links {
 
     pub fn get_peers(&self) -> NodeSet {
         self.peers
+    }
+
+    /// Returns the greatest age of what a connected peer has reported.
+    pub fn get_report_lifetime(&self) -> Duration {
+        get_heartbeat_lifetime(self.links.len())
     }
 
     pub fn get_responders(&self) -> NodeSet {
@@ -128,13 +141,22 @@ impl Links {
         self.stopping_peers
     }
 
-    /// Returns the connected peers that say that their disks are lost.
-    pub fn get_lost_peers(&self) -> NodeSet {
+    fn filter_peers(&self, predicate: impl Fn(&Link) -> bool) -> NodeSet {
         (self
             .peers
             .iter()
-            .filter(|peer| self.get_link(*peer).role == Role::Lost))
+            .filter(|peer| predicate(self.get_link(*peer))))
         .collect()
+    }
+
+    /// Returns the connected peers that say that their disks are lost.
+    pub fn get_lost_peers(&self) -> NodeSet {
+        self.peers & self.lost_nodes
+    }
+
+    /// Returns the connected peers that say that they vote, and are not about to exit.
+    pub fn get_voting_peers(&self) -> NodeSet {
+        self.peers - self.fenced_nodes - self.lost_nodes - self.sealed_nodes - self.stopping_peers
     }
 
     /// Returns the latest time since which `q - 1` peers have each built a heartbeat for this node.
@@ -215,22 +237,36 @@ impl Links {
             probe,
             echo,
             peers: self.peers,
+            fenced_peers: self.peers & self.fenced_nodes,
+            lost_peers: self.get_lost_peers(),
+            sealed_peers: self.peers & self.sealed_nodes,
             round_trips_ms,
             unix_us: context.unix_us,
         }
     }
 
-    pub fn handle_heartbeat(&mut self, context: &Context, peer: NodeIndex, heartbeat: &Heartbeat) {
-        self.stopping_peers.remove(peer);
-        self.stopping_peers |= heartbeat.is_stopping.then_some(peer).into_iter().collect();
+    /// Returns the send time of the probe that `heartbeat` echoes, if any.
+    pub fn handle_heartbeat(
+        &mut self,
+        context: &Context,
+        peer: NodeIndex,
+        heartbeat: &Heartbeat,
+    ) -> Option<Duration> {
+        for (nodes, is_member) in [
+            (&mut self.stopping_peers, heartbeat.is_stopping),
+            (&mut self.fenced_nodes, heartbeat.role == Role::Fenced),
+            (&mut self.lost_nodes, heartbeat.role == Role::Lost),
+            (&mut self.sealed_nodes, heartbeat.is_sealed),
+        ] {
+            nodes.remove(peer);
+            *nodes |= NodeSet::from_iter(is_member.then_some(peer));
+        }
         let (link, report) = (&mut self.links[usize::from(peer)], &heartbeat.link);
-        (link.role, link.is_sealed) = (heartbeat.role, heartbeat.is_sealed);
-        if let Some(index) = link
-            .probes
-            .iter()
+        let probed_at = (link.probes.iter())
             .position(|(nonce, _)| Some(*nonce) == report.echo)
-            && let Some((_, sent_at)) = link.probes.remove(index)
-        {
+            .and_then(|index| link.probes.remove(index))
+            .map(|(_, sent_at)| sent_at);
+        if let Some(sent_at) = probed_at {
             push_sample(&mut link.round_trips, context.now - sent_at);
             link.echoed_probe_at = link.echoed_probe_at.max(Some(sent_at));
             self.responders.insert(peer);
@@ -245,12 +281,16 @@ impl Links {
             .wrapping_sub(report.unix_us.wrapping_add(one_way_us))
             .cast_signed();
         link.reported_peers = report.peers & self.cluster.get_all_nodes();
+        link.reported_fenced_peers = report.fenced_peers;
+        link.reported_lost_peers = report.lost_peers;
+        link.reported_sealed_peers = report.sealed_peers;
         link.reported_round_trips_ms = report
             .round_trips_ms
             .iter()
             .copied()
             .take(self.cluster.get_region_count())
             .collect();
+        probed_at
     }
 
     /// Returns whether messages for `peer` should also take a path through another node.
@@ -376,10 +416,44 @@ impl Links {
             .map(|node| PeerStatus {
                 node,
                 round_trip: self.get_link(node).get_round_trip(),
-                role: self.get_link(node).role,
-                is_sealed: self.get_link(node).is_sealed,
+                role: select_role(
+                    self.lost_nodes.contains(node),
+                    self.fenced_nodes.contains(node),
+                ),
+                is_sealed: self.sealed_nodes.contains(node),
             })
             .collect()
+    }
+
+    /// Returns the nodes that are reachable only through peers. Such a node counts as voting only if
+    /// more than half of the peers with a link to it say so.
+    pub fn list_indirect_peer_statuses(&self) -> Vec<PeerStatus> {
+        let nodes = self.get_reachable() - self.peers - NodeSet::from_node(self.node);
+        let build_status = |node| {
+            let reporters = self.filter_peers(|link| link.reported_peers.contains(node));
+            let is_reported = |get_nodes: fn(&Link) -> NodeSet| {
+                let agreeing = reporters & self.filter_peers(|link| get_nodes(link).contains(node));
+                2 * agreeing.len() >= reporters.len()
+            };
+            PeerStatus {
+                node,
+                round_trip: None,
+                role: select_role(
+                    is_reported(|link| link.reported_lost_peers),
+                    is_reported(|link| link.reported_lost_peers | link.reported_fenced_peers),
+                ),
+                is_sealed: is_reported(|link| link.reported_sealed_peers),
+            }
+        };
+        nodes.iter().map(build_status).collect()
+    }
+}
+
+fn select_role(is_lost: bool, is_fenced: bool) -> Role {
+    match (is_lost, is_fenced) {
+        (true, _) => Role::Lost,
+        (false, true) => Role::Fenced,
+        (false, false) => Role::Voting,
     }
 }
 

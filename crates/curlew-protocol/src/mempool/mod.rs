@@ -31,6 +31,7 @@ use self::censorship::CensorshipMonitor;
 use self::ingress::Ingress;
 use self::intake::Intake;
 use self::queue::VerificationQueue;
+pub(crate) use self::rate_limits::DeficitReport;
 use self::rate_limits::RateLimits;
 use self::retrieval::Retrieval;
 pub(crate) use self::store::{BatchStore, Unusable};
@@ -60,7 +61,7 @@ pub(crate) struct Mempool {
     censorship: CensorshipMonitor,
     boot_requests: BootRequests,
     retrieval: Retrieval,
-    rate_limits: RateLimits,
+    pub rate_limits: RateLimits,
     queue: VerificationQueue,
     cache: VerifiedCache,
     /// The heights at which the chain took its most recent requests.
@@ -193,13 +194,14 @@ impl Mempool {
                 .iter()
                 .map(|request| request.get_cost() as u64)
                 .sum::<u64>();
-            self.rate_limits
-                .charge_decided(requests, previous, context.now);
+            self.rate_limits.charge_decided(context, requests, previous);
         }
     }
 
     pub fn poll(&mut self, context: &mut Context, safety: &Safety) {
         let (chain, now) = (safety.get_chain(), context.now);
+        self.rate_limits
+            .apply_reports(context, safety.get_decided().get_height());
         self.ingress.poll(context, safety, &self.rate_limits);
         self.censorship.poll(context, chain, &self.rate_limits);
         self.censorship.send_offers(context, &self.proposed_heights);

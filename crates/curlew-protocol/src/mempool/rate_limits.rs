@@ -4,17 +4,40 @@
 //! ingress admits while the balance covers its own undecided requests. Several may do so at once, so
 //! the proposer checks again, with one second of credit. Whenever it drops a request, all nodes soon
 //! see the operator in debt, and so do not take the missing request for censorship.
+//!
+//! One large request can leave a deficit that lasts for minutes. A node logs such deficits, which
+//! covers restarts and epoch changes, and learns them from its peers, which covers a lost disk and
+//! the requests that it skipped by catching up.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use curlew_table::Table;
-use curlew_types::{Author, Cluster, Request};
+use curlew_types::{Author, Cluster, Height, NodeIndex, OperatorId, Request};
 use foldhash::{HashMap, HashSet};
 
+use crate::context::Context;
 use crate::token_bucket::TokenBucket;
+use crate::{Deficits, LogRecord, RateLimitState};
 
-pub(super) struct RateLimits {
+/// The proposer accepts requests down to this balance, in seconds of the operator's rate.
+const MIN_PROPOSAL_BALANCE_S: f64 = -1.0;
+
+/// A peer's deficits, as of its decided `height` and of some time after `probed_at`.
+pub(crate) struct DeficitReport {
+    pub height: Height,
+    pub probed_at: Duration,
+    pub deficits: Deficits,
+}
+
+pub(crate) struct RateLimits {
     buckets: HashMap<Author, TokenBucket>,
+    /// Includes every operator whose balance is below `MIN_PROPOSAL_BALANCE_S`.
+    deficit_operator_ids: BTreeSet<OperatorId>,
+    /// A report waits until this node has adopted its height, or a request would be charged twice.
+    pending_reports: BTreeMap<NodeIndex, DeficitReport>,
+    /// When each operator's balance returns to zero, according to each peer.
+    reported_refill_times: HashMap<OperatorId, HashMap<NodeIndex, Duration>>,
 }
 
 impl RateLimits {
@@ -25,20 +48,107 @@ impl RateLimits {
         });
         Self {
             buckets: buckets.collect(),
+            deficit_operator_ids: BTreeSet::new(),
+            pending_reports: BTreeMap::new(),
+            reported_refill_times: HashMap::default(),
+        }
+    }
+
+    /// Takes over the deficits of an earlier process or epoch. They shrink at this epoch's rates.
+    pub fn restore_state(&mut self, context: &Context, state: &RateLimitState) {
+        let age = Duration::from_micros(context.unix_us.saturating_sub(state.unix_us));
+        for (&operator_id, &deficit) in &state.deficits {
+            if let Some(bucket) = self.buckets.get_mut(&Author::Operator(operator_id))
+                && let Some(remaining) = bucket.get_refill_duration(deficit).checked_sub(age)
+            {
+                bucket.exhaust_for(remaining, context.now);
+                self.deficit_operator_ids.insert(operator_id);
+            }
+        }
+    }
+
+    pub fn get_state(&self, context: &Context) -> RateLimitState {
+        let deficits = self.deficit_operator_ids.iter().filter_map(|&operator_id| {
+            let author = Author::Operator(operator_id);
+            (!self.may_propose(author, 0, context.now))
+                .then(|| (operator_id, self.buckets[&author].get_deficit(context.now)))
+        });
+        RateLimitState {
+            unix_us: context.unix_us,
+            deficits: deficits.collect(),
+        }
+    }
+
+    /// Logs the deficits, if there are any.
+    pub fn persist_state(&mut self, context: &mut Context) {
+        let state = self.get_state(context);
+        self.deficit_operator_ids = state.deficits.keys().copied().collect();
+        if !state.deficits.is_empty() {
+            context.outbox.persist_record(LogRecord::RateLimits(state));
         }
     }
 
     /// A faulty proposer can repeat requests that the table `previous` already holds. That check
     /// costs a lookup, so it is made only for the second half of an operator's balance.
-    pub fn charge_decided(&mut self, requests: &[Request], previous: &Table, now: Duration) {
-        let mut charged_ids = HashSet::default();
+    pub fn charge_decided(
+        &mut self,
+        context: &mut Context,
+        requests: &[Request],
+        previous: &Table,
+    ) {
+        let (mut charged_ids, mut has_new_deficit, now) = (HashSet::default(), false, context.now);
         for request in requests {
-            if let Some(bucket) = self.buckets.get_mut(&request.get_author())
+            if let author @ Author::Operator(operator_id) = request.get_author()
+                && let Some(bucket) = self.buckets.get_mut(&author)
                 && (bucket.get_balance_s(request.get_update_count(), now) > 0.5
                     || (!request.is_dominated_by(previous) && charged_ids.insert(request.get_id())))
             {
                 bucket.take_tokens(request.get_update_count(), now);
+                if bucket.get_balance_s(0, now) <= MIN_PROPOSAL_BALANCE_S {
+                    self.deficit_operator_ids.insert(operator_id);
+                    has_new_deficit = true;
+                }
             }
+        }
+        if has_new_deficit {
+            self.persist_state(context);
+        }
+    }
+
+    pub fn record_report(&mut self, peer: NodeIndex, report: DeficitReport) {
+        if !report.deficits.is_empty() {
+            self.pending_reports.insert(peer, report);
+        }
+    }
+
+    /// Raises each deficit to the largest that `f + 1` peers report, so to at most an honest node's.
+    /// A report is dated by its probe, so a delay on the way shrinks a deficit and never extends it.
+    pub fn apply_reports(&mut self, context: &mut Context, decided_height: Height) {
+        let (mut has_new_deficit, now) = (false, context.now);
+        let is_due = |_: &_, report: &mut DeficitReport| report.height <= decided_height;
+        for (peer, report) in self.pending_reports.extract_if(.., is_due) {
+            for (operator_id, deficit) in report.deficits {
+                let Some(bucket) = self.buckets.get_mut(&Author::Operator(operator_id)) else {
+                    continue;
+                };
+                let times = self.reported_refill_times.entry(operator_id).or_default();
+                times.insert(peer, report.probed_at + bucket.get_refill_duration(deficit));
+                // Nodes charge a request at slightly different times, which needs no correction.
+                let min_duration_s = -(bucket.get_balance_s(0, now) + MIN_PROPOSAL_BALANCE_S);
+                let mut durations: Vec<_> = (times.values())
+                    .map(|time| time.saturating_sub(now))
+                    .filter(|duration| duration.as_secs_f64() > min_duration_s)
+                    .collect();
+                let min_report_count = context.cluster.get_max_faulty_count() + 1;
+                if let Some(index) = durations.len().checked_sub(min_report_count) {
+                    bucket.exhaust_for(*durations.select_nth_unstable(index).1, now);
+                    self.deficit_operator_ids.insert(operator_id);
+                    has_new_deficit = true;
+                }
+            }
+        }
+        if has_new_deficit {
+            self.persist_state(context);
         }
     }
 
@@ -52,7 +162,7 @@ impl RateLimits {
     }
 
     pub fn may_propose(&self, author: Author, undecided_count: usize, now: Duration) -> bool {
-        self.get_balance_s(author, undecided_count, now) > -1.0
+        self.get_balance_s(author, undecided_count, now) > MIN_PROPOSAL_BALANCE_S
     }
 
     pub fn is_in_debt(&self, author: Author, now: Duration) -> bool {
@@ -65,17 +175,71 @@ mod tests {
     use super::*;
     use crate::test_requests::{build_context, sign_withdrawal};
 
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn get_rate(context: &Context) -> u32 {
+        context.cluster.get_file().operators[0].max_updates_per_second
+    }
+
+    /// Returns a deficit of `duration_s` for the operator of `sign_withdrawal`.
+    fn build_deficits(context: &Context, duration_s: u32) -> Deficits {
+        let operator_id = context.cluster.get_file().operators[0].id;
+        [(operator_id, duration_s * get_rate(context))].into()
+    }
+
+    fn get_balance_s(limits: &RateLimits, context: &Context) -> f64 {
+        limits.get_balance_s(sign_withdrawal(1).get_author(), 0, context.now)
+    }
+
     #[test]
     fn keep_operator_out_of_debt_when_its_request_is_repeated() {
-        let (cluster, request) = (build_context(0).cluster, sign_withdrawal(1));
-        let rate = cluster.get_file().operators[0].max_updates_per_second as usize;
-        let mut limits = RateLimits::new(&cluster);
+        let (mut context, request) = (build_context(0), sign_withdrawal(1));
+        let requests = vec![request.clone(); 2 * get_rate(&context) as usize];
+        let mut limits = RateLimits::new(&context.cluster);
         for previous in [
             Table::default(),
             Table::default().join_records(request.iter_records()),
         ] {
-            limits.charge_decided(&vec![request.clone(); 2 * rate], &previous, Duration::ZERO);
+            limits.charge_decided(&mut context, &requests, &previous);
             assert!(!limits.is_in_debt(request.get_author(), Duration::ZERO));
+        }
+    }
+
+    #[test]
+    fn shrink_restored_deficit_by_its_age() {
+        let mut context = build_context(0);
+        let state = RateLimitState {
+            unix_us: 100_000_000,
+            deficits: build_deficits(&context, 30),
+        };
+        for (unix_s, expected_balance_s) in [(0, -30.0), (110, -20.0), (200, 1.0)] {
+            context.unix_us = unix_s * 1_000_000;
+            let mut limits = RateLimits::new(&context.cluster);
+            limits.restore_state(&context, &state);
+            assert_eq!(get_balance_s(&limits, &context), expected_balance_s);
+        }
+    }
+
+    #[test]
+    fn take_deficit_that_an_honest_peer_confirms_at_an_adopted_height() {
+        let mut context = build_context(0);
+        let mut limits = RateLimits::new(&context.cluster);
+        let build_height = |sequence| Height {
+            sequence,
+            ..Height::default()
+        };
+        context.now = 5 * SECOND;
+        for (peer, duration_s, decided_sequence, expected_balance_s) in
+            [(1, 900, 1, 1.0), (2, 30, 1, 1.0), (3, 10, 3, -26.0)]
+        {
+            let report = DeficitReport {
+                height: build_height(peer.into()),
+                probed_at: SECOND,
+                deficits: build_deficits(&context, duration_s),
+            };
+            limits.record_report(peer, report);
+            limits.apply_reports(&mut context, build_height(decided_sequence));
+            assert_eq!(get_balance_s(&limits, &context), expected_balance_s);
         }
     }
 }

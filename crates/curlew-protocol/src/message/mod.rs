@@ -14,6 +14,7 @@ use curlew_types::{
 pub use self::announcement::Announcement;
 pub use self::batch::{BatchBody, BatchId};
 pub use self::envelope::Envelope;
+use crate::Deficits;
 use crate::interface::{Priority, Role};
 
 /// Upper bound on the ids, gaps or announcements in one message.
@@ -115,11 +116,13 @@ pub struct Heartbeat {
     pub is_complaining: bool,
     /// A later term whose proposer's region would give a lower commit latency.
     pub preferred_term: Option<u64>,
-    /// For monitoring and error messages only, like `is_sealed`.
+    /// For placement, monitoring and error messages only.
     pub role: Role,
     pub is_sealed: bool,
     /// The sender is about to exit, and gives up its roles as proposer and aggregator.
     pub is_stopping: bool,
+    /// Empty unless the heartbeat echoes a probe, which dates it.
+    pub deficits: Deficits,
 }
 
 /// The part of a heartbeat that describes the sender's links.
@@ -131,6 +134,10 @@ pub struct LinkReport {
     pub probe: Option<u64>,
     pub echo: Option<u64>,
     pub peers: NodeSet,
+    /// Those of `peers` whose last heartbeat claimed that state.
+    pub fenced_peers: NodeSet,
+    pub lost_peers: NodeSet,
+    pub sealed_peers: NodeSet,
     /// The sender's median round trip to each region.
     pub round_trips_ms: Vec<Option<u16>>,
     pub unix_us: u64,

@@ -27,6 +27,7 @@ use crate::tuning::{
 pub(crate) struct Observations {
     pub heard_at: Option<Duration>,
     pub has_overdue_request: bool,
+    pub is_voting: bool,
     /// A sealed node votes for no proposer, and an election would compete with the handover.
     pub is_sealed: bool,
     /// Height of the newest verified certificate.
@@ -110,7 +111,8 @@ impl Pacemaker {
 
     pub fn poll(&mut self, context: &mut Context, links: &Links, observations: &Observations) {
         context.delay_bound = self.delay_bound.get_duration();
-        self.placement.poll(context, links, self.entered_at);
+        self.placement
+            .poll(context, links, observations.is_voting, self.entered_at);
         if let Some(term) = self.placement.get_preferred_term() {
             self.handle_preference(context, context.node, term);
         }
@@ -226,11 +228,8 @@ impl Pacemaker {
             Candidates::Outside(_)
         );
         self.delay_bound.record_term_entry(has_failed);
-        // A proposer that never proposed was only starting, and says nothing about its region.
-        let failed_proposer = context
-            .get_proposer()
-            .filter(|_| has_failed && self.progress_at.is_some());
-        self.placement.record_term_entry(term, failed_proposer, now);
+        self.placement
+            .record_term_entry(context, term, self.progress_at.is_some());
         (self.entered_at, self.restarted_at, self.next_complaint_at) = (now, now, now);
         (self.progress_at, self.complaint) = (None, None);
         self.elections.enter_term(term);

@@ -44,6 +44,11 @@ pub(crate) struct Placement {
     /// With this node as proposer, how much sooner each region's requests commit than the slowest region's.
     slacks: Vec<Duration>,
     preferred_term: Option<u64>,
+    /// The current term replaced the previous one to lower the latency, not after a failure.
+    is_term_a_move: bool,
+    /// When every peer has sent a heartbeat since this node began to vote. Before that the whole cluster
+    /// may be starting, so a node that does not vote or propose says nothing about its region.
+    started_at: Option<Duration>,
     next_evaluation_at: Duration,
     moves: Backoff,
     failures: Vec<Backoff>,
@@ -62,6 +67,8 @@ impl Placement {
             },
             slacks: vec![Duration::ZERO; region_count],
             preferred_term: None,
+            is_term_a_move: false,
+            started_at: None,
             next_evaluation_at: Duration::ZERO,
             moves: Backoff::default(),
             failures: vec![Backoff::default(); region_count],
@@ -82,23 +89,37 @@ impl Placement {
         self.slacks[self.cluster.get_region(ingress)]
     }
 
-    /// Records the entry into `term`. `failed_proposer` is the previous proposer, if it failed.
-    pub fn record_term_entry(
-        &mut self,
-        term: u64,
-        failed_proposer: Option<NodeIndex>,
-        now: Duration,
-    ) {
+    /// Records that the current term ends, and `term` begins. `has_progressed` says whether the
+    /// current term has had a certificate.
+    pub fn record_term_entry(&mut self, context: &Context, term: u64, has_progressed: bool) {
         if self.preferred_term.take() == Some(term) {
-            self.moves.record_event(now);
+            self.moves.record_event(context.now);
         }
-        if let Some(proposer) = failed_proposer {
-            self.failures[self.cluster.get_region(proposer)].record_event(now);
+        let is_move = matches!(
+            Candidates::from_term(&self.cluster, term),
+            Candidates::Inside(_)
+        );
+        let was_move = std::mem::replace(&mut self.is_term_a_move, is_move);
+        if !is_move
+            && (has_progressed || was_move && self.has_started(context.now))
+            && let Some(proposer) = context.get_proposer()
+        {
+            self.failures[self.cluster.get_region(proposer)].record_event(context.now);
         }
     }
 
+    fn has_started(&self, now: Duration) -> bool {
+        self.started_at.is_some_and(|time| now >= time)
+    }
+
     /// Updates the measurements and the preferred term. The node entered its term at `entered_at`.
-    pub fn poll(&mut self, context: &Context, links: &Links, entered_at: Duration) {
+    pub fn poll(
+        &mut self,
+        context: &Context,
+        links: &Links,
+        is_voting: bool,
+        entered_at: Duration,
+    ) {
         let now = context.now;
         if now < self.next_evaluation_at {
             return;
@@ -115,8 +136,17 @@ impl Placement {
         });
         let may_move = !has_recent_failure
             && now >= entered_at + HOLD_INTERVAL * (1 << self.moves.event_count);
+        if is_voting {
+            self.started_at
+                .get_or_insert(now + links.get_report_lifetime());
+        }
+        let voters = if self.has_started(now) {
+            links.get_voting_peers()
+        } else {
+            links.get_peers()
+        } | NodeSet::from_node(self.node);
         self.preferred_term = may_move
-            .then(|| self.find_better_term(context, links))
+            .then(|| self.find_better_term(context, voters))
             .flatten();
     }
 
@@ -142,16 +172,16 @@ impl Placement {
         }
     }
 
-    fn find_better_term(&self, context: &Context, links: &Links) -> Option<u64> {
+    /// Only `voters` can propose.
+    fn find_better_term(&self, context: &Context, voters: NodeSet) -> Option<u64> {
         let current_region = self.cluster.get_region(context.get_proposer()?);
-        let connected = links.get_peers() | NodeSet::from_node(self.node);
         let model = &self.model;
         let is_eligible = |region: RegionIndex| {
             let Backoff {
                 event_count,
                 last_event_at,
             } = self.failures[region];
-            !(connected & self.cluster.get_region_nodes(region)).is_empty()
+            !(voters & self.cluster.get_region_nodes(region)).is_empty()
                 && (event_count == 0
                     || context.now >= last_event_at + EXCLUSION_INTERVAL * (1 << (event_count - 1)))
         };

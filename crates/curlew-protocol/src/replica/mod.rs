@@ -44,10 +44,14 @@ impl Replica {
             .decided
             .get_view()
             .map(|view| view.get_certificate().clone());
+        let mut mempool = Mempool::new(&context.cluster);
+        mempool
+            .rate_limits
+            .restore_state(&context, &state.rate_limits);
         Self {
             pacemaker: Pacemaker::new(&mut context, state.term_certificate.take()),
             dissemination: Dissemination::new(&mut context, certificate),
-            mempool: Mempool::new(&context.cluster),
+            mempool,
             safety: Safety::new(&context, state),
             catch_up: CatchUp::new(context.cluster.clone(), context.node, context.rng.random()),
             builder: voting::Builder::new(),
@@ -203,6 +207,7 @@ impl Replica {
         let observations = Observations {
             heard_at: self.dissemination.proposer_heard_at,
             has_overdue_request: has_overdue_request(self),
+            is_voting: self.safety.get_role() == Role::Voting,
             is_sealed: self.safety.is_sealed(),
             newest_height: self.dissemination.certificates.get_newest_height(),
         };
@@ -250,6 +255,7 @@ impl StateMachine for Replica {
         if self.is_checkpoint_requested && self.safety.is_publishing() {
             self.is_checkpoint_requested = false;
             self.safety.persist_checkpoint(&mut self.context);
+            self.mempool.rate_limits.persist_state(&mut self.context);
         }
         let mut actions = Vec::new();
         self.collect_actions(&mut actions);
@@ -283,12 +289,14 @@ impl StateMachine for Replica {
             proposer: context.get_proposer(),
             complaint: self.pacemaker.get_complaint(),
             peers: links.list_peer_statuses(),
+            indirect_peers: links.list_indirect_peer_statuses(),
             reachable: links.get_reachable(),
             clock_offset_ms: links.get_clock_offset_ms(),
             catch_up: self.catch_up.get_progress(),
             pending_request_count: self.safety.iter_pending_requests().count(),
             forwarded_request_count: self.mempool.get_submitted_count(),
             evidence: context.penalties.evidence.values().cloned().collect(),
+            rate_limits: self.mempool.rate_limits.get_state(context),
             counters: Counters {
                 bls_verification_count: context.counters.bls_verification_count
                     + self.dissemination.aggregation.get_verification_count(),

@@ -7,6 +7,7 @@ use curlew_types::{
 
 use super::Replica;
 use crate::interface::Action;
+use crate::mempool::DeficitReport;
 use crate::message::{Heartbeat, Message};
 use crate::misbehavior::{Misbehavior, check_author, check_format};
 
@@ -198,6 +199,8 @@ impl Replica {
                 role: safety.get_role(),
                 is_sealed: safety.is_sealed(),
                 is_stopping: self.is_stopping,
+                deficits: (echo.map(|_| self.mempool.rate_limits.get_state(context).deficits))
+                    .unwrap_or_default(),
             };
             context
                 .outbox
@@ -214,11 +217,17 @@ impl Replica {
         check_format(
             heartbeat.term_votes.len() as u64
                 <= curlew_types::Candidates::get_period(&context.cluster)
-                && heartbeat.link.round_trips_ms.len() <= context.cluster.get_region_count(),
-            "a heartbeat has too many term_votes or round_trips_ms",
+                && heartbeat.link.round_trips_ms.len() <= context.cluster.get_region_count()
+                && heartbeat.deficits.len() <= context.cluster.get_file().operators.len(),
+            "a heartbeat has too many term_votes, round_trips_ms or deficits",
         )?;
-        links.handle_heartbeat(context, peer, &heartbeat);
-        if heartbeat.link.echo.is_some() {
+        if let Some(probed_at) = links.handle_heartbeat(context, peer, &heartbeat) {
+            let report = DeficitReport {
+                height: heartbeat.height,
+                probed_at,
+                deficits: heartbeat.deficits,
+            };
+            self.mempool.rate_limits.record_report(peer, report);
             (self.pacemaker).set_quorum_round_trip(links.measure_quorum_round_trip());
         }
         self.catch_up

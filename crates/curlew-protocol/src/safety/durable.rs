@@ -1,18 +1,19 @@
 //! The records of the write-ahead log, and the state that replaying them restores.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use curlew_table::{Delta, Table};
 use curlew_types::{
-    Cluster, Evidence, Hash, Height, Request, RequestId, TermCertificate, View, WireCertificate,
-    WireRequest, WireTermCertificate,
+    Cluster, Evidence, Hash, Height, OperatorId, Request, RequestId, TermCertificate, View,
+    WireCertificate, WireRequest, WireTermCertificate,
 };
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum LogRecord {
-    /// All state except the table. Replay starts at a checkpoint.
+    /// All state except the table and the rate limits. Replay starts at a checkpoint.
     Checkpoint(Checkpoint),
     /// The node signed a header at `height`, which added `requests` to `pending`.
     Vote {
@@ -30,7 +31,7 @@ pub enum LogRecord {
     Evidence(Box<Evidence>),
     /// The node casts no more votes in this epoch.
     Seal,
-    /// The node entered the epoch of `cluster_hash`. Of its state, only the table remains.
+    /// The node entered the epoch of `cluster_hash`. Of its state, only the table and the rate limits remain.
     Epoch {
         cluster_hash: Hash,
         change: EpochChange,
@@ -40,6 +41,18 @@ pub enum LogRecord {
     StartingTable(
         #[borsh(serialize_with = "write_delta", deserialize_with = "read_delta")] Arc<Delta>,
     ),
+    /// Replaces the previous record of this kind. A checkpoint is followed by one if it is not empty.
+    RateLimits(RateLimitState),
+}
+
+/// The operators that are more than a second over their rate limit, and by how many updates.
+pub type Deficits = BTreeMap<OperatorId, u32>;
+
+/// The deficits at the wall-clock time `unix_us`.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct RateLimitState {
+    pub unix_us: u64,
+    pub deficits: Deficits,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -115,6 +128,7 @@ pub struct DurableState {
     pub is_lost: bool,
     pub is_sealed: bool,
     pub evidence: Vec<Evidence>,
+    pub rate_limits: RateLimitState,
 }
 
 /// The newest decided table that a node holds.
@@ -183,6 +197,7 @@ impl DurableState {
             is_lost,
             is_sealed: false,
             evidence: Vec::new(),
+            rate_limits: RateLimitState::default(),
         }
     }
 

@@ -148,6 +148,7 @@ impl Safety {
             is_lost: self.get_role() == Role::Lost,
             is_sealed: self.is_sealed,
             evidence: context.penalties.evidence.values().cloned().collect(),
+            rate_limits: Default::default(),
         };
         context.outbox.persist_record(state.to_checkpoint());
     }

@@ -9,7 +9,7 @@ use curlew_types::{
 };
 use indexmap::IndexMap;
 
-use super::durable::{Checkpoint, Decided, DurableState, LogRecord, LoggedChange};
+use super::durable::{Checkpoint, Decided, DurableState, LogRecord, LoggedChange, RateLimitState};
 
 /// Recovery joins this many table records at once, since a large join hashes less per record.
 const RECOVERY_JOIN_RECORD_COUNT: usize = 500_000;
@@ -38,6 +38,7 @@ pub struct Recovery {
     unjoined_record_count: usize,
     pending: IndexMap<RequestId, WireRequest>,
     state: Option<Checkpoint>,
+    rate_limits: RateLimitState,
 }
 
 impl Recovery {
@@ -49,6 +50,7 @@ impl Recovery {
             unjoined_record_count: 0,
             pending: IndexMap::new(),
             state: None,
+            rate_limits: RateLimitState::default(),
         }
     }
 
@@ -91,6 +93,7 @@ impl Recovery {
             }
             (LogRecord::Lost(is_lost), Some(state)) => state.is_lost = is_lost,
             (LogRecord::Evidence(evidence), Some(state)) => state.evidence.push(*evidence),
+            (LogRecord::RateLimits(rate_limits), Some(_)) => self.rate_limits = rate_limits,
             (LogRecord::Seal, Some(state)) => state.is_sealed = true,
             (LogRecord::StartingTable(delta), Some(_)) => {
                 self.table = self.table.join_delta(&delta)
@@ -183,6 +186,7 @@ impl Recovery {
             is_lost: state.is_lost,
             is_sealed: state.is_sealed,
             evidence: state.evidence,
+            rate_limits: self.rate_limits,
         })
     }
 }

@@ -2,9 +2,11 @@
 
 mod aggregators;
 mod attacks;
+mod deficits;
 mod failures;
 mod forwarding;
 mod load;
+mod peer_states;
 mod rate_limits;
 mod restarts;
 mod sealing;

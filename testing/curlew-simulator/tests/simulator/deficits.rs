@@ -1,0 +1,94 @@
+//! One large request blocks its operator until the rate has made up for it, whatever the nodes forget.
+
+use anyhow::Result;
+use curlew_protocol::Refusal;
+use curlew_simulator::{Config, DiskFault, EpochChange, Fault, Operators, Simulator, build_update};
+use curlew_types::{Height, NodeSet};
+
+use crate::{SECOND, TIMEOUT, restart_nodes, start_cluster};
+
+const RATE: u32 = 10;
+const DEFICIT_DURATION_S: u32 = 100;
+
+fn wait_until_voting(simulator: &mut Simulator) -> Result<()> {
+    simulator.wait_until_current(simulator.get_all_processes(), Height::default(), TIMEOUT)?;
+    simulator.run_for(2 * SECOND)
+}
+
+/// Node 3 misses the large request, and gets its routes by catching up.
+fn check_deficit_after(fault: impl FnOnce(&mut Simulator, NodeSet) -> Result<()>) -> Result<()> {
+    let (mut simulator, _) = start_cluster(Config {
+        operators: Operators {
+            max_updates_per_second: RATE,
+            ..Operators::default()
+        },
+        ..Config::new(4, 1)
+    })?;
+    let nodes = simulator.get_all_processes();
+    simulator.apply_fault(NodeSet::from_node(3), Fault::Isolate)?;
+    let updates = (0..RATE * DEFICIT_DURATION_S).map(|index| build_update(index, 1, Some(1)));
+    let request = simulator.sign_updates_as(0, &Vec::from_iter(updates))?;
+    simulator.commit_request(0, &request, TIMEOUT)?;
+    let refilled_at = simulator.get_time() + DEFICIT_DURATION_S * SECOND;
+    simulator.run_for(5 * SECOND)?;
+    simulator.apply_fault(nodes, Fault::Heal)?;
+    simulator.run_for(5 * SECOND)?;
+
+    fault(&mut simulator, nodes)?;
+    wait_until_voting(&mut simulator)?;
+    simulator.run_for(refilled_at - simulator.get_time() - 5 * SECOND)?;
+    for node in nodes.iter() {
+        let request = simulator.sign_updates_as(0, &[build_update(node.into(), 2, None)])?;
+        simulator.submit_request(node, &request);
+        simulator.run_for(SECOND / 100)?;
+        let reply = simulator.get_reply(&request);
+        assert!(
+            matches!(reply, Some(Err(Refusal::Overloaded(_)))),
+            "node {node}: {reply:?}"
+        );
+    }
+    simulator.run_for(6 * SECOND)?;
+    for node in nodes.iter() {
+        let request = simulator.sign_updates_as(0, &[build_update(node.into(), 3, None)])?;
+        simulator.commit_request(node, &request, SECOND)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn keep_deficit_when_each_node_loses_its_disk_in_turn() -> Result<()> {
+    check_deficit_after(|simulator, nodes| {
+        nodes.iter().try_for_each(|node| {
+            restart_nodes(
+                simulator,
+                NodeSet::from_node(node),
+                Fault::DamageDisk(DiskFault::Empty),
+            )?;
+            wait_until_voting(simulator)
+        })
+    })
+}
+
+#[test]
+fn keep_deficit_across_checkpoints_and_power_loss_of_all_nodes() -> Result<()> {
+    check_deficit_after(|simulator, nodes| {
+        for _ in 0..2 {
+            restart_nodes(simulator, nodes, Fault::PowerLoss)?;
+            simulator.run_for(30 * SECOND)?;
+        }
+        restart_nodes(simulator, nodes, Fault::PowerLoss)
+    })
+}
+
+#[test]
+fn keep_deficit_in_next_epoch() -> Result<()> {
+    check_deficit_after(|simulator, holders| {
+        holders.iter().for_each(|node| simulator.send_seal(node));
+        simulator.run_for(SECOND)?;
+        simulator.change_epoch(EpochChange {
+            holders,
+            ..EpochChange::default()
+        })?;
+        simulator.apply_fault(holders, Fault::Start)
+    })
+}

@@ -1,0 +1,113 @@
+//! What nodes conclude from the states in heartbeats: who can propose, and who counts as a voter.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use curlew_protocol::Role;
+use curlew_protocol::message::Message;
+use curlew_simulator::{Config, DiskFault, Fault, Simulator};
+use curlew_testnet::Topology;
+use curlew_types::{NodeIndex, NodeSet};
+
+use crate::{SECOND, TIMEOUT, restart_nodes, start_cluster};
+
+const CENTRAL_NODE: NodeIndex = 0;
+
+/// Each node has its own region, and the central one is near all others.
+fn start_star_cluster() -> Result<Simulator> {
+    let get_round_trip_ms = |from, to| match (from, to) {
+        _ if from == to => 2.0,
+        (CENTRAL_NODE, _) | (_, CENTRAL_NODE) => 30.0,
+        _ => 150.0,
+    };
+    let topology = Topology {
+        regions: (0..4).map(|index| format!("region-{index}")).collect(),
+        round_trip_ms: (0..4)
+            .map(|from| (0..4).map(|to| get_round_trip_ms(from, to)).collect())
+            .collect(),
+    };
+    let (simulator, proposer) = start_cluster(Config {
+        topology: Some(topology),
+        ..Config::new(4, 1)
+    })?;
+    assert_eq!(proposer, CENTRAL_NODE);
+    Ok(simulator)
+}
+
+/// Also drops envelopes, which may hold any message.
+fn drop_messages(simulator: &mut Simulator, nodes: NodeSet, is_dropped: fn(&Message) -> bool) {
+    simulator.set_message_filter(move |from, _, message| {
+        let is_match = is_dropped(message) || matches!(message, Message::Envelope(_));
+        (!is_match || !nodes.contains(from)).then_some(Duration::ZERO)
+    });
+}
+
+fn is_boot_request(message: &Message) -> bool {
+    matches!(message, Message::BootRequests(_))
+}
+
+/// Returns how many terms of the central node begin in the next `duration_s`.
+fn count_central_terms(simulator: &mut Simulator, duration_s: u32) -> Result<usize> {
+    let mut term_count = 0;
+    for _ in 0..10 * duration_s {
+        let previous = simulator.get_term_and_proposer();
+        simulator.run_for(SECOND / 10)?;
+        let current = simulator.get_term_and_proposer();
+        term_count +=
+            usize::from(current != previous && matches!(current, Some((_, CENTRAL_NODE))));
+    }
+    Ok(term_count)
+}
+
+#[test]
+fn move_proposer_to_region_only_once_it_votes() -> Result<()> {
+    let (mut simulator, nodes) = (start_star_cluster()?, NodeSet::from_node(CENTRAL_NODE));
+    drop_messages(&mut simulator, nodes, is_boot_request);
+    restart_nodes(&mut simulator, nodes, Fault::Kill)?;
+    assert_eq!(count_central_terms(&mut simulator, 100)?, 0);
+    drop_messages(&mut simulator, NodeSet::default(), is_boot_request);
+    assert_eq!(count_central_terms(&mut simulator, 20)?, 1);
+    Ok(())
+}
+
+/// The exclusions last 60 s and 120 s.
+#[test]
+fn exclude_region_that_claims_to_vote_but_never_proposes() -> Result<()> {
+    let mut simulator = start_star_cluster()?;
+    drop_messages(
+        &mut simulator,
+        NodeSet::from_node(CENTRAL_NODE),
+        |message| matches!(message, Message::Proposal(_)),
+    );
+    assert_eq!(count_central_terms(&mut simulator, 170)?, 1);
+    Ok(())
+}
+
+#[test]
+fn report_states_of_nodes_behind_cut_link() -> Result<()> {
+    let (mut simulator, _) = start_cluster(Config::new(10, 1))?;
+    let (observer, remote) = (NodeSet::from_node(0), NodeSet::from_iter(1..5));
+    simulator.apply_fault(observer, Fault::CutTo(remote))?;
+    simulator.apply_fault(remote, Fault::CutTo(observer))?;
+    drop_messages(&mut simulator, NodeSet::from_iter([2, 3]), is_boot_request);
+    restart_nodes(&mut simulator, NodeSet::from_node(2), Fault::Kill)?;
+    restart_nodes(
+        &mut simulator,
+        NodeSet::from_node(3),
+        Fault::DamageDisk(DiskFault::Empty),
+    )?;
+    simulator.send_seal(4);
+    let expected = [
+        (1, Role::Voting, false),
+        (2, Role::Fenced, false),
+        (3, Role::Lost, false),
+        (4, Role::Voting, true),
+    ];
+    simulator.wait_until(TIMEOUT, |simulator| {
+        let peers = simulator.get_status(0).expect("node 0 runs").indirect_peers;
+        peers
+            .iter()
+            .map(|peer| (peer.node, peer.role, peer.is_sealed))
+            .eq(expected)
+    })
+}

@@ -1,11 +1,13 @@
 //! What nodes and edge relays both serve: reads, subscriptions, table transfers and HTTP, within
 //! limits that are fair between clients.
 
+mod exposition;
 mod http_server;
 mod limits;
 mod publisher;
 mod server;
 
+pub use exposition::{VERSION, build_metrics_response};
 pub use http_server::serve_http;
 pub use limits::{ConnectionLimits, raise_descriptor_limit};
 pub use publisher::{ViewPublisher, build_initial_adoption};

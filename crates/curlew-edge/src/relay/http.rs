@@ -14,11 +14,10 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::health::Checker;
-use super::metrics::encode_metrics;
+use super::metrics::build_registry;
 use super::{Resolution, RouteMatch, State};
 
 const MAX_BODY_BYTES: usize = 1024;
-const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 type SharedState = axum::extract::State<Arc<State>>;
 type Reply = (StatusCode, Json<Value>);
@@ -117,6 +116,7 @@ async fn get_status(state: SharedState) -> Reply {
     let kernel = state.kernel_status.lock().clone();
     let down_next_hops = Arc::clone(&state.resolver.borrow().down_next_hops);
     let fields = json!({
+        "version": curlew_server::VERSION,
         "ready": state.check_readiness().is_ok(),
         "route_count": view.as_ref().map(|view| view.get_table().get_route_count()),
         "source": follower.source.map(|source| source.to_string()),
@@ -141,10 +141,7 @@ async fn check_readiness(state: SharedState) -> Reply {
 }
 
 async fn get_metrics(state: SharedState) -> impl IntoResponse {
-    (
-        [(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)],
-        encode_metrics(&state),
-    )
+    curlew_server::build_metrics_response(build_registry(&state))
 }
 
 #[derive(Deserialize)]

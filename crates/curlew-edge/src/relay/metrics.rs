@@ -23,9 +23,8 @@ impl Default for RelayMetrics {
     }
 }
 
-/// Returns every metric in the OpenMetrics text format.
 #[rustfmt::skip]
-pub(super) fn encode_metrics(state: &State) -> String {
+pub(super) fn build_registry(state: &State) -> Registry {
     let (metrics, follower) = (&state.metrics, state.follower_status.borrow().clone());
     let kernel = state.kernel_status.lock().clone();
     let mut root = Registry::with_prefix("curlew");
@@ -61,8 +60,5 @@ pub(super) fn encode_metrics(state: &State) -> String {
         registry.register(name, help, ConstCounter::new(value));
     }
     registry.register("install_age_seconds", "Age of each view when it was installed", metrics.install_age.clone());
-
-    let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &root).expect("writing to a String cannot fail");
-    text
+    root
 }

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::http::header;
 use axum::response::IntoResponse;
 use curlew_protocol::{Role, Status};
 use curlew_rpc::proto::node_status::VoterState;
@@ -16,8 +15,6 @@ use crate::metrics::{Metrics, read_own_usage};
 use crate::shared::{Shared, StatusSnapshot};
 use crate::voters::Voters;
 
-const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-
 pub(super) async fn export_metrics(State(shared): State<Arc<Shared>>) -> impl IntoResponse {
     let mut registry = Registry::with_prefix("curlew");
     let status = shared.get_status();
@@ -26,10 +23,7 @@ pub(super) async fn export_metrics(State(shared): State<Arc<Shared>>) -> impl In
     register_measurements(&mut registry, &shared.metrics);
     register_usage(&mut registry);
     shared.publisher.get_metrics().register(&mut registry);
-    let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &registry)
-        .expect("writing to a String cannot fail");
-    ([(header::CONTENT_TYPE, CONTENT_TYPE)], text)
+    curlew_server::build_metrics_response(registry)
 }
 
 fn register_status_gauges(registry: &mut Registry, shared: &Shared, snapshot: &StatusSnapshot) {

@@ -21,6 +21,13 @@ pub struct Selection {
 }
 
 impl Selection {
+    /// Whether to cancel an update that is not decided yet. It can enter the table only after
+    /// `since`, and its version tells whether it was issued after `until`.
+    pub fn matches_undecided(&self, entry: &Entry) -> bool {
+        self.matches_author(Some(entry))
+            && self.until.is_none_or(|until| Time(entry.version) <= until)
+    }
+
     /// Without `entry`, the tombstone of a withdrawal has been collected, and its author is unknown.
     fn matches_author(&self, entry: Option<&Entry>) -> bool {
         self.operator_id.is_none() || self.operator_id == entry.map(|entry| entry.operator_id)
@@ -46,6 +53,9 @@ pub struct RevertPlan {
     pub routes: Vec<RouteChange>,
     /// The prefixes that stay as they are, because an unselected change followed the selected ones.
     pub overwritten_count: usize,
+    /// Routes whose withdrawal may be the selected operator's: its tombstone was collected before
+    /// the archiver saw it. They are not in `routes`.
+    pub unattributed_routes: BTreeMap<Prefix, Route>,
     /// The gaps that end at or after `since`.
     pub gaps: Vec<Gap>,
 }
@@ -90,6 +100,7 @@ impl Archive {
         Ok(RevertPlan {
             routes: planner.routes.into_iter().filter(is_difference).collect(),
             overwritten_count: planner.overwritten_prefixes.len(),
+            unattributed_routes: planner.unattributed_routes,
             gaps: coverage.gaps,
         })
     }
@@ -101,6 +112,7 @@ struct Planner {
     /// The route to restore, for each prefix whose newest change is selected.
     routes: BTreeMap<Prefix, Option<Route>>,
     overwritten_prefixes: BTreeSet<Prefix>,
+    unattributed_routes: BTreeMap<Prefix, Route>,
     /// The unverified certificates of the views before and after each change of `routes`.
     used_certificates: Vec<WireCertificate>,
 }
@@ -112,6 +124,7 @@ impl Planner {
             previous: None,
             routes: BTreeMap::new(),
             overwritten_prefixes: BTreeSet::new(),
+            unattributed_routes: BTreeMap::new(),
             used_certificates: Vec::new(),
         }
     }
@@ -131,6 +144,8 @@ impl Planner {
             return Ok(());
         }
         let is_in_period = self.selection.until.is_none_or(|until| time <= until);
+        let may_be_in_period =
+            is_in_period || gap.is_some_and(|gap| Some(gap.start) < self.selection.until);
         let mut is_used = false;
         for prefix in table.list_changed_prefixes(&previous_table) {
             let (entry, previous_route) = (
@@ -149,9 +164,17 @@ impl Planner {
                 self.routes.entry(prefix).or_insert(previous_route);
                 self.overwritten_prefixes.remove(&prefix);
                 is_used = true;
-            } else if self.routes.remove(&prefix).is_some() {
-                self.overwritten_prefixes.insert(prefix);
+            } else if entry.is_none() && may_be_in_period {
+                let route = self.routes.remove(&prefix).unwrap_or(previous_route);
+                self.unattributed_routes
+                    .extend(route.map(|route| (prefix, route)));
                 is_used = true;
+            } else {
+                is_used |= self.unattributed_routes.remove(&prefix).is_some();
+                if self.routes.remove(&prefix).is_some() {
+                    self.overwritten_prefixes.insert(prefix);
+                    is_used = true;
+                }
             }
         }
         if is_used {

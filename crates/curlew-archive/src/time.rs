@@ -7,6 +7,9 @@ use std::time::Duration;
 use curlew_types::Header;
 use jiff::{Span, SpanRelativeTo, Timestamp};
 
+/// The years 2001 to 2286. Any other number is an age without its unit, a date or milliseconds.
+const UNIX_SECONDS_RANGE: std::ops::Range<f64> = 1e9..1e10;
+
 /// Microseconds since the Unix epoch. It is displayed in RFC 3339, in UTC.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Time(pub u64);
@@ -58,12 +61,14 @@ impl FromStr for TimeExpression {
         };
         let from_seconds = || {
             let seconds: f64 = text.trim_start_matches('@').parse().ok()?;
-            (seconds.is_finite() && seconds >= 0.0).then(|| (seconds * 1e6).round() as u64)
+            UNIX_SECONDS_RANGE
+                .contains(&seconds)
+                .then(|| (seconds * 1e6).round() as u64)
         };
         match from_timestamp().or_else(from_seconds) {
             Some(time_us) => Ok(Self::Absolute(Time(time_us))),
             None => parse_duration(text).map(Self::Ago).map_err(|_| {
-                "expected a time with an offset (2027-01-08T14:30:00Z), Unix seconds, or an age (15m)"
+                "expected a time with an offset (2027-01-08T14:30:00Z), Unix seconds of 10 digits, or an age with its unit (15m)"
             }),
         }
     }

@@ -296,6 +296,22 @@ fn revert_withdrawal_after_tombstone_collection() {
 }
 
 #[test]
+fn name_routes_whose_withdrawal_has_lost_its_author() {
+    let mut fixture = Fixture::new();
+    fixture.archive_view(1, &[(1, 0, Some(10)), (1, 1, Some(11)), (1, 2, Some(12))]);
+    fixture.archive_view(2, &[(2, 1, Some(21)), (2, 3, Some(23))]);
+    fixture.certify_view(3, &[0, 1, 2, 3].map(|index| (2, index, None)));
+    fixture.collect_tombstones();
+    fixture.archive_view(9, &[]);
+    let current = fixture.archive_view(10, &[(1, 2, Some(32))]);
+    let plan = fixture.plan_revert((2, None), Some(2), &current).unwrap();
+    let metrics = Vec::from_iter(plan.unattributed_routes.values().map(Route::get_metric));
+    assert_eq!((list_metrics(&plan), metrics), (vec![], vec![10, 11]));
+    let plan = fixture.plan_revert((2, None), None, &current).unwrap();
+    assert_eq!((plan.routes.len(), plan.unattributed_routes.len()), (3, 0));
+}
+
+#[test]
 fn select_and_retain_change_with_backdated_timestamp() {
     let mut fixture = Fixture::new();
     fixture.archive_view(100, &[(1, 0, Some(10))]);
@@ -437,6 +453,17 @@ fn parse_times_and_durations() {
     assert_eq!(parse_time("1800000000.000001"), Some(Time(now.0 + 1)));
     assert_eq!(parse_time("1h30m"), Some(build_time(1_799_994_600)));
     for text in ["", "2027-01-15T08:00:00", "-5m", "-5", "inf", "yesterday"] {
+        assert_eq!(parse_time(text), None, "{text}");
+    }
+    for text in [
+        "0",
+        "15",
+        "@15",
+        "1.5",
+        "86400",
+        "20270115",
+        "1800000000000",
+    ] {
         assert_eq!(parse_time(text), None, "{text}");
     }
     assert_eq!(parse_duration("7d"), Ok(Duration::from_secs(604_800)));

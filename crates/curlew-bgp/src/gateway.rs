@@ -64,12 +64,9 @@ pub async fn run_gateway(
     };
 
     // An older table would undo changes in a router that has kept the routes of an earlier session.
-    let read = retry_read(|| client.read_fresh_certificate()).await?;
+    retry_read(|| client.read_fresh_certificate()).await?;
     let import = match import {
-        Some((key, log)) => Some((
-            log,
-            Writer::open(client.clone(), key, state_directory, &read.certificate)?,
-        )),
+        Some((key, log)) => Some((log, Writer::open(client.clone(), key)?)),
         None => None,
     };
     let view_watch = retry_read(|| client.watch_views()).await?;

@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::Result;
-use curlew_client::{Commit, Error, Pipeline, PlannedChange, VersionPolicy, Writer};
+use curlew_client::{Error, Pipeline, PlannedChange, VersionPolicy, WriteCommit, Writer};
 use curlew_table::{Entry, Prefix, Route};
 use curlew_types::{Height, View};
 use futures::FutureExt;
@@ -208,7 +208,7 @@ impl Importer {
                 .collect();
             changes.sort_by_key(get_kind);
             for batch in changes.chunk_by(|first, second| get_kind(first) == get_kind(second)) {
-                self.push_batch(batch, claims)?;
+                self.push_batch(batch, claims);
             }
         }
         Ok(self.log.save_changes(claims)?)
@@ -248,11 +248,7 @@ impl Importer {
                     && (current.as_ref())
                         .is_none_or(|entry| (entry.epoch, entry.version) < highest_rank)
                 {
-                    return Some(PlannedChange {
-                        prefix,
-                        route,
-                        current,
-                    });
+                    return Some(PlannedChange::new(prefix, route, current));
                 }
                 self.rejected_prefixes.insert(prefix);
             }
@@ -260,7 +256,7 @@ impl Importer {
         None
     }
 
-    fn push_batch(&mut self, batch: &[PlannedChange], claims: &mut Claims) -> Result<()> {
+    fn push_batch(&mut self, batch: &[PlannedChange], claims: &mut Claims) {
         for PlannedChange { prefix, route, .. } in batch {
             self.in_flight_prefixes.insert(*prefix);
             let mut claim = claims.get_claim(prefix).clone();
@@ -274,16 +270,15 @@ impl Importer {
             None => VersionPolicy::Lowest,
             Some(_) => VersionPolicy::Timestamp,
         };
-        Ok(self
-            .pipeline
-            .push_batch(batch, policy, (Instant::now(), batch.to_vec()))?)
+        self.pipeline
+            .push_batch(batch, policy, (Instant::now(), batch.to_vec()));
     }
 
     async fn handle_result(
         &mut self,
         signed_at: Instant,
         batch: Vec<PlannedChange>,
-        result: Result<Commit, Error>,
+        result: Result<WriteCommit, Error>,
     ) -> Result<()> {
         let error = match result {
             Ok(commit) => {

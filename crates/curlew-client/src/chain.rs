@@ -1,7 +1,7 @@
 //! The chain of signed cluster files (`docs/protocol.md` section 10): stored, fetched and served.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use curlew_rpc::proto::cluster_files_client::ClusterFilesClient;
 use curlew_rpc::proto::cluster_files_server::ClusterFiles;
@@ -16,6 +16,7 @@ use tonic::transport::Channel;
 use tonic::{Request, Response, Status};
 
 use crate::client::certificates::run_computation;
+use crate::storage_warning::StorageWarning;
 use crate::{Error, Result};
 
 /// The newest epoch that a process has verified. Clones share it.
@@ -24,6 +25,8 @@ pub struct ClusterChain {
     newest: watch::Sender<Arc<Cluster>>,
     /// Locked while a file is added.
     directory: Arc<Mutex<Option<PathBuf>>>,
+    /// Set if a failure to store a file is only a warning.
+    cache_warning: Arc<OnceLock<StorageWarning>>,
 }
 
 impl ClusterChain {
@@ -32,6 +35,7 @@ impl ClusterChain {
         Self {
             newest: watch::Sender::new(cluster),
             directory: Arc::default(),
+            cache_warning: Arc::default(),
         }
     }
 
@@ -47,6 +51,12 @@ impl ClusterChain {
         let chain = Self::new(newest);
         *chain.directory.lock() = Some(directory.to_owned());
         chain
+    }
+
+    /// Lets the chain advance while its files cannot be stored. For a process that can fetch them
+    /// again, since it needs the nodes after a restart anyway.
+    pub fn use_directory_as_cache(&self) {
+        self.cache_warning.get_or_init(StorageWarning::default);
     }
 
     pub fn get_newest(&self) -> Arc<Cluster> {
@@ -73,8 +83,13 @@ impl ClusterChain {
             }
             let next = (current.build_successor(file))
                 .map_err(|error| Error::VerificationFailed(error.to_string()))?;
-            if let Some(directory) = &*directory {
-                save_files(&next, directory)?;
+            if let Some(directory) = &*directory
+                && let Err(error) = save_files(&next, directory)
+            {
+                let Some(warning) = chain.cache_warning.get() else {
+                    return Err(error.into());
+                };
+                warning.report_error(&error, "the next start fetches this cluster file again");
             }
             chain.newest.send_replace(Arc::new(next));
             Ok(())

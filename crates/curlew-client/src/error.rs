@@ -48,6 +48,22 @@ impl From<InvalidFile> for Error {
 }
 
 impl Error {
+    /// Nodes that stay behind are cut off from the quorum, which writes and fresh reads report in one way.
+    pub fn report_lag_as_unavailable(self) -> Self {
+        match self {
+            Self::Behind { .. } => Self::Unavailable(self.to_string()),
+            _ => self,
+        }
+    }
+
+    /// Whether the contents of a request caused this error, so that a retry cannot remove it.
+    pub(crate) fn is_refusal(&self) -> bool {
+        matches!(
+            self,
+            Self::Unauthorized(_) | Self::InvalidRequest(_) | Self::Refused(_)
+        )
+    }
+
     /// Converts the reason why a request is invalid in the cluster file.
     pub(crate) fn from_invalid_request(error: curlew_types::Error) -> Self {
         if error.is_unauthorized() {

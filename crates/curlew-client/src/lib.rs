@@ -6,6 +6,7 @@ mod config;
 pub mod connection;
 mod error;
 pub mod follower;
+mod storage_warning;
 mod writer;
 
 /// The submission state machine without its I/O, for a caller that supplies its own transport and clock.
@@ -17,11 +18,15 @@ pub mod dispatch {
 
 pub use client::failure::sanitize_message;
 pub use client::{
-    BatchCommit, BatchWriter, Client, Commit, MAX_SUBMISSION_COUNT, Read, RouteChange,
-    SUBMIT_TIMEOUT, SubmitCounts, ViewWatch, get_unix_time_us,
+    Client, Commit, MAX_SUBMISSION_COUNT, Read, RouteChange, SUBMIT_TIMEOUT, SubmitCounts,
+    ViewWatch, get_unix_time_us,
 };
 pub use config::ClientConfig;
 pub use connection::Connector;
 pub use curlew_rpc::{proto, tls};
 pub use error::{Error, Result};
-pub use writer::{Pipeline, PlannedChange, SignedWrite, VersionPolicy, Writer};
+pub use storage_warning::STORAGE_LOG_TARGET;
+pub use writer::{
+    BatchCommit, BatchResult, BatchWriter, Pipeline, PlannedChange, VersionPolicy, Write,
+    WriteCommit, Writer,
+};

@@ -251,6 +251,7 @@ impl RouteCollector {
             format,
             row_count,
             skipped_count: self.skipped_count,
+            omissions: Default::default(),
             warnings: (self.warning_counts.iter())
                 .map(|(warning, route_count)| format!("{route_count} routes were {warning}"))
                 .collect(),

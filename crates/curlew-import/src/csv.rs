@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use csv_core::{ReadFieldResult, Reader, ReaderBuilder};
 use curlew_table::{Prefix, Route};
 
+use super::export::{EXPORT_HEADER, ExportFilter, FILTER_COLUMN_START, Omissions};
 use super::lines::{Line, Lines};
 use super::route_list::RouteList;
 use super::{FileFormat, MAX_QUOTED_CHARACTERS, RouteFile, parse_field, parse_metric, quote_value};
@@ -140,7 +141,7 @@ fn has_prefix_name(line: &str) -> bool {
 
 /// Reads up to the first row with a prefix. The header is the last line before it with a `prefix`
 /// column or, failing that, a comment of only column names. Also returns the lines after the header.
-fn detect_layout(lines: &mut Lines<impl BufRead>) -> Result<(Layout, Vec<Line>)> {
+fn detect_layout(lines: impl Iterator<Item = Result<Line>>) -> Result<(Layout, Vec<Line>)> {
     let (mut header, mut commented_columns) = (None::<Result<Layout>>, None);
     let (mut rows, mut title_size) = (Vec::new(), 0);
     for line in lines {
@@ -210,8 +211,32 @@ fn parse_header(line: &str, delimiter: char) -> Result<Vec<Column>> {
     Ok(columns)
 }
 
+/// Moves the filter out of `line`, if that is the header of a filtered export.
+fn extract_filter(mut line: Line, filters: &mut Vec<ExportFilter>) -> Result<Line> {
+    if !line.text.contains(": ") || !has_prefix_name(&line.text) {
+        return Ok(line);
+    }
+    let delimiter = find_delimiter(&line.text);
+    let mut names = Vec::from_iter(line.text.split(delimiter));
+    for index in 0..names.len() {
+        let name = trim_field(names[index]).to_lowercase();
+        if let Some(options) = name.strip_prefix(FILTER_COLUMN_START) {
+            let filter: Result<_> = options.parse();
+            filters.push(filter.with_context(|| line.format_position())?);
+            names[index] = "";
+            line.text = (names
+                .join(&delimiter.to_string())
+                .trim_end_matches(delimiter))
+            .into();
+            break;
+        }
+    }
+    Ok(line)
+}
+
 pub(super) fn read_rows(input: impl BufRead, default_route: Option<&Route>) -> Result<RouteFile> {
-    let mut lines = Lines::new(input);
+    let (mut filters, mut unterminated_prefix) = (Vec::new(), None);
+    let mut lines = Lines::new(input).map(|line| extract_filter(line?, &mut filters));
     let (mut layout, first_rows) = detect_layout(&mut lines)?;
     let (mut routes, mut previous_field_count) = (RouteList::default(), 0);
     let mut lines = first_rows.into_iter().map(Ok).chain(lines);
@@ -232,12 +257,19 @@ pub(super) fn read_rows(input: impl BufRead, default_route: Option<&Route>) -> R
             fields.len()
         );
         previous_field_count = fields.len();
+        if !line.has_line_ending && layout.header.as_deref() == Some(EXPORT_HEADER) {
+            unterminated_prefix = Some(prefix);
+        }
         routes.add_route(prefix, route, "line", line.number)
     };
     while let Some(line) = lines.next().transpose()? {
         read_row(&line, &mut lines).with_context(|| line.format_position())?;
     }
-    Ok(routes.into_route_file(FileFormat::Csv))
+    let omissions = Omissions {
+        filters,
+        unterminated_prefix,
+    };
+    Ok(routes.into_route_file(FileFormat::Csv, omissions))
 }
 
 /// Removes a trailing comment that starts in the row's last field or after its last value column.

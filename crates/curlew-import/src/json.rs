@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 
 use super::route_list::RouteList;
-use super::{FileFormat, RouteFile, parse_metric};
+use super::{ExportFilter, FileFormat, Omissions, RouteFile, parse_metric};
 
 /// The largest document: about 25 million routes.
 const MAX_DOCUMENT_BYTES: u64 = 2 << 30;
@@ -18,6 +18,7 @@ const MAX_DOCUMENT_BYTES: u64 = 2 << 30;
 #[derive(Deserialize)]
 struct Export {
     routes: Vec<Row>,
+    filter: Option<ExportFilter>,
 }
 
 #[derive(Deserialize)]
@@ -96,23 +97,30 @@ pub fn parse_route_line(line: &[u8]) -> Result<(Prefix, Option<Route>)> {
 pub(super) fn read_document(head: &[u8], input: impl Read) -> Result<RouteFile> {
     let mut input = input.take(MAX_DOCUMENT_BYTES + 1);
     let reader = BufReader::new(&mut input);
-    let rows = if head.trim_ascii_start().starts_with(b"[") {
-        serde_json::from_reader(reader)
+    let export = if head.trim_ascii_start().starts_with(b"[") {
+        serde_json::from_reader(reader).map(|routes| Export {
+            routes,
+            filter: None,
+        })
     } else {
-        serde_json::from_reader(reader).map(|export: Export| export.routes)
+        serde_json::from_reader(reader)
     };
     ensure!(
         input.limit() > 0,
         "the JSON document is longer than {MAX_DOCUMENT_BYTES} bytes"
     );
-    let rows: Vec<Row> = match rows {
+    let export = match export {
         Err(error) if error.is_eof() => bail!("the JSON document is truncated: {error}"),
-        rows => rows.context("the JSON document is invalid")?,
+        export => export.context("the JSON document is invalid")?,
     };
     let mut routes = RouteList::default();
-    for (Row(prefix, route), number) in rows.into_iter().zip(1..) {
+    for (Row(prefix, route), number) in export.routes.into_iter().zip(1..) {
         (routes.add_route(prefix, route, "route", number))
             .with_context(|| format!("route {number} ({prefix})"))?;
     }
-    Ok(routes.into_route_file(FileFormat::Json))
+    let omissions = Omissions {
+        filters: Vec::from_iter(export.filter),
+        unterminated_prefix: None,
+    };
+    Ok(routes.into_route_file(FileFormat::Json, omissions))
 }

@@ -6,6 +6,7 @@ mod bgpdump;
 mod collector;
 mod csv;
 mod dumps;
+mod export;
 mod json;
 mod lines;
 mod mrt;
@@ -26,6 +27,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use curlew_table::{Prefix, Route};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
+pub use self::export::{EXPORT_HEADER, ExportFilter, Omissions};
 pub use self::json::parse_route_line;
 use self::lines::Lines;
 
@@ -78,6 +80,7 @@ pub struct RouteFile {
     pub skipped_count: u64,
     /// For each reason why announced routes are not in `routes`, a sentence with their number.
     pub warnings: Vec<String>,
+    pub omissions: Omissions,
 }
 
 #[derive(Debug, thiserror::Error)]

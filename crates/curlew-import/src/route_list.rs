@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use curlew_table::{Prefix, Route};
 
-use super::{FileFormat, RouteFile, check_prefix_count};
+use super::{FileFormat, Omissions, RouteFile, check_prefix_count};
 
 #[derive(Default)]
 pub(super) struct RouteList {
@@ -36,7 +36,7 @@ impl RouteList {
         check_prefix_count(self.routes.len())
     }
 
-    pub fn into_route_file(self, format: FileFormat) -> RouteFile {
+    pub fn into_route_file(self, format: FileFormat, omissions: Omissions) -> RouteFile {
         let routes = self.routes.into_iter();
         RouteFile {
             routes: routes
@@ -47,6 +47,7 @@ impl RouteList {
             row_count: self.row_count,
             skipped_count: 0,
             warnings: Vec::new(),
+            omissions,
         }
     }
 }

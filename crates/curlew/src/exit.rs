@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::io;
 use std::process::ExitCode;
+use std::sync::Arc;
 
 use serde_json::json;
 
@@ -90,7 +91,8 @@ fn classify_cause(cause: &(dyn std::error::Error + 'static)) -> Option<Failure> 
         return Some(Failure::InvalidInput);
     }
     use curlew_client::Error;
-    Some(match cause.downcast_ref()? {
+    let shared = cause.downcast_ref::<Arc<Error>>().map(Arc::as_ref);
+    Some(match shared.or(cause.downcast_ref())? {
         Error::InvalidConfig { .. } | Error::InvalidRequest(_) => Failure::InvalidInput,
         Error::Unavailable(_) => Failure::Unavailable,
         Error::Overloaded(_) => Failure::Overloaded,

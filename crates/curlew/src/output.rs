@@ -5,7 +5,7 @@ use std::io::{self, IsTerminal, Write};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use curlew_client::get_unix_time_us;
+use curlew_client::{STORAGE_LOG_TARGET, get_unix_time_us};
 use curlew_types::Certificate;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::{Value, json};
@@ -137,6 +137,19 @@ pub fn start_progress_bar(template: &'static str) -> ProgressBar {
 /// Whether the command has printed its one JSON object already.
 pub fn has_printed_json() -> bool {
     HAS_PRINTED_JSON.load(Ordering::Relaxed)
+}
+
+/// Sends only the client's warnings about its `state_directory` to standard error.
+pub fn start_storage_warnings() {
+    tracing_subscriber::fmt()
+        .with_env_filter(format!("{STORAGE_LOG_TARGET}=warn"))
+        .with_writer(io::stderr)
+        .with_ansi(false)
+        .with_target(false)
+        .without_time()
+        // Standard error may be a file on the same full disk.
+        .log_internal_errors(false)
+        .init();
 }
 
 /// Sends logs to standard error, filtered by `CURLEW_LOG` (default `info`), as JSON lines if `json`.

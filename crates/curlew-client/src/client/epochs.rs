@@ -33,8 +33,13 @@ impl Client {
         let mut client = self;
         while client.0.connector.is_outdated() {
             let state = &client.0;
-            let build =
-                || Self::from_parts(state.connector.to_newest_epoch(), Arc::clone(&state.floor));
+            let build = || {
+                Self::from_parts(
+                    state.connector.to_newest_epoch(),
+                    Arc::clone(&state.state_directory),
+                    Arc::clone(&state.floor),
+                )
+            };
             client = state.epochs.successor.get_or_init(build);
         }
         client

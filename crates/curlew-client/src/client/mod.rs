@@ -1,12 +1,13 @@
 //! The client: signs, submits, fails over, reads and verifies. It trusts the cluster file and no node.
 
 mod attempts;
-mod batch_writer;
 pub(crate) mod certificates;
+pub(crate) mod clock;
 mod epochs;
 pub(crate) mod failure;
 mod floor;
 mod fresh;
+mod height_file;
 mod pool;
 mod read;
 mod selector;
@@ -18,7 +19,6 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-pub use batch_writer::{BatchCommit, BatchWriter};
 use bytes::Bytes;
 use certificates::run_computation;
 use curlew_rpc::proto::monitor_client::MonitorClient;
@@ -59,6 +59,7 @@ pub struct Client(Arc<SharedState>);
 struct SharedState {
     connector: Connector,
     pool: ConnectionPool,
+    state_directory: Arc<Path>,
     floor: Arc<HeightFloor>,
     versions: Mutex<VersionTracker>,
     submits: SubmitState,
@@ -69,19 +70,27 @@ struct SharedState {
 impl Client {
     /// Opens the height file in `state_directory`. Connections open at their first use.
     pub fn new(connector: Connector, state_directory: &Path) -> Result<Self> {
-        let floor = HeightFloor::open(
-            state_directory,
-            connector.get_cluster().get_file().cluster_id,
-        )?;
-        Ok(Self::from_parts(connector, floor))
+        Self::open(connector, state_directory, true)
     }
 
-    fn from_parts(connector: Connector, floor: Arc<HeightFloor>) -> Self {
+    fn open(connector: Connector, state_directory: &Path, needs_height_file: bool) -> Result<Self> {
+        let cluster_id = connector.get_cluster().get_file().cluster_id;
+        let floor = HeightFloor::open(state_directory, cluster_id, needs_height_file)?;
+        connector.get_chain().use_directory_as_cache();
+        Ok(Self::from_parts(connector, state_directory.into(), floor))
+    }
+
+    fn from_parts(
+        connector: Connector,
+        state_directory: Arc<Path>,
+        floor: Arc<HeightFloor>,
+    ) -> Self {
         let cluster = connector.get_cluster();
         let region_nodes = cluster.get_region_nodes(connector.get_region());
         let selector = NodeSelector::new(connector.get_nodes(), region_nodes, Instant::now());
         Self(Arc::new(SharedState {
             pool: ConnectionPool::new(connector.clone()),
+            state_directory,
             floor,
             versions: Mutex::default(),
             submits: SubmitState::default(),
@@ -97,6 +106,20 @@ impl Client {
             Connector::from_config(config, pinned_node)?,
             &config.state_directory,
         )
+    }
+
+    /// Like [`Self::from_config`], for a program that only writes. It shows no read to anyone, so a
+    /// height file that cannot be written, as on a full disk, causes only a warning.
+    pub fn from_config_for_writes(
+        config: &ClientConfig,
+        pinned_node: Option<NodeIndex>,
+    ) -> Result<Self> {
+        let connector = Connector::from_config(config, pinned_node)?;
+        Self::open(connector, &config.state_directory, false)
+    }
+
+    pub(crate) fn get_state_directory(&self) -> &Path {
+        &self.0.state_directory
     }
 
     /// The newest epoch that this client knows. Any read or receipt can advance it.
@@ -115,6 +138,9 @@ impl Client {
 
     /// Signs `changes` as one request. Each version is the maximum of the clock in microseconds and
     /// the highest version that this client has seen for the prefix, plus 1.
+    ///
+    /// It trusts the local clock and the last known epoch, and records nothing. A [`crate::Writer`]
+    /// or a [`crate::BatchWriter`] also makes a later change outrank an earlier one of another client.
     pub fn sign_changes(&self, key: &OperatorKey, changes: &[RouteChange]) -> Result<WireRequest> {
         let updates = self
             .get_newest()

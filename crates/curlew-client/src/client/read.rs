@@ -21,7 +21,7 @@ use super::{Client, get_unix_time_us};
 use crate::{Error, Result};
 
 /// Limit on one read.
-const READ_TIMEOUT: Duration = Duration::from_millis(2500);
+pub(super) const READ_TIMEOUT: Duration = Duration::from_millis(2500);
 /// Time without a usable answer before more nodes are asked.
 const FAILOVER_DELAY: Duration = Duration::from_millis(200);
 /// Nodes in the first failover. Each later one asks twice as many.
@@ -161,25 +161,15 @@ impl Client {
 
     /// Reads the certificate of a recent view.
     pub async fn read_certificate(&self) -> Result<Read<()>> {
-        self.run_read(|client, node, minimum_height| async move {
-            let request = proto::GetCertificateRequest {
-                minimum_height: Some(minimum_height.into()),
-            };
-            let call =
-                |channel| async move { build_views_client(channel).get_certificate(request).await };
-            let response = client.0.pool.call_node(node, call).await?;
-            Ok(Read {
-                value: (),
-                certificate: client
-                    .decode_certificate(node, &response.certificate)
-                    .await?,
-                node,
-            })
+        let read = self.run_read(Self::fetch_certificate).await?;
+        Ok(Read {
+            value: (),
+            certificate: read.certificate,
+            node: read.node,
         })
-        .await
     }
 
-    /// Calls `fetch` with a client, a node and the minimum height, until an answer is acceptable.
+    /// Runs [`Self::search_nodes`] at or above the height floor, and raises the floor to its result.
     async fn run_read<T, F>(
         &self,
         fetch: impl Fn(Client, NodeIndex, Height) -> F,
@@ -202,7 +192,25 @@ impl Client {
             })?;
             read.certificate.get_height()
         };
-        let read = loop {
+        let read = self.search_nodes(minimum_height, fetch).await?;
+        self.0
+            .floor
+            .raise_height(read.certificate.get_height(), Durability::Synced)
+            .await?;
+        Ok(read)
+    }
+
+    /// Calls `fetch` with a client, a node and `minimum_height`, until an answer is acceptable.
+    pub(super) async fn search_nodes<T, F>(
+        &self,
+        minimum_height: Height,
+        fetch: impl Fn(Client, NodeIndex, Height) -> F,
+    ) -> Result<Read<T>>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<Read<T>, NodeFailure>> + Send + 'static,
+    {
+        loop {
             let client = self.get_newest();
             let search = Search {
                 client,
@@ -220,14 +228,9 @@ impl Client {
                     .poll_epochs(Instant::now() + FAILOVER_DELAY * 2)
                     .await
             {
-                break result?;
+                return result;
             }
-        };
-        self.0
-            .floor
-            .raise_height(read.certificate.get_height(), Durability::Synced)
-            .await?;
-        Ok(read)
+        }
     }
 }
 

@@ -35,6 +35,11 @@ impl VersionTracker {
         *highest = version.max(*highest);
     }
 
+    /// Forgets the versions that are ahead of the clock.
+    pub fn clear_versions(&mut self) {
+        self.versions_ahead.clear();
+    }
+
     /// Of several `changes` to one prefix, the last gets the highest version.
     pub fn build_updates(&mut self, changes: &[RouteChange], now_us: u64) -> Vec<Update> {
         let build_update = |(prefix, route): &RouteChange| Update {

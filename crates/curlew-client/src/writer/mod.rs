@@ -1,101 +1,62 @@
-//! Writes that a later command can cancel.
+//! The one path of all writes, on which a later command outranks an earlier one.
 //!
-//! A request without a receipt may still be decided, so its cancellation needs a higher version.
-//! With one `state_directory` that always holds, since each request is recorded there before it is
-//! sent. Between two, versions follow the certified time, so that one wrong clock cannot reverse them.
+//! A [`Writer`] confirms the epoch and the time with the nodes, ranks each change by the instant
+//! at which it was issued, records its request in `state_directory`, submits it, and signs it again
+//! if the receipt shows that its rank was too low.
 
+mod batch_writer;
+mod change;
+mod isolation;
 mod pipeline;
+mod ranks;
 mod undecided;
+mod write;
 
-use std::path::{Path, PathBuf};
+use std::collections::HashMap;
+use std::sync::{Arc, OnceLock};
 
-use curlew_storage::files;
-use curlew_table::{Entry, Prefix, Route, Table, Update};
-use curlew_types::{Certificate, OperatorKey, Outcome, WireRequest, sign_request};
+use curlew_table::{Entry, Prefix, Route, Table};
+use curlew_types::{MAX_REQUEST_UPDATE_COUNT, OperatorKey, Outcome, WireRequest, sign_request};
 use parking_lot::Mutex;
+use tokio::time::{Instant, timeout_at};
 
+pub use self::batch_writer::BatchWriter;
+pub use self::change::{BatchCommit, BatchResult, PlannedChange, VersionPolicy, WriteCommit};
 pub use self::pipeline::Pipeline;
-use self::undecided::{UndecidedRequests, iter_entries, remove_request};
-use crate::client::versions::VersionTracker;
-use crate::{Client, Commit, Error, Result, get_unix_time_us};
-
-/// The local clock is used while it is at most this far ahead of a current certificate. It is
-/// shorter than [`crate::SUBMIT_TIMEOUT`], so time has passed a write's version when that write times out.
-const CLOCK_TOLERANCE_US: u64 = 1_500_000;
-/// Largest increment over a version that is ahead of the clock.
-const MAX_VERSION_INCREMENT: u64 = 100_000;
-
-/// An update without its version.
-#[derive(Clone, Debug)]
-pub struct PlannedChange {
-    pub prefix: Prefix,
-    /// `None` withdraws the prefix.
-    pub route: Option<Route>,
-    /// The entry that was read, which the update will outrank.
-    pub current: Option<Entry>,
-}
-
-impl PlannedChange {
-    pub fn get_current_route(&self) -> Option<&Route> {
-        self.current.as_ref()?.route.as_ref()
-    }
-
-    pub fn is_difference(&self) -> bool {
-        self.get_current_route() != self.route.as_ref()
-    }
-}
-
-/// How an update ranks against a change that someone else made after `current` was read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum VersionPolicy {
-    /// The version is the time, so the later of the two wins.
-    Timestamp,
-    /// The version is the lowest that outranks `current`, so the other change wins.
-    Lowest,
-}
+use self::ranks::{RankAssigner, Synchronization};
+use self::undecided::{RecordDirectory, UndecidedRequests, iter_entries};
+pub use self::write::Write;
+use crate::client::clock::Clock;
+use crate::{Client, Commit, Error, Result};
 
 /// Signs and submits for one operator key.
 pub struct Writer {
     client: Client,
     key: OperatorKey,
-    state: Mutex<State>,
-}
-
-struct State {
-    undecided: UndecidedRequests,
-    /// The versions of `versions_epoch`. Any version outranks those of an earlier epoch.
-    versions: VersionTracker,
-    versions_epoch: u64,
-    /// The certified time minus the local clock, or 0 while they agree.
-    clock_offset_us: i64,
-}
-
-/// A signed request of a [`Writer`]. It may be submitted any number of times.
-pub struct SignedWrite {
-    request: WireRequest,
-    record_path: PathBuf,
-    is_recorded: bool,
-    /// By the local clock.
-    signed_at_us: u64,
-    clock_offset_us: i64,
+    records: RecordDirectory,
+    undecided: Mutex<UndecidedRequests>,
+    /// Set by the first synchronization.
+    assigner: OnceLock<Arc<Mutex<RankAssigner>>>,
+    /// Held during a synchronization, so that the callers behind it share its result.
+    synchronization_turn: tokio::sync::Mutex<()>,
 }
 
 impl Writer {
-    /// Loads the undecided requests of `state_directory`. `certificate` must have just been read.
-    pub fn open(
-        client: Client,
-        key: OperatorKey,
-        state_directory: &Path,
-        certificate: &Certificate,
-    ) -> Result<Self> {
-        let now_us = get_unix_time_us();
-        let state = Mutex::new(State {
-            undecided: UndecidedRequests::load(state_directory, client.get_cluster())?,
-            versions: VersionTracker::default(),
-            versions_epoch: client.get_cluster().get_epoch(),
-            clock_offset_us: compute_offset(certificate.get_header().timestamp_us, now_us, now_us),
-        });
-        Ok(Self { client, key, state })
+    /// Loads the undecided requests of the client's `state_directory`. It uses no network.
+    pub fn open(client: Client, key: OperatorKey) -> Result<Self> {
+        let records = RecordDirectory::new(client.get_state_directory(), client.get_cluster());
+        let mut undecided = UndecidedRequests::default();
+        for request in records.read_new_requests()? {
+            undecided.add_request(request);
+        }
+        Ok(Self {
+            client,
+            key,
+            records,
+            undecided: Mutex::new(undecided),
+            assigner: OnceLock::new(),
+            synchronization_turn: Default::default(),
+        })
     }
 
     pub fn get_client(&self) -> &Client {
@@ -130,194 +91,230 @@ impl Writer {
         })
     }
 
-    /// Returns the prefixes that an earlier command's request can still change in the certified
-    /// `table`, sorted. Removes the records of all other requests.
+    /// Returns the updates of earlier commands that can still change the certified `table`, sorted
+    /// by prefix and rank. Removes the records of all other requests.
+    pub fn find_undecided_entries(&self, table: &Table) -> Vec<(Prefix, Entry)> {
+        let mut entries = self.undecided.lock().list_entries();
+        let get_certified = |(prefix, _): &(Prefix, _)| Some((*prefix, table.get_entry(prefix)?));
+        self.remove_dominated(entries.iter().filter_map(get_certified));
+        let minimum_epoch = self.client.get_cluster().get_file().minimum_request_epoch;
+        entries.retain(|(prefix, entry)| {
+            entry.epoch >= minimum_epoch && table.get_entry(prefix).as_ref() < Some(entry)
+        });
+        entries.sort_unstable();
+        entries
+    }
+
+    /// The sorted prefixes of [`Self::find_undecided_entries`].
     pub fn find_undecided_prefixes(&self, table: &Table) -> Vec<Prefix> {
-        let undecided = &mut self.state.lock().undecided;
-        let mut prefixes: Vec<_> = undecided.get_entries().keys().copied().collect();
-        undecided.remove_dominated(
-            (prefixes.iter()).filter_map(|prefix| Some((*prefix, table.get_entry(prefix)?))),
-        );
-        prefixes.retain(|prefix| undecided.get_entries().contains_key(prefix));
-        prefixes.sort_unstable();
+        let entries = self.find_undecided_entries(table);
+        let mut prefixes = Vec::from_iter(entries.into_iter().map(|(prefix, _)| prefix));
+        prefixes.dedup();
         prefixes
     }
 
-    /// Signs `changes` as one request, which outranks the undecided requests of earlier commands.
-    pub fn sign_changes(
+    /// Removes the records of decided requests, for a caller that holds no table.
+    pub async fn remove_decided_records(&self) -> Result<()> {
+        let prefixes = Vec::from_iter(self.undecided.lock().get_highest_entries().keys().copied());
+        for prefixes in prefixes.chunks(MAX_REQUEST_UPDATE_COUNT) {
+            let entries = self.client.read_prefixes(prefixes).await?.value;
+            let pairs = prefixes.iter().zip(entries);
+            self.remove_dominated(pairs.filter_map(|(prefix, entry)| Some((*prefix, entry?))));
+        }
+        Ok(())
+    }
+
+    /// Asks the nodes for the epoch and the time, unless those of `issued_at` are known. Each write
+    /// does this by itself. An earlier call only takes the round trip off its path.
+    pub async fn synchronize(&self, issued_at: Instant) -> Result<()> {
+        self.get_assigner(issued_at).await.map(drop)
+    }
+
+    /// Commits `write`. Each request has the timeout of [`Client::submit_request`], and `deadline`
+    /// bounds the time to the first receipt. A request stays recorded as undecided if the call
+    /// fails, is cancelled or the process ends.
+    pub async fn submit_write(
         &self,
-        changes: &[PlannedChange],
-        policy: VersionPolicy,
-    ) -> Result<SignedWrite> {
-        let (cluster, state) = (self.client.get_cluster(), &mut *self.state.lock());
-        if std::mem::replace(&mut state.versions_epoch, cluster.get_epoch()) != cluster.get_epoch()
-        {
-            state.versions = VersionTracker::default();
-        }
-        let signed_at_us = get_unix_time_us();
-        let now_us = signed_at_us.saturating_add_signed(state.clock_offset_us);
-        let get_version = |entry: Option<&Entry>| {
-            Some(
-                entry
-                    .filter(|entry| entry.epoch == cluster.get_epoch())?
-                    .version,
-            )
-        };
-        let lowest_updates = changes.iter().map(|change| {
-            let above_current = get_version(change.current.as_ref()).map(|version| match policy {
-                VersionPolicy::Timestamp => compute_successor(version, now_us),
-                VersionPolicy::Lowest => version.saturating_add(1),
-            });
-            let above_undecided = get_version(state.undecided.get_entries().get(&change.prefix))
-                .map(|version| version.saturating_add(1));
-            Update {
-                prefix: change.prefix,
-                version: above_current.max(above_undecided).unwrap_or(0),
-                route: change.route.clone(),
+        write: &mut Write,
+        mut deadline: Option<Instant>,
+    ) -> Result<WriteCommit> {
+        let assigner = self.rank_write(write, deadline).await?;
+        loop {
+            let signed_at = write.attempt.request.is_none().then(Instant::now);
+            let commit = self.submit_pending_changes(write, deadline.take()).await?;
+            let assigner = &mut *assigner.lock();
+            // Only a view that holds an update of this request is known to be newer than it.
+            if let Some(signed_at) = signed_at
+                && commit.outcomes.contains(&Outcome::Applied)
+            {
+                let epoch = self.client.get_cluster().get_epoch();
+                assigner.confirm_epoch(epoch, signed_at, Instant::now());
             }
-        });
-        let mut updates: Vec<_> = lowest_updates.collect();
-        if policy == VersionPolicy::Timestamp {
-            state.versions.raise_versions(&mut updates, now_us);
+            let corrected_indexes = correct_ranks(assigner, write, &commit);
+            if let Some(commit) = write.attempt.add_commit(commit, corrected_indexes) {
+                return Ok(commit);
+            }
         }
-        let request =
-            sign_request(cluster, &self.key, &updates).map_err(Error::from_invalid_request)?;
-        Ok(SignedWrite {
-            record_path: state.undecided.get_path(&request),
-            request,
-            is_recorded: false,
-            signed_at_us,
-            clock_offset_us: state.clock_offset_us,
+    }
+
+    async fn get_assigner(&self, issued_at: Instant) -> Result<&Arc<Mutex<RankAssigner>>> {
+        let _turn = self.synchronization_turn.lock().await;
+        let previous = self.assigner.get();
+        if let Some(assigner) = previous
+            && (assigner.lock()).is_synchronized(issued_at, &Clock::read_local())
+        {
+            return Ok(assigner);
+        }
+        let started_at = Instant::now();
+        let previous_clock = previous.map(|assigner| assigner.lock().get_clock());
+        let clock = self.client.read_clock(previous_clock).await;
+        let result = Synchronization {
+            started_at,
+            clock: clock.map_err(Error::report_lag_as_unavailable)?,
+            epoch: self.client.get_cluster().get_epoch(),
+            local_clock: Clock::read_local(),
+        };
+        let assigner =
+            (self.assigner).get_or_init(|| Arc::new(Mutex::new(RankAssigner::new(&result))));
+        assigner.lock().handle_synchronization(&result);
+        Ok(assigner)
+    }
+
+    /// Gives `write` its ranks, unless it has them. Of two writes, the one that is ranked later wins.
+    async fn rank_write(
+        &self,
+        write: &mut Write,
+        deadline: Option<Instant>,
+    ) -> Result<Arc<Mutex<RankAssigner>>> {
+        if let Some(assigner) = &write.assigner {
+            return Ok(Arc::clone(assigner));
+        }
+        let issued_at = write.changes.iter().map(|change| change.issued_at).max();
+        let synchronization = self.get_assigner(issued_at.unwrap_or_else(Instant::now));
+        let shared = match deadline {
+            Some(deadline) => timeout_at(deadline, synchronization).await.map_err(|_| {
+                Error::Unavailable(
+                    "nothing was signed: the nodes did not confirm the epoch and the time".into(),
+                )
+            })??,
+            None => synchronization.await?,
+        };
+        let recorded_requests = self.records.read_new_requests()?;
+        let (mut assigner, now) = (shared.lock(), Instant::now());
+        for (prefix, entry) in recorded_requests.iter().flat_map(iter_entries) {
+            assigner.observe_entry(prefix, &entry, now);
+        }
+        let undecided = self.undecided.lock();
+        write.ranks = assigner.assign_ranks(
+            &write.changes,
+            write.policy,
+            undecided.get_highest_entries(),
+        );
+        Ok(Arc::clone(write.assigner.insert(Arc::clone(shared))))
+    }
+
+    /// Checks what the nodes of the newest known epoch would, except for the table's size.
+    fn check_changes(
+        &self,
+        write: &Write,
+        indexes: impl IntoIterator<Item = usize>,
+        check_policy: impl Fn(Prefix, Option<&Route>) -> Result<()>,
+    ) -> Result<()> {
+        let minimum_request_epoch = self.client.get_cluster().get_file().minimum_request_epoch;
+        indexes.into_iter().try_for_each(|index| {
+            let (change, epoch) = (&write.changes[index], write.ranks[index].epoch);
+            if epoch < minimum_request_epoch {
+                let error = curlew_types::Error::Expired {
+                    epoch,
+                    minimum_request_epoch,
+                };
+                return Err(Error::Refused(error.to_string()));
+            }
+            (change.route.iter().try_for_each(Route::check_next_hops))
+                .map_err(|error| Error::InvalidRequest(error.to_string()))?;
+            check_policy(change.prefix, change.route.as_ref())
         })
     }
 
-    /// Like [`Client::submit_request`], or with a `deadline` [`Client::submit_request_until`].
-    /// `write` stays recorded as undecided if the call fails, is cancelled or the process ends.
-    pub async fn submit_write(
-        &self,
-        write: &mut SignedWrite,
-        deadline: Option<tokio::time::Instant>,
-    ) -> Result<Commit> {
-        let (request, is_first_attempt) = (write.request.clone(), !write.is_recorded);
-        if is_first_attempt {
-            let (path, bytes) = (write.record_path.clone(), request.get_bytes().clone());
-            let task = tokio::task::spawn_blocking(move || files::write_atomically(&path, bytes));
-            task.await.map_err(std::io::Error::from)??;
-            write.is_recorded = true;
+    /// A request has one epoch, so it takes the earliest. Its receipt then corrects the others.
+    fn sign_pending_changes(&self, write: &mut Write) -> Result<WireRequest> {
+        let indexes = write.attempt.pending_indexes.iter().copied();
+        self.check_changes(write, indexes.clone(), self.build_policy_check()?)?;
+        let epoch = indexes.clone().map(|index| write.ranks[index].epoch).min();
+        let newest = self.client.get_cluster();
+        let cluster = (newest.iter_epochs())
+            .find(|cluster| Some(cluster.get_epoch()) == epoch)
+            .unwrap_or(newest);
+        for index in indexes.clone() {
+            write.ranks[index].epoch = cluster.get_epoch();
         }
+        let updates = Vec::from_iter(indexes.map(|index| write.build_update(index)));
+        sign_request(cluster, &self.key, &updates).map_err(Error::from_invalid_request)
+    }
+
+    async fn submit_pending_changes(
+        &self,
+        write: &mut Write,
+        deadline: Option<Instant>,
+    ) -> Result<Commit> {
+        let is_first_submission = write.attempt.request.is_none();
+        let request = match write.attempt.request.clone() {
+            Some(request) => request,
+            None => {
+                let request = self.sign_pending_changes(write)?;
+                self.records.add_request(&request).await;
+                write.attempt.request.insert(request).clone()
+            }
+        };
         let result = match deadline {
-            Some(deadline) => self.client.submit_request_until(request, deadline).await,
-            None => self.client.submit_request(request).await,
+            Some(deadline) => (self.client.submit_request_until(request.clone(), deadline)).await,
+            None => self.client.submit_request(request.clone()).await,
         };
         match &result {
-            Ok(commit) => self.handle_commit(write, commit),
-            Err(Error::Unauthorized(_) | Error::InvalidRequest(_) | Error::Refused(_))
-                if is_first_attempt => {}
-            Err(_) => {
-                if is_first_attempt {
-                    (self.state.lock().undecided).add_request(write.request.clone());
-                }
-                return result;
+            Ok(_) => {
+                self.records.remove_request(&request);
+                self.remove_dominated(iter_entries(&request));
             }
+            Err(_) if !is_first_submission => {}
+            Err(error) if error.is_refusal() => {
+                self.records.remove_request(&request);
+                write.attempt.request = None;
+            }
+            Err(_) => self.undecided.lock().add_request(request),
         }
-        remove_request(&write.record_path);
-        write.is_recorded = false;
         result
     }
 
-    fn handle_commit(&self, write: &SignedWrite, commit: &Commit) {
-        let superseding_entries = list_superseding_entries(commit);
-        let (state, local_us) = (&mut *self.state.lock(), get_unix_time_us());
-        (state.undecided).remove_dominated(iter_entries(&write.request));
-        // Only a view that holds an update of `write` is known to be newer than it.
-        if commit.outcomes.contains(&Outcome::Applied) {
-            let certified_us = commit.certificate.get_header().timestamp_us;
-            state.clock_offset_us = compute_offset(certified_us, write.signed_at_us, local_us);
-        }
-        let now_us = local_us.saturating_add_signed(state.clock_offset_us);
-        for (prefix, entry) in superseding_entries {
-            if entry.epoch == state.versions_epoch {
-                (state.versions).observe_version(prefix, entry.version, now_us);
-            }
+    /// Removes the records of the requests that have expired, or that `certified` entries dominate.
+    fn remove_dominated(&self, certified: impl Iterator<Item = (Prefix, Entry)>) {
+        let minimum_epoch = self.client.get_cluster().get_file().minimum_request_epoch;
+        let requests = (self.undecided.lock()).remove_dominated(certified, minimum_epoch);
+        for request in &requests {
+            self.records.remove_request(request);
         }
     }
 }
 
-impl SignedWrite {
-    /// Whether `commit` shows that this write took its versions from a stale view, so that an
-    /// earlier write may outrank it. A concurrent write with a correct clock does not count.
-    pub fn has_stale_versions(&self, commit: &Commit) -> bool {
-        let signed_at_us = self
-            .signed_at_us
-            .saturating_add_signed(self.clock_offset_us);
-        let superseding_entries = list_superseding_entries(commit);
-        if self.clock_offset_us == 0 {
-            let now_us = get_unix_time_us();
-            (superseding_entries.iter()).any(|(_, entry)| entry.version > now_us)
-        } else {
-            !superseding_entries.is_empty()
-                || commit.certificate.get_header().timestamp_us > signed_at_us + CLOCK_TOLERANCE_US
-        }
-    }
-}
-
-fn list_superseding_entries(commit: &Commit) -> Vec<(Prefix, Entry)> {
-    if !commit.outcomes.contains(&Outcome::Superseded) {
+/// Applies [`RankAssigner::correct_rank`] to the changes of `commit`, and returns the indexes of
+/// those that need another request.
+fn correct_ranks(assigner: &mut RankAssigner, write: &mut Write, commit: &Commit) -> Vec<usize> {
+    let (receipt_epoch, now) = (commit.certificate.get_height().epoch, Instant::now());
+    let is_final = receipt_epoch == commit.receipt.request.get_epoch()
+        && !commit.outcomes.contains(&Outcome::Superseded);
+    if is_final || write.policy == VersionPolicy::Lowest {
         return Vec::new();
     }
     let proven = commit.receipt.verify_proof();
-    proven.map_or(Vec::new(), |proven| proven.superseding_entries)
-}
-
-/// Returns the correction of the local clock, given a timestamp `certified_us` that was current
-/// at some time between the local times `earliest_us` and `now_us`.
-fn compute_offset(certified_us: u64, earliest_us: u64, now_us: u64) -> i64 {
-    if (earliest_us.saturating_sub(CLOCK_TOLERANCE_US)..=now_us).contains(&certified_us) {
-        0
-    } else {
-        certified_us.wrapping_sub(now_us) as i64
-    }
-}
-
-/// Returns a version above `version`. If that is ahead of the clock, the result grows by 1 each
-/// second, so the later of two writers who read the same entry outranks the other.
-fn compute_successor(version: u64, now_us: u64) -> u64 {
-    let increment = version.checked_sub(now_us).map_or(1, |lead_us| {
-        MAX_VERSION_INCREMENT - lead_us / 1_000_000 % MAX_VERSION_INCREMENT
+    let superseding_entries: HashMap<_, _> = (proven.into_iter())
+        .flat_map(|proven| proven.superseding_entries)
+        .collect();
+    let mut indexes = write.attempt.pending_indexes.clone();
+    indexes.retain(|&index| {
+        let (change, rank) = (&write.changes[index], &mut write.ranks[index]);
+        let superseding = superseding_entries.get(&change.prefix);
+        let corrected = assigner.correct_rank(change, *rank, receipt_epoch, superseding, now);
+        *rank = corrected.unwrap_or(*rank);
+        corrected.is_some()
     });
-    version.saturating_add(increment)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const NOW_US: u64 = 1_800_000_000_000_000;
-
-    #[test]
-    fn replace_clock_only_if_certificate_contradicts_it() {
-        for (clock_error_us, expected_offset_us) in [
-            (0, 0),
-            (1_500_000, 0),
-            (60_000_000, -60_000_000),
-            (-60_000_000, 60_000_000),
-        ] {
-            let local_us = NOW_US.saturating_add_signed(clock_error_us);
-            assert_eq!(
-                compute_offset(NOW_US, local_us, local_us),
-                expected_offset_us
-            );
-        }
-        assert_eq!(compute_offset(NOW_US, NOW_US, NOW_US + 9_000_000), 0);
-    }
-
-    #[test]
-    fn order_successors_of_future_version_by_time() {
-        let version = NOW_US + 3_600_000_000;
-        let first = compute_successor(version, NOW_US);
-        assert_eq!(first, version + 96_400);
-        assert_eq!(compute_successor(version, NOW_US + 3_000_000), first + 3);
-        assert_eq!(compute_successor(NOW_US - 1, NOW_US), NOW_US);
-        assert_eq!(compute_successor(u64::MAX - 1, NOW_US), u64::MAX);
-    }
+    indexes
 }

@@ -7,8 +7,10 @@ use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use super::{PlannedChange, SignedWrite, VersionPolicy, Writer};
-use crate::{Commit, Error};
+use super::Writer;
+use super::change::{PlannedChange, VersionPolicy, WriteCommit};
+use super::write::Write;
+use crate::{Error, Result};
 
 /// Most updates per request.
 const MAX_BATCH_SIZE: usize = 2_000;
@@ -23,7 +25,7 @@ const TARGET_LATENCY: Duration = Duration::from_millis(600);
 /// Pause after a refusal. It doubles with each consecutive refusal, up to `MAX_BACKOFF`.
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
-/// A request fails at a refusal that comes this long after its signing and the last receipt.
+/// A request fails at a refusal that comes this long after its batch was pushed and the last receipt.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Congestion control: the number of requests in flight, and when the next may be sent.
@@ -56,18 +58,23 @@ impl Window {
 
 /// One request, with the caller's `tag`.
 struct Submission<T> {
-    write: SignedWrite,
+    write: Write,
     tag: T,
-    signed_at: Instant,
+    pushed_at: Instant,
 }
 
 /// Submits requests concurrently, and repeats those that the nodes refuse for the moment.
 pub struct Pipeline<T> {
     writer: Arc<Writer>,
     window: Window,
+    unranked: VecDeque<Submission<T>>,
+    /// At most one task, so that batches are ranked in their order.
+    ranking: JoinSet<(Submission<T>, Result<()>)>,
+    /// Why the last attempt to rank a batch has failed.
+    unavailable_reason: Option<String>,
     queued: VecDeque<Submission<T>>,
     /// Each task also returns the time at which it sent its request.
-    running: JoinSet<(Submission<T>, Instant, Result<Commit, Error>)>,
+    running: JoinSet<(Submission<T>, Instant, Result<WriteCommit>)>,
     progressed_at: Instant,
 }
 
@@ -80,13 +87,16 @@ impl<T: Send + 'static> Pipeline<T> {
                 backoff: MIN_BACKOFF,
                 paused_until: Instant::now(),
             },
+            unranked: VecDeque::new(),
+            ranking: JoinSet::new(),
+            unavailable_reason: None,
             queued: VecDeque::new(),
             running: JoinSet::new(),
             progressed_at: Instant::now(),
         }
     }
 
-    pub fn get_writer(&self) -> &Writer {
+    pub fn get_writer(&self) -> &Arc<Writer> {
         &self.writer
     }
 
@@ -98,62 +108,121 @@ impl<T: Send + 'static> Pipeline<T> {
     }
 
     pub fn has_capacity(&self) -> bool {
-        self.queued.len() + self.running.len() < self.window.size
+        self.unranked.len() + self.ranking.len() + self.queued.len() + self.running.len()
+            < self.window.size
     }
 
-    /// Signs `batch`, which [`Self::receive_result`] will send.
-    pub fn push_batch(
-        &mut self,
-        batch: &[PlannedChange],
-        policy: VersionPolicy,
-        tag: T,
-    ) -> Result<(), Error> {
-        self.queued.push_back(Submission {
-            write: self.writer.sign_changes(batch, policy)?,
+    /// Adds `batch`, which [`Self::receive_result`] will sign and send.
+    pub fn push_batch(&mut self, batch: &[PlannedChange], policy: VersionPolicy, tag: T) {
+        self.unranked.push_back(Submission {
+            write: Write::new(batch.to_vec(), policy),
             tag,
-            signed_at: Instant::now(),
+            pushed_at: Instant::now(),
         });
-        Ok(())
     }
 
     /// Waits for the final result of any request, or returns `None` without one. Cancel-safe.
-    pub async fn receive_result(&mut self) -> Option<(T, Result<Commit, Error>)> {
-        loop {
-            let can_send = self.running.len() < self.window.size && !self.queued.is_empty();
-            if can_send && Instant::now() >= self.window.paused_until {
-                let (writer, mut submission) = (Arc::clone(&self.writer), self.queued.pop_front()?);
-                let sent_at = Instant::now();
-                self.running.spawn(async move {
-                    let result = writer.submit_write(&mut submission.write, None).await;
-                    (submission, sent_at, result)
-                });
-                continue;
+    pub async fn receive_result(&mut self) -> Option<(T, Result<WriteCommit>)> {
+        let (tag, _, result) = self.receive_write().await?;
+        Some((tag, result))
+    }
+
+    /// Like [`Self::receive_result`], with the write for [`Writer::split_result`].
+    pub async fn receive_write(&mut self) -> Option<(T, Write, Result<WriteCommit>)> {
+        let (submission, result) = loop {
+            // Without this, each stalled batch would wait for a timeout of its own.
+            if let Some(reason) = self.unavailable_reason.clone()
+                && (self.unranked.front()).is_some_and(|first| self.is_stalled(first))
+            {
+                break (self.unranked.pop_front()?, Err(Error::Unavailable(reason)));
             }
-            let (submission, sent_at, result) = tokio::select! {
-                Some(completion) = self.running.join_next() => {
-                    completion.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
-                }
-                () = sleep_until(self.window.paused_until), if can_send => continue,
+            let is_paused = Instant::now() < self.window.paused_until;
+            if !is_paused {
+                self.start_tasks();
+            }
+            let is_waiting = is_paused && !(self.unranked.is_empty() && self.queued.is_empty());
+            let completion = tokio::select! {
+                Some(task) = self.ranking.join_next() => self.handle_ranking(get_output(task)),
+                Some(task) = self.running.join_next() => self.handle_submission(get_output(task)),
+                () = sleep_until(self.window.paused_until), if is_waiting => None,
                 else => return None,
             };
-            let stalled_since = self.progressed_at.max(submission.signed_at);
-            match result {
-                Ok(_) => {
-                    self.progressed_at = Instant::now();
-                    self.window.handle_receipt(sent_at.elapsed());
-                }
-                Err(Error::Overloaded(_) | Error::Unavailable(_))
-                    if stalled_since.elapsed() < STALL_TIMEOUT =>
-                {
-                    self.queued.push_back(submission);
-                    self.window.handle_refusal(sent_at, Instant::now());
-                    continue;
-                }
-                Err(_) => {}
+            if let Some(completion) = completion {
+                break completion;
             }
-            return Some((submission.tag, result));
+        };
+        Some((submission.tag, submission.write, result))
+    }
+
+    fn start_tasks(&mut self) {
+        if self.ranking.is_empty()
+            && let Some(mut submission) = self.unranked.pop_front()
+        {
+            let writer = Arc::clone(&self.writer);
+            self.ranking.spawn(async move {
+                let result = writer.rank_write(&mut submission.write, None).await;
+                (submission, result.map(drop))
+            });
+        }
+        while self.running.len() < self.window.size
+            && let Some(mut submission) = self.queued.pop_front()
+        {
+            let (writer, sent_at) = (Arc::clone(&self.writer), Instant::now());
+            self.running.spawn(async move {
+                let result = writer.submit_write(&mut submission.write, None).await;
+                (submission, sent_at, result)
+            });
         }
     }
+
+    fn is_stalled(&self, submission: &Submission<T>) -> bool {
+        self.progressed_at.max(submission.pushed_at).elapsed() >= STALL_TIMEOUT
+    }
+
+    fn handle_ranking(
+        &mut self,
+        (submission, result): (Submission<T>, Result<()>),
+    ) -> Option<Completion<T>> {
+        match result {
+            Ok(()) => {
+                self.unavailable_reason = None;
+                self.queued.push_back(submission);
+            }
+            Err(Error::Overloaded(reason) | Error::Unavailable(reason)) => {
+                self.unavailable_reason = Some(reason);
+                self.unranked.push_front(submission);
+                self.window.handle_refusal(Instant::now(), Instant::now());
+            }
+            Err(error) => return Some((submission, Err(error))),
+        }
+        None
+    }
+
+    fn handle_submission(
+        &mut self,
+        (submission, sent_at, result): (Submission<T>, Instant, Result<WriteCommit>),
+    ) -> Option<Completion<T>> {
+        match result {
+            Ok(_) => {
+                self.progressed_at = Instant::now();
+                self.window.handle_receipt(sent_at.elapsed());
+            }
+            Err(Error::Overloaded(_) | Error::Unavailable(_)) if !self.is_stalled(&submission) => {
+                self.queued.push_back(submission);
+                self.window.handle_refusal(sent_at, Instant::now());
+                return None;
+            }
+            Err(_) => {}
+        }
+        Some((submission, result))
+    }
+}
+
+/// A submission with its final result.
+type Completion<T> = (Submission<T>, Result<WriteCommit>);
+
+fn get_output<T>(task: Result<T, tokio::task::JoinError>) -> T {
+    task.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
 }
 
 #[cfg(test)]

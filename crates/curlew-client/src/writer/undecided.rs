@@ -3,86 +3,134 @@
 //! Each is one file with the signed bytes, named by the request id. It is durable before the
 //! request is sent, and removed once a certified table dominates it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use curlew_storage::files;
 use curlew_table::{Entry, Prefix, Record};
 use curlew_types::{Cluster, WireRequest};
+use parking_lot::Mutex;
+
+use crate::storage_warning::StorageWarning;
 
 const FILE_EXTENSION: &str = "request";
 
-/// The requests that were undecided at [`Self::load`], or have failed in this process since.
+/// The records of all processes that share a `state_directory`.
+pub struct RecordDirectory {
+    path: PathBuf,
+    /// The records that this process has read or written.
+    known_paths: Mutex<HashSet<PathBuf>>,
+    warning: StorageWarning,
+}
+
+impl RecordDirectory {
+    pub fn new(state_directory: &Path, cluster: &Cluster) -> Self {
+        Self {
+            path: state_directory.join(format!("{}.undecided", cluster.get_file().cluster_id)),
+            known_paths: Mutex::default(),
+            warning: StorageWarning::default(),
+        }
+    }
+
+    /// Returns the requests that other writers have recorded since the last call.
+    pub fn read_new_requests(&self) -> io::Result<Vec<WireRequest>> {
+        let listing = match fs::read_dir(&self.path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+            result => result.map_err(|error| files::add_path(error, "list", &self.path))?,
+        };
+        let mut known_paths = self.known_paths.lock();
+        let mut paths =
+            (listing.map(|file| Ok(file?.path()))).collect::<io::Result<HashSet<_>>>()?;
+        paths.retain(|path| path.extension().is_some_and(|name| name == FILE_EXTENSION));
+        let mut requests = Vec::new();
+        for path in paths.difference(&known_paths) {
+            match read_request(path) {
+                Ok(request) => requests.push(request),
+                // Another process has just received its receipt.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                Err(error) => return Err(files::add_path(error, "read", path)),
+            }
+        }
+        *known_paths = paths;
+        Ok(requests)
+    }
+
+    /// A failure is only a warning: a route must be changeable while the local disk is full, and
+    /// its version still orders the request, as it does between two directories.
+    pub async fn add_request(&self, request: &WireRequest) {
+        let (directory, bytes) = (self.path.clone(), request.get_bytes().clone());
+        let path = directory.join(get_file_name(request));
+        self.known_paths.lock().insert(path.clone());
+        let task = tokio::task::spawn_blocking(move || {
+            files::create_directory(&directory)?;
+            files::write_atomically(&path, bytes)
+        });
+        if let Err(error) = task.await.unwrap_or_else(|error| Err(error.into())) {
+            let consequence = "writes are sent without a record, so cancel one that times out \
+                               by writing its prefix again";
+            self.warning.report_error(&error, consequence);
+        }
+    }
+
+    /// A file that remains is harmless: a later writer finds its request dominated.
+    pub fn remove_request(&self, request: &WireRequest) {
+        fs::remove_file(self.path.join(get_file_name(request))).ok();
+    }
+}
+
+/// The requests that were undecided when a writer was opened, or have failed in it since.
+#[derive(Default)]
 pub struct UndecidedRequests {
-    directory: PathBuf,
     requests: Vec<WireRequest>,
     /// The highest update of each prefix, until a certified entry is known to dominate it.
-    entries: HashMap<Prefix, Entry>,
+    highest_entries: HashMap<Prefix, Entry>,
 }
 
 impl UndecidedRequests {
-    pub fn load(state_directory: &Path, cluster: &Cluster) -> io::Result<Self> {
-        let name = format!("{}.undecided", cluster.get_file().cluster_id);
-        let directory = state_directory.join(name);
-        files::create_directory(&directory)?;
-        let mut undecided = Self {
-            directory: directory.clone(),
-            requests: Vec::new(),
-            entries: HashMap::new(),
-        };
-        let listing = fs::read_dir(&directory);
-        for file in listing.map_err(|error| files::add_path(error, "list", &directory))? {
-            let path = file?.path();
-            if path.extension().is_none_or(|name| name != FILE_EXTENSION) {
-                continue;
-            }
-            match read_request(&path) {
-                Ok(request) if request.get_epoch() < cluster.get_file().minimum_request_epoch => {
-                    remove_request(&path);
-                }
-                Ok(request) => undecided.add_request(request),
-                // Another process has just received its receipt.
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                Err(error) => return Err(files::add_path(error, "read", &path)),
-            }
-        }
-        Ok(undecided)
-    }
-
     pub fn add_request(&mut self, request: WireRequest) {
         for (prefix, entry) in iter_entries(&request) {
-            if self.entries.get(&prefix) < Some(&entry) {
-                self.entries.insert(prefix, entry);
+            if self.highest_entries.get(&prefix) < Some(&entry) {
+                self.highest_entries.insert(prefix, entry);
             }
         }
         self.requests.push(request);
     }
 
-    pub fn get_entries(&self) -> &HashMap<Prefix, Entry> {
-        &self.entries
+    pub fn get_highest_entries(&self) -> &HashMap<Prefix, Entry> {
+        &self.highest_entries
     }
 
-    pub fn get_path(&self, request: &WireRequest) -> PathBuf {
-        self.directory.join(get_file_name(request))
+    /// Returns every update, since a lower one may be decided without the highest.
+    pub fn list_entries(&self) -> Vec<(Prefix, Entry)> {
+        self.requests.iter().flat_map(iter_entries).collect()
     }
 
-    /// Forgets the updates that the `certified` entries dominate.
-    pub fn remove_dominated(&mut self, certified: impl Iterator<Item = (Prefix, Entry)>) {
+    /// Forgets the updates that the `certified` entries dominate, and those of epochs before
+    /// `minimum_epoch`. Returns the requests that have no other.
+    pub fn remove_dominated(
+        &mut self,
+        certified: impl Iterator<Item = (Prefix, Entry)>,
+        minimum_epoch: u64,
+    ) -> Vec<WireRequest> {
         if self.requests.is_empty() {
-            return;
+            return Vec::new();
+        }
+        let entries = &mut self.highest_entries;
+        let has_expired = |request: &WireRequest| request.get_epoch() < minimum_epoch;
+        if self.requests.iter().any(has_expired) {
+            entries.retain(|_, entry| entry.epoch >= minimum_epoch);
         }
         for (prefix, entry) in certified {
-            if self.entries.get(&prefix) <= Some(&entry) {
-                self.entries.remove(&prefix);
+            if entries.get(&prefix) <= Some(&entry) {
+                entries.remove(&prefix);
             }
         }
-        let is_dominated = |request: &mut WireRequest| {
-            (request.iter_prefixes()).all(|prefix| !self.entries.contains_key(&prefix))
+        let is_obsolete = |request: &mut WireRequest| {
+            has_expired(request)
+                || (request.iter_prefixes()).all(|prefix| !entries.contains_key(&prefix))
         };
-        for request in self.requests.extract_if(.., is_dominated) {
-            remove_request(&self.directory.join(get_file_name(&request)));
-        }
+        self.requests.extract_if(.., is_obsolete).collect()
     }
 }
 
@@ -91,11 +139,6 @@ pub fn iter_entries(request: &WireRequest) -> impl Iterator<Item = (Prefix, Entr
         Record::Route(prefix, entry) => Some((prefix, entry)),
         Record::Boot(..) => None,
     })
-}
-
-/// A file that remains is harmless: a later writer finds its request dominated.
-pub fn remove_request(path: &Path) {
-    fs::remove_file(path).ok();
 }
 
 fn get_file_name(request: &WireRequest) -> String {

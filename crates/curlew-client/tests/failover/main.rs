@@ -2,6 +2,7 @@
 
 mod fresh;
 mod mock;
+mod writer;
 
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
@@ -197,7 +198,7 @@ async fn gather_concurrent_changes_and_fail_invalid_call_alone() {
             continue;
         }
         let part = result.unwrap();
-        let request = &part.commit.receipt.request;
+        let request = &part.commit.receipts[0].request;
         let update = request.iter_updates().nth(part.update_range.start).unwrap();
         assert_eq!(update.route.unwrap().get_metric(), metric);
         assert!(matches!(part.get_outcomes(), [Outcome::Applied, _]));

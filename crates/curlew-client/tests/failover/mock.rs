@@ -45,6 +45,7 @@ pub struct MockCluster {
     state_directory: TempDir,
     views: Mutex<Vec<View>>,
     behaviors: Mutex<Vec<Behavior>>,
+    clock_offsets_us: Mutex<Vec<i64>>,
     /// The node and the request id of each submission received.
     pub submissions: Mutex<Vec<(NodeIndex, RequestId)>>,
 }
@@ -71,6 +72,7 @@ impl MockCluster {
             state_directory: tempfile::tempdir().unwrap(),
             views: Mutex::default(),
             behaviors: Mutex::new(vec![Behavior::Honest; listeners.len()]),
+            clock_offsets_us: Mutex::new(vec![0; listeners.len()]),
             submissions: Mutex::default(),
         });
         mock.certify_view(Duration::from_secs(60), Table::clone);
@@ -121,6 +123,12 @@ impl MockCluster {
         nodes
             .into_iter()
             .for_each(|node| self.behaviors.lock()[node] = behavior);
+    }
+
+    pub fn set_clock_offset(&self, nodes: impl IntoIterator<Item = usize>, offset_us: i64) {
+        for node in nodes {
+            self.clock_offsets_us.lock()[node] = offset_us;
+        }
     }
 
     fn certify_view(&self, age: Duration, change: impl FnOnce(&Table) -> Table) {
@@ -293,6 +301,8 @@ impl Views for MockNode {
         Ok(Response::new(GetCertificateResponse {
             certificate,
             signed_height: Some(wire.header.height.into()),
+            unix_time_us: get_unix_time_us()
+                .saturating_add_signed(self.mock.clock_offsets_us.lock()[usize::from(self.node)]),
         }))
     }
 

@@ -100,6 +100,7 @@ impl Views for FaultyServer {
     ) -> Reply<GetCertificateResponse> {
         Ok(Response::new(GetCertificateResponse {
             signed_height: None,
+            unix_time_us: 0,
             certificate: self.encode_certificate(),
         }))
     }

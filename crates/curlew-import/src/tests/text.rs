@@ -365,3 +365,28 @@ fn refuse_path_ids_that_bgpdump_printed_as_prefixes() {
         &["0.0.0.0/0 192.0.2.1 0", "1.0.0.0/8 192.0.2.1 0"],
     );
 }
+
+#[test]
+fn read_filters_of_concatenated_and_resaved_exports() {
+    let filters: [ExportFilter; 2] =
+        ["--scope 10.0.0.0/8", "--operator 2 --via 2001:db8::1"].map(|text| text.parse().unwrap());
+    let text = format!(
+        "{}\n10.0.0.0/8,192.0.2.1,0\n{}\n11.0.0.0/8,192.0.2.1,0\n",
+        filters[0].format_csv_header(),
+        filters[1].format_csv_header()
+    );
+    let quoted = String::from_iter(
+        text.lines()
+            .map(|line| format!("\"{}\"\n", line.replace(',', "\",\""))),
+    );
+    for text in [
+        &text,
+        &quoted,
+        &text.to_uppercase(),
+        &text.replace(',', ";").replace('\n', ";;\r\n"),
+    ] {
+        let file = assert_routes(text, &["10.0.0.0/8 192.0.2.1 0", "11.0.0.0/8 192.0.2.1 0"]);
+        assert_eq!(file.omissions.filters, filters, "{text}");
+    }
+    assert_error(text.replace("--via", "--by"), &["line 3", "\"--by\""]);
+}

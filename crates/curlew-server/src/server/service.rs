@@ -55,6 +55,8 @@ impl Views for ViewService {
         Ok(Response::new(GetCertificateResponse {
             certificate,
             signed_height: self.feed.publisher.get_signed_height().map(Into::into),
+            unix_time_us: (std::time::UNIX_EPOCH.elapsed())
+                .map_or(0, |time| time.as_micros() as u64),
         }))
     }
 

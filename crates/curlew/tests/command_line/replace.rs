@@ -133,7 +133,7 @@ fn refuse_interrupted_export() {
     cluster.write_file("export.csv", bytes);
     cluster.run_json(import, 2);
 
-    let export_to_file = |max_bytes: usize| {
+    let export_to_file = |max_bytes: usize, is_appended| {
         let mut command = Command::new("prlimit");
         command.args([
             &format!("--fsize={max_bytes}"),
@@ -143,19 +143,65 @@ fn refuse_interrupted_export() {
         command
             .args(["route", "export", "--config"])
             .arg(cluster.get_path("net/client.toml"));
-        command.stdout(File::create(cluster.get_path("export.csv")).unwrap());
+        cluster.write_file("export.csv", "");
+        let file = File::options()
+            .write(true)
+            .append(is_appended)
+            .open(cluster.get_path("export.csv"));
+        command.stdout(file.unwrap());
         command.output().unwrap().status.success()
     };
-    // The size limit ends the file exactly between two rows.
-    assert!(!export_to_file(build_csv(10, 9_999).len()));
+    for is_appended in [false, true] {
+        // The size limit ends the file exactly between two rows.
+        assert!(!export_to_file(build_csv(10, 9_999).len(), is_appended));
+        assert!(
+            cluster
+                .run_json(import, 2)
+                .to_string()
+                .contains("INCOMPLETE_FILE")
+        );
+        assert!(export_to_file(table.len(), is_appended));
+        assert!(cluster.read_file("export.csv") == table);
+    }
+
+    // Another program has cut the file before a line ending. That matters only if routes are lost.
+    cluster.write_file("export.csv", build_csv(10, 9_999).trim_end());
     assert!(
         cluster
             .run_json(import, 2)
             .to_string()
-            .contains("INCOMPLETE_FILE")
+            .contains("truncated export")
     );
-    assert!(export_to_file(table.len()));
-    assert!(cluster.read_file("export.csv") == table);
+    cluster.write_file("export.csv", table.trim_end());
+    assert_eq!(cluster.retry_json(import)["unchanged_count"], 10_000);
+}
+
+#[test]
+fn withdraw_no_route_that_a_filter_left_out() {
+    let cluster = TestCluster::start("--nodes 4");
+    let table = build_csv(10, 4);
+    cluster.write_file("table.csv", &table);
+    cluster.retry_json("route import table.csv");
+    for format in ["csv", "json"] {
+        let export_table = |filter| {
+            let text = cluster.run_text(&format!("route export --format {format} {filter}"), 0);
+            cluster.write_file("export", text);
+        };
+        for filter in ["--via 192.0.2.1", "--scope 10.0.0.0/23 --operator 0"] {
+            export_table(filter);
+            let refusal = cluster.run_json("route import --replace export", 2);
+            assert!(refusal.to_string().contains(filter), "{refusal}");
+            cluster.retry_json("route import export");
+        }
+        export_table("--scope 10.0.0.0/23");
+        cluster.retry_json("route add 10.0.0.0/25 --next-hop 192.0.2.9");
+        assert_eq!(
+            cluster.retry_json("route diff export")["withdrawn_count"],
+            1
+        );
+        cluster.retry_json("route import --replace export");
+        assert_eq!(cluster.run_text("route export", 0), table);
+    }
 }
 
 #[test]

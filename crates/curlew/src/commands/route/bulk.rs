@@ -1,11 +1,9 @@
 //! Submission of a planned list of changes, with a progress bar.
 
 use anyhow::Context;
-use curlew_client::{
-    Client, ClientConfig, Commit, Error, Pipeline, PlannedChange, VersionPolicy, Writer,
-};
+use curlew_client::{Pipeline, PlannedChange, VersionPolicy, WriteCommit, Writer};
 use curlew_table::{Prefix, Record, Table};
-use curlew_types::{Certificate, OperatorKey, Outcome, WireRequest};
+use curlew_types::{Certificate, Outcome, WireRequest};
 
 use crate::output;
 
@@ -36,7 +34,7 @@ impl Progress {
         prefixes
     }
 
-    fn add_commit(&mut self, commit: Commit) {
+    fn add_commit(&mut self, commit: WriteCommit) {
         self.certified_count += commit.outcomes.len();
         self.superseded_count += commit
             .outcomes
@@ -50,21 +48,6 @@ impl Progress {
             .chain([commit.certificate])
             .max_by_key(Certificate::get_height);
     }
-}
-
-/// Makes a fresh read, so that all later reads of `client` hold every earlier receipt.
-pub async fn open_writer(
-    client: &Client,
-    key: OperatorKey,
-    config: &ClientConfig,
-) -> Result<Writer, Error> {
-    let read = client.read_fresh_certificate().await?;
-    Writer::open(
-        client.clone(),
-        key,
-        &config.state_directory,
-        &read.certificate,
-    )
 }
 
 /// Returns once every change has a verified receipt. No withdrawal is sent before every
@@ -86,7 +69,7 @@ pub async fn submit_changes(
             while pipeline.has_capacity()
                 && let Some(batch) = batches.next()
             {
-                pipeline.push_batch(batch, policy, ())?;
+                pipeline.push_batch(batch, policy, ());
             }
             let Some(((), result)) = pipeline.receive_result().await else {
                 break;
@@ -99,7 +82,11 @@ pub async fn submit_changes(
                 )
             })?;
             if policy == VersionPolicy::Lowest {
-                progress.requests.push(commit.receipt.request.clone());
+                let requests = commit
+                    .receipts
+                    .iter()
+                    .map(|receipt| receipt.request.clone());
+                progress.requests.extend(requests);
             }
             progress.add_commit(commit);
             progress_bar.set_position(progress.certified_count as u64);

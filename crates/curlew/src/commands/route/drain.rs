@@ -1,5 +1,6 @@
 //! `curlew route drain`.
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use clap::Args;
@@ -79,9 +80,21 @@ pub async fn drain_next_hop(
             .collect()
     };
     let rewrite = Rewrite::read_table(options).await?;
-    let routes = (find_routes(rewrite.get_view().get_table()).iter())
+    let table = rewrite.get_view().get_table();
+    let mut routes: BTreeMap<_, _> = (find_routes(table).iter())
         .map(|(prefix, route)| Ok((*prefix, arguments.drain_route(route)?)))
         .collect::<anyhow::Result<_>>()?;
+    // An undecided route is drained too. If no next hop remains, the certified route cancels it.
+    for (prefix, entry) in rewrite.find_undecided_entries() {
+        if let Some(undecided) = entry
+            .route
+            .filter(|route| has_next_hop(route, arguments.next_hop))
+        {
+            let certified = table.get_entry(&prefix).and_then(|entry| entry.route);
+            let planned = routes.entry(prefix).or_insert(certified);
+            *planned = arguments.drain_route(&undecided)?.or(planned.take());
+        }
+    }
     let list_remaining = |table: &Table| {
         find_routes(table)
             .into_iter()

@@ -1,16 +1,15 @@
 //! `curlew route import` and `curlew route diff`.
 
-use std::time::Instant;
-
 use clap::Args;
-use curlew_client::{PlannedChange, VersionPolicy, Writer};
-use curlew_import::RouteFile;
+use curlew_client::{Error, VersionPolicy, Writer};
+use curlew_import::{Omissions, RouteFile};
 use curlew_table::Prefix;
 use serde_json::json;
+use tokio::time::Instant;
 
-use super::bulk::{open_writer, submit_changes};
+use super::bulk::submit_changes;
 use super::plan::{FileArguments, Plan};
-use super::{ReadArguments, report_lag_as_unavailable};
+use super::{ReadArguments, open_writer};
 use crate::exit::Failure;
 use crate::{GlobalOptions, output};
 
@@ -48,10 +47,8 @@ pub async fn diff_routes(arguments: DiffArguments, options: &GlobalOptions) -> a
     let file = arguments.source.read_file()?;
     let view = arguments.read.run_read(&client, client.read_view()).await?;
     let prefixes = view.get_table().iter_routes().map(|(prefix, _)| prefix);
-    Ok(
-        Plan::build_replacement(&view, file, prefixes)
-            .print_differences(json!({}), options.json)?,
-    )
+    let plan = Plan::build_replacement(&view, file, prefixes, Instant::now());
+    Ok(plan.print_differences(plan.summarize_changes(), options.json)?)
 }
 
 pub async fn import_routes(
@@ -59,9 +56,10 @@ pub async fn import_routes(
     options: &GlobalOptions,
 ) -> anyhow::Result<()> {
     let started_at = Instant::now();
-    let (client, config) = options.open_client()?;
-    let key = config.load_operator_key()?;
+    let writer = open_writer(options)?;
     let file = arguments.source.read_file()?;
+    // All requests share this time, so a command that starts during a long import outranks it.
+    let issued_at = Instant::now();
     let announcement_count = file
         .routes
         .iter()
@@ -77,28 +75,30 @@ pub async fn import_routes(
     }
 
     let progress_bar = output::start_progress_bar("{spinner} reading the certified table");
-    let writer = open_writer(&client, key, &config).await?;
+    writer.get_client().read_fresh_certificate().await?;
+    writer.synchronize(issued_at).await?;
     let (mut plan, undecided_prefixes) = if arguments.replace {
         let max_withdrawals =
             (arguments.max_withdrawals).or((announcement_count == 0).then_some(usize::MAX));
-        plan_replacement(&writer, file, max_withdrawals).await?
+        plan_replacement(&writer, file, max_withdrawals, issued_at).await?
     } else {
-        let plan = Plan::fetch_entries(&client, file, arguments.dry_run).await;
-        (plan.map_err(report_lag_as_unavailable)?, Vec::new())
+        let plan = Plan::fetch_entries(&writer, file, arguments.dry_run, issued_at).await;
+        (plan.map_err(Error::report_lag_as_unavailable)?, Vec::new())
     };
     drop(progress_bar);
-    let is_submitted = |change: &PlannedChange| {
-        !arguments.replace
-            || change.is_difference()
-            || undecided_prefixes.binary_search(&change.prefix).is_ok()
-    };
-    plan.check_admission(&writer, is_submitted)?;
+    let (summary, mut fields) = plan.summarize_changes();
+    plan.remove_changes(|change| {
+        arguments.replace
+            && !change.is_difference()
+            && undecided_prefixes.binary_search(&change.prefix).is_err()
+    });
+    if let Some(refusal) = plan.remove_refused_changes(&writer)? {
+        return Err(refusal.reason.context("nothing was submitted"));
+    }
     if arguments.dry_run {
-        return Ok(plan.print_differences(json!({}), options.json)?);
+        return Ok(plan.print_differences((summary, fields), options.json)?);
     }
 
-    let (summary, mut fields) = plan.summarize_changes();
-    plan.changes.retain(is_submitted);
     let progress = submit_changes(writer, &mut plan.changes, VersionPolicy::Timestamp).await?;
     let (certified_count, superseded_count) = (progress.certified_count, progress.superseded_count);
     let duration = started_at.elapsed();
@@ -141,9 +141,10 @@ async fn plan_replacement(
     writer: &Writer,
     file: RouteFile,
     max_withdrawals: Option<usize>,
+    issued_at: Instant,
 ) -> anyhow::Result<(Plan, Vec<Prefix>)> {
     let view = writer.get_client().read_view().await;
-    let view = view.map_err(report_lag_as_unavailable)?;
+    let view = view.map_err(Error::report_lag_as_unavailable)?;
     let is_in_scope = writer.build_scope_filter()?;
     let mut undecided_prefixes = writer.find_undecided_prefixes(view.get_table());
     undecided_prefixes.retain(&is_in_scope);
@@ -152,7 +153,9 @@ async fn plan_replacement(
         .filter(is_in_scope)
         .inspect(|_| route_count += 1)
         .chain(undecided_prefixes.iter().copied());
-    let plan = Plan::build_replacement(&view, file, replaced_prefixes);
+    let omissions = file.omissions.clone();
+    let plan = Plan::build_replacement(&view, file, replaced_prefixes, issued_at);
+    check_completeness(&omissions, &plan)?;
 
     let withdrawn_count = (plan.changes.iter())
         .filter(|change| change.route.is_none() && change.is_difference())
@@ -168,4 +171,29 @@ async fn plan_replacement(
         )));
     }
     Ok((plan, undecided_prefixes))
+}
+
+/// Refuses an export that may lack a route for another reason than its absence from the table.
+fn check_completeness(omissions: &Omissions, plan: &Plan) -> anyhow::Result<()> {
+    let mut filters = omissions.filters.iter();
+    let reason = if let Some(filter) = filters.find(|filter| !filter.selects_by_prefix()) {
+        format!(
+            "the file is an export with {filter}, expected one without --operator and --via; \
+             import it without --replace"
+        )
+    } else if let Some(last_prefix) = omissions.unterminated_prefix
+        && (plan.changes.iter()).any(|change| {
+            change.prefix >= last_prefix
+                && change.get_current_route().is_some()
+                && change.is_difference()
+        })
+    {
+        format!(
+            "the file seems to be a truncated export, since its last row ({last_prefix}) has no \
+             line ending; if the file is complete, add one"
+        )
+    } else {
+        return Ok(());
+    };
+    Err(Failure::InvalidInput.with_message(format!("nothing was submitted: {reason}")))
 }

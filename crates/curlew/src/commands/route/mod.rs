@@ -17,14 +17,14 @@ use std::net::IpAddr;
 use std::path::PathBuf;
 
 use clap::{Args, Subcommand};
-use curlew_client::{Client, Error};
+use curlew_client::{Client, ClientConfig, Error, Writer};
 use curlew_table::{Entry, NextHop, Prefix, Route};
 use serde_json::{Value, json};
 
 use super::block_on;
 use crate::GlobalOptions;
 use crate::exit::Failure;
-use crate::output::join_items;
+use crate::output::{join_items, start_storage_warnings};
 
 #[derive(Subcommand)]
 pub enum RouteCommand {
@@ -91,6 +91,7 @@ pub enum RouteCommand {
 }
 
 pub fn run_route(command: RouteCommand, options: &GlobalOptions) -> anyhow::Result<()> {
+    start_storage_warnings();
     block_on(async {
         match command {
             RouteCommand::Add {
@@ -153,14 +154,23 @@ async fn read_fresh<T>(
     read: impl Future<Output = Result<T, Error>>,
 ) -> Result<T, Error> {
     client.read_fresh_certificate().await?;
-    read.await.map_err(report_lag_as_unavailable)
+    read.await.map_err(Error::report_lag_as_unavailable)
 }
 
-/// Nodes that stay behind are cut off from the quorum, which writes and fresh reads report in one way.
-fn report_lag_as_unavailable(error: Error) -> Error {
-    match error {
-        Error::Behind { .. } => Error::Unavailable(error.to_string()),
-        _ => error,
+/// Loads `--config`, and opens the writer of its operator key, which has not connected yet.
+fn open_writer(options: &GlobalOptions) -> anyhow::Result<Writer> {
+    let config = ClientConfig::load(options.get_config_path()?)?;
+    let client = Client::from_config_for_writes(&config, options.node)?;
+    Ok(Writer::open(client, config.load_operator_key()?)?)
+}
+
+/// Names the first of `prefixes`, and counts the others.
+fn format_prefixes(prefixes: &[Prefix]) -> String {
+    const MAX_NAMED_COUNT: usize = 20;
+    let names = join_items(prefixes.iter().take(MAX_NAMED_COUNT), ", ");
+    match prefixes.len().saturating_sub(MAX_NAMED_COUNT) {
+        0 => names,
+        other_count => format!("{names} and {other_count} more"),
     }
 }
 

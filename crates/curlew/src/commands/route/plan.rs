@@ -5,12 +5,13 @@ use std::net::IpAddr;
 use std::path::PathBuf;
 
 use clap::Args;
-use curlew_client::{Client, PlannedChange, Writer};
+use curlew_client::{PlannedChange, Writer};
 use curlew_table::{NextHop, Prefix, Route};
 use curlew_types::{Certificate, TABLE_FULL_REMEDY, View};
 use serde_json::{Value, json};
+use tokio::time::Instant;
 
-use super::{build_route, describe_route, format_route};
+use super::{build_route, describe_route, format_prefixes, format_route};
 use crate::exit::Failure;
 use crate::output;
 use curlew_import::{ImportOptions, RouteFile, read_route_file};
@@ -67,6 +68,12 @@ impl FileArguments {
     }
 }
 
+/// Changes that the operator's policy or the table's size forbids.
+pub struct Refusal {
+    pub prefixes: Vec<Prefix>,
+    pub reason: anyhow::Error,
+}
+
 pub struct Plan {
     /// Sorted by prefix.
     pub changes: Vec<PlannedChange>,
@@ -80,14 +87,18 @@ impl Plan {
     /// Plans to write each route of `file`. Only a download shows the table's entry count, so
     /// that is made if it is cheap or `needs_entry_count` is set.
     pub async fn fetch_entries(
-        client: &Client,
+        writer: &Writer,
         file: RouteFile,
         needs_entry_count: bool,
+        issued_at: Instant,
     ) -> curlew_client::Result<Self> {
+        let client = writer.get_client();
         let is_small_table =
             client.get_cluster().get_file().max_entry_count <= MAX_PROVEN_ROUTE_COUNT as u64;
         if needs_entry_count || is_small_table || file.routes.len() > MAX_PROVEN_ROUTE_COUNT {
-            return Ok(Self::from_view(&client.read_view().await?, file.routes));
+            let view = client.read_view().await?;
+            writer.find_undecided_entries(view.get_table());
+            return Ok(Self::from_view(&view, file.routes, issued_at));
         }
         let prefixes: Vec<_> = file.routes.iter().map(|(prefix, _)| *prefix).collect();
         let mut batches = prefixes.chunks(READ_BATCH_SIZE);
@@ -105,6 +116,7 @@ impl Plan {
                     prefix,
                     route,
                     current,
+                    issued_at,
                 }
             });
         Ok(Self {
@@ -115,11 +127,12 @@ impl Plan {
     }
 
     /// Plans to write each route of `file`, and to withdraw those of `replaced_prefixes` that it
-    /// does not list.
+    /// covers but does not list.
     pub fn build_replacement(
         view: &View,
         mut file: RouteFile,
         replaced_prefixes: impl Iterator<Item = Prefix>,
+        issued_at: Instant,
     ) -> Self {
         let is_unlisted = |prefix: &Prefix| {
             (file
@@ -127,20 +140,26 @@ impl Plan {
                 .binary_search_by_key(prefix, |(listed, _)| *listed))
             .is_err()
                 && file.skipped_prefixes.binary_search(prefix).is_err()
+                && file.omissions.covers_prefix(prefix)
         };
         let unlisted: Vec<_> = replaced_prefixes.filter(is_unlisted).collect();
         (file.routes).extend(unlisted.into_iter().map(|prefix| (prefix, None)));
         file.routes.sort_by_key(|(prefix, _)| *prefix);
         file.routes.dedup_by_key(|(prefix, _)| *prefix);
-        Self::from_view(view, file.routes)
+        Self::from_view(view, file.routes, issued_at)
     }
 
     /// Plans to write the sorted `routes`.
-    pub fn from_view(view: &View, routes: Vec<(Prefix, Option<Route>)>) -> Self {
+    pub fn from_view(
+        view: &View,
+        routes: Vec<(Prefix, Option<Route>)>,
+        issued_at: Instant,
+    ) -> Self {
         let changes = routes.into_iter().map(|(prefix, route)| PlannedChange {
             prefix,
             route,
             current: view.get_table().get_entry(&prefix),
+            issued_at,
         });
         Self {
             changes: changes.collect(),
@@ -149,26 +168,54 @@ impl Plan {
         }
     }
 
-    /// Checks that the nodes would admit every change for which `is_submitted` holds.
-    pub fn check_admission(
-        &self,
-        writer: &Writer,
-        is_submitted: impl Fn(&PlannedChange) -> bool,
-    ) -> anyhow::Result<()> {
-        let client = writer.get_client();
-        let changes = self.changes.iter().filter(|change| is_submitted(change));
+    /// Removes the changes that the nodes would refuse, and returns them with the first reason.
+    pub fn remove_refused_changes(&mut self, writer: &Writer) -> anyhow::Result<Option<Refusal>> {
         let check_change = writer.build_policy_check()?;
-        (changes.clone())
-            .try_for_each(|change| check_change(change.prefix, change.route.as_ref()))?;
-        let new_count = changes.filter(|change| change.current.is_none()).count();
-        let entry_count = self.entry_count.unwrap_or(0) + new_count;
-        let max_entry_count = client.get_cluster().get_file().max_entry_count;
-        anyhow::ensure!(
-            new_count == 0 || entry_count as u64 <= max_entry_count,
-            "nothing was submitted: {new_count} new prefixes would raise the table's entry_count to \
-             at least {entry_count}, above max_entry_count {max_entry_count}; {TABLE_FULL_REMEDY}"
-        );
-        Ok(())
+        let (mut prefixes, mut reason) = (Vec::new(), None);
+        self.changes.retain(|change| {
+            let Err(error) = check_change(change.prefix, change.route.as_ref()) else {
+                return true;
+            };
+            reason.get_or_insert(anyhow::Error::from(error));
+            prefixes.push(change.prefix);
+            false
+        });
+        let max_entry_count = writer.get_client().get_cluster().get_file().max_entry_count;
+        let held_count = self.entry_count.unwrap_or(0);
+        let count_excess_entries = |changes: &[PlannedChange]| {
+            let new_count = changes
+                .iter()
+                .filter(|change| change.current.is_none())
+                .count();
+            (new_count > 0 && (held_count + new_count) as u64 > max_entry_count)
+                .then_some(new_count)
+        };
+        if count_excess_entries(&self.changes).is_some() {
+            let absent_prefixes =
+                self.remove_changes(|change| change.current.is_none() && change.route.is_none());
+            if !absent_prefixes.is_empty() {
+                output::print_notice(format!(
+                    "warning: the table has no route for {}, and no room for a tombstone, so an \
+                     undecided write is not cancelled there",
+                    format_prefixes(&absent_prefixes)
+                ));
+            }
+        }
+        if let Some(new_count) = count_excess_entries(&self.changes) {
+            prefixes.extend(self.remove_changes(|change| change.current.is_none()));
+            reason.get_or_insert(anyhow::anyhow!(
+                "{new_count} new prefixes would raise the table's entry_count to at least {}, above \
+                 max_entry_count {max_entry_count}; {TABLE_FULL_REMEDY}",
+                held_count + new_count
+            ));
+        }
+        Ok(reason.map(|reason| Refusal { prefixes, reason }))
+    }
+
+    /// Returns the prefixes of the removed changes.
+    pub fn remove_changes(&mut self, is_removed: impl Fn(&PlannedChange) -> bool) -> Vec<Prefix> {
+        let changes = self.changes.extract_if(.., |change| is_removed(change));
+        changes.map(|change| change.prefix).collect()
     }
 
     /// Returns the numbers of added, changed, withdrawn and unchanged prefixes, as text and as JSON.
@@ -191,11 +238,13 @@ impl Plan {
     }
 
     /// Prints the table's side of each difference after `-`, and the file's side after `+`.
-    /// JSON output also has `fields`.
-    pub fn print_differences(&self, mut fields: Value, json: bool) -> io::Result<()> {
+    /// The result of [`Self::summarize_changes`] follows.
+    pub fn print_differences(
+        &self,
+        (summary, fields): (String, Value),
+        json: bool,
+    ) -> io::Result<()> {
         let differences = self.changes.iter().filter(|change| change.is_difference());
-        let (summary, counts) = self.summarize_changes();
-        output::merge_fields(&mut fields, counts);
         if json {
             let items = differences.map(|change| {
                 let mut item = describe_route(Some(change.prefix), change.route.as_ref());

@@ -1,5 +1,6 @@
 //! `curlew route revert`.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use clap::Args;
@@ -8,7 +9,9 @@ use curlew_types::{Cluster, OperatorId};
 use serde_json::json;
 
 use super::rewrite::Rewrite;
+use super::{describe_route, format_prefixes};
 use crate::commands::archive::describe_gaps;
+use crate::exit::Failure;
 use crate::{GlobalOptions, output};
 
 #[derive(Args)]
@@ -54,9 +57,39 @@ pub async fn revert_changes(
             "{overwritten_count} prefixes keep a later change that is not selected"
         ));
     }
-    let fields =
-        json!({ "overwritten_count": overwritten_count, "gaps": describe_gaps(&plan.gaps) });
+    if !plan.unattributed_routes.is_empty() {
+        output::print_notice(format!(
+            "warning: a tombstone collection has removed the author of the withdrawals of {}, which \
+             stay; to restore these routes, import `unattributed_routes` of the --json output",
+            format_prefixes(&Vec::from_iter(plan.unattributed_routes.keys().copied()))
+        ));
+    }
+    let unattributed_routes = (plan.unattributed_routes.iter())
+        .map(|(prefix, route)| describe_route(Some(*prefix), Some(route)));
+    let mut fields = json!({
+        "overwritten_count": overwritten_count,
+        "gaps": describe_gaps(&plan.gaps),
+        "unattributed_routes": Vec::from_iter(unattributed_routes),
+    });
     let before = rewrite.get_view().get_table().clone();
+    let mut routes = BTreeMap::from_iter(plan.routes);
+    for (prefix, entry) in rewrite.find_undecided_entries() {
+        if selection.matches_undecided(&entry) {
+            let certified = before.get_entry(&prefix).and_then(|entry| entry.route);
+            routes.entry(prefix).or_insert(certified);
+        }
+    }
+    let is_in_scope = rewrite.build_scope_filter()?;
+    let out_of_scope_count = routes.keys().filter(|prefix| !is_in_scope(prefix)).count();
+    let completeness = match out_of_scope_count + plan.unattributed_routes.len() {
+        unrestored_count @ 1.. if !arguments.dry_run => {
+            fields["outcome"] = json!("superseded");
+            Err(Failure::Superseded.with_message(format!(
+                "{unrestored_count} prefixes are not restored; the warnings name them"
+            )))
+        }
+        _ => Ok(()),
+    };
     // An operator whose key is still valid may write again while its changes are undone.
     let active_operator = selection.operator_id.filter(|_| selection.until.is_none());
     let list_remaining = |table: &curlew_table::Table| {
@@ -68,6 +101,7 @@ pub async fn revert_changes(
         prefixes
     };
     rewrite
-        .write_routes(plan.routes, arguments.dry_run, fields, list_remaining)
-        .await
+        .write_routes(routes, arguments.dry_run, fields, list_remaining)
+        .await?;
+    completeness
 }

@@ -1,18 +1,17 @@
 //! Writes that derive from a fresh read and yield to concurrent changes: `drain` and `revert`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Context;
-use curlew_client::{
-    Client, PlannedChange, RouteChange, SUBMIT_TIMEOUT, VersionPolicy, ViewWatch, Writer,
-};
-use curlew_table::{Prefix, Table};
+use curlew_client::{Client, Error, SUBMIT_TIMEOUT, VersionPolicy, ViewWatch, Writer};
+use curlew_table::{Entry, Prefix, Route, Table};
 use curlew_types::{Cluster, View};
 use serde_json::{Value, json};
+use tokio::time::Instant;
 
-use super::bulk::{open_writer, submit_changes};
-use super::plan::Plan;
-use super::report_lag_as_unavailable;
+use super::bulk::submit_changes;
+use super::plan::{Plan, Refusal};
+use super::{format_prefixes, open_writer};
 use crate::exit::Failure;
 use crate::{GlobalOptions, output};
 
@@ -20,68 +19,96 @@ pub struct Rewrite {
     client: Client,
     writer: Writer,
     watch: ViewWatch,
+    read_at: Instant,
     json: bool,
 }
 
 impl Rewrite {
     pub async fn read_table(options: &GlobalOptions) -> anyhow::Result<Self> {
-        let (client, config) = options.open_client()?;
+        let writer = open_writer(options)?;
+        let client = writer.get_client().clone();
+        client.read_fresh_certificate().await?;
+        let watch = (client.watch_views().await).map_err(Error::report_lag_as_unavailable)?;
+        let read_at = Instant::now();
+        writer.synchronize(read_at).await?;
         Ok(Self {
-            writer: open_writer(&client, config.load_operator_key()?, &config).await?,
-            watch: (client.watch_views().await).map_err(report_lag_as_unavailable)?,
             client,
+            writer,
+            watch,
+            read_at,
             json: options.json,
         })
+    }
+
+    /// Returns the updates of earlier commands that may still enter the table, sorted by prefix
+    /// and rank. Each route of [`Self::write_routes`] outranks those of its prefix.
+    pub fn find_undecided_entries(&self) -> Vec<(Prefix, Entry)> {
+        self.writer
+            .find_undecided_entries(self.get_view().get_table())
     }
 
     pub fn get_view(&self) -> &View {
         self.watch.get_view()
     }
 
+    pub fn build_scope_filter(&self) -> Result<impl Fn(&Prefix) -> bool + use<>, Error> {
+        self.writer.build_scope_filter()
+    }
+
     pub fn get_cluster(&self) -> &Cluster {
         self.client.get_cluster()
     }
 
-    /// Submits those of the sorted `routes` that are in the operator's scopes, reads the table
-    /// again, and prints the result with `fields`. `list_remaining` returns the prefixes of that
-    /// table that need another run unless they have their planned route.
+    /// Submits those `routes` that the nodes admit, reads the table again, and prints the result
+    /// with `fields`. `list_remaining` returns the prefixes of that table that need another run
+    /// unless they have their planned route.
     pub async fn write_routes(
         mut self,
-        mut routes: Vec<RouteChange>,
+        routes: BTreeMap<Prefix, Option<Route>>,
         is_dry_run: bool,
         mut fields: Value,
         list_remaining: impl FnOnce(&Table) -> Vec<Prefix>,
     ) -> anyhow::Result<()> {
         let is_in_scope = self.writer.build_scope_filter()?;
-        let out_of_scope_count = routes
-            .extract_if(.., |(prefix, _)| !is_in_scope(prefix))
-            .count();
+        let mut plan = Plan::from_view(self.get_view(), Vec::from_iter(routes), self.read_at);
+        let out_of_scope_prefixes = plan.remove_changes(|change| !is_in_scope(&change.prefix));
+        let out_of_scope_count = out_of_scope_prefixes.len();
         if out_of_scope_count > 0 {
             output::print_notice(format!(
-                "warning: {out_of_scope_count} routes outside this operator's scopes stay unchanged"
+                "warning: {out_of_scope_count} routes outside this operator's scopes stay unchanged: {}",
+                format_prefixes(&out_of_scope_prefixes)
             ));
         }
-        let mut plan = Plan::from_view(self.get_view(), routes);
         let max_rank = (self.get_cluster().get_epoch(), u64::MAX);
-        let has_max_version = |change: &mut PlannedChange| {
+        let mut blocked_prefixes = plan.remove_changes(|change| {
             (change.current.as_ref()).is_some_and(|entry| (entry.epoch, entry.version) == max_rank)
-        };
-        let blocked_changes: Vec<_> = plan.changes.extract_if(.., has_max_version).collect();
-        let max_version_count = blocked_changes.len();
+        });
+        let max_version_count = blocked_prefixes.len();
         if max_version_count > 0 {
             output::print_notice(format!(
                 "warning: {max_version_count} entries have the maximum version, and stay unchanged: \
                  only an update of a later epoch outranks them, so run `curlew admin change-epoch` first"
             ));
         }
-        plan.check_admission(&self.writer, |_| true)?;
+        let admission = match plan.remove_refused_changes(&self.writer)? {
+            None => Ok(()),
+            Some(Refusal { prefixes, reason }) => {
+                blocked_prefixes.extend(&prefixes);
+                Err(reason.context(format!("cannot change {}", format_prefixes(&prefixes))))
+            }
+        };
+        if plan.changes.is_empty() && admission.is_err() {
+            return admission;
+        }
         fields["out_of_scope_count"] = json!(out_of_scope_count);
         fields["max_version_count"] = json!(max_version_count);
+        let (summary, counts) = plan.summarize_changes();
+        output::merge_fields(&mut fields, counts);
         if is_dry_run {
-            return Ok(plan.print_differences(fields, self.json)?);
+            plan.print_differences((summary, fields), self.json)?;
+            return admission;
         }
 
-        let (summary, counts) = plan.summarize_changes();
         let progress =
             submit_changes(self.writer, &mut plan.changes, VersionPolicy::Lowest).await?;
         (refresh_view(&self.client, &mut self.watch).await)
@@ -92,7 +119,7 @@ impl Rewrite {
             .into_iter()
             .filter(is_in_scope)
             .collect();
-        remaining.extend(blocked_changes.iter().map(|change| change.prefix));
+        remaining.extend(blocked_prefixes);
         for change in &plan.changes {
             if table
                 .get_entry(&change.prefix)
@@ -106,24 +133,22 @@ impl Rewrite {
         let (certified_count, superseded_count) =
             (progress.certified_count, progress.superseded_count);
         let is_complete = tied_prefixes.is_empty() && remaining_count == 0;
-        output::merge_fields(&mut fields, counts);
-        output::merge_fields(
-            &mut fields,
-            json!({
-                "outcome": if is_complete { "applied" } else { "superseded" },
-                "certified_count": certified_count,
-                "superseded_count": superseded_count,
-                "tied_prefixes": tied_prefixes,
-                "remaining_count": remaining_count,
-            }),
-        );
+        let mut result = json!({
+            "outcome": if is_complete { "applied" } else { "superseded" },
+            "certified_count": certified_count,
+            "superseded_count": superseded_count,
+            "tied_prefixes": tied_prefixes,
+            "remaining_count": remaining_count,
+        });
+        output::merge_fields(&mut result, fields);
         let ties = (tied_prefixes.iter())
             .map(|prefix| format!("tie: another update with the same version holds {prefix}\n"));
         let text = format!(
             "{}certified {certified_count} updates: {summary}; {superseded_count} superseded by concurrent changes",
             ties.collect::<String>()
         );
-        output::print_certified(text, fields, view.get_certificate(), self.json)?;
+        output::print_certified(text, result, view.get_certificate(), self.json)?;
+        admission?;
         if !is_complete {
             return Err(Failure::Superseded.with_message(format!(
                 "superseded: {} prefixes had a tie, and {remaining_count} still need the change; run the command again",

@@ -3,16 +3,14 @@
 use std::path::Path;
 
 use anyhow::Context;
-use curlew_client::{
-    Client, ClientConfig, Commit, PlannedChange, SUBMIT_TIMEOUT, VersionPolicy, Writer,
-};
+use curlew_client::{Error, PlannedChange, SUBMIT_TIMEOUT, VersionPolicy, Write};
 use curlew_storage::files;
 use curlew_table::{Prefix, Route};
 use curlew_types::{Outcome, Receipt};
 use serde_json::json;
 use tokio::time::Instant;
 
-use super::{describe_route, format_route, read_fresh, report_lag_as_unavailable};
+use super::{describe_route, format_route, open_writer};
 use crate::exit::Failure;
 use crate::{GlobalOptions, output};
 
@@ -23,17 +21,27 @@ pub async fn write_route(
     options: &GlobalOptions,
 ) -> anyhow::Result<()> {
     receipt_path.map(check_receipt_path).transpose()?;
-    let (client, config) = options.open_client()?;
-    let overwrite = || overwrite_entry(&client, &config, prefix, route.clone());
-    // A fresh read calls every node, so it is made only if the receipt shows that it matters.
-    let (mut commit, has_stale_version) = overwrite().await.map_err(report_lag_as_unavailable)?;
-    if has_stale_version {
-        (commit, _) = read_fresh(&client, overwrite()).await?;
-    }
+    let (writer, issued_at) = (open_writer(options)?, Instant::now());
+    let read = writer.get_client().read_prefix(prefix);
+    let (read, ()) = tokio::try_join!(read, writer.synchronize(issued_at))
+        .map_err(Error::report_lag_as_unavailable)?;
+    let change = PlannedChange {
+        prefix,
+        route: route.clone(),
+        current: read.value,
+        issued_at,
+    };
+    let mut write = Write::new(vec![change], VersionPolicy::Timestamp);
+    let result = (writer.submit_write(&mut write, Some(issued_at + SUBMIT_TIMEOUT))).await;
+    let commit = writer
+        .split_result(write, result, [1])
+        .await
+        .remove(0)?
+        .commit;
 
     let outcome = commit.outcomes[0];
     if let Some(path) = receipt_path {
-        save_receipt(&commit.receipt, path).with_context(|| {
+        save_receipt(commit.receipts.last(), path).with_context(|| {
             format!("the update is certified as {outcome}, but its receipt is not saved")
         })?;
     }
@@ -50,38 +58,13 @@ pub async fn write_route(
     }
 }
 
-/// Reads the entry of `prefix` and writes above it. Also returns whether that read proved stale.
-async fn overwrite_entry(
-    client: &Client,
-    config: &ClientConfig,
-    prefix: Prefix,
-    route: Option<Route>,
-) -> curlew_client::Result<(Commit, bool)> {
-    let deadline = Instant::now() + SUBMIT_TIMEOUT;
-    let key = config.load_operator_key()?;
-    let read = client.read_prefix(prefix).await?;
-    let writer = Writer::open(
-        client.clone(),
-        key,
-        &config.state_directory,
-        &read.certificate,
-    )?;
-    let change = PlannedChange {
-        prefix,
-        route,
-        current: read.value,
-    };
-    let mut write = writer.sign_changes(&[change], VersionPolicy::Timestamp)?;
-    let commit = writer.submit_write(&mut write, Some(deadline)).await?;
-    let has_stale_version = write.has_stale_versions(&commit);
-    Ok((commit, has_stale_version))
-}
-
 fn check_receipt_path(path: &Path) -> Result<(), files::InvalidFile> {
     files::check_output_path("--receipt", path, |text| Receipt::from_json(text).is_ok())
 }
 
-fn save_receipt(receipt: &Receipt, path: &Path) -> anyhow::Result<()> {
+fn save_receipt(receipt: Option<&Receipt>, path: &Path) -> anyhow::Result<()> {
+    let receipt =
+        receipt.context("the table is full and lacks the prefix, so no request was needed")?;
     check_receipt_path(path)?;
     Ok(files::write_atomically(path, receipt.to_json()?)?)
 }

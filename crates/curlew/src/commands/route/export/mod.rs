@@ -7,6 +7,7 @@ use std::io;
 use std::net::IpAddr;
 
 use clap::{Args, ValueEnum};
+use curlew_import::ExportFilter;
 use curlew_table::{Entry, Prefix, Record, Route};
 use curlew_types::OperatorId;
 use serde_json::json;
@@ -83,15 +84,23 @@ pub async fn export_routes(
         || (view.get_table().iter()).filter_map(|record| arguments.select_entry(record));
     let iter_routes = || iter_entries().filter_map(|(prefix, entry)| Some((prefix, entry.route?)));
     let route_count = iter_entries().count();
+    let filter = ExportFilter {
+        scope: arguments.scope,
+        operator_id: arguments.operator,
+        via: arguments.via,
+    };
     match format {
         Format::Json => {
-            let fields = json!({ "route_count": route_count });
+            let mut fields = json!({ "route_count": route_count });
+            if !filter.selects_all() {
+                fields["filter"] = json!(filter);
+            }
             let fields = output::add_certificate(fields, view.get_certificate());
             let routes =
                 iter_entries().map(|(prefix, entry)| describe_entry(Some(prefix), Some(&entry)));
             return Ok(output::print_json_with_list(&fields, "routes", routes)?);
         }
-        Format::Csv => write_csv(iter_routes())?,
+        Format::Csv => write_csv(filter, iter_routes())?,
         Format::Bird => routers::write_bird(iter_routes)?,
         Format::Frr => routers::write_frr(iter_routes())?,
         Format::Ip => routers::write_ip(iter_routes)?,
@@ -103,8 +112,11 @@ pub async fn export_routes(
     Ok(())
 }
 
-fn write_csv(routes: impl Iterator<Item = (Prefix, Route)>) -> io::Result<()> {
-    let mut text = TextOutput::start("prefix,next_hop,metric")?;
+fn write_csv(
+    filter: ExportFilter,
+    routes: impl Iterator<Item = (Prefix, Route)>,
+) -> io::Result<()> {
+    let mut text = TextOutput::start(&filter.format_csv_header())?;
     for (prefix, route) in routes {
         let next_hops = if route.is_discard() {
             "discard".into()

@@ -20,24 +20,26 @@ pub struct TextOutput {
     /// At most `PIPE_BUF` bytes are written at once, which a pipe takes whole or not at all.
     buffer: Vec<u8>,
     /// The offset of the marker, and the line that replaces it.
-    deferred_line: Option<(u64, &'static str)>,
+    deferred_line: Option<(u64, String)>,
 }
 
 impl TextOutput {
     /// `first_line` must be at least as long as the CSV header.
-    pub fn start(first_line: &'static str) -> io::Result<Self> {
+    pub fn start(first_line: &str) -> io::Result<Self> {
         let mut file = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-        let flags = OFlag::from_bits_retain(fcntl(&file, FcntlArg::F_GETFL)?);
-        let (mut line, mut deferred_line) = (first_line, None);
-        if file.metadata()?.is_file() && !flags.contains(OFlag::O_APPEND) {
-            (line, deferred_line) = (
-                INCOMPLETE_MARKER,
-                Some((file.stream_position()?, first_line)),
-            );
+        let (mut buffer, mut deferred_line) = (Vec::new(), None);
+        // A file with the append-only attribute is treated as a pipe.
+        if file.metadata()?.is_file() && overwrite_bytes(&file, &[], 0).is_ok() {
+            let marker = format!("{INCOMPLETE_MARKER:width$}\n", width = first_line.len());
+            file.write_all(marker.as_bytes())?;
+            let offset = file.stream_position()? - marker.len() as u64;
+            deferred_line = Some((offset, first_line.to_owned()));
+        } else {
+            writeln!(buffer, "{first_line}")?;
         }
         Ok(Self {
             file,
-            buffer: format!("{line:width$}\n", width = first_line.len()).into_bytes(),
+            buffer,
             deferred_line,
         })
     }
@@ -56,8 +58,17 @@ impl TextOutput {
         self.file.write_all(&self.buffer)?;
         if let Some((offset, line)) = self.deferred_line {
             self.file.sync_data()?;
-            self.file.write_all_at(line.as_bytes(), offset)?;
+            overwrite_bytes(&self.file, line.as_bytes(), offset)?;
         }
         Ok(())
     }
+}
+
+/// Writes at `offset`, which Linux ignores while the file is open for appending.
+fn overwrite_bytes(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+    let flags = OFlag::from_bits_retain(fcntl(file, FcntlArg::F_GETFL)?);
+    fcntl(file, FcntlArg::F_SETFL(flags - OFlag::O_APPEND))?;
+    let result = file.write_all_at(bytes, offset);
+    fcntl(file, FcntlArg::F_SETFL(flags))?;
+    result
 }

@@ -1,0 +1,265 @@
+//! The highest height that a client has seen, shared by all processes with its `state_directory`.
+//!
+//! The file is one checksummed record inside one disk sector, overwritten under `flock`. The lock
+//! is never held during an fsync, and concurrent callers share one write.
+//! The file has a record from its creation on, so an empty or zeroed one has lost it.
+
+use std::fs::{File, OpenOptions};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use curlew_storage::files;
+use curlew_storage::height_file::HeightRecord;
+use curlew_types::{Hash, Height};
+use parking_lot::Mutex;
+
+/// The record fits in this many bytes, which a disk writes atomically.
+const SECTOR_BYTES: usize = 512;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Durability {
+    /// Other processes see the height, and it survives the end of this one.
+    Written,
+    /// The height also survives a power loss.
+    Synced,
+}
+
+#[derive(Default)]
+struct Progress {
+    requested: Height,
+    written: Height,
+    synced: Height,
+}
+
+pub struct HeightFile {
+    path: PathBuf,
+    file: File,
+    progress: Mutex<Progress>,
+    /// Held during a write, so that the callers behind it share the next one.
+    write_turn: tokio::sync::Mutex<()>,
+    /// The same for fsync. It is separate so that receipts never wait for a read's fsync.
+    sync_turn: tokio::sync::Mutex<()>,
+}
+
+impl HeightFile {
+    pub fn open(state_directory: &Path, cluster_id: Hash) -> io::Result<Arc<Self>> {
+        files::create_directory(state_directory)?;
+        let path = state_directory.join(format!("{cluster_id}.height"));
+        if !path.exists() {
+            let record = HeightRecord {
+                height: Height::default(),
+                is_complete: true,
+            };
+            match files::write_new(&path, record.encode()) {
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+                result => result?,
+            }
+        }
+        let file = (OpenOptions::new().read(true).write(true))
+            .open(&path)
+            .map_err(|error| files::add_path(error, "open", &path))?;
+        let floor = Self {
+            path,
+            file,
+            progress: Mutex::default(),
+            write_turn: Default::default(),
+            sync_turn: Default::default(),
+        };
+        floor.get_height()?;
+        Ok(Arc::new(floor))
+    }
+
+    pub fn get_height(&self) -> io::Result<Height> {
+        Ok(self.get_record()?.height)
+    }
+
+    pub fn get_record(&self) -> io::Result<HeightRecord> {
+        // A read that overlaps a write fails its checksum, and is repeated under the lock.
+        let mut record = (self.read_record())
+            .or_else(|_| self.lock_file().and_then(|_lock| self.read_record()))
+            .map_err(|error| files::add_path(error, "read", &self.path))?;
+        record.height = record.height.max(self.progress.lock().written);
+        Ok(record)
+    }
+
+    /// Makes the floor at least `height`.
+    pub async fn raise_height(
+        self: &Arc<Self>,
+        height: Height,
+        durability: Durability,
+    ) -> io::Result<()> {
+        let is_written = {
+            let mut progress = self.progress.lock();
+            progress.requested = progress.requested.max(height);
+            progress.written >= height
+        };
+        if !is_written {
+            let _turn = self.write_turn.lock().await;
+            if self.progress.lock().written < height && !self.try_write_record()? {
+                self.run_blocking(Self::write_record).await?;
+            }
+        }
+        if durability == Durability::Synced && self.progress.lock().synced < height {
+            let _turn = self.sync_turn.lock().await;
+            if self.progress.lock().synced < height {
+                self.run_blocking(Self::sync_record).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Raises the floor to the height of a fresh read, which also covers every lost record.
+    pub async fn record_fresh_height(self: &Arc<Self>, height: Height) -> io::Result<()> {
+        self.raise_height(height, Durability::Synced).await?;
+        self.run_blocking(|floor| floor.rewrite_record(true)).await
+    }
+
+    async fn run_blocking(
+        self: &Arc<Self>,
+        operation: fn(&Self) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let floor = Arc::clone(self);
+        let result = tokio::task::spawn_blocking(move || operation(&floor)).await?;
+        result.map_err(|error| files::add_path(error, "write", &self.path))
+    }
+
+    /// Locks a new descriptor, since `flock` does not exclude threads that share one.
+    fn lock_file(&self) -> io::Result<File> {
+        let lock = File::open(&self.path)?;
+        lock.lock()?;
+        Ok(lock)
+    }
+
+    fn write_record(&self) -> io::Result<()> {
+        let _lock = self.lock_file()?;
+        self.write_locked_record()
+    }
+
+    /// Writes unless the file is locked, which spares each receipt a switch to a blocking thread.
+    /// The caller holds `write_turn`, so no other thread locks this descriptor.
+    fn try_write_record(&self) -> io::Result<bool> {
+        if self.file.try_lock().is_err() {
+            return Ok(false);
+        }
+        let result = self.write_locked_record().and(self.file.unlock());
+        (result.map(|()| true)).map_err(|error| files::add_path(error, "write", &self.path))
+    }
+
+    fn write_locked_record(&self) -> io::Result<()> {
+        let height = self.progress.lock().requested;
+        let record = self.read_record()?;
+        if record.height < height {
+            let record = HeightRecord { height, ..record };
+            self.file.write_all_at(&record.encode(), 0)?;
+        }
+        self.progress.lock().written = height;
+        Ok(())
+    }
+
+    fn rewrite_record(&self, is_fresh: bool) -> io::Result<()> {
+        let _lock = self.lock_file()?;
+        let mut record = self.read_record()?;
+        record.height = record.height.max(self.progress.lock().written);
+        record.is_complete |= is_fresh;
+        self.file.write_all_at(&record.encode(), 0)
+    }
+
+    fn sync_record(&self) -> io::Result<()> {
+        let Progress {
+            written, synced, ..
+        } = *self.progress.lock();
+        // After a failed fsync, in any process, Linux marks the page clean without writing it.
+        self.rewrite_record(false)?;
+        self.file.sync_data()?;
+        if synced == Height::default() {
+            files::sync_directory(files::get_parent_directory(&self.path))?;
+        }
+        let mut progress = self.progress.lock();
+        progress.synced = progress.synced.max(written);
+        Ok(())
+    }
+
+    fn read_record(&self) -> io::Result<HeightRecord> {
+        let mut sector = [0; SECTOR_BYTES];
+        let length = self.file.read_at(&mut sector, 0)?;
+        HeightRecord::decode(&sector[..length])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CLUSTER_ID: Hash = Hash([1; 32]);
+
+    fn build_height(sequence: u64) -> Height {
+        Height {
+            epoch: 1,
+            term: 1,
+            sequence,
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn never_lower_height_with_concurrent_writers() {
+        let directory = tempfile::tempdir().unwrap();
+        let writers = (0..8).map(|offset| {
+            let floor = HeightFile::open(directory.path(), CLUSTER_ID).unwrap();
+            tokio::spawn(async move {
+                for step in 0..200 {
+                    let height = build_height(step * 8 + offset);
+                    floor
+                        .raise_height(height, Durability::Written)
+                        .await
+                        .unwrap();
+                    assert!(floor.get_height().unwrap() >= height);
+                }
+            })
+        });
+        futures::future::try_join_all(writers).await.unwrap();
+        let read_height = |cluster_id| HeightFile::open(directory.path(), cluster_id)?.get_height();
+        assert_eq!(read_height(CLUSTER_ID).unwrap(), build_height(1599));
+        assert_eq!(read_height(Hash([2; 32])).unwrap(), Height::default());
+    }
+
+    #[tokio::test]
+    async fn refuse_file_with_any_flipped_bit() {
+        let directory = tempfile::tempdir().unwrap();
+        let floor = HeightFile::open(directory.path(), CLUSTER_ID).unwrap();
+        floor
+            .raise_height(build_height(7), Durability::Synced)
+            .await
+            .unwrap();
+        let intact = std::fs::read(&floor.path).unwrap();
+        for index in 0..intact.len() {
+            let mut damaged = intact.clone();
+            damaged[index] ^= 1;
+            std::fs::write(&floor.path, damaged).unwrap();
+            let error = floor.get_height().unwrap_err();
+            assert!(
+                error.to_string().contains(".height"),
+                "byte {index}: {error}"
+            );
+        }
+    }
+
+    #[tokio::test]
+    async fn write_again_before_fsync() {
+        let directory = tempfile::tempdir().unwrap();
+        let floor = HeightFile::open(directory.path(), Hash([0; 32])).unwrap();
+        let height = Height::new(1, 0, 7);
+        floor
+            .raise_height(height, Durability::Written)
+            .await
+            .unwrap();
+        // The state after a failed writeback and the eviction of its page.
+        floor.file.set_len(0).unwrap();
+        floor
+            .raise_height(height, Durability::Synced)
+            .await
+            .unwrap();
+        assert_eq!(floor.get_height().unwrap(), height);
+    }
+}

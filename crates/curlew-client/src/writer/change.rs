@@ -1,0 +1,85 @@
+//! What a writer takes and returns.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use curlew_table::{Entry, Prefix, Route};
+use curlew_types::{Certificate, NodeIndex, Outcome, Receipt};
+use tokio::time::Instant;
+
+use crate::Error;
+
+/// An update without its version.
+#[derive(Clone, Debug)]
+pub struct PlannedChange {
+    pub prefix: Prefix,
+    /// `None` withdraws the prefix.
+    pub route: Option<Route>,
+    /// The entry that was read, which the update will outrank.
+    pub current: Option<Entry>,
+    /// When the user asked for the change. Its epoch and version are those of this instant,
+    /// however long it waits for a request.
+    pub issued_at: Instant,
+}
+
+impl PlannedChange {
+    /// Returns a change that is issued now.
+    pub fn new(prefix: Prefix, route: Option<Route>, current: Option<Entry>) -> Self {
+        Self {
+            prefix,
+            route,
+            current,
+            issued_at: Instant::now(),
+        }
+    }
+
+    pub fn get_current_route(&self) -> Option<&Route> {
+        self.current.as_ref()?.route.as_ref()
+    }
+
+    pub fn is_difference(&self) -> bool {
+        self.get_current_route() != self.route.as_ref()
+    }
+}
+
+/// How an update ranks against a change that someone else made after `current` was read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum VersionPolicy {
+    /// The version is the time of `issued_at`, so the later of the two wins.
+    Timestamp,
+    /// The version is the lowest that outranks `current`, so the other change wins.
+    Lowest,
+}
+
+/// The verified result of a list of changes.
+#[derive(Clone, Debug)]
+pub struct WriteCommit {
+    /// One per change, in their order.
+    pub outcomes: Vec<Outcome>,
+    /// The first covers the changes, and each later one those that were signed again. None covers
+    /// the withdrawal of a prefix that a full table is proven to lack.
+    pub receipts: Vec<Receipt>,
+    /// Its view holds every change.
+    pub certificate: Certificate,
+    /// The node that sent `certificate`.
+    pub node: NodeIndex,
+}
+
+/// One caller's part of a [`WriteCommit`].
+#[derive(Clone, Debug)]
+pub struct BatchCommit {
+    /// Also covers the changes of the callers that shared the request.
+    pub commit: Arc<WriteCommit>,
+    /// The indexes of this caller's changes in `commit`.
+    pub update_range: Range<usize>,
+}
+
+impl BatchCommit {
+    /// One per change of this caller, in their order.
+    pub fn get_outcomes(&self) -> &[Outcome] {
+        &self.commit.outcomes[self.update_range.clone()]
+    }
+}
+
+/// Several callers may share an error.
+pub type BatchResult = Result<BatchCommit, Arc<Error>>;

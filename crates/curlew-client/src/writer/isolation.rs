@@ -1,0 +1,164 @@
+//! Keeps one caller's refused change from failing the others that shared its request.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use curlew_types::{DELTA, Outcome};
+
+use super::Writer;
+use super::change::{BatchCommit, BatchResult, WriteCommit};
+use super::write::{Attempt, Write};
+use crate::{Error, Result};
+
+/// The changes of one caller, which succeed or fail together.
+struct Call {
+    /// The indexes of its changes in the write.
+    indexes: Range<usize>,
+    result: BatchResult,
+}
+
+impl Writer {
+    /// Turns the `result` of [`Self::submit_write`] into one for each caller, whose numbers of
+    /// consecutive changes are `change_counts`. After a refusal it submits the changes of every
+    /// caller that did not cause it again, with the same ranks.
+    pub async fn split_result(
+        &self,
+        mut write: Write,
+        result: Result<WriteCommit>,
+        change_counts: impl IntoIterator<Item = usize>,
+    ) -> Vec<BatchResult> {
+        let is_refused = result.as_ref().is_err_and(Error::is_refusal);
+        let (shared, mut end) = (result.map(Arc::new).map_err(Arc::new), 0);
+        let mut calls = Vec::new();
+        for change_count in change_counts {
+            let indexes = end..end + change_count;
+            end = indexes.end;
+            calls.push(Call {
+                result: select_part(&shared, indexes.clone()),
+                indexes,
+            });
+        }
+        if is_refused {
+            self.resubmit_valid_calls(&mut write, &mut calls).await;
+        }
+        calls.into_iter().map(|call| call.result).collect()
+    }
+
+    /// A call keeps its result unless this function finds a better one.
+    async fn resubmit_valid_calls(&self, write: &mut Write, calls: &mut [Call]) -> Option<()> {
+        // This read also learns an epoch that has changed the operator's policy.
+        let prefixes = Vec::from_iter(write.changes.iter().map(|change| change.prefix));
+        let read = self.client.read_prefixes(&prefixes).await.ok()?;
+        let check_policy = self.build_policy_check().ok()?;
+        let (mut replacing_calls, mut inserting_calls) = (Vec::new(), Vec::new());
+        for call in calls.iter_mut().filter(|call| !call.indexes.is_empty()) {
+            match self.check_changes(write, call.indexes.clone(), &check_policy) {
+                Err(error) => call.result = Err(Arc::new(error)),
+                Ok(()) if read.value[call.indexes.clone()].contains(&None) => {
+                    inserting_calls.push(call)
+                }
+                Ok(()) => replacing_calls.push(call),
+            }
+        }
+        if !replacing_calls.is_empty() {
+            self.submit_calls(write, &mut replacing_calls).await;
+        }
+        self.submit_calls_that_fit(write, &mut inserting_calls)
+            .await;
+        inserting_calls.retain(|call| {
+            (call.result.as_ref()).is_err_and(|error| matches!(**error, Error::Refused(_)))
+                && (write.changes[call.indexes.clone()].iter()).all(|change| change.route.is_none())
+        });
+        self.withdraw_from_full_table(write, inserting_calls).await
+    }
+
+    /// Commits the longest run of leading `calls` for which the table has room, by bisection.
+    async fn submit_calls_that_fit(&self, write: &mut Write, calls: &mut [&mut Call]) {
+        let (mut start, mut end, mut call_count) = (0, calls.len(), calls.len());
+        while start < end {
+            let middle = start + call_count;
+            match self.submit_calls(write, &mut calls[start..middle]).await {
+                None => start = middle,
+                Some(error) => {
+                    end = if error.is_refusal() {
+                        middle - 1
+                    } else {
+                        start
+                    };
+                    for call in &mut calls[middle..] {
+                        call.result = Err(Arc::clone(&error));
+                    }
+                }
+            }
+            call_count = (end - start).div_ceil(2);
+        }
+    }
+
+    /// A full table has no room for the tombstone of a prefix that it lacks. None is needed if a
+    /// fresh read proves that absence, and no undecided request of this writer announces the prefix.
+    async fn withdraw_from_full_table(
+        &self,
+        write: &mut Write,
+        calls: Vec<&mut Call>,
+    ) -> Option<()> {
+        calls.first()?;
+        while (write.assigner.as_ref()?.lock()).has_earlier_write(write.ranks[0]) {
+            tokio::time::sleep(DELTA).await;
+        }
+        self.client.read_fresh_certificate().await.ok()?;
+        let prefixes = Vec::from_iter(write.changes.iter().map(|change| change.prefix));
+        let read = self.client.read_prefixes(&prefixes).await.ok()?;
+        let needs_tombstone = |index: &usize| {
+            read.value[*index].is_some()
+                || (self.undecided.lock().get_highest_entries()).contains_key(&prefixes[*index])
+        };
+        for call in calls {
+            let mut commit = WriteCommit {
+                outcomes: Vec::new(),
+                receipts: Vec::new(),
+                certificate: read.certificate.clone(),
+                node: read.node,
+            };
+            let indexes = Vec::from_iter(call.indexes.clone().filter(needs_tombstone));
+            if !indexes.is_empty() {
+                write.attempt = Attempt::new(indexes.clone());
+                match self.submit_write(write, None).await {
+                    Ok(submitted) => commit = submitted,
+                    Err(error) => {
+                        call.result = Err(Arc::new(error));
+                        continue;
+                    }
+                }
+            }
+            let mut outcomes = vec![Outcome::Applied; call.indexes.len()];
+            for (index, outcome) in indexes.iter().zip(commit.outcomes) {
+                outcomes[index - call.indexes.start] = outcome;
+            }
+            let commit = Arc::new(WriteCommit { outcomes, ..commit });
+            call.result = select_part(&Ok(commit), 0..call.indexes.len());
+        }
+        Some(())
+    }
+
+    /// Submits `calls` as one request, sets their results, and returns its error.
+    async fn submit_calls(&self, write: &mut Write, calls: &mut [&mut Call]) -> Option<Arc<Error>> {
+        write.attempt = Attempt::new(calls.iter().flat_map(|call| call.indexes.clone()).collect());
+        let result = self.submit_write(write, None).await;
+        let (shared, mut start) = (result.map(Arc::new).map_err(Arc::new), 0);
+        for call in calls {
+            call.result = select_part(&shared, start..start + call.indexes.len());
+            start += call.indexes.len();
+        }
+        shared.err()
+    }
+}
+
+fn select_part(
+    result: &Result<Arc<WriteCommit>, Arc<Error>>,
+    update_range: Range<usize>,
+) -> BatchResult {
+    result.clone().map(|commit| BatchCommit {
+        commit,
+        update_range,
+    })
+}

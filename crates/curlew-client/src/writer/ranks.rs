@@ -1,0 +1,359 @@
+//! The rules that give each change its epoch and version (`docs/command-line.md`). No I/O.
+
+use std::collections::{BTreeSet, HashMap};
+use std::time::Duration;
+
+use curlew_table::{Entry, Prefix, Update};
+use tokio::time::Instant;
+
+use super::change::{PlannedChange, VersionPolicy};
+use crate::SUBMIT_TIMEOUT;
+use crate::client::clock::Clock;
+use crate::client::versions::VersionTracker;
+
+/// A change needs evidence of the epoch from at most this long before it was issued.
+const MAX_EPOCH_AGE: Duration = Duration::from_secs(1);
+/// An epoch that is learned within this time after a change was issued counts as its epoch.
+const MAX_EPOCH_DELAY: Duration = Duration::from_millis(1500);
+/// Bounds the drift of the local clock between two comparisons with the nodes'.
+const MAX_CLOCK_AGE: Duration = Duration::from_secs(60);
+/// Largest increment over a version that is ahead of the clock.
+const MAX_VERSION_INCREMENT: u64 = 100_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rank {
+    pub epoch: u64,
+    pub version: u64,
+    /// Identifies the change within its writer.
+    change_id: u64,
+}
+
+pub struct RankAssigner {
+    clock: Clock,
+    /// The wall clock when `clock` was read. A difference from it shows a step or a suspension.
+    local_clock: Clock,
+    /// Each epoch with the time at which it was learned, oldest first. Not empty.
+    epochs: Vec<(u64, Instant)>,
+    /// The newest of `epochs` was current at this time or later.
+    epoch_confirmed_at: Instant,
+    versions: VersionTracker,
+    /// The newest change of each prefix, until its write is dropped.
+    newest_change_ids: HashMap<Prefix, u64>,
+    /// The first change of each write that has not been dropped.
+    first_change_ids: BTreeSet<u64>,
+    change_count: u64,
+}
+
+/// The result of asking the nodes for the epoch and the time.
+pub struct Synchronization {
+    pub started_at: Instant,
+    pub epoch: u64,
+    pub clock: Clock,
+    /// The wall clock at the end.
+    pub local_clock: Clock,
+}
+
+impl RankAssigner {
+    pub fn new(first: &Synchronization) -> Self {
+        Self {
+            clock: first.clock,
+            local_clock: first.local_clock,
+            epochs: vec![(first.epoch, first.local_clock.instant)],
+            epoch_confirmed_at: first.started_at,
+            versions: VersionTracker::default(),
+            newest_change_ids: HashMap::new(),
+            first_change_ids: BTreeSet::new(),
+            change_count: 0,
+        }
+    }
+
+    pub fn get_clock(&self) -> Clock {
+        self.clock
+    }
+
+    /// Whether the epoch and the time of `issued_at` are known without asking the nodes.
+    pub fn is_synchronized(&self, issued_at: Instant, local_clock: &Clock) -> bool {
+        issued_at <= self.epoch_confirmed_at + MAX_EPOCH_AGE
+            && issued_at <= self.local_clock.instant + MAX_CLOCK_AGE
+            && self.local_clock.agrees_with(local_clock)
+    }
+
+    pub fn handle_synchronization(&mut self, result: &Synchronization) {
+        (self.clock, self.local_clock) = (result.clock, result.local_clock);
+        self.confirm_epoch(result.epoch, result.started_at, result.local_clock.instant);
+    }
+
+    /// Records the answer to a call that began at `asked_at`.
+    pub fn confirm_epoch(&mut self, epoch: u64, asked_at: Instant, now: Instant) {
+        self.epoch_confirmed_at = self.epoch_confirmed_at.max(asked_at);
+        if self.epochs.iter().all(|(known, _)| *known < epoch) {
+            self.epochs.push((epoch, now));
+            // Rank starts with the epoch, so any version outranks those of an earlier one.
+            self.versions.clear_versions();
+        }
+    }
+
+    /// Makes later changes outrank `entry` if its version is ahead of the clock. Any other version
+    /// is a time, and that orders it.
+    pub fn observe_entry(&mut self, prefix: Prefix, entry: &Entry, now: Instant) {
+        if entry.version > self.clock.get_time_us(now) && entry.epoch >= self.get_epoch(now) {
+            self.versions.observe_version(prefix, entry.version, 0);
+        }
+    }
+
+    /// Ranks `changes` above their `current` entries, the `undecided` ones, and with
+    /// [`VersionPolicy::Timestamp`] all changes that were ranked before them.
+    pub fn assign_ranks(
+        &mut self,
+        changes: &[PlannedChange],
+        policy: VersionPolicy,
+        undecided: &HashMap<Prefix, Entry>,
+    ) -> Vec<Rank> {
+        let mut ranks = Vec::with_capacity(changes.len());
+        for changes in changes.chunk_by(|first, second| first.issued_at == second.issued_at) {
+            let issued_at = changes[0].issued_at;
+            let time_us = self.clock.get_time_us(issued_at);
+            let epoch = (changes.iter())
+                .filter_map(|change| Some(change.current.as_ref()?.epoch))
+                .fold(self.get_epoch(issued_at), u64::max);
+            let get_version = |entry: Option<&Entry>| {
+                (entry.filter(|entry| entry.epoch >= epoch)).map(|entry| entry.version)
+            };
+            let mut updates = Vec::from_iter(changes.iter().map(|change| {
+                let above_current =
+                    get_version(change.current.as_ref()).map(|version| match policy {
+                        VersionPolicy::Timestamp => compute_successor(version, time_us),
+                        VersionPolicy::Lowest => version.saturating_add(1),
+                    });
+                let above_undecided = get_version(undecided.get(&change.prefix))
+                    .map(|version| version.saturating_add(1));
+                Update {
+                    prefix: change.prefix,
+                    version: above_current.max(above_undecided).unwrap_or(0),
+                    route: None,
+                }
+            }));
+            if policy == VersionPolicy::Timestamp {
+                self.versions.raise_versions(&mut updates, time_us);
+            }
+            for update in updates {
+                self.change_count += 1;
+                (self.newest_change_ids).insert(update.prefix, self.change_count);
+                ranks.push(Rank {
+                    epoch,
+                    version: update.version,
+                    change_id: self.change_count,
+                });
+            }
+        }
+        (self.first_change_ids).extend(ranks.first().map(|rank| rank.change_id));
+        ranks
+    }
+
+    /// Returns a higher rank for a [`VersionPolicy::Timestamp`] change if its receipt, of
+    /// `receipt_epoch`, shows that an earlier write outranks it or still could.
+    pub fn correct_rank(
+        &mut self,
+        change: &PlannedChange,
+        rank: Rank,
+        receipt_epoch: u64,
+        superseding: Option<&Entry>,
+        now: Instant,
+    ) -> Option<Rank> {
+        if self.newest_change_ids.get(&change.prefix) != Some(&rank.change_id) {
+            return None;
+        }
+        let [issued_us, now_us] = [change.issued_at, now].map(|time| self.clock.get_time_us(time));
+        let mut version = if rank.version > now_us {
+            issued_us
+        } else {
+            rank.version
+        };
+        match superseding {
+            None if rank.epoch < receipt_epoch => {}
+            Some(entry) if entry.version < version => {}
+            // Its time is unknown. Unless this change has waited, it cannot be a later command's.
+            Some(entry) if entry.version > now_us && now <= change.issued_at + SUBMIT_TIMEOUT => {
+                if entry.epoch == receipt_epoch {
+                    version = compute_successor(entry.version, issued_us);
+                    (version > entry.version).then_some(())?;
+                }
+            }
+            _ => return None,
+        }
+        self.versions.observe_version(change.prefix, version, 0);
+        Some(Rank {
+            epoch: receipt_epoch,
+            version,
+            ..rank
+        })
+    }
+
+    /// Forgets the `changes` of a write that will not be submitted again.
+    pub fn release_ranks(&mut self, changes: &[PlannedChange], ranks: &[Rank]) {
+        for (change, rank) in changes.iter().zip(ranks) {
+            if self.newest_change_ids.get(&change.prefix) == Some(&rank.change_id) {
+                self.newest_change_ids.remove(&change.prefix);
+            }
+        }
+        if let Some(first) = ranks.first() {
+            self.first_change_ids.remove(&first.change_id);
+        }
+    }
+
+    /// Whether a write that was ranked before the one with `first_rank` is unfinished.
+    pub fn has_earlier_write(&self, first_rank: Rank) -> bool {
+        self.first_change_ids.first() != Some(&first_rank.change_id)
+    }
+
+    fn get_epoch(&self, issued_at: Instant) -> u64 {
+        let mut epochs = self.epochs.iter();
+        let newest = epochs.rfind(|(_, learned_at)| *learned_at <= issued_at + MAX_EPOCH_DELAY);
+        newest.unwrap_or(&self.epochs[0]).0
+    }
+}
+
+/// Returns a version above `version`. If that is ahead of the clock, the result grows by 1 each
+/// second, so the later of two writers who read the same entry outranks the other.
+fn compute_successor(version: u64, now_us: u64) -> u64 {
+    let increment = version.checked_sub(now_us).map_or(1, |lead_us| {
+        MAX_VERSION_INCREMENT - lead_us / 1_000_000 % MAX_VERSION_INCREMENT
+    });
+    version.saturating_add(increment)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START_US: u64 = 1_800_000_000_000_000;
+
+    /// A writer that has synchronized in epoch 1 at second 0.
+    struct Fixture {
+        assigner: RankAssigner,
+        start: Instant,
+    }
+
+    fn get_version(second: u64) -> u64 {
+        START_US + second * 1_000_000
+    }
+
+    fn build_entry(epoch: u64, version: u64) -> Entry {
+        Entry {
+            epoch,
+            version,
+            operator_id: 9,
+            route: None,
+        }
+    }
+
+    impl Fixture {
+        fn new() -> Self {
+            let clock = Clock {
+                instant: Instant::now(),
+                unix_time_us: START_US,
+            };
+            Self {
+                assigner: RankAssigner::new(&Synchronization {
+                    started_at: clock.instant,
+                    epoch: 1,
+                    clock,
+                    local_clock: clock,
+                }),
+                start: clock.instant,
+            }
+        }
+
+        fn get_instant(&self, second: u64) -> Instant {
+            self.start + Duration::from_secs(second)
+        }
+
+        fn issue_change(&mut self, second: u64) -> (PlannedChange, Rank) {
+            let changes = [PlannedChange {
+                issued_at: self.get_instant(second),
+                ..PlannedChange::new("10.0.0.0/8".parse().unwrap(), None, None)
+            }];
+            let ranks =
+                (self.assigner).assign_ranks(&changes, VersionPolicy::Timestamp, &HashMap::new());
+            (changes[0].clone(), ranks[0])
+        }
+    }
+
+    #[test]
+    fn rank_queued_change_by_epoch_and_time_of_its_issue() {
+        let mut fixture = Fixture::new();
+        let learned_at = fixture.get_instant(60);
+        fixture.assigner.confirm_epoch(2, learned_at, learned_at);
+        for (second, expected_epoch) in [(5, 1), (58, 1), (59, 2), (70, 2)] {
+            let (_, rank) = fixture.issue_change(second);
+            assert_eq!(
+                (rank.epoch, rank.version),
+                (expected_epoch, get_version(second))
+            );
+        }
+    }
+
+    #[test]
+    fn synchronize_after_idle_period_clock_step_and_each_minute() {
+        let mut fixture = Fixture::new();
+        for (confirmed_second, second, step_us, expected) in [
+            (0, 1, 0, true),
+            (0, 2, 0, false),
+            (30, 30, 0, true),
+            (30, 30, 600_000, false),
+            (30, 30, -600_000, false),
+            (61, 61, 0, false),
+        ] {
+            let confirmed_at = fixture.get_instant(confirmed_second);
+            (fixture.assigner).confirm_epoch(1, confirmed_at, confirmed_at);
+            let clock = Clock {
+                instant: fixture.get_instant(second),
+                unix_time_us: get_version(second).saturating_add_signed(step_us),
+            };
+            let actual = fixture.assigner.is_synchronized(clock.instant, &clock);
+            assert_eq!(actual, expected, "second {second}, step_us {step_us}");
+        }
+    }
+
+    #[test]
+    fn correct_rank_only_against_earlier_write() {
+        let (own, future) = (get_version(10), get_version(3_610));
+        for (receipt_epoch, superseding, receipt_second, expected) in [
+            (1, None, 11, None),
+            (2, None, 30, Some((2, own))),
+            (2, Some((2, get_version(9))), 30, Some((2, own))),
+            (2, Some((2, 0)), 30, Some((2, own))),
+            (2, Some((2, get_version(11))), 30, None),
+            (2, Some((1, get_version(11))), 30, None),
+            (1, Some((1, get_version(11))), 12, None),
+            (1, Some((1, future)), 11, Some((1, future + 96_400))),
+            (1, Some((1, future)), 30, None),
+            (1, Some((1, u64::MAX)), 11, None),
+            (2, Some((1, u64::MAX)), 11, Some((2, own))),
+        ] {
+            let mut fixture = Fixture::new();
+            let (change, rank) = fixture.issue_change(10);
+            let entry = superseding.map(|(epoch, version)| build_entry(epoch, version));
+            let now = fixture.get_instant(receipt_second);
+            let correct_rank = |fixture: &mut Fixture| {
+                (fixture.assigner)
+                    .correct_rank(&change, rank, receipt_epoch, entry.as_ref(), now)
+                    .map(|rank| (rank.epoch, rank.version))
+            };
+            assert_eq!(correct_rank(&mut fixture), expected, "{superseding:?}");
+            let (_, later) = fixture.issue_change(10);
+            assert!(later.version > expected.map_or(own, |(_, version)| version));
+            assert_eq!(correct_rank(&mut fixture), None, "{superseding:?}");
+        }
+    }
+
+    #[test]
+    fn order_successors_of_future_version_by_time() {
+        let version = get_version(3_600);
+        let first = compute_successor(version, START_US);
+        assert_eq!(first, version + 96_400);
+        assert_eq!(compute_successor(version, get_version(3)), first + 3);
+        assert_eq!(compute_successor(START_US - 1, START_US), START_US);
+        assert_eq!(compute_successor(u64::MAX - 1, START_US), u64::MAX);
+    }
+}

@@ -1,0 +1,125 @@
+//! The time and the records of a `Writer`.
+
+use std::time::Duration;
+
+use curlew_client::{Error, PlannedChange, Result, VersionPolicy, Write, Writer, get_unix_time_us};
+use curlew_table::Entry;
+
+use crate::mock::{Behavior, MockCluster};
+use crate::{FAULTY_NODES, get_prefix};
+
+const HOUR_US: i64 = 3_600_000_000;
+
+fn open_writer(mock: &MockCluster) -> Writer {
+    Writer::open(mock.open_client(), mock.generated.operator_keys[0].clone()).unwrap()
+}
+
+fn build_withdrawal() -> PlannedChange {
+    PlannedChange::new(get_prefix(), None, None)
+}
+
+/// Returns the version that `change` is committed with.
+async fn submit_change(writer: &Writer, change: PlannedChange) -> Result<u64> {
+    let mut write = Write::new(vec![change], VersionPolicy::Timestamp);
+    let receipts = writer.submit_write(&mut write, None).await?.receipts;
+    let mut updates = receipts.last().unwrap().request.iter_updates();
+    Ok(updates.next().unwrap().version)
+}
+
+/// Returns a new version minus the local time, in whole minutes.
+async fn measure_version_lead(mock: &MockCluster) -> Result<i64> {
+    let local_us = get_unix_time_us();
+    let version = submit_change(&open_writer(mock), build_withdrawal()).await?;
+    Ok(((version as f64 - local_us as f64) / 60e6).round() as i64)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn take_no_time_from_stale_certificate() {
+    let mock = MockCluster::start().await;
+    let (writer, started_us, change) = (open_writer(&mock), get_unix_time_us(), build_withdrawal());
+    mock.set_behavior(0..16, Behavior::Stale);
+    writer.synchronize(change.issued_at).await.unwrap();
+    mock.set_behavior(0..16, Behavior::Honest);
+    let version = submit_change(&writer, change).await.unwrap();
+    assert!(
+        version.abs_diff(started_us) < 1_000_000,
+        "{version} at {started_us}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn take_time_from_quorum_that_contradicts_clock() {
+    for (honest_hours, faulty_hours) in [(0, 9), (0, -9), (1, -9), (-1, 9)] {
+        let mock = MockCluster::start().await;
+        mock.set_clock_offset(0..16, honest_hours * HOUR_US);
+        mock.set_clock_offset(FAULTY_NODES, faulty_hours * HOUR_US);
+        assert_eq!(
+            measure_version_lead(&mock).await.unwrap(),
+            honest_hours * 60
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sign_nothing_with_contradicted_clock_and_no_quorum() {
+    let mock = MockCluster::start().await;
+    mock.set_clock_offset(0..16, -HOUR_US);
+    mock.set_behavior(10..16, Behavior::Refuse(tonic::Code::Unavailable));
+    let error = measure_version_lead(&mock).await.unwrap_err();
+    assert!(
+        matches!(&error, Error::Unavailable(reason) if reason.contains("quorum of 11")),
+        "{error}"
+    );
+    assert_eq!(*mock.submissions.lock(), []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn use_time_of_issue_as_version() {
+    let mock = MockCluster::start().await;
+    let mut change = build_withdrawal();
+    change.issued_at -= Duration::from_secs(5);
+    let issued_us = get_unix_time_us() - 5_000_000;
+    let version = submit_change(&open_writer(&mock), change).await.unwrap();
+    assert!(
+        version.abs_diff(issued_us) < 1_000_000,
+        "{version} at {issued_us}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_record_of_failed_write_until_it_is_outranked() {
+    let mock = MockCluster::start().await;
+    let writer = open_writer(&mock);
+    let (change, refusal) = (
+        build_withdrawal(),
+        Behavior::Refuse(tonic::Code::Unavailable),
+    );
+    writer.synchronize(change.issued_at).await.unwrap();
+    for (behavior, expected) in [(refusal, vec![get_prefix()]), (Behavior::Honest, vec![])] {
+        mock.set_behavior(0..16, behavior);
+        submit_change(&writer, change.clone()).await.ok();
+        assert_eq!(
+            open_writer(&mock).find_undecided_prefixes(&Default::default()),
+            expected
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn outrank_request_that_another_process_records_after_start() {
+    let mock = MockCluster::start().await;
+    let (running, other) = (open_writer(&mock), open_writer(&mock));
+    let mut change = build_withdrawal();
+    change.current = Some(Entry {
+        epoch: 1,
+        version: get_unix_time_us() + HOUR_US as u64,
+        operator_id: 0,
+        route: None,
+    });
+    other.synchronize(change.issued_at).await.unwrap();
+    mock.set_behavior(0..16, Behavior::Refuse(tonic::Code::Unavailable));
+    submit_change(&other, change).await.unwrap_err();
+    mock.set_behavior(0..16, Behavior::Honest);
+    let (_, undecided) = other.find_undecided_entries(&Default::default()).remove(0);
+    assert!(submit_change(&running, build_withdrawal()).await.unwrap() > undecided.version);
+}

@@ -1,17 +1,21 @@
 //! A faulty node as a process. Two files beside its configuration connect it to `replay`.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::{Context, Result};
+use curlew_client::Connector;
 use curlew_node::{Hooks, NodeConfig, run_node_with};
+use curlew_rpc::proto::SubmitRequest;
+use curlew_rpc::proto::updates_client::UpdatesClient;
 use curlew_simulator::byzantine::{AttackConfig, Control, FaultyNode, OperatorSigner};
 use curlew_storage::files::{get_parent_directory, write_atomically};
 use curlew_testnet::Testnet;
-use curlew_types::sign_request;
+use curlew_types::{OperatorKey, sign_request};
 use serde::Serialize;
 
 use crate::workload::COLLUDING_OPERATOR;
@@ -19,6 +23,7 @@ use crate::workload::COLLUDING_OPERATOR;
 const ATTACK_CONFIG_EXTENSION: &str = "attack.json";
 const COUNTS_EXTENSION: &str = "attack-counts.json";
 const ATTACK_CONFIG_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const SUBMISSION_POLL_INTERVAL: Duration = Duration::from_millis(25);
 const COUNTS_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Runs a node that is honest until `write_attack_config` is called with the same `config_path`.
@@ -28,28 +33,30 @@ pub fn run_faulty_node(config_path: PathBuf) -> Result<()> {
         .with_ansi(false)
         .init();
     let config = NodeConfig::load(&config_path)?;
-    let signer = load_colluding_signer(&config)?;
     let control = Arc::new(Control::default());
-    let thread_control = control.clone();
+    let (thread_control, operator) = (control.clone(), load_colluding_operator(&config)?);
+    let (testnet, key) = operator.unzip();
     thread::spawn(move || {
-        exchange_files(&config_path, &thread_control)
+        run_attack(&config_path, &thread_control, testnet)
             .expect("the attack's control files must be accessible")
     });
     Ok(run_node_with(
         config,
         Hooks::new(move |replica, config| {
-            Box::new(FaultyNode::new(
-                replica,
-                config,
-                control.clone(),
-                signer.clone(),
-            ))
+            // Each epoch builds a new replica, so the operator signs for the current one.
+            let cluster = config.cluster.clone();
+            let signer = key.clone().map(|key| -> OperatorSigner {
+                Arc::new(move |updates| {
+                    sign_request(&cluster, &key, updates).expect("the updates are well-formed")
+                })
+            });
+            Box::new(FaultyNode::new(replica, config, control.clone(), signer))
         }),
     )?)
 }
 
 /// Returns `None` unless the node belongs to a testnet with `COLLUDING_OPERATOR`.
-fn load_colluding_signer(config: &NodeConfig) -> Result<Option<OperatorSigner>> {
+fn load_colluding_operator(config: &NodeConfig) -> Result<Option<(Testnet, Arc<OperatorKey>)>> {
     let directory = get_parent_directory(&config.cluster_file);
     if !Testnet::exists(directory) {
         return Ok(None);
@@ -59,25 +66,54 @@ fn load_colluding_signer(config: &NodeConfig) -> Result<Option<OperatorSigner>> 
         .load_operator_keys()?
         .into_iter()
         .nth(COLLUDING_OPERATOR as usize);
-    Ok(key.map(|key| -> OperatorSigner {
-        Arc::new(move |updates| {
-            sign_request(testnet.get_cluster(), &key, updates).expect("the updates are well-formed")
-        })
-    }))
+    Ok(key.map(|key| (testnet, Arc::new(key))))
 }
 
-fn exchange_files(config_path: &Path, control: &Control) -> Result<()> {
+/// Sends the colluding operator's requests to the other nodes of `testnet`, and ignores the answers.
+async fn submit_colluding_requests(control: &Control, testnet: Option<Testnet>) -> Result<()> {
+    let Some(testnet) = testnet else {
+        return Ok(());
+    };
+    let connector = Connector::from_config(&testnet.get_direct_client_config(0), None)?;
+    let mut channels = BTreeMap::new();
+    loop {
+        for (ingress, request) in control.take_submissions() {
+            let channel = match channels.entry(ingress) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => entry.insert(connector.connect_node(ingress)?),
+            };
+            let mut client = UpdatesClient::new(channel.clone());
+            let request = SubmitRequest {
+                request: request.get_bytes().clone(),
+                ..SubmitRequest::default()
+            };
+            tokio::spawn(async move { client.submit(request).await.ok() });
+        }
+        tokio::time::sleep(SUBMISSION_POLL_INTERVAL).await;
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn run_attack(config_path: &Path, control: &Control, testnet: Option<Testnet>) -> Result<()> {
     let attack_path = config_path.with_extension(ATTACK_CONFIG_EXTENSION);
     while !attack_path.exists() {
-        thread::sleep(ATTACK_CONFIG_POLL_INTERVAL);
+        tokio::time::sleep(ATTACK_CONFIG_POLL_INTERVAL).await;
     }
     control.start_attack(serde_json::from_slice(&fs::read(attack_path)?)?);
+    tokio::try_join!(
+        publish_counts(config_path, control),
+        submit_colluding_requests(control, testnet)
+    )?;
+    Ok(())
+}
+
+async fn publish_counts(config_path: &Path, control: &Control) -> Result<()> {
     loop {
         replace_json_file(
             &config_path.with_extension(COUNTS_EXTENSION),
             &control.get_counts(),
         )?;
-        thread::sleep(COUNTS_INTERVAL);
+        tokio::time::sleep(COUNTS_INTERVAL).await;
     }
 }
 

@@ -247,7 +247,7 @@ fn replace_nodes_and_revoke_operator_with_and_without_byzantine_nodes() {
         );
         let result = &report["faults"][1]["result"];
         assert_eq!(result["replaced_nodes"].as_array().unwrap().len(), 3);
-        assert_eq!(result["refused_operator"], 1000);
+        assert_eq!(result["refused_operator"], 1001);
         assert_eq!(report["byzantine"].as_array().unwrap().len(), faulty_count);
     }
 }

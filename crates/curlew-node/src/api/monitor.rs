@@ -66,6 +66,7 @@ pub(crate) fn build_node_status(shared: &Shared, status: &Status) -> NodeStatus 
         evidence: status.evidence.iter().map(encode_field).collect(),
         version: env!("CARGO_PKG_VERSION").to_owned(),
         wide_area_catch_up_bytes: status.counters.wide_area_catch_up_bytes,
+        announced_request_count: status.counters.announced_request_count,
         usage: Some(crate::metrics::read_own_usage()),
         ..NodeStatus::default()
     };

@@ -98,6 +98,10 @@ impl ScheduledAction {
         }
     }
 
+    pub fn depends_on_proposer(&self) -> bool {
+        (self.get_selectors().iter()).any(NodeSelector::depends_on_proposer)
+    }
+
     /// Also updates `selection` for the next action.
     pub fn select_nodes(&self, selection: &mut Selection, testnet: &Testnet) -> Result<NodeSet> {
         let seed = self.seed ^ self.at_s.to_bits();

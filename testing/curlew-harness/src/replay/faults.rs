@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use curlew_simulator::byzantine::{AttackConfig, Behavior};
 use curlew_testnet::{Fault, Testnet};
 use curlew_types::{NodeIndex, NodeSet};
@@ -13,6 +13,7 @@ use serde_json::{Value, json};
 use super::actions::{Action, ScheduledAction, resolve_fault};
 use super::epoch_change::change_epoch;
 use super::selectors::{NodeSelector, Selection};
+use super::terms::{Term, predict_successor};
 use super::timeline::Timeline;
 use super::{Run, affinity, sampler};
 use crate::faulty_node::write_attack_config;
@@ -29,6 +30,8 @@ pub struct AppliedFaults {
     /// The `at_s` of each action.
     pub times_s: Vec<f64>,
     pub attacks: Vec<AttackStart>,
+    /// Only of an external timeline: the faults of processes and links, each with its `at_s`.
+    pub testnet_faults: Vec<(f64, Fault)>,
 }
 
 impl AppliedFaults {
@@ -65,12 +68,20 @@ impl AttackStart {
 }
 
 /// Builds the timeline of `actions` that another program applied, each between its `at_s` and `applied_s`.
+/// Selectors refer to `first_term`, and `next_proposer` advances to its first honest, running successor.
 pub fn build_external_timeline(
     actions: Vec<ScheduledAction>,
+    first_term: Term,
     testnet: &Testnet,
 ) -> Result<(Timeline, AppliedFaults)> {
     let (mut timeline, mut applied) = (Timeline::new(testnet), AppliedFaults::default());
-    let (mut selection, cluster) = (Selection::default(), testnet.get_cluster());
+    let cluster = testnet.get_cluster();
+    let mut selection = Selection {
+        term: first_term.0,
+        proposer: first_term.1,
+        is_proposer_known: actions.iter().any(ScheduledAction::depends_on_proposer),
+        ..Selection::default()
+    };
     for scheduled in actions {
         let (at_s, applied_s) = (scheduled.at_s, scheduled.applied_s);
         let applied_at = (applied_s.filter(|applied_s| *applied_s >= at_s))
@@ -78,25 +89,21 @@ pub fn build_external_timeline(
             .with_context(|| {
                 format!("applied_s is {applied_s:?}, expected at least at_s {at_s}")
             })?;
-        // A node of another region as the proposer must change nothing.
-        let mut alternative = Selection {
-            proposer: 1,
-            ..selection
-        };
-        let message = "selects the proposer, expected explicit nodes and regions";
+        if (scheduled.get_selectors()).contains(&NodeSelector::NextProposer) {
+            let working_nodes =
+                cluster.get_all_nodes() - selection.faulty - timeline.get_stopped_nodes();
+            while !working_nodes.is_empty() && !working_nodes.contains(selection.proposer) {
+                (selection.term, selection.proposer) =
+                    predict_successor(testnet, (selection.term, selection.proposer))?;
+            }
+        }
+        selection.stopped = timeline.get_stopped_nodes();
         let nodes = scheduled.select_nodes(&mut selection, testnet)?;
-        ensure!(
-            nodes == scheduled.select_nodes(&mut alternative, testnet)?,
-            "the action at_s {at_s} {message}"
-        );
         let fields = match &scheduled.action {
             Action::Testnet(fault) => {
                 let resolved = resolve_fault(fault, nodes, &selection, cluster)?;
-                ensure!(
-                    resolved == resolve_fault(fault, nodes, &alternative, cluster)?,
-                    "the action at_s {at_s} {message}"
-                );
                 timeline.begin_fault(&resolved, cluster)?;
+                applied.testnet_faults.push((at_s, resolved.clone()));
                 json!(resolved)
             }
             Action::Byzantine { behavior, .. } => {
@@ -134,7 +141,8 @@ pub async fn play_faults(
                 .await
                 .ok();
         }
-        (selection.proposer, selection.is_proposer_known) = (run.proposer.lock().1, true);
+        (selection.term, selection.proposer) = *run.proposer.lock();
+        selection.is_proposer_known = true;
         selection.stopped = run.timeline.lock().get_stopped_nodes();
         let nodes = scheduled.select_nodes(&mut selection, &run.testnet)?;
         let fields = match scheduled.action {

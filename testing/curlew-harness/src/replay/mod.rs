@@ -19,6 +19,7 @@ mod selectors;
 mod subscribers;
 mod summary;
 mod supervisor;
+mod terms;
 mod timeline;
 mod unauthorized;
 mod writers;
@@ -56,7 +57,7 @@ const SETUP_TIMEOUT: Duration = Duration::from_secs(180);
 pub struct ClusterOptions {
     #[arg(long, default_value_t = 16)]
     nodes: usize,
-    /// Each operator's rate limit at one node, in updates per second.
+    /// Each operator's rate limit, in updates per second.
     #[arg(long)]
     operator_rate: Option<u32>,
     /// Table size at which new prefixes are refused.
@@ -138,14 +139,10 @@ fn replay_workload(
         .map(|block| block.get_base_port())
         .or(options.base_port)
         .expect("one of the two is set");
-    let has_action =
-        |matches: fn(&Action) -> bool| actions.iter().any(|scheduled| matches(&scheduled.action));
-    let has_attack = has_action(|action| matches!(action, Action::Byzantine { .. }));
-    // The colluding operator signs only for the first epoch.
-    let has_collusion =
-        has_attack && !has_action(|action| matches!(action, Action::ChangeEpoch { .. }));
+    let has_attack =
+        (actions.iter()).any(|scheduled| matches!(scheduled.action, Action::Byzantine { .. }));
     let spec = TestnetSpec {
-        operator_count: OPERATOR_COUNT as usize + usize::from(has_collusion),
+        operator_count: OPERATOR_COUNT as usize + usize::from(has_attack),
         standby_count: count_standby_hosts(&actions)?,
         ..TestnetSpec::new(options.cluster.nodes, base_port)
     };
@@ -226,6 +223,7 @@ async fn measure_workload(
     let details = Details {
         table_load_s,
         compressed_table_bytes: compression.await?,
+        proposers: terms::list_proposers(&run.testnet, &measurements.samples)?,
         faults: applied.actions,
         byzantine: applied
             .attacks

@@ -55,6 +55,9 @@ pub struct Second {
     /// Updates whose receipts arrived in this second, whenever they were scheduled.
     pub receipt_count: u64,
     commit_latency_ms: Percentiles,
+    pub opened_connection_count: u64,
+    pub hedged_request_count: u64,
+    pub announced_request_count: u64,
     term: u64,
     pub proposer: NodeIndex,
 }
@@ -120,6 +123,8 @@ pub struct Report {
 pub struct Details {
     pub table_load_s: f64,
     pub compressed_table_bytes: usize,
+    /// Of each term since the start of the trace.
+    pub proposers: Vec<NodeIndex>,
     pub faults: Vec<Value>,
     pub byzantine: Vec<AttackReport>,
     pub proxy: Option<ProxyCounters>,
@@ -208,16 +213,21 @@ impl Measurements {
         let summarize_second = |start_s: u32| {
             let period_s = f64::from(start_s)..f64::from(start_s + 1);
             let summary = Summary::new(select_period(&self.outcomes, &period_s).iter(), &[], None);
-            let index = self
-                .samples
-                .partition_point(|sample| sample.time_s < period_s.end);
-            let sample = &self.samples[index.min(self.samples.len() - 1)];
+            let [previous, sample] = [period_s.start, period_s.end].map(|time_s| {
+                let index = (self.samples).partition_point(|sample| sample.time_s < time_s);
+                &self.samples[index.min(self.samples.len() - 1)]
+            });
             Second {
                 start_s,
                 submitted_count: summary.submitted_count,
                 committed_count: summary.committed_count,
                 receipt_count: 0,
                 commit_latency_ms: summary.commit_latency_ms,
+                opened_connection_count: sample.opened_connection_count
+                    - previous.opened_connection_count,
+                hedged_request_count: sample.hedged_request_count - previous.hedged_request_count,
+                announced_request_count: sample.announced_request_count
+                    - previous.announced_request_count,
                 term: sample.term,
                 proposer: sample.proposer,
             }

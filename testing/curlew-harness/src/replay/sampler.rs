@@ -25,6 +25,7 @@ const MIB: f64 = (1 << 20) as f64;
 
 /// Node figures cover the honest nodes that the faults have not stopped.
 #[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Sample {
     pub time_s: f64,
     pub measured_node_count: usize,
@@ -48,6 +49,12 @@ pub struct Sample {
     pub bls_verification_count: u64,
     /// Signatures of nodes and operators verified since the first sample.
     pub ed25519_verification_count: u64,
+    /// The connections that clients have opened for requests since the first sample.
+    pub opened_connection_count: u64,
+    /// Transmissions of requests after their first, since the first sample.
+    pub hedged_request_count: u64,
+    /// Requests that nodes have announced since the first sample.
+    pub announced_request_count: u64,
     pub stale_node_count: usize,
     pub term: u64,
     pub proposer: NodeIndex,
@@ -92,6 +99,9 @@ pub fn merge_samples(parts: &[&Sample]) -> Sample {
         catch_up_bytes: sum_counts(|part| part.catch_up_bytes),
         bls_verification_count: sum_counts(|part| part.bls_verification_count),
         ed25519_verification_count: sum_counts(|part| part.ed25519_verification_count),
+        opened_connection_count: sum_counts(|part| part.opened_connection_count),
+        hedged_request_count: sum_counts(|part| part.hedged_request_count),
+        announced_request_count: sum_counts(|part| part.announced_request_count),
         stale_node_count: parts.iter().map(|part| part.stale_node_count).sum(),
         term,
         proposer,
@@ -151,6 +161,7 @@ enum Counter {
     CpuMicroseconds,
     BlsVerifications,
     Ed25519Verifications,
+    AnnouncedRequests,
 }
 
 #[derive(Default)]
@@ -238,6 +249,11 @@ impl Sampler {
             Counter::Ed25519Verifications,
             usage.ed25519_verification_count,
         );
+        self.sample.announced_request_count += self.update_counter(
+            node,
+            Counter::AnnouncedRequests,
+            status.announced_request_count,
+        );
         self.catch_up_bytes
             .insert(node, status.wide_area_catch_up_bytes);
         self.sample.catch_up_bytes = self.catch_up_bytes.values().sum();
@@ -264,12 +280,16 @@ pub async fn collect_samples(
     }
     let read_harness_cpu_s = || harness_pids.iter().copied().map(read_cpu_s).sum::<f64>();
     let first_cpu_s = read_harness_cpu_s();
+    let [first_opened_count, first_hedged_count] = run.writers.sum_submit_counts();
     let mut ticks = tokio::time::interval_at(start.into(), SAMPLE_INTERVAL);
     loop {
         let is_last = stop.run_until_cancelled(ticks.tick()).await.is_none();
         sampler.begin_sample(start.elapsed());
         let (harness_cpu_s, subscribers) =
             (read_harness_cpu_s() - first_cpu_s, subscribers.get_totals());
+        let [opened_count, hedged_count] = run.writers.sum_submit_counts();
+        sampler.sample.opened_connection_count = opened_count - first_opened_count;
+        sampler.sample.hedged_request_count = hedged_count - first_hedged_count;
         sampler.sample.machine = MachineTime::read(&run.cpus.honest)?;
         sampler.sample.harness_threads = sampler.harness_threads.sample_threads(&harness_pids);
         if !is_remote {

@@ -10,6 +10,8 @@ use rand_chacha::ChaCha8Rng;
 use serde::Deserialize;
 use serde_json::Value;
 
+use super::terms::predict_successor;
+
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(try_from = "Value")]
 pub enum NodeSelector {
@@ -20,6 +22,8 @@ pub enum NodeSelector {
     Proposer,
     /// The proposer, as soon as that is none of the faulty or stopped nodes.
     NextProposer,
+    /// The node that is elected if the proposer fails.
+    Successor,
     ProposerRegion,
     Region(RegionRef),
     /// This many more honest, running nodes, never the proposer.
@@ -27,6 +31,15 @@ pub enum NodeSelector {
     /// Adds nodes as `Random` does, or removes the last ones, until the selected nodes and the
     /// faulty ones together have this count.
     Total(usize),
+}
+
+impl NodeSelector {
+    pub fn depends_on_proposer(&self) -> bool {
+        matches!(
+            self,
+            Self::Proposer | Self::NextProposer | Self::Successor | Self::ProposerRegion
+        )
+    }
 }
 
 impl TryFrom<Value> for NodeSelector {
@@ -41,6 +54,7 @@ impl TryFrom<Value> for NodeSelector {
             ("previous", "") => Self::Previous,
             ("proposer", "") => Self::Proposer,
             ("next_proposer", "") => Self::NextProposer,
+            ("successor", "") => Self::Successor,
             ("proposer_region", "") => Self::ProposerRegion,
             ("region", region) => Self::Region(region.parse()?),
             ("random", count) => Self::Random(count.parse()?),
@@ -85,6 +99,7 @@ impl From<usize> for RegionSelector {
 /// What the selectors refer to when an action is applied.
 #[derive(Default)]
 pub struct Selection {
+    pub term: u64,
     pub proposer: NodeIndex,
     pub previous: NodeSet,
     pub faulty: NodeSet,
@@ -123,6 +138,9 @@ impl Selection {
                 NodeSelector::Previous => self.previous,
                 NodeSelector::Proposer | NodeSelector::NextProposer => {
                     NodeSet::from_node(self.proposer)
+                }
+                NodeSelector::Successor => {
+                    NodeSet::from_node(predict_successor(testnet, (self.term, self.proposer))?.1)
                 }
                 NodeSelector::ProposerRegion => {
                     cluster.get_region_nodes(cluster.get_region(self.proposer))

@@ -38,6 +38,11 @@ pub(super) fn sign_boot_record(context: &mut Context, height: Height) -> WireReq
 
 /// Returns a valid request that no table dominates yet: a boot request if no operator colludes.
 pub(super) fn sign_fresh_request(context: &mut Context) -> WireRequest {
+    sign_fresh_updates(context, 1)
+}
+
+/// Like [`sign_fresh_request`], with `update_count` updates.
+pub(super) fn sign_fresh_updates(context: &mut Context, update_count: u64) -> WireRequest {
     context.fresh_request_count += 1;
     context.count_attack("fresh_requests", 1);
     let version = context.unix_us + context.fresh_request_count;
@@ -45,15 +50,17 @@ pub(super) fn sign_fresh_request(context: &mut Context) -> WireRequest {
         let epoch = context.config.cluster.get_epoch();
         return sign_boot_record(context, Height::new(epoch, u64::MAX, version));
     };
-    let index = u64::from(context.config.node) * FRESH_PREFIX_COUNT
-        + context.fresh_request_count % FRESH_PREFIX_COUNT;
-    let address = Ipv4Addr::from_bits(FIRST_FRESH_ADDRESS.to_bits() + index as u32);
-    let update = Update {
-        prefix: std::net::IpAddr::V4(address).into(),
-        version,
-        route: None,
+    let build_update = |offset: u64| {
+        let index = u64::from(context.config.node) * FRESH_PREFIX_COUNT
+            + (context.fresh_request_count + offset) % FRESH_PREFIX_COUNT;
+        let address = Ipv4Addr::from_bits(FIRST_FRESH_ADDRESS.to_bits() + index as u32);
+        Update {
+            prefix: std::net::IpAddr::V4(address).into(),
+            version,
+            route: None,
+        }
     };
-    sign_updates(&[update])
+    sign_updates(&(0..update_count).map(build_update).collect::<Vec<_>>())
 }
 
 /// Returns as many fresh requests as fit `max_bytes` and one batch, and at least one.

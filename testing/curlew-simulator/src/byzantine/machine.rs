@@ -7,7 +7,7 @@ use std::time::Duration;
 use curlew_protocol::message::Message;
 use curlew_protocol::{Action, Event, Now, Replica, ReplicaConfig, StateMachine, Status};
 use curlew_table::Update;
-use curlew_types::{NodeSet, WireRequest};
+use curlew_types::{NodeIndex, NodeSet, WireRequest};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,7 @@ pub type OperatorSigner = Arc<dyn Fn(&[Update]) -> WireRequest + Send + Sync>;
 pub struct Control {
     attack_config: OnceLock<AttackConfig>,
     counts: Mutex<BTreeMap<&'static str, u64>>,
+    submissions: Mutex<BTreeMap<NodeIndex, WireRequest>>,
 }
 
 impl Control {
@@ -42,6 +43,19 @@ impl Control {
     /// Returns what the attack has sent, withheld or delayed, by kind.
     pub fn get_counts(&self) -> BTreeMap<&'static str, u64> {
         self.counts.lock().clone()
+    }
+
+    /// Returns the requests that the colluding operator submits as a client, by ingress.
+    pub fn take_submissions(&self) -> BTreeMap<NodeIndex, WireRequest> {
+        std::mem::take(&mut self.submissions.lock())
+    }
+
+    pub(super) fn has_submission(&self, ingress: NodeIndex) -> bool {
+        self.submissions.lock().contains_key(&ingress)
+    }
+
+    pub(super) fn add_submission(&self, ingress: NodeIndex, request: WireRequest) {
+        self.submissions.lock().insert(ingress, request);
     }
 
     pub(super) fn add_count(&self, name: &'static str, count: usize) {

@@ -7,13 +7,21 @@ mod bad_signature;
 mod collude;
 mod context;
 mod equivocate;
+mod exceed_rate;
 mod flood;
 mod forgery;
+mod forwarded;
 mod machine;
+mod private_announcements;
+mod private_proposals;
+mod promise;
+mod selective;
 mod silent;
 mod slow;
+mod slow_ingress;
 mod split_announcements;
 mod stale_read;
+mod succession;
 mod trickle;
 mod withhold;
 
@@ -23,7 +31,10 @@ use curlew_types::{Adoption, NodeIndex, NodeSet, Request, RequestId, View};
 use serde::{Deserialize, Serialize};
 
 use self::context::Context;
+pub use self::exceed_rate::EXCEEDED_OPERATOR_RATE;
 pub use self::machine::{AttackConfig, Control, FaultyNode, OperatorSigner};
+pub use self::promise::{PromisedPeriod, ProposerKind};
+pub use self::succession::predict_successor;
 
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, clap::ValueEnum,
@@ -42,6 +53,12 @@ pub enum Behavior {
     SplitAnnouncements,
     Trickle,
     Collude,
+    Selective,
+    PrivateProposals,
+    PrivateAnnouncements,
+    SlowIngress,
+    AlternatingIngress,
+    ExceedRate,
 }
 
 impl Behavior {
@@ -70,8 +87,25 @@ impl Behavior {
             Self::SplitAnnouncements => Box::<split_announcements::SplitAnnouncements>::default(),
             Self::Trickle => Box::<trickle::Trickle>::default(),
             Self::Collude => Box::<collude::Collude>::default(),
+            Self::Selective => Box::new(selective::Selective),
+            Self::PrivateProposals => Box::<private_proposals::PrivateProposals>::default(),
+            Self::PrivateAnnouncements => {
+                Box::<private_announcements::PrivateAnnouncements>::default()
+            }
+            Self::SlowIngress => Box::<slow_ingress::SlowIngress>::default(),
+            Self::AlternatingIngress => Box::<slow_ingress::AlternatingIngress>::default(),
+            Self::ExceedRate => Box::<exceed_rate::ExceedRate>::default(),
         }
     }
+}
+
+/// Removes from `message` whatever helps to replace a proposer. Returns whether anything remains.
+fn remove_term_change_support(message: &mut Message) -> bool {
+    if let Message::Heartbeat(heartbeat) = message {
+        (heartbeat.preferred_term, heartbeat.is_complaining) = (None, false);
+        heartbeat.term_votes.clear();
+    }
+    !matches!(message, Message::Complaint { .. } | Message::TermVote(_))
 }
 
 /// The points at which a behavior departs from the protocol. Each default is the honest step.

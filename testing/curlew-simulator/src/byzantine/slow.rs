@@ -7,14 +7,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use curlew_protocol::Action;
 use curlew_protocol::catch_up::{self, Reply};
 use curlew_protocol::message::{BatchBody, Message};
 use curlew_protocol::tuning::{
     AGGREGATOR_TIMEOUT, COMPLAINT_INTERVAL, DELTA, LATE_TIMEOUT, OVERDUE_TIMEOUT, REQUEST_LIFETIME,
 };
-use curlew_protocol::{Action, Event};
 use curlew_types::{Adoption, NodeIndex, NodeSet, Request, RequestId, View};
 
+use super::slow_ingress::SlowIngress;
 use super::{Attack, Context};
 
 /// The time from a proposal until enough nodes have adopted it that no quorum complains.
@@ -23,7 +24,7 @@ const CERTIFICATION_TIME: Duration = Duration::from_millis(300);
 const VOTE_DELAY: Duration = Duration::from_millis(8);
 const CATCH_UP_DELAY: Duration = Duration::from_millis(1700);
 const PUBLICATION_DELAY: Duration = Duration::from_millis(700);
-/// Just inside the time after which a client tries other nodes.
+/// Just before the receipt of a hedged request arrives from another region.
 const RECEIPT_LATENCY: Duration = Duration::from_millis(480);
 /// The extra delay of requests grows by this much per `ATTACK_INTERVAL` while no node complains.
 const DELAY_INCREMENT: Duration = Duration::from_millis(1);
@@ -32,7 +33,7 @@ const DELAY_DECREMENT: Duration = Duration::from_millis(2);
 #[derive(Default)]
 pub(super) struct Slow {
     oscillates: bool,
-    submission_times: BTreeMap<RequestId, Duration>,
+    ingress: SlowIngress,
     /// Messages with requests, each with its sender and its due time without `extra_delay`.
     held_messages: Vec<(NodeIndex, Message, Duration)>,
     extra_delay: Duration,
@@ -52,6 +53,7 @@ impl Slow {
     pub fn new(oscillates: bool) -> Self {
         Self {
             oscillates,
+            ingress: SlowIngress::new(RECEIPT_LATENCY),
             ..Self::default()
         }
     }
@@ -106,22 +108,14 @@ impl Attack for Slow {
     }
 
     fn receive_requests(&mut self, context: &mut Context, requests: Vec<Request>) {
-        (self.submission_times).extend(
-            requests
-                .iter()
-                .map(|request| (request.get_id(), context.now)),
-        );
-        context.deliver_event(Event::Submit(requests));
+        self.ingress.receive_requests(context, requests);
     }
 
     fn send_message(&mut self, context: &mut Context, to: NodeSet, mut message: Message) {
-        let delay = match &mut message {
-            Message::Complaint { .. } | Message::TermVote(_) => return,
-            Message::Heartbeat(heartbeat) => {
-                (heartbeat.preferred_term, heartbeat.is_complaining) = (None, false);
-                heartbeat.term_votes.clear();
-                Duration::ZERO
-            }
+        if !super::remove_term_change_support(&mut message) {
+            return;
+        }
+        let delay = match &message {
             Message::Vote { .. } => VOTE_DELAY,
             Message::Proposal(proposal) if proposal.signed.proposer != context.config.node => {
                 AGGREGATOR_TIMEOUT / 3
@@ -146,14 +140,7 @@ impl Attack for Slow {
     }
 
     fn send_receipt(&mut self, context: &mut Context, request_id: RequestId, view: View) {
-        let elapsed = self
-            .submission_times
-            .remove(&request_id)
-            .map_or(RECEIPT_LATENCY, |time| context.now - time);
-        context.count_attack("delayed_receipts", 1);
-        context.delay_steps(RECEIPT_LATENCY.saturating_sub(elapsed), |context| {
-            context.send_receipt(request_id, view)
-        });
+        self.ingress.send_receipt(context, request_id, view);
     }
 
     fn publish_view(&mut self, context: &mut Context, adoption: Adoption) {
@@ -164,8 +151,7 @@ impl Attack for Slow {
     }
 
     fn handle_timer(&mut self, context: &mut Context) {
-        self.submission_times
-            .retain(|_, time| context.now < *time + REQUEST_LIFETIME);
+        self.ingress.handle_timer(context);
         self.forward_times
             .retain(|_, time| context.now < *time + LATE_TIMEOUT / 2);
         self.adjust_extra_delay(context);

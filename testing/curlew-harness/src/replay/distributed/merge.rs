@@ -12,6 +12,7 @@ use crate::replay::actions::{check_faults, read_faults};
 use crate::replay::faults::build_external_timeline;
 use crate::replay::report::{Details, Measurements, ReportOptions};
 use crate::replay::sampler::merge_samples;
+use crate::replay::terms::list_proposers;
 
 #[derive(clap::Args)]
 pub struct MergeOptions {
@@ -123,7 +124,6 @@ pub fn merge_recordings(options: &MergeOptions) -> Result<()> {
         .as_deref()
         .map_or(Ok(Vec::new()), read_faults)?;
     check_faults(&actions, &testnet)?;
-    let (timeline, applied) = build_external_timeline(actions, &testnet)?;
 
     let describe_error = |path: &Path| format!("invalid recording {}", path.display());
     let first_path = &options.recordings[0];
@@ -159,11 +159,17 @@ pub fn merge_recordings(options: &MergeOptions) -> Result<()> {
     let highest_height = history.get_highest_height();
 
     let mut measurements = merge_measurements(contents.measurements, region_count);
+    let first_term = (
+        measurements.samples[0].term,
+        measurements.samples[0].proposer,
+    );
+    let (timeline, applied) = build_external_timeline(actions, first_term, &testnet)?;
     measurements.judge_replies(&timeline, &mut history);
     let verdict = history.check_promises(final_height, contents.final_entries.into_iter());
     let details = Details {
         table_load_s,
         compressed_table_bytes,
+        proposers: list_proposers(&testnet, &measurements.samples)?,
         faults: applied.actions,
         byzantine: Vec::new(),
         proxy: None,

@@ -1,6 +1,7 @@
 //! Replay on several machines. Each step is a command that writes a recording, and the commands
 //! share nothing but the testnet directory, the workload and a start time.
 
+mod attack;
 mod merge;
 mod recording;
 
@@ -16,8 +17,6 @@ use curlew_types::Height;
 use futures::future::join_all;
 
 use self::recording::{Item, Preamble, RecordingWriter, Trailer};
-use super::actions::{check_faults, read_faults};
-use super::faults::build_external_timeline;
 use super::playback::{Playback, PlaybackOptions, TraceOptions};
 use super::recorder::{EventConsumer, Recorder};
 use super::run::{Run, choose_watched_prefixes, fetch_view};
@@ -53,7 +52,7 @@ pub enum DistributedCommand {
         #[arg(long)]
         host: usize,
     },
-    /// On a host that runs `up`, start each `byzantine` action of a faults file at its time.
+    /// On a host that runs `up`, apply each `byzantine`, `pause` and `resume` action of a faults file at its time.
     Attack {
         #[arg(long)]
         directory: PathBuf,
@@ -151,7 +150,14 @@ pub async fn run_distributed(command: DistributedCommand) -> Result<()> {
             directory,
             faults,
             start_time,
-        } => start_attacks(&Testnet::open(&directory)?, &faults, start_time).await,
+        } => {
+            attack::apply_actions(
+                &Testnet::open(&directory)?,
+                &faults,
+                convert_start_time(start_time)?,
+            )
+            .await
+        }
         DistributedCommand::Load {
             workload_directory,
             step,
@@ -169,17 +175,6 @@ pub async fn run_distributed(command: DistributedCommand) -> Result<()> {
         } => save_table(&workload_directory, &step).await,
         DistributedCommand::Merge(options) => merge::merge_recordings(&options),
     }
-}
-
-async fn start_attacks(testnet: &Testnet, faults: &Path, start_time: u64) -> Result<()> {
-    let (actions, start) = (read_faults(faults)?, convert_start_time(start_time)?);
-    check_faults(&actions, testnet)?;
-    for attack in build_external_timeline(actions, testnet)?.1.attacks {
-        tokio::time::sleep_until((start + Duration::from_secs_f64(attack.at_s)).into()).await;
-        attack.write_configs(testnet)?;
-        println!("at_s {}: {:?}", attack.at_s, attack.behaviors);
-    }
-    Ok(())
 }
 
 async fn load_table(workload: &Path, step: &StepOptions) -> Result<()> {

@@ -1,27 +1,23 @@
 //! Every scenario, by group (`docs/replay.md`).
 
-use clap::ValueEnum;
 use curlew_simulator::byzantine::Behavior;
 use curlew_testnet::{DiskState, Fault, LinkSelector};
-use serde_json::json;
 
+use super::attacks::{iter_attacks, start_attack};
 use super::figures::compute_percent;
-use super::scenario::Scenario;
-use super::table::Figure;
+use super::scenario::{END_S, HEALTHY_P99_PERCENT, PROMISED_P99_MS, RECOVERY_S, Scenario};
 use super::table::Target::{Any, AtLeast, AtMost};
 use crate::replay::actions::{Action, Attack, SelectorFault};
 use crate::replay::outcomes::Outcome;
 use crate::replay::report::Report;
 use crate::replay::selectors::NodeSelector::{
-    self, All, NextProposer, Previous, Proposer, ProposerRegion, Random, Region, Total,
+    self, All, NextProposer, Previous, Proposer, ProposerRegion, Random, Region,
 };
 use crate::replay::selectors::RegionSelector::{self, OtherRegion, OtherRegions};
 use crate::workload::{
     BULK_OPERATOR, Load, REGION_COUNT, RewriteOptions, get_busiest_region, get_operator_region,
 };
 
-/// The end of the trace.
-const END_S: f64 = f64::INFINITY;
 /// The region that rejoins.
 const CUT_REGION: usize = 4;
 const REWRITE_RATE: u32 = 100_000;
@@ -65,10 +61,10 @@ fn set_all_links(loss_percent: Option<f64>, mbit_s: Option<f64>) -> SelectorFaul
     }
 }
 
-fn start_attack(behavior: Attack, nodes: &[NodeSelector]) -> Action {
-    Action::Byzantine {
-        behavior,
-        nodes: nodes.to_vec(),
+fn set_cores(percent: usize, nodes_only: bool) -> Action {
+    Action::SetCores {
+        percent,
+        nodes_only,
     }
 }
 
@@ -78,7 +74,7 @@ fn kill_nodes(selector: NodeSelector) -> SelectorFault {
     }
 }
 
-fn pause_nodes(selector: NodeSelector) -> SelectorFault {
+pub fn pause_nodes(selector: NodeSelector) -> SelectorFault {
     Fault::Pause {
         nodes: vec![selector],
     }
@@ -89,42 +85,6 @@ fn restart_nodes(selector: NodeSelector, disk: DiskState) -> SelectorFault {
         nodes: vec![selector],
         disk,
     }
-}
-
-/// Returns each attack with its name in `faults.json`.
-fn iter_attacks() -> impl Iterator<Item = (String, Attack)> {
-    let attacks = Behavior::value_variants()
-        .iter()
-        .copied()
-        .map(Attack::Uniform)
-        .chain([Attack::Mixed]);
-    attacks.map(|attack| {
-        (
-            json!(attack)
-                .as_str()
-                .expect("an attack serializes as its name")
-                .to_owned(),
-            attack,
-        )
-    })
-}
-
-/// Adds the targets of an attack whose last group starts at `start_s`.
-fn add_attack_targets(scenario: Scenario, start_s: f64) -> Scenario {
-    scenario
-        .with_window_limit(2000)
-        .with_figure_builder(move |report| {
-            let limit_ms = if report.is_last_proposer_faulty() {
-                1000.0
-            } else {
-                400.0
-            };
-            Figure::new(
-                "later_p99_ms",
-                report.compute_p99_ms(start_s + 10.0..END_S, |_| true),
-                AtMost(limit_ms),
-            )
-        })
 }
 
 fn build_rewrite(
@@ -146,6 +106,7 @@ impl Catalog {
         let groups = [
             ("crashes", self.list_crashes()),
             ("attacks", self.list_attacks()),
+            ("successors", self.list_successor_attacks()),
             ("staggered", self.list_staggered_attacks()),
             ("voters", self.list_voter_attacks()),
             ("recovery", self.list_recoveries()),
@@ -162,11 +123,11 @@ impl Catalog {
         groups.into_iter().flat_map(set_group).collect()
     }
 
-    fn get_faulty_count(&self) -> usize {
+    pub fn get_faulty_count(&self) -> usize {
         self.base.settings.cluster.nodes.saturating_sub(1) / 3
     }
 
-    fn select_busiest_region(&self) -> NodeSelector {
+    pub fn select_busiest_region(&self) -> NodeSelector {
         Region(get_busiest_region(self.base.seed).into())
     }
 
@@ -222,13 +183,19 @@ impl Catalog {
             .build_variant("connect-storm", 12)
             .with_window_limit(2000))
         .with_changes(|scenario| scenario.settings.playback.connect_at_start = true);
-        // The promise binds one faulty proposer, so the cost of two is only reported.
         let two_proposers = (self.base.build_variant("two-proposers", 12))
             .with_action(3, pause_nodes(Proposer))
             .with_action(3, pause_nodes(NextProposer))
-            .with_figure("window_p99_ms", Any, |report| {
-                report.find_worst_window_p99_ms(|_| true)
+            .with_figure("window_p99_ms", PROMISED_P99_MS, |report| {
+                report.find_worst_window_p99_ms(0.0, |_| true)
             })
+            .with_figure("recovered_p99_ms", Any, |report| {
+                report
+                    .find_worst_window_p99_ms(report.find_last_term_change_s() + RECOVERY_S, |_| {
+                        true
+                    })
+            })
+            .with_requirement(PROMISED_P99_MS)
             .with_figure("commit_gap_ms", Any, |report| report.longest_commit_gap_ms)
             .with_figure("paused_proposers", AtLeast(2.0), |report| {
                 report.samples[0].measured_node_count as f64
@@ -238,68 +205,6 @@ impl Catalog {
             .into_iter()
             .chain(crashes)
             .chain([two_proposers])
-            .collect()
-    }
-
-    fn list_attacks(&self) -> Vec<Scenario> {
-        let nodes = [
-            Proposer,
-            self.select_busiest_region(),
-            ProposerRegion,
-            Total(self.get_faulty_count()),
-        ];
-        let build_scenario = |(name, attack): (String, _)| {
-            add_attack_targets(
-                self.base
-                    .build_variant(&name, 16)
-                    .with_action(3, start_attack(attack, &nodes)),
-                3.0,
-            )
-        };
-        iter_attacks().map(build_scenario).collect()
-    }
-
-    /// The later groups meet the clients that have left the earlier ones.
-    fn list_staggered_attacks(&self) -> Vec<Scenario> {
-        let faulty_count = self.get_faulty_count();
-        let voter_count =
-            faulty_count.saturating_sub(self.base.settings.cluster.nodes.div_ceil(REGION_COUNT));
-        let region_size = (0..self.base.settings.cluster.nodes)
-            .skip(get_busiest_region(self.base.seed))
-            .step_by(REGION_COUNT)
-            .len();
-        let first_count = region_size.min(faulty_count.saturating_sub(1));
-        let build_scenario = |(name, attack)| {
-            let scenario = (self.base.build_variant(&format!("{name}-staggered"), 20))
-                .with_action(
-                    3,
-                    start_attack(attack, &[self.select_busiest_region(), Total(first_count)]),
-                )
-                .with_action(5, start_attack(attack, &[Total(voter_count)]))
-                .with_action(
-                    7,
-                    start_attack(attack, &[Proposer, ProposerRegion, Total(faulty_count)]),
-                );
-            add_attack_targets(scenario, 7.0)
-        };
-        iter_attacks().map(build_scenario).collect()
-    }
-
-    fn build_voter_attack(&self, name: &str, attack: Attack) -> Scenario {
-        (self.base.build_variant(name, 14))
-            .with_action(0, start_attack(attack, &[Random(self.get_faulty_count())]))
-            // Only starts another interval of the report.
-            .with_action(10, Fault::Heal)
-    }
-
-    fn list_voter_attacks(&self) -> Vec<Scenario> {
-        iter_attacks()
-            .map(|(name, attack)| {
-                add_attack_targets(
-                    self.build_voter_attack(&format!("{name}-voters"), attack),
-                    0.0,
-                )
-            })
             .collect()
     }
 
@@ -349,7 +254,14 @@ impl Catalog {
                         nodes: vec![Previous],
                     },
                 )
-                .with_window_limit(2000)
+                .with_figure("window_p99_ms", PROMISED_P99_MS, |report| {
+                    report.find_worst_window_p99_ms(0.0, |_| true)
+                })
+                .with_figure("bare_quorum_p99_ms", Any, |report| {
+                    report.find_worst_region_p99_ms(4.0..14.0, |_| true)
+                })
+                .with_requirement(PROMISED_P99_MS)
+                .with_promise_after_recovery(22.0)
                 .with_figure("first_commit_ms", AtMost(1000.0), |report| {
                     report.find_first_commit_ms(22.0)
                 }),
@@ -490,10 +402,6 @@ impl Catalog {
 
     fn list_resource_shortages(&self) -> Vec<Scenario> {
         let (baseline, workload) = (self.baseline, &self.base.workload);
-        let set_cores = |percent, nodes_only| Action::SetCores {
-            percent,
-            nodes_only,
-        };
         let bulk_region = get_operator_region(BULK_OPERATOR, self.base.seed);
         let mut scenarios = vec![
             (self.base.build_variant("loss", 12))
@@ -519,15 +427,18 @@ impl Catalog {
                 .with_changes(|scenario| scenario.workload.load = Some(Load::Bulk))
                 .with_action(4, pause_nodes(Region(bulk_region.into())))
                 .with_figure("window_p99_ms", AtMost(1000.0), |report| {
-                    report.find_worst_window_p99_ms(|outcome| outcome.operator != BULK_OPERATOR)
+                    report
+                        .find_worst_window_p99_ms(0.0, |outcome| outcome.operator != BULK_OPERATOR)
                 })
+                .with_requirement(PROMISED_P99_MS)
                 .with_figure("rewrite_s", AtMost(15.0), |report| {
                     report.find_completion_s(BULK_OPERATOR)
                 }),
             (self.base.build_variant("half-cores", 22))
                 .with_action(4, set_cores(50, false))
                 .with_action(14, set_cores(100, false))
-                .with_healthy_p99_from(|_| Some(19.0), |_| true),
+                .with_healthy_p99_from(|_| Some(14.0 + RECOVERY_S), |_| true)
+                .with_requirement(HEALTHY_P99_PERCENT),
         ];
         // Without this limit, the clients would need most cores to offer three times the capacity.
         scenarios.extend(self.build_overload("overload", set_cores(25, true), 1.0));
@@ -554,10 +465,11 @@ impl Catalog {
             }
             if behavior != Behavior::Silent {
                 scenario.needs_baseline = true;
-                scenario =
-                    scenario.with_figure("percent_of_silent", AtMost(115.0), move |report| {
+                scenario = scenario
+                    .with_figure("percent_of_silent", Any, move |report| {
                         compute_percent(compute_p99_ms(report), baseline)
-                    });
+                    })
+                    .with_requirement(AtMost(115.0));
             }
             scenarios.push(scenario);
         }
@@ -565,7 +477,7 @@ impl Catalog {
     }
 
     /// Returns a search for the capacity under `limit`, in steps around `rate_factor` times the
-    /// load's rate, and a scenario that offers three times its result.
+    /// load's rate, and a scenario that offers three times its result for 10 s, and otherwise half of it.
     fn build_overload(&self, name: &str, limit: Action, rate_factor: f64) -> [Scenario; 2] {
         let (baseline, expected_rate) = (
             self.baseline,
@@ -588,13 +500,22 @@ impl Catalog {
             Report::find_best_throughput,
         );
         search.settings.playback.retries.drop_overloaded = true;
-        let mut overload = build_scenario(name, 10, &[3.0 * baseline.unwrap_or(expected_rate)])
+        let rates = [0.5, 3.0, 3.0, 0.5, 0.5, 0.5, 0.5]
+            .map(|factor| factor * baseline.unwrap_or(expected_rate));
+        let mut overload = build_scenario(name, 35, &rates)
+            .with_changes(|scenario| scenario.workload.duration_s = Some(35))
             .with_figure("updates_per_s", Any, |report| {
-                report.compute_throughput(2..10)
+                report.compute_throughput(7..15)
             })
             .with_figure("percent_of_capacity", AtLeast(90.0), move |report| {
-                compute_percent(Some(report.compute_throughput(2..10)), baseline)
+                compute_percent(Some(report.compute_throughput(7..15)), baseline)
             })
+            // The overload lasts while the clients retry its requests.
+            .with_healthy_p99_from(
+                |report| Some(report.find_last_reply_s(5.0..15.0)? + RECOVERY_S),
+                |_| true,
+            )
+            .with_requirement(HEALTHY_P99_PERCENT)
             .with_figure("term_changes", AtMost(0.0), |report| {
                 report.term_change_count as f64
             })
@@ -662,6 +583,34 @@ impl Catalog {
         ]
     }
 
+    /// All processes lose half their cores for 10 s, twice in five minutes.
+    fn build_repeated_core_loss(&self) -> Scenario {
+        let add_loss = |scenario: Scenario, (name, start_s, next_s): (&str, f64, f64)| {
+            let end_s = start_s + 10.0;
+            scenario
+                .with_action(start_s, set_cores(50, false))
+                .with_action(end_s, set_cores(100, false))
+                .with_figure(&format!("{name}_p99_percent"), Any, move |report| {
+                    let compute_p99_ms =
+                        |start_s: f64| report.compute_p99_ms(start_s..start_s + 10.0, |_| true);
+                    compute_percent(
+                        compute_p99_ms(end_s + RECOVERY_S),
+                        compute_p99_ms(start_s - 11.0),
+                    )
+                })
+                .with_requirement(HEALTHY_P99_PERCENT)
+                .with_figure(&format!("{name}_recovered_p99_ms"), Any, move |report| {
+                    let is_before_next_loss =
+                        |outcome: &Outcome| outcome.scheduled_at.as_secs_f64() < next_s - 2.0;
+                    report.find_worst_window_p99_ms(end_s + RECOVERY_S, is_before_next_loss)
+                })
+                .with_requirement(PROMISED_P99_MS)
+        };
+        [("first", 60.0, 180.0), ("second", 180.0, END_S)]
+            .into_iter()
+            .fold(self.base.build_variant("half-cores-twice", 300), add_loss)
+    }
+
     fn list_long_scenarios(&self) -> Vec<Scenario> {
         // A cut until then outlasts the retention of deltas.
         const HEAL_S: u32 = 67;
@@ -708,7 +657,9 @@ impl Catalog {
                         sample.subscribers.current_count == subscriber_count
                     })
                 }),
+            self.build_repeated_core_loss(),
         ];
+        scenarios.extend(self.list_consecutive_attacks());
         scenarios.extend(
             iter_attacks().map(|(name, attack)| {
                 self.build_epoch_change(&format!("epoch-{name}"), Some(attack))

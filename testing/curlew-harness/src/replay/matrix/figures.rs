@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use curlew_types::OperatorId;
+use curlew_types::{NodeIndex, OperatorId};
 
 use crate::replay::outcomes::Outcome;
 use crate::replay::report::Report;
@@ -74,11 +74,16 @@ impl Report {
     }
 
     /// Unlike the report's `windows`, these start at every second, so no boundary divides a stall.
-    pub fn find_worst_window_p99_ms(&self, is_selected: impl Fn(&Outcome) -> bool) -> Option<f64> {
+    /// They cover the requests from `from_s` on.
+    pub fn find_worst_window_p99_ms(
+        &self,
+        from_s: f64,
+        is_selected: impl Fn(&Outcome) -> bool,
+    ) -> Option<f64> {
         let starts_s = 0..=count_trace_seconds(&self.outcomes).saturating_sub(WINDOW_S);
         find_worst(starts_s.flat_map(|start_s| {
             self.list_region_p99s_ms(
-                f64::from(start_s)..f64::from(start_s + WINDOW_S),
+                from_s.max(start_s.into())..f64::from(start_s + WINDOW_S),
                 &is_selected,
             )
         }))
@@ -138,12 +143,25 @@ impl Report {
             .fold(0.0, f64::max)
     }
 
-    pub fn is_last_proposer_faulty(&self) -> bool {
-        let proposer = self.get_sample(f64::INFINITY).proposer;
-        self.details
-            .byzantine
-            .iter()
-            .any(|attack| attack.node == proposer)
+    /// Returns the time of the last sample before the last term change, or 0 without one.
+    pub fn find_last_term_change_s(&self) -> f64 {
+        let mut pairs = self.samples.windows(2);
+        (pairs.rfind(|pair| pair[0].term != pair[1].term)).map_or(0.0, |pair| pair[0].time_s)
+    }
+
+    /// Returns when the last request of `period_s` ended.
+    pub fn find_last_reply_s(&self, period_s: Range<f64>) -> Option<f64> {
+        let outcomes = select_period(&self.outcomes, &period_s).iter();
+        Some(
+            outcomes
+                .map(|outcome| outcome.finished_at)
+                .max()?
+                .as_secs_f64(),
+        )
+    }
+
+    pub fn is_faulty(&self, node: NodeIndex) -> bool {
+        (self.details.byzantine.iter()).any(|attack| attack.node == node)
     }
 
     /// Returns the last sample up to `time_s`, or else the first.
@@ -201,8 +219,8 @@ mod tests {
             report.find_worst_region_p99_ms(0.0..10.0, |_| true),
             Some(1.0)
         );
-        assert_eq!(report.find_worst_window_p99_ms(|_| true), Some(2.0));
-        assert_eq!(report.find_worst_window_p99_ms(|_| false), None);
+        assert_eq!(report.find_worst_window_p99_ms(0.0, |_| true), Some(2.0));
+        assert_eq!(report.find_worst_window_p99_ms(0.0, |_| false), None);
         assert_eq!(
             report.find_first_commit_ms(0.0).map(f64::round),
             Some(9001.0)
@@ -211,7 +229,7 @@ mod tests {
 
         requests.push((19, 1, Status::Failed, 1, 1));
         assert_eq!(
-            build_test_report(&requests).find_worst_window_p99_ms(|_| true),
+            build_test_report(&requests).find_worst_window_p99_ms(0.0, |_| true),
             None
         );
     }

@@ -1,5 +1,6 @@
 //! Runs scenarios, each in a process of its own, and prints their figures beside their targets.
 
+mod attacks;
 mod catalog;
 mod figures;
 mod scenario;
@@ -21,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
 use self::catalog::Catalog;
-use self::scenario::Scenario;
+use self::scenario::{PROMISED_P99_MS, Scenario};
 use self::table::{HEADER, Row, RunResult};
 use super::actions::parse_faults;
 use super::clients::ClientMode;
@@ -114,7 +115,11 @@ impl MatrixOptions {
                 .base
                 .build_variant("custom", self.workload.get_duration_s());
             custom.actions = parse_faults(text).context("invalid actions")?;
-            scenarios.push(custom.with_window_limit(2000));
+            scenarios.push(
+                custom.with_figure("window_p99_ms", PROMISED_P99_MS, |report| {
+                    report.find_worst_window_p99_ms(0.0, |_| true)
+                }),
+            );
         }
         let has_name =
             |scenario: &Scenario, name: &String| scenario.name == *name || scenario.group == name;
@@ -192,7 +197,7 @@ impl MatrixOptions {
     }
 }
 
-/// Returns an error if a run violates P1 to P4 or does not finish. A missed target is only reported.
+/// Returns an error if a run misses a requirement, violates P1 to P4 or does not finish. A missed aim is only reported.
 pub fn run_matrix(options: &MatrixOptions) -> Result<()> {
     if let Some(assignment) = &options.assignment {
         return execute_assignment(options, serde_json::from_str(assignment)?);
@@ -267,11 +272,15 @@ pub fn run_matrix(options: &MatrixOptions) -> Result<()> {
         table += &format!("{row}\n");
         *counts.entry(row.result).or_default() += 1;
     }
-    println!("{table}\nRuns by result: {counts:?}");
+    println!("{table}");
+    for (_, row) in &rows {
+        println!("{}", row.format_summary());
+    }
+    println!("Runs by result: {counts:?}");
     fs::write(options.output_directory.join("matrix.md"), table)?;
     ensure!(
         counts.keys().all(|result| *result <= RunResult::Missed),
-        "a run has violated a promise or ended in an error"
+        "a run has missed a requirement, violated a promise or ended in an error"
     );
     Ok(())
 }

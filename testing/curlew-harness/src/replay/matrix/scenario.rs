@@ -15,6 +15,15 @@ use crate::workload::WorkloadSpec;
 /// compares with it has a fault before its end.
 pub const HEALTHY_PERIOD_S: Range<f64> = 2.0..4.0;
 
+/// The end of the trace.
+pub const END_S: f64 = f64::INFINITY;
+/// P5.
+pub const PROMISED_P99_MS: Target = Target::AtMost(2000.0);
+/// The p99 of a cluster that has recovered, in percent of its p99 before the fault.
+pub const HEALTHY_P99_PERCENT: Target = Target::AtMost(120.0);
+/// The time that a cluster has for its recovery, once a fault beyond its limits has ended.
+pub const RECOVERY_S: f64 = 5.0;
+
 type FigureBuilder = Rc<dyn Fn(&Report) -> Figure>;
 
 #[derive(Clone)]
@@ -90,10 +99,29 @@ impl Scenario {
         self.with_figure_builder(move |report| Figure::new(&name, measure(report), target))
     }
 
-    pub fn with_window_limit(self, limit_ms: u32) -> Self {
-        self.with_figure("window_p99_ms", Target::AtMost(limit_ms.into()), |report| {
-            report.find_worst_window_p99_ms(|_| true)
+    /// Sets the requirement of the last figure.
+    pub fn with_requirement(mut self, requirement: Target) -> Self {
+        let build_figure = self
+            .figures
+            .pop()
+            .expect("a figure precedes its requirement");
+        self.with_figure_builder(move |report| build_figure(report).with_requirement(requirement))
+    }
+
+    /// P5 must hold in every window, and `aim_ms` should.
+    pub fn with_window_limit(self, aim_ms: u32) -> Self {
+        self.with_figure("window_p99_ms", Target::AtMost(aim_ms.into()), |report| {
+            report.find_worst_window_p99_ms(0.0, |_| true)
         })
+        .with_requirement(PROMISED_P99_MS)
+    }
+
+    /// The quorum returns at `start_s`, and P5 must hold again after `RECOVERY_S`.
+    pub fn with_promise_after_recovery(self, start_s: f64) -> Self {
+        self.with_figure("recovered_p99_ms", Target::Any, move |report| {
+            report.find_worst_window_p99_ms(start_s + RECOVERY_S, |_| true)
+        })
+        .with_requirement(PROMISED_P99_MS)
     }
 
     pub fn with_gap_limit(self, limit_ms: u32) -> Self {
@@ -111,7 +139,7 @@ impl Scenario {
         let compute_healthy_ms =
             |report: &Report| report.compute_p99_ms(HEALTHY_PERIOD_S, |_| true);
         self.with_figure("healthy_p99_ms", Target::Any, compute_healthy_ms)
-            .with_figure("later_p99_percent", Target::AtMost(120.0), move |report| {
+            .with_figure("later_p99_percent", HEALTHY_P99_PERCENT, move |report| {
                 compute_percent(
                     report.compute_p99_ms(find_start_s(report)?..f64::INFINITY, is_selected),
                     compute_healthy_ms(report),
@@ -130,6 +158,7 @@ impl Scenario {
             move |report| Some(start_s + report.find_first_commit_ms(start_s)? / 1e3 + 2.0),
             |_| true,
         )
+        .with_promise_after_recovery(start_s)
     }
 
     pub fn compute_figures(&self, report: &Report) -> Vec<Figure> {

@@ -4,6 +4,7 @@ use curlew_testnet::TestnetSpec;
 use super::*;
 use crate::replay::actions::{Action, check_faults};
 use crate::replay::selectors::Selection;
+use crate::replay::terms::predict_successor;
 use crate::workload::{REGION_COUNT, get_busiest_region};
 
 fn parse_options(arguments: &str) -> MatrixOptions {
@@ -44,8 +45,10 @@ fn attack_with_exactly_f_nodes_that_include_proposer_and_busiest_region() {
             operator_count: 1,
             ..TestnetSpec::from_hosts(node_count, 7000, hosts.collect())
         };
-        let testnet = Testnet::create(tempfile::tempdir().unwrap().path(), &spec).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let testnet = Testnet::create(directory.path(), &spec).unwrap();
         let options = parse_options(&format!("--nodes {node_count}"));
+        let (_, successor) = predict_successor(&testnet, (0, 1)).unwrap();
         for seed in 0..3 {
             for scenario in options.select_scenarios(seed, None).unwrap().concat() {
                 let (name, actions) = (&scenario.name, &scenario.actions);
@@ -69,10 +72,22 @@ fn attack_with_exactly_f_nodes_that_include_proposer_and_busiest_region() {
                     .iter()
                     .any(|scheduled| matches!(scheduled.action, Action::Byzantine { .. }))
                 {
-                    assert_eq!(selection.faulty.len(), (node_count - 1) / 3, "{name}");
+                    let expected_count = match name.as_str() {
+                        "successor-slow-alone" => 1,
+                        _ => (node_count - 1) / 3 - usize::from(scenario.group == "successors"),
+                    };
+                    assert_eq!(selection.faulty.len(), expected_count, "{name}");
+                }
+                let has_two_proposers = name.starts_with("two-proposers-");
+                if has_two_proposers || scenario.group == "successors" {
+                    assert!(selection.faulty.contains(successor), "{name}");
                 }
                 let includes_proposer = matches!(scenario.group, "attacks" | "staggered");
-                assert_eq!(selection.faulty.contains(1), includes_proposer, "{name}");
+                assert_eq!(
+                    selection.faulty.contains(1),
+                    includes_proposer || has_two_proposers,
+                    "{name}"
+                );
                 let busiest_nodes = testnet
                     .get_cluster()
                     .get_region_nodes(get_busiest_region(seed));

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use curlew_protocol::tuning::PROGRESS_TIMEOUT;
 use curlew_protocol::{Event, Refusal};
 use curlew_types::{Author, Request, RequestId, View};
 
@@ -10,10 +11,15 @@ use super::engine::Task;
 use super::resources::{Pool, costs};
 use super::{ProcessIndex, Simulator};
 
-pub(super) struct Response {
-    pub process: ProcessIndex,
-    pub request_id: RequestId,
-    pub result: Result<View, Refusal>,
+pub(super) type StreamId = u64;
+
+pub(super) enum ApiOutput {
+    Handshake(StreamId),
+    Response {
+        process: ProcessIndex,
+        request_id: RequestId,
+        result: Result<View, Refusal>,
+    },
 }
 
 impl Simulator {
@@ -21,8 +27,23 @@ impl Simulator {
         self.schedule_task(ingress, Duration::ZERO, Task::ReceiveCalls(requests));
     }
 
-    /// Returns the responses since the previous call. They are collected from the first call on.
-    pub(super) fn take_responses(&mut self) -> Vec<Response> {
+    pub(super) fn start_handshake(&mut self, ingress: ProcessIndex, id: StreamId) {
+        self.schedule_task(ingress, Duration::ZERO, Task::AcceptConnection(id));
+    }
+
+    /// Submits the requests that faulty nodes have the colluding operator send as a client.
+    pub(super) fn submit_colluding_requests(&mut self) -> Result<()> {
+        for node in self.oracle.get_faulty_nodes().iter() {
+            for (ingress, request) in self.get_process(node).attack_control.take_submissions() {
+                let request = self.authorize_request(request)?;
+                self.send_calls(ingress, vec![request]);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the outputs since the previous call. They are collected from the first call on.
+    pub(super) fn take_api_outputs(&mut self) -> Vec<ApiOutput> {
         self.responses.replace(Vec::new()).unwrap_or_default()
     }
 
@@ -82,9 +103,18 @@ impl Simulator {
         &mut self,
         process: ProcessIndex,
         request_ids: Vec<RequestId>,
-        result: Result<View, Refusal>,
+        mut result: Result<View, Refusal>,
     ) -> Result<()> {
         let (now, is_honest) = (self.now, self.get_honest_nodes().contains(process));
+        // A node without a new view cannot tell overload from the loss of its quorum.
+        if matches!(result, Err(Refusal::Overloaded(_)))
+            && (self.get_running(process))
+                .is_some_and(|running| now > running.published_at + PROGRESS_TIMEOUT)
+        {
+            result = Err(Refusal::Unavailable(
+                "this node has no new certificate".into(),
+            ));
+        }
         let mut responses = Vec::new();
         for request_id in request_ids {
             if let Some(running) = self.get_running(process)
@@ -97,7 +127,7 @@ impl Simulator {
             }
             let result = result.clone();
             if self.responses.is_some() {
-                responses.push(Response {
+                responses.push(ApiOutput::Response {
                     process,
                     request_id,
                     result,

@@ -8,6 +8,7 @@ use curlew_node::storage::SnapshotProgress;
 use curlew_protocol::message::Message;
 use curlew_protocol::{Action, Event, LogRecord, LoggedChange, Role};
 
+use super::api::ApiOutput;
 use super::engine::Task;
 use super::oracle::Admission;
 use super::resources::{Pool, costs};
@@ -54,6 +55,10 @@ impl Simulator {
                     self.execute_actions(index, output.actions)?;
                 }
                 self.release_protocol_thread(index)?;
+            }
+            Task::AcceptConnection(id) => {
+                let task = Task::Respond(vec![ApiOutput::Handshake(id)]);
+                self.run_after_work(index, Pool::Handshakes, costs::SERVER_CONNECTION, task)?;
             }
             Task::ReceiveCalls(calls) => self.receive_calls(index, calls)?,
             Task::AdmitCalls(calls) => self.admit_calls(index, calls)?,
@@ -182,6 +187,7 @@ impl Simulator {
         let process = &self.processes[usize::from(index)];
         let (node, now) = (process.node, process.read_clocks(self.now));
         let is_honest = !self.oracle.get_faulty_nodes().contains(node);
+        let time = self.now;
         for action in actions {
             self.print_trace(|| match &action {
                 Action::Send { to, bytes, .. } => {
@@ -213,7 +219,9 @@ impl Simulator {
                     self.run_after_work(index, Pool::Mesh, cost, task)?;
                 }
                 Action::Persist(record) => running.unsynced_records.push(record),
-                Action::Publish(adoption) => running.published = Some(adoption.view),
+                Action::Publish(adoption) => {
+                    (running.published, running.published_at) = (Some(adoption.view), time)
+                }
                 Action::Unpublish => running.published = None,
                 Action::Reply {
                     request_ids,

@@ -20,7 +20,7 @@ use curlew_types::{Height, NodeIndex, NodeSet, Request, RequestId, SealReply, Vi
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::api::Response;
+use super::api::{ApiOutput, StreamId};
 use super::driver::EventOutput;
 use super::network::Network;
 use super::oracle::Oracle;
@@ -87,9 +87,10 @@ pub(super) enum Task {
     DeliverMessage(NodeIndex, Priority, Bytes),
     SendMessage(NodeSet, Priority, Bytes),
     FinishEvent(EventOutput),
+    AcceptConnection(StreamId),
     ReceiveCalls(Vec<Request>),
     AdmitCalls(Vec<Request>),
-    Respond(Vec<Response>),
+    Respond(Vec<ApiOutput>),
     PollProcessor,
     PollSendQueue(ProcessIndex),
     /// The end of work that only occupies a thread.
@@ -123,7 +124,7 @@ pub struct Simulator {
     /// faulty, by a cold start from an old disk.
     pub(super) awaited_reply: Option<(ProcessIndex, RequestId)>,
     /// `None` unless a load collects them.
-    pub(super) responses: Option<Vec<Response>>,
+    pub(super) responses: Option<Vec<ApiOutput>>,
     /// Each node's latest seal reply, and the view that it had decided then.
     pub(super) seal_replies: BTreeMap<NodeIndex, (SealReply, Option<View>)>,
     pub(super) event_hasher: DefaultHasher,

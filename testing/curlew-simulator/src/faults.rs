@@ -69,8 +69,17 @@ impl Simulator {
 
     /// Turns honest nodes faulty, for good.
     pub fn start_attack(&mut self, faulty_nodes: NodeSet, behavior: Behavior) -> Result<()> {
-        self.print_trace(|| format!("attack {behavior:?} by {faulty_nodes:?}"));
-        faulty_nodes.iter().try_for_each(|node| {
+        self.start_mixed_attack(faulty_nodes, &[behavior])
+    }
+
+    /// The nodes get `behaviors` in rotation.
+    pub(super) fn start_mixed_attack(
+        &mut self,
+        faulty_nodes: NodeSet,
+        behaviors: &[Behavior],
+    ) -> Result<()> {
+        self.print_trace(|| format!("attack {behaviors:?} by {faulty_nodes:?}"));
+        (faulty_nodes.iter().zip(behaviors.iter().cycle())).try_for_each(|(node, &behavior)| {
             let attack_config = AttackConfig {
                 behavior,
                 faulty_nodes,

@@ -92,10 +92,9 @@ impl Network {
         self.links[usize::from(from)][usize::from(to)].delay
     }
 
-    /// Returns the delay between the machines of two processes, unless that direction is cut.
-    pub fn find_path(&self, from: ProcessIndex, to: ProcessIndex) -> Option<Duration> {
-        let link = &self.links[usize::from(from)][usize::from(to)];
-        (!link.is_cut).then_some(link.delay)
+    /// Returns whether either direction between the machines of two processes is cut.
+    pub fn is_cut(&mut self, first: ProcessIndex, second: ProcessIndex) -> bool {
+        self.get_link(first, second).is_cut || self.get_link(second, first).is_cut
     }
 
     pub fn is_blocked(&mut self, from: ProcessIndex, to: ProcessIndex) -> bool {

@@ -39,6 +39,8 @@ pub(super) struct Process {
     pub running: Option<Running>,
     pub attack_control: Arc<Control>,
     pub usage: Usage,
+    /// Of the first process of a host: when the host has handled its queued datagrams.
+    pub host_busy_until: Duration,
 }
 
 /// What a process loses when it stops.
@@ -54,6 +56,7 @@ pub(super) struct Running {
     /// The number of leading `unsynced_records` that the sync in progress covers.
     pub syncing_count: usize,
     pub published: Option<View>,
+    pub published_at: Duration,
     pub timer_deadline: Option<Duration>,
     /// Consecutive timer events after which the next one was already due.
     pub immediate_timer_count: u32,
@@ -77,6 +80,7 @@ impl Process {
             running: None,
             attack_control: Arc::default(),
             usage: Usage::default(),
+            host_busy_until: Duration::ZERO,
         }
     }
 
@@ -170,6 +174,7 @@ impl Simulator {
             unsynced_records: Vec::new(),
             syncing_count: 0,
             published: None,
+            published_at: Duration::ZERO,
             timer_deadline: None,
             immediate_timer_count: 0,
             is_voting: false,

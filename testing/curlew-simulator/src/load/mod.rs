@@ -1,8 +1,13 @@
 //! `curlew-harness simulate-load`: an open-loop load on nodes with limited resources, under a named fault.
 
+mod client;
 mod clients;
 mod report;
 mod scenario;
+mod streams;
+mod terms;
+mod timers;
+mod workload;
 
 use std::time::Duration;
 
@@ -10,13 +15,20 @@ use anyhow::Result;
 use curlew_testnet::Topology;
 use curlew_types::Height;
 
-use self::clients::{Clients, OPERATOR_COUNT};
-pub use self::report::{LoadReport, TermChange, Window};
-pub use self::scenario::Scenario;
+pub use self::report::{LoadReport, Window};
+use self::report::{Totals, find_worst_window_p99};
+pub use self::scenario::{Attackers, Scenario};
+pub use self::terms::TermChange;
+use self::terms::TermObserver;
+use self::workload::{OPERATOR_COUNT, Workload};
+use super::byzantine::{Behavior, EXCEEDED_OPERATOR_RATE, PromisedPeriod, ProposerKind};
+use super::resources::parse_capacity;
 use super::{Config, Operators, Resources, Simulator};
 
 /// Allows for the cold start, and for the proposer's move to the best region.
 const STARTUP_DURATION: Duration = Duration::from_secs(10);
+/// The time that the cluster has for its recovery, once a fault beyond its limits has ended.
+const RECOVERY_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, clap::Parser)]
 pub struct LoadOptions {
@@ -39,17 +51,17 @@ pub struct LoadOptions {
     /// The start of the fault and of the second window
     #[arg(long, default_value_t = 2)]
     pub fault_at_s: u16,
-    /// The duration of partition-half, kill-all and half-cores
+    /// The duration of the partitions, kill-all, half-cores and overload
     #[arg(long, default_value_t = 5)]
     pub fault_duration_s: u16,
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u16).range(1..))]
     pub window_s: u16,
-    /// The time after which a client repeats a request that was refused more than once
-    #[arg(long, default_value_t = 500)]
-    pub retry_delay_ms: u16,
-    /// Send each late request to four more nodes, instead of moving a client's stream
-    #[arg(long = "per-request-failover")]
-    pub fails_over_each_request: bool,
+    /// Processor cores that the clients of each region share
+    #[arg(long = "client-cores", value_name = "N", default_value_t = 8.0, value_parser = parse_capacity)]
+    pub client_core_count: f64,
+    /// All operators of a region share one client
+    #[arg(long = "gateways")]
+    pub has_gateways: bool,
     /// Check safety after every event. Its cost grows with the table, so use a low rate
     #[arg(long = "check-safety")]
     pub checks_safety: bool,
@@ -58,12 +70,16 @@ pub struct LoadOptions {
     pub is_traced: bool,
 }
 
-pub fn run_load(options: LoadOptions) -> Result<LoadReport> {
+fn start_cluster(options: &LoadOptions) -> Result<Simulator> {
+    let mut operators = Operators {
+        count: OPERATOR_COUNT,
+        ..Operators::default()
+    };
+    if let Scenario::Attack(_, Some(Behavior::ExceedRate)) = options.scenario {
+        operators.max_updates_per_second = EXCEEDED_OPERATOR_RATE;
+    }
     let mut simulator = Simulator::new(Config {
-        operators: Operators {
-            count: OPERATOR_COUNT,
-            ..Operators::default()
-        },
+        operators,
         topology: Some(Topology::default()),
         resources: Some(options.resources),
         has_large_tables: !options.checks_safety,
@@ -76,52 +92,47 @@ pub fn run_load(options: LoadOptions) -> Result<LoadReport> {
         Height::default(),
         STARTUP_DURATION,
     )?;
+    Ok(simulator)
+}
 
-    let to_duration = |seconds: u16| Duration::from_secs(seconds.into());
-    let (duration, fault_at) = (
-        to_duration(options.duration_s),
-        to_duration(options.fault_at_s),
-    );
-    let (started_at, mut clients) = (simulator.now, Clients::new(&simulator, options));
-    let (mut term_and_proposer, mut term_changes) = (simulator.get_term_and_proposer(), Vec::new());
-    let mut complaint = None;
-    while simulator.now < started_at + duration || !clients.is_idle() {
+fn to_duration(seconds: u16) -> Duration {
+    Duration::from_secs(seconds.into())
+}
+
+pub fn run_load(options: LoadOptions) -> Result<LoadReport> {
+    let (scenario, mut simulator) = (options.scenario, start_cluster(&options)?);
+    let mut workload = Workload::start(&mut simulator, &options)?;
+    let [duration, fault_at, fault_duration] = [
+        options.duration_s,
+        options.fault_at_s,
+        options.fault_duration_s,
+    ]
+    .map(to_duration);
+    let (started_at, mut terms) = (simulator.now, TermObserver::new(&simulator));
+    let (mut was_active, mut totals) = (false, Vec::new());
+    while simulator.now <= started_at + duration || !workload.is_idle() {
         let elapsed = simulator.now - started_at;
-        if elapsed == fault_at {
-            (options.scenario).start_fault(
-                &mut simulator,
-                options.resources,
-                clients.busy_region,
-            )?;
+        if elapsed.subsec_nanos() == 0 {
+            totals.push(Totals::read(&simulator, &workload.clients));
         }
-        if elapsed == fault_at + to_duration(options.fault_duration_s) {
-            options
-                .scenario
-                .end_fault(&mut simulator, options.resources)?;
+        let is_active =
+            elapsed >= fault_at && scenario.is_active(elapsed - fault_at, fault_duration);
+        match (std::mem::replace(&mut was_active, is_active), is_active) {
+            (false, true) => scenario.start_fault(&mut simulator, &mut workload)?,
+            (true, false) => scenario.end_fault(&mut simulator, &mut workload)?,
+            _ => {}
         }
         if elapsed < duration {
-            clients.start_requests(&mut simulator)?;
+            let factor = if is_active {
+                scenario.get_rate_factor()
+            } else {
+                1
+            };
+            workload.start_requests(&mut simulator, options.rate * factor)?;
         }
-        clients.run_step(&mut simulator)?;
-        if !elapsed.subsec_millis().is_multiple_of(50) {
-            continue;
-        }
-        let honest_nodes = simulator.get_honest_nodes();
-        if let newest @ Some((_, proposer)) = simulator.get_term_and_proposer()
-            && newest > term_and_proposer
-        {
-            term_and_proposer = newest;
-            term_changes.push(TermChange {
-                time: elapsed,
-                is_faulty: !honest_nodes.contains(proposer),
-                complaint: complaint.take(),
-            });
-        } else {
-            let mut complaints: Vec<_> = (honest_nodes.iter())
-                .filter_map(|node| simulator.get_status(node)?.complaint)
-                .collect();
-            complaints.sort_unstable();
-            complaint = complaints.get(complaints.len() / 2).copied().or(complaint);
+        workload.run_step(&mut simulator)?;
+        if elapsed.subsec_millis().is_multiple_of(50) {
+            terms.poll(&simulator, elapsed);
         }
     }
 
@@ -130,20 +141,44 @@ pub fn run_load(options: LoadOptions) -> Result<LoadReport> {
     bounds.push(options.duration_s);
     bounds.dedup();
     let build_window = |bounds: &[u16]| {
-        Window::from_samples(
-            &clients.samples,
+        Window::new(
+            &workload.samples,
+            &totals,
             to_duration(bounds[0])..to_duration(bounds[1]),
         )
     };
+    let promised_from = find_promise_start(&options, &terms.changes);
     Ok(LoadReport {
         windows: bounds.windows(2).map(build_window).collect(),
         total: build_window(&[0, options.duration_s]),
-        call_count: clients.call_count,
-        overloaded_count: clients.overloaded_count,
-        unavailable_count: clients.unavailable_count,
-        term_changes,
+        window_p99: find_worst_window_p99(&workload.samples, Duration::ZERO..duration),
+        promised_from,
+        promised_window_p99: find_worst_window_p99(&workload.samples, promised_from..duration),
+        term_changes: terms.changes,
         usages: (simulator.get_honest_nodes().iter())
             .map(|node| simulator.get_usage(node))
             .collect(),
     })
+}
+
+/// Returns the time from which the latency promise applies.
+fn find_promise_start(options: &LoadOptions, term_changes: &[TermChange]) -> Duration {
+    let [fault_at, fault_duration] =
+        [options.fault_at_s, options.fault_duration_s].map(to_duration);
+    match options.scenario {
+        Scenario::Attack(attackers, behavior) => {
+            let mut proposers = vec![match attackers {
+                Attackers::Successor => ProposerKind::Paused,
+                _ => ProposerKind::Faulty,
+            }];
+            proposers.extend(term_changes.iter().map(|change| match change.is_faulty {
+                true => ProposerKind::Faulty,
+                false => ProposerKind::Honest,
+            }));
+            let last_change = term_changes.last().map_or(fault_at, |change| change.time);
+            PromisedPeriod::select(behavior, &proposers).get_start(fault_at, last_change)
+        }
+        scenario if scenario.is_active(fault_duration, fault_duration) => Duration::ZERO,
+        _ => fault_at + fault_duration + RECOVERY_DURATION,
+    }
 }

@@ -7,7 +7,12 @@ use std::time::Duration;
 
 use curlew_types::RegionIndex;
 
-use crate::Usage;
+use super::clients::Clients;
+use super::terms::TermChange;
+use crate::{Simulator, Usage};
+
+/// The latency promise is judged in windows of this length.
+const PROMISE_WINDOW: Duration = Duration::from_secs(10);
 
 pub struct Sample {
     pub region: RegionIndex,
@@ -15,6 +20,31 @@ pub struct Sample {
     pub started_at: Duration,
     /// `None` if the request failed.
     pub latency: Option<Duration>,
+}
+
+/// Counts since the start of the simulation.
+pub struct Totals {
+    opened_connection_count: u64,
+    hedged_request_count: u64,
+    /// By node. It is 0 for a faulty or stopped one, and restarts with the node.
+    announced_request_counts: Vec<u64>,
+}
+
+impl Totals {
+    pub fn read(simulator: &Simulator, clients: &Clients) -> Self {
+        let count_announced = |node| {
+            let status = (simulator.get_status(node))
+                .filter(|_| simulator.get_honest_nodes().contains(node));
+            status.map_or(0, |status| status.counters.announced_request_count)
+        };
+        Self {
+            opened_connection_count: clients.streams.opened_count,
+            hedged_request_count: clients.hedged_count,
+            announced_request_counts: (simulator.get_all_processes().iter())
+                .map(count_announced)
+                .collect(),
+        }
+    }
 }
 
 /// The requests that started in one period. A failed request has a latency of `Duration::MAX`.
@@ -28,16 +58,49 @@ pub struct Window {
     pub p50: Duration,
     pub p99: Duration,
     pub worst_region_p99: Duration,
+    pub opened_connection_count: u64,
+    /// Transmissions of requests after their first.
+    pub hedged_request_count: u64,
+    pub announced_request_count: u64,
+}
+
+/// `samples` is sorted by `started_at`.
+fn group_latencies(
+    samples: &[Sample],
+    period: &Range<Duration>,
+) -> BTreeMap<RegionIndex, Vec<Duration>> {
+    let mut regions: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    let later_samples =
+        &samples[samples.partition_point(|sample| sample.started_at < period.start)..];
+    for sample in (later_samples.iter()).take_while(|sample| sample.started_at < period.end) {
+        let latencies = regions.entry(sample.region).or_default();
+        latencies.push(sample.latency.unwrap_or(Duration::MAX));
+    }
+    regions
+}
+
+fn find_worst_region_p99(samples: &[Sample], period: &Range<Duration>) -> Option<Duration> {
+    (group_latencies(samples, period).values_mut())
+        .map(|latencies| find_percentile(latencies, 99))
+        .max()
+}
+
+/// Returns the highest p99 of a region in the windows that start at each second of `period`.
+pub fn find_worst_window_p99(samples: &[Sample], period: Range<Duration>) -> Option<Duration> {
+    let last_offset = period.end.saturating_sub(period.start + PROMISE_WINDOW);
+    let starts = (0..=last_offset.as_secs_f64().ceil() as u64)
+        .map(|offset_s| period.start + last_offset.min(Duration::from_secs(offset_s)));
+    (starts.filter_map(|start| find_worst_region_p99(samples, &(start..start + PROMISE_WINDOW))))
+        .max()
 }
 
 impl Window {
-    pub(super) fn from_samples(samples: &[Sample], period: Range<Duration>) -> Self {
-        let mut regions: BTreeMap<RegionIndex, Vec<Duration>> = BTreeMap::new();
-        for sample in (samples.iter()).filter(|sample| period.contains(&sample.started_at)) {
-            let latencies = regions.entry(sample.region).or_default();
-            latencies.push(sample.latency.unwrap_or(Duration::MAX));
-        }
-        let mut latencies: Vec<_> = regions.values().flatten().copied().collect();
+    /// `totals` has one entry for each second.
+    pub(super) fn new(samples: &[Sample], totals: &[Totals], period: Range<Duration>) -> Self {
+        let mut latencies: Vec<_> = (group_latencies(samples, &period).into_values())
+            .flatten()
+            .collect();
+        let [first, last] = [period.start, period.end].map(|time| &totals[time.as_secs() as usize]);
         let receipt_times =
             (samples.iter()).filter_map(|sample| Some(sample.started_at + sample.latency?));
         Self {
@@ -50,10 +113,15 @@ impl Window {
                 / (period.end - period.start).as_secs_f64(),
             p50: find_percentile(&mut latencies, 50),
             p99: find_percentile(&mut latencies, 99),
-            worst_region_p99: (regions.values_mut())
-                .map(|latencies| find_percentile(latencies, 99))
-                .max()
-                .unwrap_or_default(),
+            worst_region_p99: find_worst_region_p99(samples, &period).unwrap_or_default(),
+            opened_connection_count: last.opened_connection_count - first.opened_connection_count,
+            hedged_request_count: last.hedged_request_count - first.hedged_request_count,
+            announced_request_count: (last
+                .announced_request_counts
+                .iter()
+                .zip(&first.announced_request_counts))
+            .map(|(last, first)| last.checked_sub(*first).unwrap_or(*last))
+            .sum(),
             period,
         }
     }
@@ -66,22 +134,16 @@ fn find_percentile(latencies: &mut [Duration], percent: usize) -> Duration {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct TermChange {
-    pub time: Duration,
-    /// Whether the new proposer is faulty.
-    pub is_faulty: bool,
-    /// A typical complaint about the previous proposer.
-    pub complaint: Option<&'static str>,
-}
-
 #[derive(Clone, Debug)]
 pub struct LoadReport {
     pub windows: Vec<Window>,
     pub total: Window,
-    pub call_count: u64,
-    pub overloaded_count: u64,
-    pub unavailable_count: u64,
+    /// The highest p99 of any region in any 10 s. `None` without requests.
+    pub window_p99: Option<Duration>,
+    /// The latency promise applies to the requests that start from this time on.
+    pub promised_from: Duration,
+    /// Like `window_p99`, for those requests.
+    pub promised_window_p99: Option<Duration>,
     pub term_changes: Vec<TermChange>,
     /// Of each honest node.
     pub usages: Vec<Usage>,
@@ -95,12 +157,13 @@ impl fmt::Display for LoadReport {
         };
         writeln!(
             formatter,
-            "  seconds  requests    failed  receipts/s    p50 ms    p99 ms  worst region's p99 ms"
+            "  seconds  requests    failed  receipts/s    p50 ms    p99 ms  region p99  connections/s  hedged/s  announced/s"
         )?;
         for window in self.windows.iter().chain([&self.total]) {
+            let duration_s = (window.period.end - window.period.start).as_secs();
             writeln!(
                 formatter,
-                "{:>3}..{:<4} {:>9} {:>9} {:>11.0} {:>9} {:>9} {:>9}",
+                "{:>3}..{:<4} {:>9} {:>9} {:>11.0} {:>9} {:>9} {:>11} {:>14} {:>9} {:>12}",
                 window.period.start.as_secs(),
                 window.period.end.as_secs(),
                 window.request_count,
@@ -109,6 +172,9 @@ impl fmt::Display for LoadReport {
                 format_ms(window.p50),
                 format_ms(window.p99),
                 format_ms(window.worst_region_p99),
+                window.opened_connection_count / duration_s,
+                window.hedged_request_count / duration_s,
+                window.announced_request_count / duration_s,
             )?;
         }
         write!(formatter, "{} term changes", self.term_changes.len())?;
@@ -133,15 +199,17 @@ impl fmt::Display for LoadReport {
             |get_value: fn(&Usage) -> f64| self.usages.iter().map(get_value).fold(0.0, f64::max);
         write!(
             formatter,
-            "\n{:.2} calls per request; {} overloaded and {} unavailable responses\n\
-             Highest demand on an honest node: {:.2} cores, protocol thread {:.2}; {:.2} signatures and {:.0} received bytes per request",
-            self.call_count as f64 / request_count,
-            self.overloaded_count,
-            self.unavailable_count,
+            "\nHighest demand on an honest node: {:.2} cores, protocol thread {:.2}; {:.2} signatures and {:.0} received bytes per request; {:.0} datagrams/s at its host\n\
+             Worst p99 of a region in 10 s: {} ms; from {:.1?}, where the promise applies: {} ms",
             find_maximum(|usage| usage.processor_time.as_secs_f64()) / duration.as_secs_f64(),
             find_maximum(|usage| usage.protocol_thread_time.as_secs_f64()) / duration.as_secs_f64(),
             find_maximum(|usage| usage.operator_signature_count as f64) / request_count,
             find_maximum(|usage| usage.received_bytes as f64) / request_count,
+            find_maximum(|usage| usage.host_datagram_count as f64) / duration.as_secs_f64(),
+            self.window_p99.map_or("none".to_owned(), format_ms),
+            self.promised_from,
+            self.promised_window_p99
+                .map_or("none".to_owned(), format_ms),
         )
     }
 }

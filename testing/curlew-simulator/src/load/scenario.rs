@@ -4,13 +4,17 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use curlew_types::{NodeSet, RegionIndex};
+use curlew_types::{NodeSet, TermVote};
 use rand::seq::SliceRandom;
 use serde::Deserialize;
 
-use crate::byzantine::Behavior;
+use super::workload::Workload;
+use crate::byzantine::{Behavior, predict_successor};
 use crate::oracle::derive_thresholds;
-use crate::{Fault, LinkQuality, Resources, Simulator};
+use crate::{Fault, LinkQuality, Simulator};
+
+const FLAP_INTERVAL_MS: u128 = 2_000;
+const FLAP_DURATION_MS: u128 = 1_300;
 
 #[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -25,35 +29,88 @@ pub enum Scenario {
     /// 1% of the messages are retransmitted, and f nodes are silent.
     Loss,
     PartitionHalf,
+    PartitionFlapping,
     KillAll,
     HalfCores,
-    /// f nodes attack: the proposer, the busy region, the proposer's region, then random ones.
-    #[serde(untagged)]
-    Attack(Behavior),
+    /// Three times the rate.
+    Overload,
+    /// A behavior of `None` is the mix of the basic ones.
+    #[serde(skip)]
+    Attack(Attackers, Option<Behavior>),
+}
+
+/// Who attacks first. The busy region, the proposer's region and random nodes follow, up to f.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Attackers {
+    Proposer,
+    /// The proposer is paused, and counts as one of the f nodes.
+    Successor,
+    TwoProposers,
 }
 
 impl FromStr for Scenario {
     type Err = anyhow::Error;
 
     fn from_str(name: &str) -> Result<Self> {
-        serde_json::from_value(name.into())
-            .ok()
+        let parse_attack = |(prefix, attackers)| {
+            let behavior = match name.strip_prefix(prefix)? {
+                "mixed" => None,
+                name => Some(serde_json::from_value(name.into()).ok()?),
+            };
+            Some(Self::Attack(attackers, behavior))
+        };
+        let prefixes = [
+            ("", Attackers::Proposer),
+            ("successor-", Attackers::Successor),
+            ("two-proposers-", Attackers::TwoProposers),
+        ];
+        (serde_json::from_value(name.into()).ok())
+            .or_else(|| prefixes.into_iter().find_map(parse_attack))
             .context("expected a scenario that docs/simulator.md lists")
     }
 }
 
 impl Scenario {
+    /// Returns the factor by which the fault multiplies the rate.
+    pub(super) fn get_rate_factor(self) -> u32 {
+        if matches!(self, Self::Overload) { 3 } else { 1 }
+    }
+
+    /// Returns whether the fault is in effect `elapsed` after its start. Only those that the cluster
+    /// cannot tolerate end after `duration`.
+    pub(super) fn is_active(self, elapsed: Duration, duration: Duration) -> bool {
+        match self {
+            Self::PartitionFlapping => {
+                elapsed < duration && elapsed.as_millis() % FLAP_INTERVAL_MS < FLAP_DURATION_MS
+            }
+            Self::PartitionHalf | Self::KillAll | Self::HalfCores | Self::Overload => {
+                elapsed < duration
+            }
+            _ => true,
+        }
+    }
+
     pub(super) fn start_fault(
         self,
         simulator: &mut Simulator,
-        resources: Resources,
-        busy_region: RegionIndex,
+        workload: &mut Workload,
     ) -> Result<()> {
         let cluster = simulator.keys.cluster.clone();
-        let (_, proposer) = simulator.get_term_and_proposer().context("no proposer")?;
+        let (term, proposer) = simulator.get_term_and_proposer().context("no proposer")?;
+        let sign_vote = |term, node| {
+            Ok(TermVote::sign(
+                &cluster,
+                term,
+                node,
+                &*simulator.keys.get_signer(node),
+            ))
+        };
+        let (_, successor) = predict_successor(&cluster, (term, proposer), sign_vote)?;
+        let is_successor_faulty =
+            matches!(self, Self::Attack(attackers, _) if attackers != Attackers::Proposer);
         let (all_nodes, busy_nodes) = (
             cluster.get_all_nodes(),
-            cluster.get_region_nodes(busy_region),
+            cluster.get_region_nodes(workload.busy_region),
         );
         let get_region_nodes = |node| cluster.get_region_nodes(cluster.get_region(node));
         let proposer_region = get_region_nodes(proposer);
@@ -62,16 +119,17 @@ impl Scenario {
         nodes.sort_by_key(|node| {
             (
                 *node != proposer,
+                !(is_successor_faulty && *node == successor),
                 !busy_nodes.contains(*node),
                 !proposer_region.contains(*node),
             )
         });
-        let faulty_nodes = nodes[..derive_thresholds(nodes.len()).0]
+        let faulty_nodes: NodeSet = nodes[..derive_thresholds(nodes.len()).0]
             .iter()
             .copied()
             .collect();
         match self {
-            Self::Healthy => Ok(()),
+            Self::Healthy | Self::Overload => Ok(()),
             Self::KillProposer => simulator.apply_fault(NodeSet::from_node(proposer), Fault::Kill),
             Self::PauseProposer => {
                 simulator.apply_fault(NodeSet::from_node(proposer), Fault::Pause)
@@ -94,7 +152,7 @@ impl Scenario {
                 });
                 simulator.start_attack(faulty_nodes, Behavior::Silent)
             }
-            Self::PartitionHalf => {
+            Self::PartitionHalf | Self::PartitionFlapping => {
                 let side = all_nodes
                     .iter()
                     .filter(|node| cluster.get_region(*node).is_multiple_of(2));
@@ -102,21 +160,34 @@ impl Scenario {
             }
             Self::KillAll => simulator.apply_fault(all_nodes, Fault::PowerLoss),
             Self::HalfCores => {
-                simulator.set_core_count(resources.core_count / 2.0);
+                scale_cores(simulator, workload, 0.5);
                 Ok(())
             }
-            Self::Attack(behavior) => simulator.start_attack(faulty_nodes, behavior),
+            Self::Attack(attackers, behavior) => {
+                let paused =
+                    NodeSet::from_iter((attackers == Attackers::Successor).then_some(proposer));
+                let behaviors = behavior.map_or(Behavior::ALL.to_vec(), |behavior| vec![behavior]);
+                simulator.start_mixed_attack(faulty_nodes - paused, &behaviors)?;
+                simulator.apply_fault(paused, Fault::Pause)
+            }
         }
     }
 
-    /// Ends the faults that the cluster cannot tolerate. The others last.
-    pub(super) fn end_fault(self, simulator: &mut Simulator, resources: Resources) -> Result<()> {
-        simulator.set_core_count(resources.core_count);
-        match self {
-            Self::PartitionHalf | Self::KillAll => {
-                simulator.clear_faults(simulator.get_all_processes())
-            }
-            _ => Ok(()),
+    pub(super) fn end_fault(
+        self,
+        simulator: &mut Simulator,
+        workload: &mut Workload,
+    ) -> Result<()> {
+        if matches!(self, Self::HalfCores) {
+            scale_cores(simulator, workload, 2.0);
         }
+        simulator.clear_faults(simulator.get_all_processes())
+    }
+}
+
+fn scale_cores(simulator: &mut Simulator, workload: &mut Workload, factor: f64) {
+    workload.clients.core_count *= factor;
+    if let Some(resources) = simulator.config.resources {
+        simulator.set_core_count(resources.core_count * factor);
     }
 }

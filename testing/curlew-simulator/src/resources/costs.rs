@@ -30,9 +30,16 @@ const REQUEST_BOOKKEEPING: Duration = Duration::from_micros(4);
 const UPDATE_JOIN: Duration = Duration::from_nanos(4_500);
 /// At the sender and again at the receiver.
 const DATAGRAM: Duration = Duration::from_micros(9);
-const DATAGRAM_BYTES: usize = 1_400;
+pub const DATAGRAM_BYTES: usize = 1_400;
 /// For work that finds the mesh thread idle.
 pub const WAKE_UP: Duration = Duration::from_micros(26);
+/// Accepting a connection, with its handshakes and first call, and closing it.
+pub const SERVER_CONNECTION: Duration = Duration::from_millis(1);
+pub const CLIENT_CONNECTION: Duration = Duration::from_millis(2);
+/// A request with one message in each direction costs a client 225 µs.
+pub const CLIENT_MESSAGE: Duration = Duration::from_micros(70);
+pub const CLIENT_SUBMISSION: Duration = Duration::from_micros(50);
+pub const CLIENT_RECEIPT: Duration = Duration::from_micros(35);
 
 #[derive(Clone, Copy, Default)]
 pub struct Cost {

@@ -1,6 +1,7 @@
 //! Charges processor time, bandwidth and flow control. Without [`Resources`], all three are free.
 
 pub(super) mod costs;
+mod hosts;
 mod processor;
 mod send_queue;
 
@@ -13,7 +14,8 @@ use curlew_node::Inbox;
 use curlew_protocol::{Action, Event, Priority};
 use curlew_types::NodeIndex;
 
-use self::costs::Cost;
+use self::costs::{Cost, DATAGRAM_BYTES};
+use self::hosts::MAX_HOST_BACKLOG;
 pub(super) use self::processor::Pool;
 use self::processor::Processor;
 use self::send_queue::{LinkLimits, POLL_INTERVAL, SendQueue};
@@ -41,9 +43,15 @@ pub struct Resources {
     /// Processor time for receiving and answering one client request, without its signature
     #[arg(long, value_name = "N", default_value_t = 128)]
     pub call_us: u16,
+    /// Nodes of one region that share a host's limit on datagrams
+    #[arg(long = "host-nodes", value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    pub host_node_count: u16,
+    /// Datagrams that a host can send or receive per second
+    #[arg(long, value_name = "N", default_value_t = 200_000.0, value_parser = parse_capacity)]
+    pub host_datagrams_per_s: f64,
 }
 
-fn parse_capacity(text: &str) -> Result<f64> {
+pub(super) fn parse_capacity(text: &str) -> Result<f64> {
     let capacity: f64 = text.parse()?;
     anyhow::ensure!((0.01..=1e6).contains(&capacity), "expected 0.01 to 1000000");
     Ok(capacity)
@@ -180,7 +188,9 @@ impl Simulator {
         };
         if now >= queues.next_status_at {
             queues.next_status_at = now + STATUS_INTERVAL;
-            (queues.inbox).set_proposer(running.machine.get_status().proposer);
+            let status = running.machine.get_status();
+            queues.inbox.set_proposer(status.proposer);
+            (running.admission).record_cluster_cost(status.counters.decided_cost, now);
         }
         let is_timer_due = running.machine.get_deadline() <= now - process.started_at;
         queues.was_timer_last = is_timer_due && (!queues.was_timer_last || queues.inbox.is_empty());
@@ -267,17 +277,31 @@ impl Simulator {
             window_bytes: self.get_window_bytes(from, to),
             round_trip: 2 * self.network.get_delay(from, to),
         };
+        // The messages of one poll share their datagrams, and one acknowledgment.
+        let (mut byte_count, mut datagram_count) = (0, 0);
+        let charge_hosts = |simulator: &mut Self, count| {
+            (simulator.charge_datagrams(from, count)).max(simulator.charge_datagrams(to, count))
+        };
+        let mut host_delay = charge_hosts(self, 0);
         while let Some(queues) = self.get_queues(from) {
             let queue = queues.send_queues.entry(to).or_default();
-            let Some((priority, bytes, delay)) = queue.pop_message(limits, now) else {
+            let is_congested =
+                host_delay > MAX_HOST_BACKLOG && !(1..DATAGRAM_BYTES).contains(&byte_count);
+            let message = (!is_congested).then(|| queue.pop_message(limits, now));
+            let Some((priority, bytes, delay)) = message.flatten() else {
                 queue.is_poll_scheduled = !queue.is_empty();
                 if queue.is_poll_scheduled {
-                    self.schedule_task(from, POLL_INTERVAL, Task::PollSendQueue(to));
+                    let backoff = self.draw_delay(MAX_HOST_BACKLOG * u32::from(is_congested));
+                    self.schedule_task(from, POLL_INTERVAL + backoff, Task::PollSendQueue(to));
                 }
                 return;
             };
+            byte_count += bytes.len();
+            let previous_count =
+                std::mem::replace(&mut datagram_count, byte_count.div_ceil(DATAGRAM_BYTES) + 1);
+            host_delay = charge_hosts(self, datagram_count - previous_count);
             if !self.network.is_blocked(from, to) {
-                self.transmit_bytes(from, to, priority, &bytes, delay);
+                self.transmit_bytes(from, to, priority, &bytes, delay + host_delay);
             }
         }
     }
@@ -294,4 +318,6 @@ pub struct Usage {
     pub protocol_thread_time: Duration,
     pub operator_signature_count: u64,
     pub received_bytes: u64,
+    /// Of all processes of a host, at its first one.
+    pub host_datagram_count: u64,
 }

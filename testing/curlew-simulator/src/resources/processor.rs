@@ -11,6 +11,7 @@ pub enum Pool {
     Protocol,
     Mesh,
     Api,
+    Handshakes,
     Responses,
     Admission,
     Verification,
@@ -18,10 +19,11 @@ pub enum Pool {
 }
 
 /// The thread count and the Linux scheduler weight of each [`Pool`].
-const POOLS: [(usize, f64); 7] = [
+const POOLS: [(usize, f64); 8] = [
     (1, 1024.0),
     (1, 1024.0),
     (2, 1024.0),
+    (1, 1024.0),
     (1, 1024.0),
     (4, 1024.0),
     (4, 1024.0),

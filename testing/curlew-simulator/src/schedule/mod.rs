@@ -98,6 +98,8 @@ impl Schedule {
         }
         if rng.random_ratio(1, 8) {
             config.resources = Some(Resources {
+                host_node_count: 1,
+                host_datagrams_per_s: 50_000.0,
                 core_count: rng.random_range(0.25..2.0),
                 link_mbit_s: rng.random_range(5.0..100.0),
                 call_us: 100,

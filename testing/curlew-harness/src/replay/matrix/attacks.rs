@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use clap::ValueEnum;
 use curlew_simulator::byzantine::{Behavior, EXCEEDED_OPERATOR_RATE, PromisedPeriod, ProposerKind};
+use curlew_testnet::Fault;
 use serde_json::json;
 
 use super::catalog::{Catalog, pause_nodes};

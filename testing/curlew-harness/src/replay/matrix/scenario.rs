@@ -24,7 +24,7 @@ pub const HEALTHY_P99_PERCENT: Target = Target::AtMost(120.0);
 /// The time that a cluster has for its recovery, once a fault beyond its limits has ended.
 pub const RECOVERY_S: f64 = 5.0;
 
-type FigureBuilder = Rc<dyn Fn(&Report) -> Figure>;
+type FigureBuilder = Rc<dyn Fn(&Report) -> Option<Figure>>;
 
 #[derive(Clone)]
 pub struct Scenario {
@@ -81,11 +81,12 @@ impl Scenario {
         self
     }
 
-    pub fn with_figure_builder(
+    pub fn with_figure_builder<T: Into<Option<Figure>>>(
         mut self,
-        build_figure: impl Fn(&Report) -> Figure + 'static,
+        build_figure: impl Fn(&Report) -> T + 'static,
     ) -> Self {
-        self.figures.push(Rc::new(build_figure));
+        self.figures
+            .push(Rc::new(move |report| build_figure(report).into()));
         self
     }
 
@@ -105,7 +106,9 @@ impl Scenario {
             .figures
             .pop()
             .expect("a figure precedes its requirement");
-        self.with_figure_builder(move |report| build_figure(report).with_requirement(requirement))
+        self.with_figure_builder(move |report| {
+            Some(build_figure(report)?.with_requirement(requirement))
+        })
     }
 
     /// P5 must hold in every window, and `aim_ms` should.
@@ -164,7 +167,7 @@ impl Scenario {
     pub fn compute_figures(&self, report: &Report) -> Vec<Figure> {
         self.figures
             .iter()
-            .map(|build_figure| build_figure(report))
+            .filter_map(|build_figure| build_figure(report))
             .collect()
     }
 }

@@ -1,0 +1,254 @@
+//! The request streams between clients and nodes, as TCP and TLS present them.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::time::Duration;
+
+use curlew_client::dispatch::Tag;
+use curlew_protocol::Refusal;
+use curlew_types::{NodeIndex, Request, RequestId, View};
+
+use super::timers::Timers;
+use crate::Simulator;
+use crate::api::{ApiOutput, StreamId};
+
+/// The client library's limit on the handshakes.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(200);
+
+pub enum StreamEvent {
+    Connected,
+    Response {
+        credit: usize,
+        results: Vec<(Tag, Result<View, Refusal>)>,
+    },
+    Broken(&'static str),
+}
+
+enum Packet {
+    Hello,
+    /// The first, empty one starts the call.
+    Requests(Vec<(Tag, Request)>),
+    ToClient(StreamEvent),
+}
+
+struct Stream {
+    client_index: usize,
+    /// The client has the distances and the cuts of this node.
+    location: NodeIndex,
+    node: NodeIndex,
+    /// The messages that wait for the handshakes. `None` once those have ended.
+    unsent: Option<Vec<Packet>>,
+    /// The packets that a cut holds up.
+    blocked: VecDeque<Packet>,
+}
+
+enum Timer {
+    Arrival(Packet),
+    Retransmission,
+    ConnectTimeout,
+}
+
+#[derive(Default)]
+pub struct Streams {
+    streams: BTreeMap<StreamId, Stream>,
+    pub opened_count: u64,
+    timers: Timers<(StreamId, Timer)>,
+    /// The submissions that each node has not answered.
+    waiters: HashMap<(NodeIndex, RequestId), Vec<(StreamId, Tag)>>,
+    /// The `start_count` of each running node.
+    start_counts: BTreeMap<NodeIndex, Option<u64>>,
+    /// The requests that have reached each node in this step. It verifies them as one batch.
+    calls: BTreeMap<NodeIndex, Vec<Request>>,
+    events: Vec<(usize, StreamId, StreamEvent)>,
+}
+
+impl Streams {
+    pub fn open_stream(
+        &mut self,
+        simulator: &Simulator,
+        client_index: usize,
+        location: NodeIndex,
+        node: NodeIndex,
+    ) -> StreamId {
+        self.opened_count += 1;
+        let stream = Stream {
+            client_index,
+            location,
+            node,
+            unsent: Some(vec![Packet::Requests(Vec::new())]),
+            blocked: VecDeque::new(),
+        };
+        let (id, now) = (self.opened_count, simulator.now);
+        self.streams.insert(id, stream);
+        // TLS starts after the round trip of TCP's handshake.
+        let arrival = now + 3 * simulator.network.get_delay(location, node);
+        self.timers
+            .insert(arrival, (id, Timer::Arrival(Packet::Hello)));
+        self.timers
+            .insert(now + CONNECT_TIMEOUT, (id, Timer::ConnectTimeout));
+        id
+    }
+
+    pub fn close_stream(&mut self, id: StreamId) {
+        self.streams.remove(&id);
+    }
+
+    pub fn send_requests(
+        &mut self,
+        simulator: &mut Simulator,
+        id: StreamId,
+        requests: Vec<(Tag, Request)>,
+    ) {
+        match (self.streams.get_mut(&id)).and_then(|stream| stream.unsent.as_mut()) {
+            Some(unsent) => unsent.push(Packet::Requests(requests)),
+            None => self.send_packet(simulator, id, Packet::Requests(requests)),
+        }
+    }
+
+    fn send_packet(&mut self, simulator: &mut Simulator, id: StreamId, packet: Packet) {
+        if let Some(stream) = self.streams.get(&id) {
+            let delay = simulator.network.get_delay(stream.location, stream.node)
+                + simulator.charge_datagrams(stream.node, 1);
+            self.timers
+                .insert(simulator.now + delay, (id, Timer::Arrival(packet)));
+        }
+    }
+
+    fn send_response(
+        &mut self,
+        simulator: &mut Simulator,
+        id: StreamId,
+        results: Vec<(Tag, Result<View, Refusal>)>,
+    ) {
+        if let Some(running) =
+            (self.streams.get(&id)).and_then(|stream| simulator.get_running(stream.node))
+        {
+            let credit = running.admission.get_credit();
+            self.send_packet(
+                simulator,
+                id,
+                Packet::ToClient(StreamEvent::Response { credit, results }),
+            );
+        }
+    }
+
+    /// Returns the events that have reached clients, each with its client's index.
+    pub fn poll_events(
+        &mut self,
+        simulator: &mut Simulator,
+    ) -> Vec<(usize, StreamId, StreamEvent)> {
+        self.send_api_outputs(simulator);
+        self.reset_streams_of_stopped_nodes(simulator);
+        for (id, timer) in self.timers.take_due(simulator.now) {
+            self.handle_timer(simulator, id, timer);
+        }
+        for (node, requests) in std::mem::take(&mut self.calls) {
+            simulator.send_calls(node, requests);
+        }
+        std::mem::take(&mut self.events)
+    }
+
+    fn send_api_outputs(&mut self, simulator: &mut Simulator) {
+        let mut results: BTreeMap<StreamId, Vec<_>> = BTreeMap::new();
+        for output in simulator.take_api_outputs() {
+            match output {
+                ApiOutput::Handshake(id) => {
+                    self.send_packet(simulator, id, Packet::ToClient(StreamEvent::Connected))
+                }
+                ApiOutput::Response {
+                    process,
+                    request_id,
+                    result,
+                } => {
+                    for (id, tag) in
+                        (self.waiters.remove(&(process, request_id))).unwrap_or_default()
+                    {
+                        results.entry(id).or_default().push((tag, result.clone()));
+                    }
+                }
+            }
+        }
+        for (id, results) in results {
+            self.send_response(simulator, id, results);
+        }
+    }
+
+    fn reset_streams_of_stopped_nodes(&mut self, simulator: &mut Simulator) {
+        for node in simulator.get_all_processes().iter() {
+            let process = simulator.get_process(node);
+            let start_count = process.running.is_some().then_some(process.start_count);
+            let previous = self.start_counts.insert(node, start_count).flatten();
+            if previous.is_some() && previous != start_count {
+                let streams = (self.streams.iter()).filter(|(_, stream)| stream.node == node);
+                for id in streams.map(|(id, _)| *id).collect::<Vec<_>>() {
+                    self.reset_stream(simulator, id);
+                }
+            }
+        }
+    }
+
+    fn reset_stream(&mut self, simulator: &mut Simulator, id: StreamId) {
+        self.send_packet(
+            simulator,
+            id,
+            Packet::ToClient(StreamEvent::Broken("connection reset")),
+        );
+    }
+
+    fn handle_timer(&mut self, simulator: &mut Simulator, id: StreamId, timer: Timer) {
+        let Some(stream) = self.streams.get_mut(&id) else {
+            return;
+        };
+        match timer {
+            Timer::ConnectTimeout => {
+                let event = (
+                    stream.client_index,
+                    id,
+                    StreamEvent::Broken("connection timeout"),
+                );
+                return self.events.extend(stream.unsent.is_some().then_some(event));
+            }
+            Timer::Arrival(packet) if !stream.blocked.is_empty() => {
+                return stream.blocked.push_back(packet);
+            }
+            Timer::Arrival(packet) => stream.blocked.push_back(packet),
+            Timer::Retransmission => {}
+        }
+        if simulator.network.is_cut(stream.location, stream.node) {
+            return (self.timers).insert(
+                simulator.now + RETRANSMISSION_INTERVAL,
+                (id, Timer::Retransmission),
+            );
+        }
+        let (client_index, node) = (stream.client_index, stream.node);
+        for packet in std::mem::take(&mut stream.blocked) {
+            match packet {
+                Packet::ToClient(event) => {
+                    if matches!(event, StreamEvent::Connected) {
+                        self.send_unsent(simulator, id);
+                    }
+                    self.events.push((client_index, id, event));
+                }
+                _ if simulator.get_running(node).is_none() => self.reset_stream(simulator, id),
+                Packet::Hello => simulator.start_handshake(node, id),
+                Packet::Requests(requests) if requests.is_empty() => {
+                    self.send_response(simulator, id, Vec::new())
+                }
+                Packet::Requests(requests) => {
+                    for (tag, request) in requests {
+                        let waiters = self.waiters.entry((node, request.get_id())).or_default();
+                        waiters.push((id, tag));
+                        self.calls.entry(node).or_default().push(request);
+                    }
+                }
+            }
+        }
+    }
+
+    fn send_unsent(&mut self, simulator: &mut Simulator, id: StreamId) {
+        let unsent = (self.streams.get_mut(&id)).and_then(|stream| stream.unsent.take());
+        for packet in unsent.unwrap_or_default() {
+            self.send_packet(simulator, id, packet);
+        }
+    }
+}

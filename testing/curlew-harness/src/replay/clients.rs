@@ -94,18 +94,9 @@ impl Writers {
         (self.regions.iter()).flat_map(|region| region.operators.iter().map(|(_, client)| client))
     }
 
-    /// Returns the opened streams and the hedged requests of all clients together.
-    pub fn sum_submit_counts(&self) -> [u64; 2] {
+    pub fn iter_clients(&self) -> impl Iterator<Item = &Client> {
         let gateways = self.regions.iter().map(|region| &region.gateway);
-        (gateways
-            .chain(self.iter_operator_clients())
-            .map(Client::get_submit_counts))
-        .fold([0; 2], |[opened, hedged], counts| {
-            [
-                opened + counts.opened_stream_count,
-                hedged + counts.hedged_request_count,
-            ]
-        })
+        gateways.chain(self.iter_operator_clients())
     }
 
     pub fn get_gateway(&self, region: usize) -> &Client {

@@ -223,7 +223,7 @@ async fn measure_workload(
     let details = Details {
         table_load_s,
         compressed_table_bytes: compression.await?,
-        proposers: terms::list_proposers(&run.testnet, &measurements.samples)?,
+        proposers: terms::list_proposers(&run.testnet, &measurements.samples),
         faults: applied.actions,
         byzantine: applied
             .attacks

@@ -162,6 +162,8 @@ enum Counter {
     BlsVerifications,
     Ed25519Verifications,
     AnnouncedRequests,
+    OpenedConnections,
+    HedgedRequests,
 }
 
 #[derive(Default)]
@@ -169,7 +171,8 @@ struct Sampler {
     subscriber_node: Option<NodeIndex>,
     /// Its totals carry over from one sample to the next.
     sample: Sample,
-    last_values: HashMap<(NodeIndex, Counter), u64>,
+    /// By the index of a node or a client.
+    last_values: HashMap<(usize, Counter), u64>,
     catch_up_bytes: BTreeMap<NodeIndex, u64>,
     node_threads: ThreadSampler,
     harness_threads: ThreadSampler,
@@ -187,9 +190,9 @@ impl Sampler {
         };
     }
 
-    /// Returns the increase since the last value. A lower `value` is that of a restarted node.
-    fn update_counter(&mut self, node: NodeIndex, counter: Counter, value: u64) -> u64 {
-        let last_value = self.last_values.insert((node, counter), value);
+    /// Returns the increase since the last value. A lower `value` is that of a restarted node, or of a new epoch.
+    fn update_counter(&mut self, index: impl Into<usize>, counter: Counter, value: u64) -> u64 {
+        let last_value = self.last_values.insert((index.into(), counter), value);
         last_value.map_or(0, |last| value.checked_sub(last).unwrap_or(value))
     }
 
@@ -232,6 +235,19 @@ impl Sampler {
                 self.sample.max_node_disk_mib.max(disk_bytes as f64 / MIB);
         }
         Ok(())
+    }
+
+    fn add_clients(&mut self, run: &Run) {
+        for (index, client) in run.writers.iter_clients().enumerate() {
+            let counts = client.get_submit_counts();
+            self.sample.opened_connection_count += self.update_counter(
+                index,
+                Counter::OpenedConnections,
+                counts.opened_stream_count,
+            );
+            self.sample.hedged_request_count +=
+                self.update_counter(index, Counter::HedgedRequests, counts.hedged_request_count);
+        }
     }
 
     fn add_status(&mut self, node: NodeIndex, status: &NodeStatus, is_remote: bool) {
@@ -280,16 +296,13 @@ pub async fn collect_samples(
     }
     let read_harness_cpu_s = || harness_pids.iter().copied().map(read_cpu_s).sum::<f64>();
     let first_cpu_s = read_harness_cpu_s();
-    let [first_opened_count, first_hedged_count] = run.writers.sum_submit_counts();
     let mut ticks = tokio::time::interval_at(start.into(), SAMPLE_INTERVAL);
     loop {
         let is_last = stop.run_until_cancelled(ticks.tick()).await.is_none();
         sampler.begin_sample(start.elapsed());
         let (harness_cpu_s, subscribers) =
             (read_harness_cpu_s() - first_cpu_s, subscribers.get_totals());
-        let [opened_count, hedged_count] = run.writers.sum_submit_counts();
-        sampler.sample.opened_connection_count = opened_count - first_opened_count;
-        sampler.sample.hedged_request_count = hedged_count - first_hedged_count;
+        sampler.add_clients(&run);
         sampler.sample.machine = MachineTime::read(&run.cpus.honest)?;
         sampler.sample.harness_threads = sampler.harness_threads.sample_threads(&harness_pids);
         if !is_remote {

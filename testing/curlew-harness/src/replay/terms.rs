@@ -23,18 +23,20 @@ pub fn predict_successor(testnet: &Testnet, current: Term) -> Result<Term> {
 }
 
 /// Returns the proposer of each term, including those that failed between two `samples`.
-pub fn list_proposers(testnet: &Testnet, samples: &[Sample]) -> Result<Vec<NodeIndex>> {
+pub fn list_proposers(testnet: &Testnet, samples: &[Sample]) -> Vec<NodeIndex> {
     let mut terms: Vec<Term> = Vec::new();
     for sampled in samples.iter().map(|sample| (sample.term, sample.proposer)) {
         let known_count = terms.len();
-        while let Some(&last) = terms.last().filter(|last| last.0 < sampled.0) {
-            terms.push(predict_successor(testnet, last)?);
+        while let Some(&last) = terms.last().filter(|last| last.0 < sampled.0)
+            && let Ok(successor) = predict_successor(testnet, last)
+        {
+            terms.push(successor);
         }
-        // A term that placement chose does not follow from failures.
+        // A term that placement chose, or one of a later epoch, does not follow from failures.
         if terms.last() != Some(&sampled) {
             terms.truncate(known_count);
             terms.push(sampled);
         }
     }
-    Ok(terms.into_iter().map(|(_, proposer)| proposer).collect())
+    terms.into_iter().map(|(_, proposer)| proposer).collect()
 }

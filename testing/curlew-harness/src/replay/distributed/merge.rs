@@ -169,7 +169,7 @@ pub fn merge_recordings(options: &MergeOptions) -> Result<()> {
     let details = Details {
         table_load_s,
         compressed_table_bytes,
-        proposers: list_proposers(&testnet, &measurements.samples)?,
+        proposers: list_proposers(&testnet, &measurements.samples),
         faults: applied.actions,
         byzantine: Vec::new(),
         proxy: None,

@@ -65,3 +65,25 @@ def test_name_unreachable_region_in_banner(page):
     page.eval(f"renderHeader({json.dumps(status)})")
     assert "region east is unreachable" in page.eval("elements.banner.textContent")
     assert page.eval("elements.banner.className") == "warning"
+
+
+@pytest.mark.parametrize(
+    ("quorum_margin", "proposer", "expected_text", "expected_class"),
+    [(0, 0, "north-0", ""), (-1, 0, "none", "error"), (0, None, "none", "error")],
+)
+def test_show_only_proposer_that_can_commit(
+    page, quorum_margin, proposer, expected_text, expected_class
+):
+    status = {
+        "quorum": 3,
+        "quorum_margin": quorum_margin,
+        "proposer": proposer,
+        "term": 7,
+        "age_ms": None,
+        "nodes": [{"name": "north-0", "region": 0}],
+        "regions": ["north"],
+    }
+    page.eval(f"renderCards({json.dumps(status)})")
+    assert page.eval("elements.proposer.textContent") == expected_text
+    assert page.eval("elements.proposer.className") == expected_class
+    assert ("without a quorum" in get_text(page)) == (quorum_margin < 0)

@@ -130,17 +130,19 @@ impl Driver {
                 self.storage.persist(record);
             }
             Action::Publish(adoption) => {
-                self.shared
-                    .metrics
-                    .view_latency
-                    .observe(self.shared.get_view_age(&adoption.view));
+                let latency = self.shared.get_view_age(&adoption.view);
+                self.shared.metrics.view_latency.observe(latency);
+                self.shared.metrics.writes.record_view(latency);
                 self.storage.publish(&adoption.view);
                 self.shared.publisher.publish(self.link_epochs(adoption));
             }
             Action::Reply {
                 request_ids,
                 result,
-            } => self.shared.pending_replies.send_reply(request_ids, result),
+            } => {
+                self.shared.metrics.writes.record_reply(&result);
+                self.shared.pending_replies.send_reply(request_ids, result)
+            }
             Action::AnswerSeal(reply) => {
                 // Without a receiver, the call has timed out and will be repeated.
                 self.shared.seal_replies.send(reply).ok();

@@ -24,6 +24,7 @@ mod status_log;
 pub mod storage;
 mod threads;
 mod voters;
+mod write_health;
 
 pub use config::NodeConfig;
 pub use error::Error;
@@ -33,3 +34,4 @@ pub use mesh::probe::Probe;
 pub use metrics::read_process_usage;
 pub use node::{Hooks, create_genesis_directory, restore_directory, run_node, run_node_with};
 pub use voters::{Voters, get_voter_state_name};
+pub use write_health::WriteHealth;

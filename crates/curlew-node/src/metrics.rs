@@ -11,6 +11,8 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 
+use crate::write_health::WriteMonitor;
+
 /// Bucket bounds in seconds for wide-area latencies. 2 s is the bound of the latency promise.
 const LATENCY_BUCKETS: [f64; 13] = [
     0.05, 0.1, 0.15, 0.2, 0.25, 0.3, 0.4, 0.5, 0.75, 1.0, 1.5, 2.0, 3.0,
@@ -99,6 +101,7 @@ pub(crate) struct Metrics {
     pub commit_latency: LatencyMetric,
     /// From a view's proposal until this node serves it.
     pub view_latency: LatencyMetric,
+    pub writes: WriteMonitor,
     pub sync_duration: Histogram,
     pub event_duration: Histogram,
 }
@@ -114,6 +117,7 @@ impl Metrics {
             committed_updates: Counter::default(),
             commit_latency: LatencyMetric::new(),
             view_latency: LatencyMetric::new(),
+            writes: WriteMonitor::default(),
             sync_duration: Histogram::new(exponential_buckets(0.000_25, 2.0, 13)),
             event_duration: Histogram::new(exponential_buckets(0.000_062_5, 4.0, 8)),
         }

@@ -5,9 +5,7 @@ use curlew_rpc::proto::node_status::VoterState;
 use curlew_types::{Cluster, NodeIndex, NodeSet};
 
 use crate::shared::Shared;
-
-/// A cluster that commits certifies several views per second, even when it is idle.
-pub(crate) const MAX_WRITABLE_VIEW_AGE_MS: u64 = 3000;
+use crate::write_health::WriteHealth;
 
 /// The state of every node of a cluster.
 pub struct Voters<'a> {
@@ -42,21 +40,13 @@ impl<'a> Voters<'a> {
         Self { cluster, states }
     }
 
-    /// Heartbeats take only direct links. So a node behind a cut link counts only while fresh
-    /// certificates prove that the cluster has a quorum.
     pub(crate) fn from_status(shared: &'a Shared, status: &Status) -> Self {
-        let is_committing = status.view.as_ref().is_some_and(|view| {
-            shared.get_view_age(view).as_millis() <= MAX_WRITABLE_VIEW_AGE_MS.into()
-        });
-        Self::new(&shared.cluster, |node| {
-            match status.peers.iter().find(|peer| peer.node == node) {
-                _ if node == shared.node => convert_role(status.role, status.is_sealed),
-                Some(peer) => convert_role(peer.role, peer.is_sealed),
-                None if !status.reachable.contains(node) => VoterState::Unreachable,
-                None if is_committing => VoterState::Voting,
-                None => VoterState::Unspecified,
-            }
-        })
+        let mut voters = Self::new(&shared.cluster, |_| VoterState::Unreachable);
+        for peer in status.peers.iter().chain(&status.indirect_peers) {
+            voters.states[usize::from(peer.node)] = convert_role(peer.role, peer.is_sealed);
+        }
+        voters.states[usize::from(shared.node)] = convert_role(status.role, status.is_sealed);
+        voters
     }
 
     /// Returns the states in the order of the cluster file.
@@ -80,9 +70,36 @@ impl<'a> Voters<'a> {
         self.get_voter_count() as i64 - self.cluster.get_quorum() as i64
     }
 
-    /// Returns one sentence for each reason why nodes cannot vote, with its remedy.
-    pub fn describe_problems(&self) -> Vec<String> {
-        let (cluster, mut problems) = (self.cluster, Vec::new());
+    /// Says which nodes must return. Fenced nodes vote by a cold start once they reach a quorum, and
+    /// sealed ones in the next epoch. Returns `None` if none is needed, or if all would not suffice.
+    fn describe_missing_nodes(&self) -> Option<String> {
+        let unreachable = self.filter_nodes(VoterState::Unreachable);
+        let intact =
+            self.cluster.get_all_nodes() - unreachable - self.filter_nodes(VoterState::Lost);
+        let missing_count = self.cluster.get_quorum().saturating_sub(intact.len());
+        let (node_count, nodes) = (unreachable.len(), format_nodes(unreachable));
+        let subject = match missing_count {
+            _ if !(1..=node_count).contains(&missing_count) => return None,
+            1 if node_count == 1 => format!("node {nodes} returns with its disk"),
+            1 => format!("one of the nodes {nodes} returns with its disk"),
+            _ if missing_count == node_count => {
+                format!("the nodes {nodes} return with their disks")
+            }
+            _ => format!("{missing_count} of the nodes {nodes} return with their disks"),
+        };
+        Some(format!(
+            "Writes resume when {subject}. Start stopped nodes or restore cut links, and erase no data \
+             directory. If those disks are gone, follow the runbook \"Recover from the loss of a quorum\"."
+        ))
+    }
+
+    /// Returns one sentence for each reason why nodes cannot vote or `writes` suffer, with its remedy.
+    pub fn describe_problems(&self, writes: WriteHealth) -> Vec<String> {
+        let cluster = self.cluster;
+        let mut problems = match self.get_quorum_margin() {
+            0.. => writes.describe_problems(),
+            _ => Vec::new(),
+        };
         let unreachable = self.filter_nodes(VoterState::Unreachable);
         let regions: Vec<_> = (cluster.get_file().regions.iter().enumerate())
             .filter(|(region, _)| {
@@ -96,27 +113,33 @@ impl<'a> Voters<'a> {
         }
         let spare_count = cluster.get_node_count() - cluster.get_quorum();
         let lost_remedy = if self.filter_nodes(VoterState::Lost).len() > spare_count {
-            " The other nodes are fewer than a quorum, so writes cannot resume by themselves. Run \
+            " The other nodes are fewer than a quorum, so writes cannot resume by themselves. Put \
+             their current data directories back, or run \
              `curlew admin change-epoch --force` as in the runbook \"Recover from the loss of a quorum\"."
         } else {
             " They vote again once a quorum of other nodes commits."
         };
+        let fence_remedy = " If that lasts while they reach a quorum, read their logs.";
         let seal_remedy = " If `curlew admin change-epoch` was interrupted, run it again.";
         #[rustfmt::skip]
         let reasons = [
             (VoterState::Unreachable, "Unreachable nodes", ""),
-            (VoterState::Unspecified, "Nodes behind a cut link, in an unknown state", ""),
-            (VoterState::Fenced, "Nodes before their restart fence", ""),
+            (VoterState::Unspecified, "Nodes in an unknown state", ""),
+            (VoterState::Fenced, "Nodes that have restarted and do not vote yet", fence_remedy),
             (VoterState::Sealed, "Nodes that have sealed the epoch", seal_remedy),
             (VoterState::Lost, "Nodes with a lost disk", lost_remedy),
         ];
         for (state, subject, remedy) in reasons {
-            let nodes =
-                Vec::from_iter(self.filter_nodes(state).iter().map(|node| node.to_string()));
+            let nodes = self.filter_nodes(state);
             if !nodes.is_empty() {
-                problems.push(format!("{subject}: {}.{remedy}", nodes.join(", ")));
+                problems.push(format!("{subject}: {}.{remedy}", format_nodes(nodes)));
             }
         }
+        problems.extend(self.describe_missing_nodes());
         problems
     }
+}
+
+fn format_nodes(nodes: NodeSet) -> String {
+    Vec::from_iter(nodes.iter().map(|node| node.to_string())).join(", ")
 }

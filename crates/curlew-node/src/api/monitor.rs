@@ -46,6 +46,7 @@ pub(crate) fn build_node_status(shared: &Shared, status: &Status) -> NodeStatus 
         })
         .collect();
     let voters = Voters::from_status(shared, status);
+    let writes = shared.metrics.writes.get_health(status);
     let mut node_status = NodeStatus {
         node: shared.node.into(),
         region: cluster.get_file().regions[cluster.get_region(shared.node)].clone(),
@@ -57,6 +58,8 @@ pub(crate) fn build_node_status(shared: &Shared, status: &Status) -> NodeStatus 
         has_quorum: voters.get_quorum_margin() >= 0,
         voter_states: Vec::from_iter(voters.get_states().iter().map(|state| *state as i32)),
         is_sealed: status.is_sealed,
+        write_latency_ms: writes.latency.as_millis() as u64,
+        has_failed_write: writes.has_failed,
         clock_offset_us: status.clock_offset_ms.saturating_mul(1000),
         catch_up: status.catch_up.as_ref().map(|progress| CatchUp {
             target_height: encode_height(progress.target),
@@ -64,7 +67,7 @@ pub(crate) fn build_node_status(shared: &Shared, status: &Status) -> NodeStatus 
             completed_fraction: progress.fraction,
         }),
         evidence: status.evidence.iter().map(encode_field).collect(),
-        version: env!("CARGO_PKG_VERSION").to_owned(),
+        version: curlew_server::VERSION.to_owned(),
         wide_area_catch_up_bytes: status.counters.wide_area_catch_up_bytes,
         announced_request_count: status.counters.announced_request_count,
         usage: Some(crate::metrics::read_own_usage()),

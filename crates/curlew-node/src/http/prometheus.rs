@@ -35,6 +35,7 @@ fn register_status_gauges(registry: &mut Registry, shared: &Shared, snapshot: &S
         ("uptime_seconds", "Time since the node started", shared.clock.get_now().monotonic.as_secs_f64()),
         ("read_ready", "1 if the node serves a view", check_reads(shared, None).is_ok().into()),
         ("write_ready", "1 if the node votes and commits", check_writes(shared, status).is_ok().into()),
+        ("write_latency_estimate_seconds", "Time that a write would take now", shared.metrics.writes.get_health(status).latency.as_secs_f64()),
         ("voting", "1 once the node has passed its restart fence", (status.role == Role::Voting).into()),
         ("disk_lost", "1 while the node recovers from a lost disk", (status.role == Role::Lost).into()),
         ("sealed", "1 while the node has stopped voting for an epoch change", status.is_sealed.into()),

@@ -8,7 +8,11 @@ use curlew_protocol::{Role, Status};
 use serde::Deserialize;
 
 use crate::shared::Shared;
-use crate::voters::{MAX_WRITABLE_VIEW_AGE_MS, Voters};
+use crate::voters::Voters;
+use crate::write_health::MAX_WRITE_LATENCY;
+
+/// A cluster that commits certifies several views per second, even when it is idle.
+const MAX_WRITABLE_VIEW_AGE_MS: u64 = 3000;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -25,7 +29,7 @@ pub(crate) fn check_reads(shared: &Shared, max_age_ms: Option<u64>) -> Result<()
     let age_ms = shared.get_view_age(&view).as_millis();
     match max_age_ms {
         Some(max_age_ms) if age_ms > max_age_ms.into() => Err(format!(
-            "view age_ms is {age_ms}, expected at most {max_age_ms}"
+            "the newest certified view is {age_ms} ms old, above the limit of {max_age_ms} ms"
         )),
         _ => Ok(()),
     }
@@ -40,11 +44,20 @@ pub(crate) fn check_writes(shared: &Shared, status: &Status) -> Result<(), Strin
     let quorum = shared.cluster.get_quorum();
     if voter_count < quorum {
         return Err(format!(
-            "voter_count is {voter_count}, expected at least quorum {quorum}"
+            "only {voter_count} of {} nodes can vote, and a quorum needs {quorum}",
+            shared.cluster.get_node_count()
         ));
     }
     if status.role != Role::Voting {
         return Err("the node has not passed its restart fence".to_owned());
+    }
+    let latency = shared.metrics.writes.get_health(status).latency;
+    if latency > MAX_WRITE_LATENCY {
+        return Err(format!(
+            "a write takes about {:.1} s, above the limit of {} s",
+            latency.as_secs_f64(),
+            MAX_WRITE_LATENCY.as_secs()
+        ));
     }
     check_reads(shared, Some(MAX_WRITABLE_VIEW_AGE_MS))
 }
@@ -71,7 +84,8 @@ pub(super) async fn report_write_readiness(
 ) -> (StatusCode, String) {
     let status = &shared.get_status().protocol;
     build_response(check_writes(&shared, status).map_err(|reason| {
-        let problems = Voters::from_status(&shared, status).describe_problems();
+        let writes = shared.metrics.writes.get_health(status);
+        let problems = Voters::from_status(&shared, status).describe_problems(writes);
         [vec![reason], problems].concat().join("\n")
     }))
 }

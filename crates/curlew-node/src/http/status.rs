@@ -26,6 +26,7 @@ pub(super) async fn report_status(State(shared): State<Arc<Shared>>) -> Json<Val
     let status = build_node_status(&shared, protocol);
     let file = shared.cluster.get_file();
     let voters = Voters::from_status(&shared, protocol);
+    let writes = shared.metrics.writes.get_health(protocol);
     let nodes = (0..).zip(&file.nodes).map(|(index, info)| {
         let peer = protocol.peers.iter().find(|peer| peer.node == index);
         let link = match peer {
@@ -47,9 +48,10 @@ pub(super) async fn report_status(State(shared): State<Arc<Shared>>) -> Json<Val
         "write_error": check_writes(&shared, protocol).err(),
         "quorum": status.quorum,
         "quorum_margin": voters.get_quorum_margin(),
-        "problems": voters.describe_problems(),
+        "write_latency_ms": status.write_latency_ms,
+        "problems": voters.describe_problems(writes),
         "term": status.term,
-        "proposer": status.proposer,
+        "proposer": protocol.proposer.filter(|node| protocol.reachable.contains(*node)),
         "complaint": protocol.complaint,
         "height": status.height,
         "age_ms": status.age_ms,

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use clap::Args;
 use curlew_client::Client;
-use curlew_node::{Voters, get_voter_state_name};
+use curlew_node::{Voters, WriteHealth, get_voter_state_name};
 use curlew_rpc::proto::NodeStatus;
 use curlew_rpc::proto::node_status::{State, VoterState};
 use curlew_storage::files;
@@ -156,6 +157,17 @@ impl ClusterReport<'_> {
         })
     }
 
+    fn find_term_and_proposer(&self) -> (u64, Option<u32>) {
+        self.find_median(|status| (status.term, get_proposer(status)))
+    }
+
+    fn describe_problems(&self) -> Vec<String> {
+        self.find_voters().describe_problems(WriteHealth {
+            latency: Duration::from_millis(self.find_median(|status| status.write_latency_ms)),
+            has_failed: self.find_median(|status| status.has_failed_write),
+        })
+    }
+
     fn save_evidence(&self, directory: &Path) -> curlew_client::Result<()> {
         files::create_directory(directory)?;
         (self.evidence.iter()).try_for_each(|(node, evidence)| {
@@ -178,7 +190,7 @@ impl ClusterReport<'_> {
         } else {
             json!({})
         };
-        let (term, proposer) = self.find_median(|status| (status.term, status.proposer));
+        let (term, proposer) = self.find_term_and_proposer();
         let voters = self.find_voters();
         let evidence: Vec<_> = self
             .evidence
@@ -195,7 +207,7 @@ impl ClusterReport<'_> {
                 "has_quorum": self.has_quorum(),
                 "quorum_margin": self.find_quorum_margin(),
                 "is_sealed": !voters.filter_nodes(VoterState::Sealed).is_empty(),
-                "problems": voters.describe_problems(),
+                "problems": self.describe_problems(),
                 "term": term,
                 "proposer": proposer,
                 "route_count": self.find_median(|status| status.route_count),
@@ -236,10 +248,11 @@ impl ClusterReport<'_> {
                     "height": certificate.as_ref().map(Certificate::get_height),
                     "age_ms": age_ms,
                     "term": status.term,
-                    "proposer": status.proposer,
+                    "proposer": get_proposer(status),
                     "has_quorum": status.has_quorum,
                     "quorum_margin": self.get_quorum_margin(status),
                     "is_sealed": status.is_sealed,
+                    "write_latency_ms": status.write_latency_ms,
                     "reachable_peers": peers,
                     "route_count": status.route_count,
                     "entry_count": status.entry_count,
@@ -288,7 +301,7 @@ impl ClusterReport<'_> {
             sections.push(output::format_table(&rows));
         }
 
-        let (term, proposer) = self.find_median(|status| (status.term, status.proposer));
+        let (term, proposer) = self.find_term_and_proposer();
         let mut lines = vec![format!(
             "{} of {} nodes answered, quorum {} {}, margin {:+}, term {term}, proposer {}, {} routes",
             self.iter_reports().count(),
@@ -307,7 +320,7 @@ impl ClusterReport<'_> {
             self.find_newest_certificate()
                 .map(output::format_certificate),
         );
-        lines.extend(self.find_voters().describe_problems());
+        lines.extend(self.describe_problems());
         lines.extend(self.evidence.values().map(format_evidence));
         sections.push(lines.join("\n"));
         sections.join("\n\n")
@@ -339,7 +352,7 @@ impl ClusterReport<'_> {
             row.extend([
                 format_optional(certificate.as_ref().map(Certificate::get_height)),
                 format_optional(age),
-                format_optional(status.proposer),
+                format_optional(get_proposer(status)),
                 format!(
                     "{}/{}",
                     status.reachable_peers.len(),
@@ -356,6 +369,11 @@ impl ClusterReport<'_> {
 
 fn format_optional(value: Option<impl ToString>) -> String {
     value.map_or("-".into(), |value| value.to_string())
+}
+
+/// Omits an unreachable proposer, whose term cannot end without a quorum.
+fn get_proposer(status: &NodeStatus) -> Option<u32> {
+    (status.proposer).filter(|node| get_voter_state(status, *node) != VoterState::Unreachable)
 }
 
 /// Returns the state of `node` that `status` claims.

@@ -5,6 +5,7 @@ mod edge;
 mod faults;
 mod freshness;
 mod limits;
+mod monitoring;
 #[path = "../../../curlew-edge/tests/edge/namespace.rs"]
 mod namespace;
 mod operations;

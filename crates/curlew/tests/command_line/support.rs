@@ -31,6 +31,10 @@ impl TestCluster {
         cluster
     }
 
+    pub fn get_http_address(&self, node: u16) -> String {
+        format!("127.0.0.1:{}", self.ports.get_base_port() + 600 + node)
+    }
+
     pub fn get_path(&self, name: &str) -> PathBuf {
         self.directory.path().join(name)
     }

@@ -123,7 +123,7 @@ fn read_line(pipe: impl Read) -> String {
     BufReader::new(pipe).lines().next().unwrap().unwrap()
 }
 
-fn fetch_json(address: &str, path: &str) -> Option<Value> {
+pub fn fetch_json(address: &str, path: &str) -> Option<Value> {
     let mut stream = TcpStream::connect(address).ok()?;
     stream.set_read_timeout(Some(TIMEOUT)).ok()?;
     stream

@@ -70,6 +70,8 @@ fn count_only_voting_nodes_and_name_the_remedy() {
         "Unreachable regions: region-3.",
         "Unreachable nodes: 3.",
         "Nodes with a lost disk: 2. They vote again once a quorum of other nodes commits.",
+        "Writes resume when node 3 returns with its disk. Start stopped nodes or restore cut links, and \
+         erase no data directory. If those disks are gone, follow the runbook \"Recover from the loss of a quorum\".",
     ]);
     assert_eq!(status["problems"], expected);
     assert_eq!(status["quorum_margin"], -1);

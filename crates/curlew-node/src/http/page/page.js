@@ -65,15 +65,19 @@ function renderHeader(status) {
   }
 }
 
+// A term cannot end without a quorum, so its proposer keeps the role only in name.
+const getProposer = (status) => status.quorum_margin < 0 ? undefined : status.nodes[status.proposer];
+
 function renderCards(status) {
   const margin = status.quorum_margin;
   setCard("margin", margin > 0 ? `+${margin}` : margin,
     `${status.quorum + margin} of ${status.nodes.length} nodes can vote, ${status.quorum} needed`,
     ["error", "warning", "ok"][Math.sign(margin) + 1]);
-  const proposer = status.nodes[status.proposer];
+  const proposer = getProposer(status);
+  const reason = margin < 0 ? "no node can commit without a quorum" : status.complaint;
   setCard("proposer", proposer?.name ?? "none",
-    [`term ${status.term}`, status.regions[proposer?.region], status.complaint].filter(Boolean).join(", "),
-    status.complaint ? "warning" : "");
+    [`term ${status.term}`, status.regions[proposer?.region], reason].filter(Boolean).join(", "),
+    proposer ? (reason ? "warning" : "") : "error");
   if (status.age_ms === null) {
     setCard("age", "no view", "", "error");
     setCard("routes", "unknown", "");
@@ -102,7 +106,7 @@ function renderRegions(status) {
     const roundTrips = nodes.flatMap((node) => node.round_trip_ms ?? []).sort((left, right) => left - right);
     const badges = nodes.map(({ node, name, link, state }) => {
       const isNonVoting = state !== "voting" && link !== "down";
-      const classNames = [link, isNonVoting && "non-voting", node === status.proposer && "proposer"];
+      const classNames = [link, isNonVoting && "non-voting", node === getProposer(status)?.node && "proposer"];
       return createHtml("span",
         { class: `node ${classNames.filter(Boolean).join(" ")}`, title: `${name}: ${state}, link ${link}` },
         isNonVoting ? `${node} ${state}` : node);

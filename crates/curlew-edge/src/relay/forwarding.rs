@@ -81,7 +81,7 @@ pub struct RouteMatch<'a> {
     /// Among healthy weighted next hops, a hash of the address selects one. It is 0.0.0.0 for a
     /// discard route, whose `resolution` is [`Resolution::Discard`].
     pub next_hop: IpAddr,
-    /// Whether `next_hop` resolves and is not reported as down.
+    /// Whether `next_hop` resolves, is not reported as down, and has no failed gateway.
     pub is_healthy: bool,
     pub resolution: Resolution,
 }

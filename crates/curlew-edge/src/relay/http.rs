@@ -114,14 +114,15 @@ async fn get_status(state: SharedState) -> Reply {
         state.follower_status.borrow().clone(),
     );
     let kernel = state.kernel_status.lock().clone();
-    let down_next_hops = Arc::clone(&state.resolver.borrow().down_next_hops);
+    let resolver = state.resolver.borrow().clone();
     let fields = json!({
         "version": curlew_server::VERSION,
         "ready": state.check_readiness().is_ok(),
         "route_count": view.as_ref().map(|view| view.get_table().get_route_count()),
         "source": follower.source.map(|source| source.to_string()),
         "last_error": state.get_last_error(),
-        "down_next_hops": *down_next_hops,
+        "down_next_hops": *resolver.down_next_hops,
+        "failed_gateways": Vec::from_iter(resolver.failed_gateways.iter().map(|(address, _)| address)),
         "subscriber_count": state.publisher.get_metrics().subscribers.get(),
         "kernel_route_count": kernel.route_count,
         "kernel_pending_count": kernel.pending_count,

@@ -35,6 +35,7 @@ pub(super) fn build_registry(state: &State) -> Registry {
         ("ready", "1 while the readiness check passes", f64::from(state.check_readiness().is_ok())),
         ("subscribed", "1 while the relay has a source", follower.source.is_some().into()),
         ("down_next_hops", "Next hops reported as down", state.resolver.borrow().down_next_hops.len() as f64),
+        ("failed_gateways", "Gateways that answer no neighbor request", state.resolver.borrow().failed_gateways.len() as f64),
         ("kernel_routes", "Routes installed in the kernel", kernel.route_count as f64),
         ("kernel_pending_routes", "Prefixes that wait for a kernel update", kernel.pending_count as f64),
         ("unresolved_routes", "Routes of which no next hop resolves", kernel.unresolved_route_count as f64),

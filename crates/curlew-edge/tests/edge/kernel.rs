@@ -225,6 +225,12 @@ async fn fail_over_through_eight_gateways_without_rewriting_routes() {
             .all(|gateway| !run_ip(&format!("neighbor show {gateway}")).is_empty())
     })
     .await;
+    // Nothing answers those requests, and only the reports below may fail a gateway.
+    for gateway in ["10.0.0.1", "10.0.0.2", "fd00::1", "fd00::2"] {
+        run_ip(&format!(
+            "neighbor replace {gateway} lladdr 02:00:00:00:00:01 dev v0"
+        ));
+    }
 
     let failures = (2..=8).map(|host| (host, false, host % 8 + 1));
     for (host, is_healthy, expected) in failures.chain([

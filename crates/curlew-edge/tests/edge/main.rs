@@ -3,6 +3,7 @@
 mod faulty_server;
 mod fixture;
 mod follower;
+mod gateways;
 mod kernel;
 mod limits;
 mod namespace;

@@ -18,6 +18,9 @@ use crate::support::*;
 const EVENT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(25);
 
 const RTNLGRP_NEXTHOP: u32 = 32;
+const COMPATIBILITY_MODE_PATH: &str = "/proc/sys/net/ipv4/nexthop_compat_mode";
+/// The object that exists while a relay has cleared that mode.
+const MARKER_ID: u32 = 2_147_483_647;
 
 /// A host with the links `v0` (10.0.0.0/24, fd00::/64) and `w0` (10.0.1.0/24, fd01::/64).
 pub struct Router {
@@ -49,7 +52,7 @@ impl Router {
     }
 
     /// Gives nodes 1 to 3 addresses behind the default gateways. The relay follows only node 0.
-    fn add_remote_nodes(&mut self) {
+    pub fn add_remote_nodes(&mut self) {
         run_commands(&[
             "route add default via 10.0.0.1 src 10.0.1.100",
             "route add default via fd00::1",
@@ -96,7 +99,7 @@ pub async fn wait_for_value(expected: Value, mut get_value: impl AsyncFnMut() ->
     assert_eq!(actual, expected);
 }
 
-async fn wait_for_kernel(address: &str, gateway: &str) {
+pub async fn wait_for_kernel(address: &str, gateway: &str) {
     let get_value = async || json!([address, get_kernel_gateway(address)]);
     wait_for_value(json!([address, gateway]), get_value).await;
 }
@@ -429,7 +432,7 @@ async fn fail_back_before_rewriting_routes() {
     (socket2::SockRef::from(&notifications).set_read_timeout(Some(EVENT_TIMEOUT))).unwrap();
     notifications.set_no_enobufs(true).unwrap();
     run_ip("link set v1 up");
-    let mut replaced_count = 0;
+    let (mut replaced_count, mut has_marker) = (0, false);
     while replaced_count < routes.len() {
         let mut buffer = [0; 4096];
         notifications.recv(&mut buffer, 0).unwrap();
@@ -444,10 +447,82 @@ async fn fail_back_before_rewriting_routes() {
             .chunks(4)
             .any(|word| word == [10, 0, 0, 1]);
         let is_replacement = message.flags() & netlink_packet_core::NLM_F_REPLACE != 0;
+        has_marker |= message
+            .payload()
+            .chunks(4)
+            .any(|word| word == MARKER_ID.to_ne_bytes());
+        assert!(
+            has_marker || !is_replacement,
+            "a crash would leave the mode cleared"
+        );
         replaced_count += usize::from(is_replacement && names_primary);
     }
     wait_for_agreement(&relay, "100.64.98.1", "10.0.0.1").await;
     relay.stop().await;
-    let mode = std::fs::read_to_string("/proc/sys/net/ipv4/nexthop_compat_mode");
+    let mode = std::fs::read_to_string(COMPATIBILITY_MODE_PATH);
     assert_eq!(mode.unwrap(), "1\n");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn restore_compatibility_mode_only_if_a_relay_cleared_it() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    std::fs::write(COMPATIBILITY_MODE_PATH, "0").unwrap();
+    for (has_crashed, gateway, expected_mode) in
+        [(false, "10.0.0.1", "0\n"), (true, "10.0.0.2", "1\n")]
+    {
+        if has_crashed {
+            run_ip(&format!("nexthop add id {MARKER_ID} blackhole"));
+        }
+        router.publish_routes(&[&format!("192.0.2.0/24 {gateway}")]);
+        let relay = router.start_relay().await;
+        wait_for_kernel("192.0.2.1", gateway).await;
+        relay.stop().await;
+        assert_eq!(
+            std::fs::read_to_string(COMPATIBILITY_MODE_PATH).unwrap(),
+            expected_mode
+        );
+        assert!(run_ip("nexthop show").is_empty());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn keep_path_to_sources_that_policy_rules_select() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    router.add_remote_nodes();
+    router.publish_routes(&["198.51.100.0/24 10.0.0.9", "2001:db8::/32 fd00::9"]);
+    let relay = router.start_relay().await;
+    wait_for_agreement(&relay, "198.51.100.3", "10.0.0.9").await;
+    wait_for_agreement(&relay, "2001:db8::2", "fd00::9").await;
+    for (family, source, [main, first, second]) in [
+        ("-4", "198.51.100.1", ["10.0.0.1", "10.0.1.1", "10.0.1.2"]),
+        ("-6", "2001:db8::1", ["fd00::1", "fd01::1", "fd01::2"]),
+    ] {
+        for (command, gateway) in [
+            (format!("route add default via {first} table 7"), main),
+            ("rule add priority 30 not fwmark 1 lookup 7".into(), first),
+            (
+                "rule add priority 10 lookup main suppress_prefixlength 0".into(),
+                first,
+            ),
+            ("rule add priority 20 fwmark 2 unreachable".into(), first),
+            (
+                format!("route replace default via {second} table 7"),
+                second,
+            ),
+            (format!("rule add priority 25 to {source} goto 32766"), main),
+            ("rule delete priority 25".into(), second),
+            ("route flush table 7".into(), main),
+        ] {
+            run_ip(&format!("{family} {command}"));
+            wait_for_kernel(source, gateway).await;
+        }
+    }
 }

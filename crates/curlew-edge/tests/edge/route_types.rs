@@ -85,15 +85,60 @@ async fn wait_for_percentages(expected: [u64; 3]) {
 #[tokio::test(flavor = "multi_thread")]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
 async fn split_packets_by_weight_among_working_next_hops() {
+    if enter_namespace() {
+        check_weighted_routes(false).await;
+    }
+}
+
+/// FRR's zebra ignores a route whose nexthop object has one of the relay's ids.
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn split_packets_without_nexthop_objects_beside_routing_daemon() {
+    if enter_namespace() {
+        check_weighted_routes(true).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn replace_groups_by_multipath_routes_and_merge_equal_gateways() {
     if !enter_namespace() {
         return;
     }
     let mut router = create_router();
+    run_commands(&[
+        "route add 172.16.0.0/16 via 10.0.0.1",
+        "route add fd09::/64 via fd00::1",
+    ]);
+    router.publish_routes(&[
+        "100.64.0.0/16 172.16.0.1@240 172.16.0.2@240 10.0.1.1@160",
+        "2001:db8::/48 fd09::1@240 fd09::2@240 fd01::1@160",
+    ]);
+    for hide_backups in [false, true, false, true] {
+        router.config.kernel.as_mut().unwrap().hide_backups = hide_backups;
+        let relay = router.start_relay().await;
+        wait_for_value(json!(hide_backups), async || {
+            json!(run_ip("nexthop show").is_empty())
+        })
+        .await;
+        wait_for_percentages([75, 25, 0]).await;
+        assert_eq!(relay.get_kernel_status().last_error, None);
+        relay.stop().await;
+    }
+    router.publish_routes(&["100.64.0.0/16", "2001:db8::/48"]);
+    let _relay = router.start_relay().await;
+    wait_for_percentages([0, 0, 0]).await;
+}
+
+async fn check_weighted_routes(hide_backups: bool) {
+    let mut router = create_router();
+    router.config.kernel.as_mut().unwrap().hide_backups = hide_backups;
     router.publish_routes(&WEIGHTED_ROUTES);
     let relay = router.start_relay().await;
     wait_for_percentages([75, 25, 0]).await;
 
     let objects = run_ip("nexthop show");
+    assert_eq!(objects.is_empty(), hide_backups);
     relay.stop().await;
     let relay = router.start_relay().await;
     router.publish_routes(&["192.0.2.0/24 10.0.0.1"]);
@@ -170,7 +215,7 @@ async fn drop_packets_of_discard_route() {
     }
 }
 
-struct Daemon(Child);
+pub struct Daemon(pub Child);
 
 impl Drop for Daemon {
     fn drop(&mut self) {

@@ -22,7 +22,7 @@ use std::sync::Arc;
 use curlew_table::{MAX_NEXT_HOP_COUNT, Route};
 
 use super::KernelConfig;
-use super::compatibility_mode::SuspendedCompatibilityMode;
+use super::compatibility_mode::{MARKER_ID, SuspendedCompatibilityMode};
 use crate::relay::netlink::Netlink;
 use crate::relay::netlink::nexthop::{Nexthop, dump_nexthops};
 use crate::relay::netlink::route::ForwardingPath;
@@ -106,6 +106,11 @@ impl Member {
         self.path
     }
 
+    /// Returns the path and weight of a weighted member.
+    pub fn get_share(&self) -> Option<(ForwardingPath, u8)> {
+        Some((self.path, self.weight?))
+    }
+
     /// A group's first member has the best of its next hops, and a later one the last.
     fn find_expected_path(&self, is_first: bool, resolver: &Resolver) -> Option<ForwardingPath> {
         let start = if is_first {
@@ -167,6 +172,9 @@ impl Groups {
     /// Reads the objects, which a link change or another program may have altered.
     pub fn load_objects(&mut self) -> io::Result<()> {
         let (objects, ids) = (dump_nexthops()?, self.config.get_nexthop_id_range());
+        if objects.iter().any(|(id, ..)| *id == MARKER_ID) {
+            SuspendedCompatibilityMode::restore_abandoned(&self.netlink);
+        }
         let mut previous = std::mem::take(&mut self.members);
         (self.groups, self.foreign_ids, self.is_rejecting_groups) = Default::default();
         let mut weights = Vec::new();
@@ -219,7 +227,9 @@ impl Groups {
             let mut deleted_ids = HashSet::new();
             for (id, member, path) in Vec::from_iter(changes) {
                 let is_redirected = path.is_some_and(|path| {
-                    (suspension.get_or_insert_with(SuspendedCompatibilityMode::acquire)).is_some()
+                    (suspension
+                        .get_or_insert_with(|| SuspendedCompatibilityMode::acquire(&self.netlink)))
+                    .is_some()
                         && self.redirect_member(id, path).is_ok()
                 });
                 if !is_redirected && !member.has_usable_path(resolver) && !last_ids.contains(&id) {
@@ -269,7 +279,7 @@ impl Groups {
     /// The kernel walks its routing tables for this.
     pub fn replace_group(&mut self, id: u32, members: &[Member]) -> io::Result<()> {
         let member_ids = self.create_members(members)?;
-        let _suspension = SuspendedCompatibilityMode::acquire();
+        let _suspension = SuspendedCompatibilityMode::acquire(&self.netlink);
         self.write_object(id, &build_group(members, &member_ids), true)?;
         self.groups.insert(id, member_ids);
         Ok(())

@@ -25,8 +25,8 @@ struct List {
     route_count: usize,
     /// `None` if no next hop resolves. Such routes are not in the kernel.
     action: Option<Action>,
-    /// What its group should hold. Recorded only with `hide_backups`.
-    members: Option<Vec<Member>>,
+    /// Every gateway to which a next hop can resolve.
+    gateways: Vec<IpAddr>,
     /// With the reason.
     unresolved_next_hops: Vec<(IpAddr, &'static str)>,
 }
@@ -57,6 +57,7 @@ pub(super) struct Lists {
     /// Routes whose action has changed since the last [`Self::take_changed_route_count`].
     changed_route_count: usize,
     has_garbage: bool,
+    has_gateway_change: bool,
     errors: ErrorReporter,
 }
 
@@ -87,6 +88,7 @@ impl Lists {
             incomplete_lists: Vec::new(),
             changed_route_count: 0,
             has_garbage: true,
+            has_gateway_change: true,
             errors,
         }
     }
@@ -100,7 +102,8 @@ impl Lists {
     /// so that a restart rewrites no route.
     pub fn add_table(&mut self, table: &Table, installed: &RouteMap, resolver: &Resolver) {
         let mut owners = HashMap::<u32, ListKey>::default();
-        for (prefix, route) in table.iter_routes().take_while(|_| !installed.is_empty()) {
+        let may_adopt = !installed.is_empty() && !self.hide_backups;
+        for (prefix, route) in table.iter_routes().take_while(|_| may_adopt) {
             if let Some(Action::Object(id)) = installed.get(&prefix) {
                 let key = get_list_key(prefix, &route);
                 let owner = owners.entry(*id).or_insert_with(|| key.clone());
@@ -172,7 +175,13 @@ impl Lists {
         let unresolved_next_hops = (key.iter().flat_map(Route::get_next_hops))
             .filter_map(find_reason)
             .collect();
+        let gateways = Vec::from_iter(
+            (key.iter().flat_map(Route::get_next_hops))
+                .flat_map(|next_hop| resolver.host.list_gateways(*next_hop)),
+        );
         let list = self.lists.entry(key).or_default();
+        self.has_gateway_change |= list.gateways != gateways;
+        list.gateways = gateways;
         if list.action != action {
             self.changed_route_count += list.route_count;
         }
@@ -211,14 +220,15 @@ impl Lists {
                 list_members(next_hops, path, resolver)
             };
         }
-        let build_direct_action = || Action::Forward(Arc::new(members[0].get_path()));
-        // Linux notifies routing daemons of a route's new group, but not of a deleted member.
-        let needs_new_group = self.hide_backups && {
-            let list = self.lists.entry(key.clone()).or_default();
-            (list.members.replace(members.clone())).is_some_and(|previous| previous != members)
+        let build_direct_action = || {
+            Action::from_shares(members.iter().map_while(Member::get_share))
+                .unwrap_or_else(|| Action::Forward(Arc::new(members[0].get_path())))
         };
-        if !needs_new_group
-            && let Some(id) = self.lists.get(key).and_then(List::get_group_id)
+        // Linux does not tell a routing daemon about a deleted member, and zebra ignores the relay's groups.
+        if self.hide_backups {
+            return Some(build_direct_action());
+        }
+        if let Some(id) = self.lists.get(key).and_then(List::get_group_id)
             && let Some((has_first, is_complete)) = self.groups.compare_group(id, &members)
         {
             let is_kept = match repair {
@@ -246,13 +256,26 @@ impl Lists {
         std::mem::take(&mut self.changed_route_count)
     }
 
+    /// Returns whether [`Self::iter_gateways`] may have changed since the last call.
+    pub fn take_gateway_change(&mut self) -> bool {
+        std::mem::take(&mut self.has_gateway_change)
+    }
+
+    pub fn iter_gateways(&self) -> impl Iterator<Item = &IpAddr> {
+        self.lists.values().flat_map(|list| &list.gateways)
+    }
+
     pub fn has_garbage(&self) -> bool {
         self.has_garbage
     }
 
     /// Deletes lists without routes, and some unused objects. Every route must have its list's action.
     pub fn collect_garbage(&mut self) {
-        self.lists.retain(|_, list| list.route_count > 0);
+        self.has_gateway_change |= self
+            .lists
+            .extract_if(|_, list| list.route_count == 0)
+            .count()
+            > 0;
         let used_ids = self.lists.values().filter_map(List::get_group_id);
         let unused_ids = self.groups.list_unused_ids(used_ids.collect());
         let result = (unused_ids.iter().rev().take(MAX_DELETED_OBJECT_COUNT))

@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use curlew_client::follower::{FollowerConfig, watch_source_addresses};
 use curlew_table::Prefix;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 use self::routes::delete_route;
 pub use self::status::KernelStatus;
@@ -38,7 +38,7 @@ pub struct KernelConfig {
     pub protocol: u8,
     /// The metric of `ip route`. Another program's route with a lower one takes precedence.
     pub priority: u32,
-    /// Keeps backups out of the kernel, where a routing daemon would take them for active paths. Off
+    /// Uses no nexthop objects, whose backups a routing daemon would take for active paths. Off
     /// by default, since a failover then rewrites each route (`journal/396-weights-and-backups-in-the-kernel.md`).
     pub hide_backups: bool,
 }
@@ -119,10 +119,12 @@ pub(super) async fn start_synchronizer(
     })?;
     let id_lock = lock_nexthop_ids(&config)?;
     let (changes, foreign_changes) = mpsc::unbounded_channel();
+    let (gateway_sender, used_gateways) = watch::channel(None);
     let writer = KernelWriter {
         config,
         port: netlink.port,
         changes,
+        used_gateways,
     };
     relay.start_host_monitor(Some(writer)).await?;
     let (sources, source_task) = watch_source_addresses(follower);
@@ -133,7 +135,7 @@ pub(super) async fn start_synchronizer(
         let _id_lock = id_lock;
         let synchronizer = Synchronizer::load(config, netlink, state)?;
         synchronizer
-            .synchronize_routes(foreign_changes, sources)
+            .synchronize_routes(foreign_changes, sources, gateway_sender)
             .await
     })?)
 }

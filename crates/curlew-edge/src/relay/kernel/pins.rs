@@ -28,6 +28,8 @@ pub(super) struct PinInputs<'a> {
     pub table: Option<&'a Table>,
     pub installed: &'a RouteMap,
     pub resolver: &'a Resolver,
+    /// No view has arrived recently.
+    pub is_stalled: bool,
 }
 
 impl Pins {
@@ -43,8 +45,30 @@ impl Pins {
         }
     }
 
+    /// Lists the gateways that the pins have had, and all those of the host's routes to their addresses.
+    pub fn list_gateways(&self, resolver: &Resolver) -> Vec<IpAddr> {
+        let mut gateways = Vec::new();
+        for (address, paths) in &self.paths {
+            gateways.extend(paths.iter().filter_map(|path| path.gateway));
+            resolver
+                .host
+                .find_source_route(*address, self.table_id, &mut |path| {
+                    gateways.extend(path.gateway);
+                    false
+                });
+        }
+        gateways
+    }
+
     pub fn compute_routes(&mut self, inputs: &PinInputs) -> RouteMap {
-        let find_host_route = |address| inputs.resolver.host.find_route(address, 0);
+        let (resolver, pin_table_id) = (inputs.resolver, self.table_id);
+        let find_host_route = |address| {
+            resolver
+                .host
+                .find_source_route(address, pin_table_id, &mut |path| {
+                    !resolver.has_failed_gateway(path)
+                })
+        };
         // Reverse-path filtering would drop the ARP requests of a gateway that is routed elsewhere.
         let gateways =
             (inputs.sources.iter()).filter_map(|source| match find_host_route(*source)? {
@@ -54,8 +78,16 @@ impl Pins {
         let mut addresses = BTreeSet::from_iter(gateways.chain(inputs.sources.iter().copied()));
         // Without a path of the host, a pin outlasts the withdrawal of the route that it came from.
         addresses.retain(|&address| {
-            let has_host_path = matches!(find_host_route(address), Some((_, Resolution::Forward(path))) if inputs.is_usable(&path));
-            inputs.is_covered(address) || !has_host_path && inputs.installed.contains_key(&address.into())
+            let current = self.paths.get(&address).and_then(VecDeque::front);
+            let has_host_path = match find_host_route(address) {
+                Some((_, Resolution::Forward(path))) if current == Some(&path) => {
+                    inputs.is_usable(&path)
+                }
+                Some((_, Resolution::Forward(path))) => inputs.is_working(&path),
+                _ => false,
+            };
+            inputs.is_covered(address)
+                || !has_host_path && inputs.installed.contains_key(&address.into())
         });
         self.paths.retain(|address, _| addresses.contains(address));
         let compute_route = |address: IpAddr| {
@@ -77,7 +109,8 @@ impl Pins {
     }
 
     /// Prefers `host_path`. Without it the relay depends on certified routes, and keeps the current
-    /// path until that fails, whatever they say by then.
+    /// path until that fails, whatever they say by then. A certified route may be wrong, so a pin
+    /// leaves a failed gateway only while no view arrives.
     fn select_path(
         &mut self,
         address: IpAddr,
@@ -85,7 +118,7 @@ impl Pins {
         inputs: &PinInputs,
     ) -> Option<ForwardingPath> {
         let paths = self.paths.entry(address).or_default();
-        if let Some(path) = host_path.filter(|path| inputs.is_usable(path)) {
+        if let Some(path) = host_path.filter(|path| inputs.is_working(path)) {
             *paths = [path].into();
             return host_path;
         }
@@ -97,13 +130,17 @@ impl Pins {
             let route = inputs.table?.get_entry(&prefix)?.route?;
             ((inputs.resolver).select_for_prefix(prefix, route.get_next_hops())?).get_path()
         });
-        for path in installed.into_iter().chain(certified) {
+        for path in installed.into_iter().chain(host_path).chain(certified) {
             if !paths.contains(&path) {
                 paths.truncate(MAX_PATH_COUNT - 1);
                 paths.push_back(path);
             }
         }
-        let Some(index) = paths.iter().position(|path| inputs.is_usable(path)) else {
+        let working_index = paths
+            .iter()
+            .position(|path| inputs.is_stalled && inputs.is_working(path));
+        let Some(index) = working_index.or(paths.iter().position(|path| inputs.is_usable(path)))
+        else {
             return host_path;
         };
         paths.rotate_left(index);
@@ -118,6 +155,10 @@ impl PinInputs<'_> {
         let mut prefixes = list_covering_prefixes(address).skip(self.table.is_some().into());
         (self.table).is_some_and(|table| table.find_longest_match(address).is_some())
             || prefixes.any(|prefix| self.installed.contains_key(&prefix))
+    }
+
+    fn is_working(&self, path: &ForwardingPath) -> bool {
+        self.is_usable(path) && !self.resolver.has_failed_gateway(path)
     }
 
     fn is_usable(&self, path: &ForwardingPath) -> bool {

@@ -38,7 +38,7 @@ pub(super) fn list_routes(config: KernelConfig) -> io::Result<RouteMap> {
         let route = parse_route(message).filter(|route| {
             route.priority == config.priority && has_protocol(message, config.protocol)
         })?;
-        let [action] = route.actions.try_into().unwrap_or([Action::Unusable]);
+        let action = route.merge_actions();
         actions.insert(action.clone());
         Some((route.prefix, actions.get(&action)?.clone()))
     })?;

@@ -20,7 +20,7 @@ use super::pins::{PinInputs, Pins};
 use super::routes::{RouteMap, Routes, list_routes};
 use super::status::ErrorReporter;
 use crate::relay::netlink::Netlink;
-use crate::relay::resolver::{ForeignChange, Resolver};
+use crate::relay::resolver::{ForeignChange, Resolver, UsedGateways};
 use crate::relay::{State, spawn_thread};
 
 /// Most routes written before the inputs are read again: about 10 ms.
@@ -28,8 +28,10 @@ const BATCH_SIZE: usize = 4096;
 /// Interval of audits, which retry rejected routes and find changes that had no notification.
 const AUDIT_INTERVAL: Duration = Duration::from_secs(60);
 const AUDIT_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// Time without a view after which the pins try other paths. It exceeds the follower's longest backoff.
-const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// Time without a view after which the pins leave failed gateways. It exceeds a change of source.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Time without a view after which all pins try other paths. It exceeds the follower's longest backoff.
+const ROTATION_INTERVAL: Duration = Duration::from_secs(30);
 
 /// A pass over the whole table, in key order, that writes each route that differs from the kernel's.
 struct Sweep {
@@ -60,6 +62,7 @@ pub(super) struct Synchronizer {
     /// instead would starve the end of the table while a link flaps.
     next_sweep: Option<usize>,
     has_swept: bool,
+    is_stalled: bool,
     audit: Option<oneshot::Receiver<io::Result<RouteMap>>>,
     audit_at: Instant,
 }
@@ -86,6 +89,7 @@ impl Synchronizer {
             sweep: None,
             next_sweep: None,
             has_swept: false,
+            is_stalled: false,
             audit: None,
             audit_at: Instant::now() + AUDIT_INTERVAL,
         })
@@ -95,6 +99,7 @@ impl Synchronizer {
         mut self,
         mut foreign_changes: mpsc::UnboundedReceiver<ForeignChange>,
         mut sources: watch::Receiver<SourceAddresses>,
+        used_gateways: watch::Sender<UsedGateways>,
     ) -> io::Result<()> {
         let mut views = self.state.views.subscribe();
         let mut resolvers = self.state.resolver.subscribe();
@@ -103,6 +108,7 @@ impl Synchronizer {
         self.change_resolver(resolver);
         self.sources = sources.borrow_and_update().to_set();
         let (mut changes, mut stalled_at) = (Vec::new(), Instant::now() + STALL_TIMEOUT);
+        let (mut rotate_at, mut pin_gateways) = (Instant::now() + ROTATION_INTERVAL, Vec::new());
         loop {
             let mut is_input = true;
             tokio::select! {
@@ -117,12 +123,14 @@ impl Synchronizer {
                 Some(result) = OptionFuture::from(self.audit.as_mut()) => self.finish_audit(result.map_err(io::Error::other)?),
                 () = sleep_until(self.audit_at), if self.audit.is_none() => self.start_audit()?,
                 Ok(()) = views.changed() => {
-                    stalled_at = Instant::now() + STALL_TIMEOUT;
+                    (self.is_stalled, stalled_at) = (false, Instant::now() + STALL_TIMEOUT);
+                    rotate_at = Instant::now() + ROTATION_INTERVAL;
                     let view = views.borrow_and_update().clone();
                     view.iter().for_each(|view| self.change_table(view.get_table()));
                 }
-                () = sleep_until(stalled_at) => {
-                    stalled_at = Instant::now() + STALL_TIMEOUT;
+                () = sleep_until(stalled_at), if !self.is_stalled => self.is_stalled = true,
+                () = sleep_until(rotate_at) => {
+                    rotate_at = Instant::now() + ROTATION_INTERVAL;
                     self.pins.rotate_paths();
                 }
                 () = tokio::task::yield_now(), if self.has_work() => is_input = false,
@@ -135,6 +143,14 @@ impl Synchronizer {
                 if !self.has_work() {
                     self.write_pins()?;
                 }
+            }
+            let previous =
+                std::mem::replace(&mut pin_gateways, self.pins.list_gateways(&self.resolver));
+            if self.table.is_some()
+                && (self.lists.take_gateway_change() || previous != pin_gateways)
+            {
+                let gateways = self.lists.iter_gateways().chain(&pin_gateways);
+                used_gateways.send_replace(Some(gateways.copied().collect()));
             }
             self.publish_status();
         }
@@ -215,6 +231,7 @@ impl Synchronizer {
             table: self.table.as_ref(),
             installed: self.routes.get_installed(),
             resolver: &self.resolver,
+            is_stalled: self.is_stalled,
         });
         let previous = std::mem::replace(&mut self.pinned_routes, pinned_routes.clone());
         (self.pending).extend((previous.keys()).filter(|pin| !pinned_routes.contains_key(pin)));

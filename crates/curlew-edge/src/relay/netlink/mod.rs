@@ -1,7 +1,9 @@
 //! A routing netlink socket. The kernel does a request's work inside `send`, so calls block.
 
+pub mod neighbor;
 pub mod nexthop;
 pub mod route;
+pub mod rule;
 
 use std::io;
 

@@ -21,6 +21,7 @@ const RTM_GETNEXTHOP: u16 = 106;
 const NHA_ID: u16 = 1;
 const NHA_GROUP: u16 = 2;
 const NHA_GROUP_TYPE: u16 = 3;
+const NHA_BLACKHOLE: u16 = 4;
 const NHA_OIF: u16 = 5;
 const NHA_GATEWAY: u16 = 6;
 const NHA_ENCAP_TYPE: u16 = 7;
@@ -118,6 +119,19 @@ impl Netlink {
             NLM_F_CREATE | NLM_F_EXCL
         };
         self.send_request(build_request(RTM_NEWNEXTHOP, header, &attributes)?, flags)
+    }
+
+    /// Creates an object that depends on no link. Fails if `id` is in use.
+    pub fn create_blackhole(&self, id: u32) -> io::Result<()> {
+        let header = [AddressFamily::Inet.into(), 0, 0, 0, 0, 0, 0, 0];
+        let attributes = [
+            DefaultNla::new(NHA_ID, id.to_ne_bytes().into()),
+            DefaultNla::new(NHA_BLACKHOLE, Vec::new()),
+        ];
+        self.send_request(
+            build_request(RTM_NEWNEXTHOP, header, &attributes)?,
+            NLM_F_CREATE | NLM_F_EXCL,
+        )
     }
 
     /// Also deletes the routes that use the object. Succeeds if `id` is not in use.

@@ -1,12 +1,13 @@
 //! Route messages.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::sync::Arc;
 
 use curlew_table::Prefix;
 use netlink_packet_route::route::{
-    RouteAddress, RouteAttribute, RouteFlags, RouteMessage, RouteNextHopAttribute,
+    RouteAddress, RouteAttribute, RouteFlags, RouteMessage, RouteNextHop, RouteNextHopAttribute,
     RouteNextHopFlags, RouteScope, RouteType, RouteVia,
 };
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
@@ -21,7 +22,7 @@ pub const LOCAL_TABLE_ID: u32 = 255;
 const PROTOCOL_OFFSET: usize = 5;
 
 /// Where the kernel sends a packet.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ForwardingPath {
     /// `None` if the destination is on the link.
     pub gateway: Option<IpAddr>,
@@ -36,6 +37,8 @@ pub struct ForwardingPath {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Action {
     Forward(Arc<ForwardingPath>),
+    /// Splits flows among several distinct, sorted paths by weight. A [`KernelRoute`] lists them singly.
+    Multipath(Arc<Vec<(ForwardingPath, u8)>>),
     /// Uses the nexthop object with this id.
     Object(u32),
     Discard,
@@ -47,12 +50,51 @@ pub enum Action {
     Unusable,
 }
 
+impl Action {
+    /// Returns `None` without `shares`. Equal paths are merged, since IPv6 refuses duplicates.
+    pub fn from_shares(shares: impl IntoIterator<Item = (ForwardingPath, u8)>) -> Option<Self> {
+        let mut weights = BTreeMap::<_, u32>::new();
+        for (path, weight) in shares {
+            *weights.entry(path).or_default() += u32::from(weight);
+        }
+        if weights.len() == 1 {
+            return Some(Self::Forward(Arc::new(weights.pop_first()?.0)));
+        }
+        let max_weight = u32::from(u8::MAX).max(*weights.values().max()?);
+        let scale_weight = |weight: u32| (weight * u32::from(u8::MAX)).div_ceil(max_weight) as u8;
+        let shares = weights
+            .into_iter()
+            .map(|(path, weight)| (path, scale_weight(weight)));
+        Some(Self::Multipath(Arc::new(shares.collect())))
+    }
+}
+
 pub struct KernelRoute {
     pub prefix: Prefix,
     pub table_id: u32,
     pub priority: u32,
     /// Several for a multipath route.
     pub actions: Vec<Action>,
+    /// The weight of each action of a multipath route.
+    weights: Vec<u8>,
+}
+
+impl KernelRoute {
+    /// Returns the action that would write this route.
+    pub fn merge_actions(&self) -> Action {
+        if let [action] = &self.actions[..] {
+            return action.clone();
+        }
+        let shares =
+            (self.actions.iter().zip(&self.weights)).map(|(action, weight)| match action {
+                Action::Forward(path) => Some((**path, *weight)),
+                _ => None,
+            });
+        shares
+            .collect::<Option<Vec<_>>>()
+            .and_then(Action::from_shares)
+            .unwrap_or(Action::Unusable)
+    }
 }
 
 /// Reads only the header, so that millions of routes are skipped quickly.
@@ -136,6 +178,9 @@ pub fn parse_route(message: &RawMessage) -> Option<KernelRoute> {
         table_id,
         priority,
         actions,
+        weights: (next_hops.into_iter().flatten())
+            .map(|next_hop| next_hop.hops.saturating_add(1))
+            .collect(),
     })
 }
 
@@ -210,6 +255,25 @@ pub fn build_route_request(
                 Some(gateway) => attributes.push(RouteAttribute::Via(gateway.into())),
                 None => header.scope = RouteScope::Link,
             }
+        }
+        Action::Multipath(shares) => {
+            let build_next_hop = |&(path, weight): &(ForwardingPath, u8)| {
+                let mut next_hop = RouteNextHop::default();
+                next_hop
+                    .flags
+                    .set(RouteNextHopFlags::OnLink, path.is_onlink);
+                (next_hop.hops, next_hop.interface_index) = (weight - 1, path.interface_index);
+                next_hop.attributes.extend(path.gateway.map(|gateway| {
+                    match gateway.is_ipv4() == destination.is_ipv4() {
+                        true => RouteNextHopAttribute::Gateway(gateway.into()),
+                        false => RouteNextHopAttribute::Via(gateway.into()),
+                    }
+                }));
+                next_hop
+            };
+            attributes.push(RouteAttribute::MultiPath(
+                shares.iter().map(build_next_hop).collect(),
+            ));
         }
         Action::Object(id) => attributes.push(RouteAttribute::NhId(*id)),
         Action::Discard => header.kind = RouteType::BlackHole,

@@ -7,12 +7,10 @@ use std::net::IpAddr;
 use curlew_table::Prefix;
 use netlink_packet_route::address::AddressAttribute;
 use netlink_packet_route::link::{LinkFlags, LinkHeader};
-use netlink_packet_route::neighbour::{
-    NeighbourAddress, NeighbourAttribute, NeighbourMessage, NeighbourState,
-};
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
 
 use super::{Host, Resolution};
+use crate::relay::netlink::neighbor::{Neighbor, NeighborState, dump_neighbors};
 use crate::relay::netlink::nexthop::{Nexthop, dump_nexthops};
 use crate::relay::netlink::route::{Action, ForwardingPath};
 use crate::relay::netlink::{RawMessage, dump_objects, parse_message};
@@ -83,11 +81,9 @@ impl Interfaces {
     }
 
     fn load_neighbors(&mut self, host: &Host) -> io::Result<()> {
-        let mut request = NeighbourMessage::default();
-        request.header.family = AddressFamily::Inet6;
-        let neighbors = dump_objects(RouteNetlinkMessage::GetNeighbour(request), |message| {
-            parse_neighbor(message).and_then(|(neighbor, is_valid)| is_valid.then_some(neighbor))
-        })?;
+        let neighbors = (dump_neighbors(AddressFamily::Inet6)?.into_iter())
+            .filter(|entry| entry.state == NeighborState::Valid && is_link_local(entry.neighbor.0))
+            .map(|entry| entry.neighbor);
         let gateways = host.iter_actions().filter_map(get_link_local_gateway);
         for (address, index) in gateways.chain(neighbors) {
             self.neighbors.entry(address).or_default().insert(index);
@@ -106,7 +102,7 @@ impl Interfaces {
     pub fn is_affected_by(&self, (address, index): Neighbor, is_valid: bool) -> bool {
         match self.neighbors.get(&address) {
             Some(indexes) if indexes.contains(&index) => !is_valid && indexes.len() > 1,
-            _ => is_valid,
+            _ => is_valid && is_link_local(address),
         }
     }
 
@@ -149,9 +145,6 @@ impl Interfaces {
     }
 }
 
-/// A link-local address and an interface index.
-type Neighbor = (IpAddr, u32);
-
 pub fn is_link_local(address: IpAddr) -> bool {
     matches!(address, IpAddr::V6(address) if address.is_unicast_link_local())
 }
@@ -162,23 +155,6 @@ pub fn get_link_local_gateway(action: &Action) -> Option<Neighbor> {
     };
     let gateway = path.gateway.filter(|gateway| is_link_local(*gateway))?;
     Some((gateway, path.interface_index))
-}
-
-/// Returns a link-local neighbor, and whether it has answered.
-pub fn parse_neighbor(message: &RawMessage) -> Option<(Neighbor, bool)> {
-    let (message, is_present) = match parse_message(message)? {
-        RouteNetlinkMessage::NewNeighbour(message) => (message, true),
-        RouteNetlinkMessage::DelNeighbour(message) => (message, false),
-        _ => return None,
-    };
-    let address = (message.attributes.iter()).find_map(|attribute| match attribute {
-        NeighbourAttribute::Destination(NeighbourAddress::Inet6(address)) => Some(*address),
-        _ => None,
-    })?;
-    let unanswered = NeighbourState::Incomplete | NeighbourState::Failed;
-    let is_valid = is_present && !unanswered.contains(message.header.state);
-    let neighbor = (address.into(), message.header.ifindex);
-    (address.is_unicast_link_local()).then_some((neighbor, is_valid))
 }
 
 /// Reads only the header, so that an attribute of a newer kernel cannot hide a link.

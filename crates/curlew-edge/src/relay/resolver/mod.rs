@@ -1,5 +1,6 @@
 //! Decides which next hop a route uses on this host. Lookups and kernel routes both ask it.
 
+mod gateways;
 mod host;
 mod interfaces;
 mod monitor;
@@ -10,8 +11,10 @@ use std::sync::Arc;
 
 use curlew_table::{NextHop, Prefix};
 
+pub(super) use self::gateways::UsedGateways;
 pub(super) use self::host::Host;
 pub(super) use self::monitor::{ForeignChange, HostMonitor, KernelWriter};
+use super::netlink::neighbor::Neighbor;
 use super::netlink::route::ForwardingPath;
 
 /// How the host reaches a next hop.
@@ -33,7 +36,7 @@ pub enum Resolution {
 pub(super) struct Selection {
     pub next_hop: IpAddr,
     pub resolution: Resolution,
-    /// Resolved, and not reported as down.
+    /// Resolved, not reported as down, and without a failed gateway.
     pub is_healthy: bool,
 }
 
@@ -71,18 +74,33 @@ pub(super) struct Resolver {
     pub host: Arc<Host>,
     /// The next hops that at least one checker reports as down, in canonical form.
     pub down_next_hops: Arc<BTreeSet<IpAddr>>,
+    /// The gateways that answer no ARP request or neighbor solicitation.
+    pub failed_gateways: Arc<BTreeSet<Neighbor>>,
 }
 
 impl Resolver {
+    pub fn has_failed_gateway(&self, path: &ForwardingPath) -> bool {
+        (path.gateway).is_some_and(|gateway| {
+            self.failed_gateways
+                .contains(&(gateway, path.interface_index))
+        })
+    }
+
     pub fn resolve_next_hop(&self, next_hop: IpAddr) -> Selection {
         let address = next_hop.to_canonical();
-        let resolution = self.host.resolve_address(address);
+        let resolution = self
+            .host
+            .resolve_address(address, &mut |path| !self.has_failed_gateway(path));
         let is_delegated = resolution == Resolution::Delegated;
+        let can_deliver = match resolution {
+            Resolution::Unresolved(_) => false,
+            Resolution::Forward(path) => !self.has_failed_gateway(&path),
+            _ => true,
+        };
         Selection {
             next_hop: if is_delegated { next_hop } else { address },
             resolution,
-            is_healthy: !matches!(resolution, Resolution::Unresolved(_))
-                && !self.down_next_hops.contains(&address),
+            is_healthy: can_deliver && !self.down_next_hops.contains(&address),
         }
     }
 

@@ -1,24 +1,27 @@
 //! Follows the kernel's notifications, and publishes a new [`Host`] after each burst.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_table::Prefix;
+use futures::future::OptionFuture;
 use netlink_packet_core::NLM_F_REPLACE;
 use netlink_sys::{AsyncSocket, AsyncSocketExt, TokioSocket};
 use socket2::{SockFilter, SockRef};
 use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 
-use super::interfaces::{
-    Interfaces, LinkState, get_link_local_gateway, parse_link, parse_neighbor, parse_subnet,
-};
+use super::gateways::{GatewayMonitor, UsedGateways};
+use super::interfaces::{Interfaces, LinkState, get_link_local_gateway, parse_link, parse_subnet};
 use super::{Host, Resolver};
 use crate::KernelConfig;
+use crate::relay::netlink::neighbor::{NeighborState, parse_neighbor};
 use crate::relay::netlink::nexthop::{RTM_DELNEXTHOP, RTM_NEWNEXTHOP, RTNLGRP_NEXTHOP};
 use crate::relay::netlink::route::{dump_routes, has_protocol, parse_route};
+use crate::relay::netlink::rule::dump_rules;
 use crate::relay::netlink::{DATAGRAM_BYTES, Netlink, RawMessage, split_messages};
 
 /// The kernel lowers this to `net.core.rmem_max`. After an overflow, everything is read again.
@@ -41,6 +44,7 @@ pub struct KernelWriter {
     /// The port of its socket.
     pub port: u32,
     pub changes: mpsc::UnboundedSender<ForeignChange>,
+    pub used_gateways: watch::Receiver<UsedGateways>,
 }
 
 /// How much must be read again. Each level includes the previous ones.
@@ -58,6 +62,7 @@ pub struct HostMonitor {
     writer: Option<KernelWriter>,
     resolver: watch::Sender<Resolver>,
     host: Host,
+    gateways: Option<GatewayMonitor>,
     update: Update,
 }
 
@@ -80,6 +85,8 @@ impl HostMonitor {
                 libc::RTNLGRP_NEIGH,
                 libc::RTNLGRP_IPV4_ROUTE,
                 libc::RTNLGRP_IPV6_ROUTE,
+                libc::RTNLGRP_IPV4_RULE,
+                libc::RTNLGRP_IPV6_RULE,
             ]);
             // Linux has this group, and nexthop objects, from 5.3 on.
             netlink.socket.add_membership(RTNLGRP_NEXTHOP).ok();
@@ -87,7 +94,9 @@ impl HostMonitor {
         for group in groups {
             netlink.socket.add_membership(group)?;
         }
+        let used_gateways = writer.as_ref().map(|writer| writer.used_gateways.clone());
         let mut monitor = Self {
+            gateways: used_gateways.map(GatewayMonitor::open).transpose()?,
             netlink,
             writer,
             resolver,
@@ -95,6 +104,7 @@ impl HostMonitor {
             update: Update::Nothing,
         };
         monitor.load_routes()?;
+        monitor.poll_gateways();
         Ok(monitor)
     }
 
@@ -105,7 +115,14 @@ impl HostMonitor {
         loop {
             for index in 0..MAX_BURST_DATAGRAM_COUNT {
                 let result = match index {
-                    0 => socket.recv(&mut buffer).await,
+                    0 => {
+                        let due = self.gateways.as_mut().map(GatewayMonitor::wait_until_due);
+                        tokio::select! {
+                            biased;
+                            result = socket.recv(&mut buffer) => result,
+                            Some(()) = OptionFuture::from(due) => continue,
+                        }
+                    }
                     _ => self.netlink.socket.recv(&mut buffer, libc::MSG_DONTWAIT),
                 };
                 match result {
@@ -123,6 +140,7 @@ impl HostMonitor {
                     Err(error) => return Err(error),
                 }
             }
+            self.poll_gateways();
             while let Err(error) = self.apply_update() {
                 tracing::warn!(%error, "cannot read the host's links, addresses or routes");
                 sleep(RETRY_DELAY).await;
@@ -150,9 +168,17 @@ impl HostMonitor {
             )),
             libc::RTM_NEWADDR | RTM_NEWNEXTHOP | RTM_DELNEXTHOP => Some(Update::Interfaces),
             libc::RTM_NEWNEIGH | libc::RTM_DELNEIGH => {
-                let (neighbor, is_valid) = parse_neighbor(message)?;
-                (interfaces.is_affected_by(neighbor, is_valid)).then_some(Update::Interfaces)
+                let mut entry = parse_neighbor(message)?;
+                // `ip neighbor flush` marks working entries as failed. The kernel's own notifications have no port.
+                if entry.state == NeighborState::Failed && message.port_number() != 0 {
+                    entry.state = NeighborState::Absent;
+                }
+                let is_affected =
+                    interfaces.is_affected_by(entry.neighbor, entry.state == NeighborState::Valid);
+                self.gateways.as_mut()?.record_entry(entry);
+                is_affected.then_some(Update::Interfaces)
             }
+            libc::RTM_NEWRULE | libc::RTM_DELRULE => Some(Update::Routes),
             libc::RTM_NEWROUTE | libc::RTM_DELROUTE => self.handle_route(message),
             _ => None,
         }
@@ -163,7 +189,8 @@ impl HostMonitor {
         if (route.table_id, route.priority) == (config.table_id, config.priority) {
             self.report_change(ForeignChange::Route(route.prefix));
         }
-        if has_protocol(message, config.protocol) || !self.host.table_ids.contains(&route.table_id)
+        if has_protocol(message, config.protocol)
+            || !self.host.iter_table_ids().any(|id| id == route.table_id)
         {
             return None;
         }
@@ -198,8 +225,12 @@ impl HostMonitor {
 
     fn load_routes(&mut self) -> io::Result<()> {
         if let Some(KernelWriter { config, .. }) = self.writer {
-            let mut host = Host::new(config.table_id, Arc::clone(&self.host.interfaces));
-            for table_id in host.table_ids.clone() {
+            let mut host = Host::new(
+                config.table_id,
+                dump_rules()?,
+                Arc::clone(&self.host.interfaces),
+            );
+            for table_id in BTreeSet::from_iter(host.iter_table_ids()) {
                 let routes = dump_routes(table_id, 0, |message| {
                     (!has_protocol(message, config.protocol)).then(|| parse_route(message))?
                 })?;
@@ -207,6 +238,9 @@ impl HostMonitor {
             }
             self.host = host;
         }
+        self.gateways
+            .iter_mut()
+            .try_for_each(GatewayMonitor::load_entries)?;
         self.load_interfaces()
     }
 
@@ -219,6 +253,12 @@ impl HostMonitor {
             self.update = Update::Routes;
         }
         Ok(())
+    }
+
+    fn poll_gateways(&mut self) {
+        if let Some(gateways) = &mut self.gateways {
+            gateways.poll(&self.resolver);
+        }
     }
 
     fn publish_host(&self) {

@@ -1,0 +1,114 @@
+//! Policy routing rules, as they apply to the connections that this process opens.
+
+use std::io;
+use std::net::IpAddr;
+
+use curlew_table::Prefix;
+use netlink_packet_route::rule::{RuleAction, RuleAttribute, RuleFlags, RuleMessage};
+use netlink_packet_route::{AddressFamily, IpProtocol, RouteNetlinkMessage};
+
+use super::route::get_family;
+use super::{RawMessage, dump_objects, parse_message};
+
+#[derive(Clone, Copy)]
+pub enum RuleTarget {
+    /// Uses the table's best route, unless that is shorter than `min_length`.
+    Table {
+        table_id: u32,
+        min_length: u8,
+    },
+    /// Continues with the rule of this priority.
+    Goto(u32),
+    Reject,
+}
+
+#[derive(Clone)]
+pub struct Rule {
+    pub priority: u32,
+    pub target: RuleTarget,
+    family: AddressFamily,
+    destination: Option<Prefix>,
+    /// Whether all selectors other than `destination` match.
+    has_matching_selectors: bool,
+    is_inverted: bool,
+}
+
+impl Rule {
+    pub fn matches_destination(&self, address: IpAddr) -> bool {
+        let is_inside = (self.destination).is_none_or(|prefix| prefix.contains_address(address));
+        self.family == get_family(address)
+            && (self.has_matching_selectors && is_inside) != self.is_inverted
+    }
+}
+
+/// Lists the rules that can match, each family's in order of priority.
+pub fn dump_rules() -> io::Result<Vec<Rule>> {
+    match dump_objects(
+        RouteNetlinkMessage::GetRule(RuleMessage::default()),
+        parse_rule,
+    ) {
+        // The kernel was built without policy routing.
+        Err(error) if error.raw_os_error() == Some(libc::EOPNOTSUPP) => Ok(Vec::new()),
+        result => result,
+    }
+}
+
+/// The relay's sockets use TCP, have no mark, and are bound to no address or interface.
+fn parse_rule(message: &RawMessage) -> Option<Rule> {
+    let RouteNetlinkMessage::NewRule(RuleMessage {
+        header, attributes, ..
+    }) = parse_message(message)?
+    else {
+        return None;
+    };
+    let (mut priority, mut destination, mut goto_priority) = (0, None, None);
+    let (mut table_id, mut min_length) = (header.table.into(), 0);
+    let mut is_match = (header.src_len, header.tos) == (0, 0);
+    for attribute in attributes {
+        match attribute {
+            RuleAttribute::Priority(value) => priority = value,
+            RuleAttribute::Table(value) => table_id = value,
+            RuleAttribute::Goto(value) => goto_priority = Some(value),
+            // Without suppression, the value is -1.
+            RuleAttribute::SuppressPrefixLen(length) => {
+                min_length = length.wrapping_add(1).try_into().unwrap_or(u8::MAX)
+            }
+            RuleAttribute::Destination(address) => {
+                destination = Some(Prefix::new_truncated(address, header.dst_len).ok()?)
+            }
+            RuleAttribute::FwMark(mark) => is_match &= mark == 0,
+            RuleAttribute::IifName(name) => is_match &= name == "lo",
+            RuleAttribute::IpProtocol(protocol) => is_match &= protocol == IpProtocol::Tcp,
+            RuleAttribute::UidRange(range) => {
+                is_match &= (range.start..=range.end).contains(&rustix::process::geteuid().as_raw())
+            }
+            RuleAttribute::Protocol(_)
+            | RuleAttribute::Realm(_)
+            | RuleAttribute::FwMask(_)
+            | RuleAttribute::SuppressIfGroup(_) => {}
+            _ => is_match = false,
+        }
+    }
+    let target = match header.action {
+        RuleAction::ToTable => RuleTarget::Table {
+            table_id,
+            min_length,
+        },
+        RuleAction::Goto if !header.flags.contains(RuleFlags::Unresolved) => {
+            RuleTarget::Goto(goto_priority?)
+        }
+        RuleAction::BlackHole | RuleAction::Unreachable | RuleAction::Prohibit => {
+            RuleTarget::Reject
+        }
+        _ => return None,
+    };
+    let is_inverted = header.flags.contains(RuleFlags::Invert);
+    (is_match || is_inverted).then_some(Rule {
+        priority,
+        target,
+        family: header.family,
+        destination,
+        has_matching_selectors: is_match,
+        is_inverted,
+    })
+}

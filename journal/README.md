@@ -34,6 +34,7 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [260](260-progress-design.md) Progress from batches, announcements and one delay bound
 - [261](261-peak-on-one-machine.md) What Peak load on real processes found
 - [262](262-peak-on-separate-machines.md) The new protocol collapsed on 24 machines
+- [441](441-placement-and-nodes-that-cannot-propose.md) Placement and nodes that cannot propose
 
 ## Overload and admission
 
@@ -41,6 +42,7 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [105](105-retry-storms.md) 20,000 signatures per second on separate machines
 - [330](330-fair-server-limits.md) Fair limits instead of fixed ones
 - [350](350-admission-window.md) One admission window, and credit that reserves nothing
+- [440](440-rate-limits-across-restarts.md) Rate limits across restarts
 
 ## The table
 
@@ -152,6 +154,8 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [301](301-failback-by-redirection.md) Kernel failback by redirecting a member
 - [302](302-pins.md) The path to the sources
 - [396](396-weights-and-backups-in-the-kernel.md) Weights and backups in the kernel
+- [442](442-failed-gateways.md) Gateways that answer no neighbor request
+- [443](443-sharing-the-kernel.md) Sharing the kernel with daemons and policy rules
 
 ## Operation
 
@@ -159,6 +163,7 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [133](133-following-the-manual.md) Following the manual with real tools
 - [240](240-runbooks-in-sequence.md) Following the runbooks in sequence
 - [331](331-counting-voters.md) Counting voters, not reachable nodes
+- [444](444-readiness-that-predicts-writes.md) Readiness that predicts writes
 
 ## Performance
 

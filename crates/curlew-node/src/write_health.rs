@@ -31,7 +31,7 @@ impl WriteHealth {
         if self.latency > SLOW_WRITE_LATENCY {
             problems.push(format!(
                 "Writes are slow and may time out: each takes about {:.1} s. Check the round trips \
-                 between regions, then the nodes' disks and processors.",
+                 between regions, then the nodes' clocks, disks and processors.",
                 self.latency.as_secs_f64()
             ));
         }
@@ -65,7 +65,8 @@ impl WriteMonitor {
         }
     }
 
-    /// A write travels to the proposer, and then takes as long as a view.
+    /// A write travels to the proposer, and then takes as long as a view. Clients and proposers
+    /// are in any region, so the first part is half the median round trip.
     pub fn get_health(&self, status: &Status) -> WriteHealth {
         let view_latency = self
             .view_latencies
@@ -73,17 +74,12 @@ impl WriteMonitor {
             .into_iter()
             .min()
             .unwrap_or_default();
-        let view_latency_ms =
-            (view_latency.as_millis() as u64).saturating_sub(status.clock_offset_ms.max(0) as u64);
-        let proposer = status
-            .peers
-            .iter()
-            .find(|peer| Some(peer.node) == status.proposer);
-        let round_trip = proposer
-            .and_then(|peer| peer.round_trip)
-            .unwrap_or_default();
+        let mut round_trips =
+            Vec::from_iter(status.peers.iter().filter_map(|peer| peer.round_trip));
+        round_trips.sort();
+        let round_trip = round_trips.get(round_trips.len() / 2).copied();
         WriteHealth {
-            latency: round_trip / 2 + Duration::from_millis(view_latency_ms),
+            latency: round_trip.unwrap_or_default() / 2 + view_latency,
             has_failed: self
                 .failed_at
                 .lock()

@@ -22,7 +22,7 @@ fn report_slow_writes_without_any_write() {
     cluster.run_testnet("set-link all --extra-delay-ms 700");
     for node in 0..4 {
         wait_for_status(&cluster, node, |status| {
-            has_problem(status, "Writes are slow")
+            has_problem(status, "Writes are slow") && status["write_error"].is_string()
         });
     }
     wait_until("curlew status reports slow writes", || {

@@ -130,6 +130,10 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [320](320-ambiguous-route-files.md) Route files with two readings
 - [380](380-bgp-library.md) Which part of a BGP library to use
 - [381](381-bgp-ownership.md) Which routes a gateway may withdraw
+- [420](420-bgp-exports-lose.md) An exported route must lose to its source
+- [421](421-bgp-ownership-by-route.md) A gateway owns a route, not a signature
+- [422](422-bgp-path-to-nodes.md) Keeping a gateway's path to the nodes
+- [423](423-bgp-error-handling.md) Decoding UPDATE messages, and when stale routes go
 - [385](385-archive-and-revert.md) The archive, and what a revert restores
 
 ## Relays and subscriptions

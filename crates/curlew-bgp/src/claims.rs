@@ -9,36 +9,90 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use curlew_storage::files;
-use curlew_table::{Prefix, Route};
+use curlew_table::{Entry, Prefix, Route};
 use curlew_types::encode_borsh;
 use curlew_types::frame::{FileFormat, Framing, Tail};
 
 const FORMAT: FileFormat = FileFormat {
     name: "BGP import log",
     magic: *b"CURLEWBG",
+    version: 2,
+};
+const FORMAT_VERSION_1: FileFormat = FileFormat {
     version: 1,
+    ..FORMAT
 };
 /// The log is rewritten when it has this many records more than four for each claim.
 const COMPACTION_RECORD_COUNT: usize = 100_000;
+/// Most routes in [`Claim::earlier`].
+const MAX_EARLIER_ROUTE_COUNT: usize = 8;
 
+/// The routes that the gateway has written for one prefix, since the table last had none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct Claim {
     /// The peer's last route that was certified, or found in the table.
     pub certified: Option<Route>,
     /// The routes and withdrawals that were submitted since, and may have been decided.
     pub submitted: Vec<Option<Route>>,
+    /// The routes that were certified before, oldest first.
+    pub earlier: Vec<Route>,
+    /// The operator that wrote `certified`. It is unknown in a log of version 1, where `certified`
+    /// can also be another writer's equal route.
+    pub operator_id: Option<u32>,
 }
 
 impl Claim {
-    pub fn from_certified(certified: Option<Route>) -> Self {
+    /// Returns the claim once `route` is certified.
+    pub fn with_certified(&self, route: Route, operator_id: u32) -> Self {
+        let mut earlier = Vec::from_iter(self.earlier.iter().chain(&self.certified).cloned());
+        earlier.retain(|other| *other != route);
+        earlier.drain(..earlier.len().saturating_sub(MAX_EARLIER_ROUTE_COUNT));
+        earlier.shrink_to_fit();
+        let is_unchanged = self.certified.as_ref() == Some(&route) && self.submitted.is_empty();
         Self {
-            certified,
+            certified: Some(route),
             submitted: Vec::new(),
+            earlier,
+            operator_id: (self.operator_id.filter(|_| is_unchanged)).or(Some(operator_id)),
         }
+    }
+
+    /// Returns the claim once `written` has a receipt, and the table holds `entry`. If another writer
+    /// has superseded it, that writer or a revert can still restore the previous route.
+    pub fn with_receipt(
+        &self,
+        written: Option<Route>,
+        entry: Option<Entry>,
+        operator_id: u32,
+    ) -> Self {
+        let is_owned = (entry.as_ref()).is_some_and(|entry| self.owns_entry(entry, operator_id));
+        let route = match entry.and_then(|entry| entry.route) {
+            current if is_owned => current,
+            current if current == written => self.certified.clone(),
+            _ => written.or(self.certified.clone()),
+        };
+        route.map_or_else(Self::default, |route| {
+            self.with_certified(route, operator_id)
+        })
     }
 
     pub fn contains(&self, route: &Route) -> bool {
         (self.submitted.iter().flatten().chain(&self.certified)).any(|claimed| claimed == route)
+    }
+
+    /// Whether `entry` holds a route of this gateway, which now signs as `operator_id`. The route
+    /// decides, not its signer, because a revert restores it under another key. The revert of a
+    /// replaced key also undoes the gateway's own changes, and so restores an `earlier` route.
+    pub fn owns_entry(&self, entry: &Entry, operator_id: u32) -> bool {
+        let is_own_signer =
+            entry.operator_id == operator_id || Some(entry.operator_id) == self.operator_id;
+        (entry.route.as_ref()).is_some_and(|route| {
+            is_own_signer && self.contains(route)
+                || self.operator_id.is_some_and(|writer_id| {
+                    self.certified.as_ref() == Some(route)
+                        || writer_id != operator_id && self.earlier.contains(route)
+                })
+        })
     }
 }
 
@@ -56,6 +110,8 @@ impl Claims {
         static EMPTY: Claim = Claim {
             certified: None,
             submitted: Vec::new(),
+            earlier: Vec::new(),
+            operator_id: None,
         };
         self.by_prefix.get(prefix).unwrap_or(&EMPTY)
     }
@@ -125,7 +181,13 @@ fn read_claims(path: &Path) -> io::Result<Claims> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(claims),
         result => result?,
     };
-    let scan = Framing::PACKED.scan(FORMAT.strip_header(&bytes).map_err(io::Error::other)?);
+    let is_version_1 = FORMAT_VERSION_1.strip_header(&bytes).is_ok();
+    let format = if is_version_1 {
+        FORMAT_VERSION_1
+    } else {
+        FORMAT
+    };
+    let scan = Framing::PACKED.scan(format.strip_header(&bytes).map_err(io::Error::other)?);
     // Only the last append can be torn: the first frame was written atomically.
     if scan.tail == Tail::LaterFrame || scan.payloads.is_empty() {
         return Err(io::Error::other(
@@ -133,12 +195,30 @@ fn read_claims(path: &Path) -> io::Result<Claims> {
         ));
     }
     for payload in scan.payloads {
-        for (prefix, claim) in borsh::from_slice::<Vec<(Prefix, Claim)>>(payload)? {
+        let records = if is_version_1 {
+            decode_version_1(payload)?
+        } else {
+            borsh::from_slice(payload)?
+        };
+        for (prefix, claim) in records {
             claims.set_claim(prefix, claim);
             claims.unsaved_records.clear();
         }
     }
     Ok(claims)
+}
+
+fn decode_version_1(payload: &[u8]) -> io::Result<Vec<(Prefix, Claim)>> {
+    let build_record = |(prefix, certified, submitted)| {
+        let claim = Claim {
+            certified,
+            submitted,
+            ..Claim::default()
+        };
+        (prefix, claim)
+    };
+    let records: Vec<_> = borsh::from_slice(payload)?;
+    Ok(records.into_iter().map(build_record).collect())
 }
 
 /// Replaces the file at `path`, and opens it for appending.

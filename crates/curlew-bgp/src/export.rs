@@ -2,25 +2,33 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::time::Duration;
 
 use anyhow::Result;
 use curlew_table::{Prefix, Table};
 use netgauze_bgp_pkt::BgpMessage;
 use tokio::sync::{Notify, mpsc};
 use tokio::task::spawn_blocking;
+use tokio::time::{MissedTickBehavior, interval};
 
+use crate::attributes::{get_family, is_unicast_prefix};
 use crate::claims::Claims;
-use crate::gateway::SharedState;
+use crate::encode::{MAX_UPDATE_PREFIX_COUNT, Path, encode_end_of_rib, encode_update, select_path};
 use crate::handshake::Parameters;
-use crate::update::{
-    MAX_UPDATE_PREFIX_COUNT, Path, encode_end_of_rib, encode_update, get_family, select_path,
-};
+use crate::host_route::find_host_route;
+use crate::protection::{Exclusions, ProtectedAddresses};
+use crate::state::SharedState;
+
+/// Interval at which the host's routes to the nodes are looked up.
+const HOST_LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The Adj-RIB-Out of one session.
 pub struct Exporter {
     parameters: Parameters,
     /// The table from which `sent_paths` was computed.
     table: Table,
+    protected_addresses: ProtectedAddresses,
+    exclusions: Exclusions,
     sent_paths: BTreeMap<Prefix, Path>,
 }
 
@@ -29,16 +37,19 @@ impl Exporter {
         Self {
             parameters,
             table: Table::default(),
+            protected_addresses: ProtectedAddresses::default(),
+            exclusions: Exclusions::default(),
             sent_paths: BTreeMap::new(),
         }
     }
 
     /// Returns the messages that bring the peer to `table`, announcements before withdrawals.
-    /// With `is_refresh` they repeat the unchanged routes.
+    /// With `is_refresh` they repeat the unchanged routes. Without `addresses`, the last ones apply.
     pub fn build_updates(
         &mut self,
         table: Table,
         claims: &mut Claims,
+        addresses: Option<ProtectedAddresses>,
         is_refresh: bool,
     ) -> Vec<BgpMessage> {
         let mut prefixes = table.list_changed_prefixes(&self.table);
@@ -48,17 +59,52 @@ impl Exporter {
         if is_refresh {
             prefixes.extend(self.sent_paths.keys());
         }
-        prefixes.retain(|prefix| self.parameters.families.contains(&get_family(prefix)));
+        let get_exported_route = |prefix: &Prefix| {
+            (table.get_entry(prefix)?.route)
+                .filter(|route| !claims.get_claim(prefix).contains(route))
+        };
+        let addresses = addresses.filter(|addresses| *addresses != self.protected_addresses);
+        if addresses.is_some() || !prefixes.is_empty() {
+            if let Some(addresses) = addresses {
+                self.protected_addresses = addresses;
+            }
+            let exclusions = self
+                .protected_addresses
+                .compute_exclusions(&table, get_exported_route);
+            if exclusions != self.exclusions {
+                for prefix in exclusions.withheld.difference(&self.exclusions.withheld) {
+                    tracing::warn!(%prefix, "not exporting a route that could cut the path to the nodes; see --node-route");
+                }
+                prefixes.extend(
+                    exclusions
+                        .iter_prefixes()
+                        .chain(self.exclusions.iter_prefixes()),
+                );
+                self.exclusions = exclusions;
+            }
+        }
+        prefixes.retain(|prefix| {
+            is_unicast_prefix(prefix) && self.parameters.families.contains(&get_family(prefix))
+        });
         prefixes.sort();
         prefixes.dedup();
 
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         let mut skipped_prefixes = Vec::new();
         for prefix in prefixes {
-            let route = (table.get_entry(&prefix).and_then(|entry| entry.route))
-                .filter(|route| !claims.get_claim(&prefix).contains(route));
-            let path =
+            let Exclusions {
+                withheld,
+                split,
+                fragments,
+            } = &self.exclusions;
+            let split_prefix = fragments.get(&prefix);
+            let route = get_exported_route(split_prefix.unwrap_or(&prefix))
+                .filter(|_| !withheld.contains(&prefix) && !split.contains(&prefix));
+            let mut path =
                 (route.as_ref()).and_then(|route| select_path(&prefix, route, &self.parameters));
+            if let Some(path) = &mut path {
+                path.is_fragment = split_prefix.is_some();
+            }
             if route.is_some() && path.is_none() {
                 skipped_prefixes.push(prefix);
             }
@@ -98,7 +144,9 @@ pub async fn export_routes(
 ) -> Result<Infallible> {
     let mut markers = parameters.families.iter().copied().map(encode_end_of_rib);
     let (mut exporter, mut views) = (Exporter::new(parameters.clone()), state.views.clone());
-    let mut is_refresh = false;
+    let mut lookup_timer = interval(HOST_LOOKUP_INTERVAL);
+    lookup_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (mut is_refresh, mut looked_up_nodes) = (false, None);
     loop {
         let mut messages = Vec::new();
         if parameters.config.export {
@@ -107,17 +155,33 @@ pub async fn export_routes(
                 // A view that is older than the claims could hold a route whose claim has ended.
                 let claims = &mut *state.claims.lock();
                 let table = state.views.borrow().get_table().clone();
-                (exporter.build_updates(table, claims, is_refresh), exporter)
+                let nodes = state.source_addresses.borrow().to_set();
+                let addresses = (looked_up_nodes.as_ref() != Some(&nodes)).then(|| {
+                    // An address without a known route gets the strictest protection.
+                    let find_route = |address| find_host_route(address).ok().flatten();
+                    ProtectedAddresses::new(&nodes, &exporter.parameters, find_route)
+                });
+                let messages = exporter.build_updates(table, claims, addresses, is_refresh);
+                let metrics = &state.monitor.metrics;
+                metrics
+                    .exported_routes
+                    .set(exporter.sent_paths.len() as i64);
+                metrics
+                    .withheld_routes
+                    .set(exporter.exclusions.withheld.len() as i64);
+                (messages, exporter, Some(nodes))
             };
-            (messages, exporter) = spawn_blocking(build_updates).await?;
+            (messages, exporter, looked_up_nodes) = spawn_blocking(build_updates).await?;
         }
         messages.extend(&mut markers);
         for message in messages {
             sender.send(message).await?;
         }
-        is_refresh = tokio::select! {
-            result = views.changed() => result.map(|()| false)?,
-            () = refresh_request.notified() => true,
-        };
+        is_refresh = false;
+        tokio::select! {
+            result = views.changed() => result?,
+            _ = lookup_timer.tick() => looked_up_nodes = None,
+            () = refresh_request.notified() => is_refresh = true,
+        }
     }
 }

@@ -1,37 +1,31 @@
 //! Starts the gateway's tasks, and replaces each session that ends.
 
 use std::convert::Infallible;
+use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
-use curlew_client::{Client, ClientConfig, Error, ViewWatch, Writer};
-use curlew_types::View;
+use curlew_client::follower::{FollowerConfig, Freshness, watch_source_addresses};
+use curlew_client::{Client, ClientConfig, Writer};
+use curlew_server::serve_http;
+use curlew_storage::view_store::ViewStore;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::watch;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::GatewayConfig;
 use crate::claims::{ClaimLog, Claims};
-use crate::handshake::{Connection, HANDSHAKE_TIMEOUT, Parameters, open_session};
-use crate::import::Importer;
+use crate::handshake::{Connection, HANDSHAKE_TIMEOUT, Parameters, has_notification, open_session};
+use crate::import::{Importer, wait_for_fresh_view};
+use crate::monitor::{Monitor, build_router};
+use crate::retry::RETRY_INTERVAL;
 use crate::rib::Rib;
 use crate::session::run_session;
-
-/// Pause before another attempt to reach the peer or the cluster.
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// A healthy cluster certifies several views a second.
-const VIEW_WARNING_INTERVAL: Duration = Duration::from_secs(10);
-
-#[derive(Clone)]
-pub struct SharedState {
-    pub rib: Arc<Rib>,
-    pub claims: Arc<Mutex<Claims>>,
-    pub views: watch::Receiver<View>,
-}
+use crate::state::SharedState;
+use crate::views::ViewFollower;
 
 /// Runs until an error that no retry removes. Needs a multi-threaded runtime.
 ///
@@ -41,50 +35,58 @@ pub async fn run_gateway(
     client: Client,
     client_config: &ClientConfig,
 ) -> Result<Infallible> {
-    let state_directory = &client_config.state_directory;
+    let directory = client_config.state_directory.join(format!(
+        "{}.bgp/{}-{}",
+        client.get_cluster().get_file().cluster_id,
+        config.peer.ip(),
+        config.listen.unwrap_or(config.peer).port(),
+    ));
     let (import, claims) = if config.import {
         let key = client_config.load_operator_key()?;
-        let cluster_id = client.get_cluster().get_file().cluster_id;
-        let (address, port) = (
-            config.peer.ip(),
-            config.listen.unwrap_or(config.peer).port(),
-        );
-        let directory = state_directory.join(format!("{cluster_id}.bgp/{address}-{port}"));
         let (log, claims) = ClaimLog::open(&directory)?;
         (Some((key, log)), claims)
     } else {
         (None, Claims::default())
     };
-    let listener = match config.listen {
-        Some(address) => Some(
-            (TcpListener::bind(address).await)
-                .with_context(|| format!("cannot listen on {address}"))?,
-        ),
-        None => None,
-    };
+    let view_directory = directory.join(format!("view-{}", config.router_id));
+    let open_store = || block_in_place(|| ViewStore::open(&view_directory, client.get_cluster()));
+    let store = config.export.then(open_store).transpose()?;
+    let stored_time_us = store.as_ref().and_then(ViewStore::estimate_cluster_time_us);
+    let monitor = Arc::new(Monitor::new(Freshness::new(stored_time_us)));
+    let listener = bind_listener(config.listen).await?;
+    let mut tasks = JoinSet::new();
+    if let Some(listener) = bind_listener(config.http_listen).await? {
+        tracing::info!(address = %listener.local_addr()?, "serving metrics and readiness");
+        tasks.spawn(wait_for_error(serve_http(
+            listener,
+            build_router(monitor.clone()),
+        )));
+    }
+    let (source_addresses, address_task) =
+        watch_source_addresses(&FollowerConfig::new(client.get_connector().clone()));
+    tasks.spawn(wait_for_error(address_task));
 
-    // An older table would undo changes in a router that has kept the routes of an earlier session.
-    retry_read(|| client.read_fresh_certificate()).await?;
-    let import = match import {
-        Some((key, log)) => Some((log, Writer::open(client.clone(), key)?)),
-        None => None,
-    };
-    let view_watch = retry_read(|| client.watch_views()).await?;
-    let route_count = view_watch.get_view().get_table().get_route_count();
+    let follower =
+        ViewFollower::start(&client, store, monitor.clone(), config.grace_period).await?;
+    let route_count = follower.get_view().get_table().get_route_count();
     tracing::info!(route_count, "read the certified table");
-    let (view_sender, views) = watch::channel(view_watch.get_view().clone());
+    let (view_sender, views) = watch::channel(follower.get_view().clone());
+    tasks.spawn(follower.follow_views(view_sender));
+    let rib = Rib::new(claims.iter_prefixes(), Instant::now() + config.grace_period);
     let state = SharedState {
-        rib: Arc::new(Rib::new(
-            claims.iter_prefixes(),
-            Instant::now() + config.grace_period,
-        )),
+        rib: monitor.rib.get_or_init(|| Arc::new(rib)).clone(),
         claims: Arc::new(Mutex::new(claims)),
         views,
+        source_addresses,
+        monitor,
     };
-    let mut tasks = JoinSet::new();
-    tasks.spawn(follow_views(view_watch, view_sender));
-    if let Some((log, writer)) = import {
-        tasks.spawn(Importer::new(state.clone(), log, writer).import_routes());
+    if let Some((key, log)) = import {
+        let mut state = state.clone();
+        tasks.spawn(async move {
+            wait_for_fresh_view(&client, &mut state.views).await?;
+            let writer = Writer::open(client, key)?;
+            Importer::new(state, log, writer).import_routes().await
+        });
     }
     let endpoint = Endpoint { config, listener };
     tokio::select! {
@@ -93,50 +95,17 @@ pub async fn run_gateway(
     }
 }
 
-fn is_permanent(error: &Error) -> bool {
-    matches!(
-        error,
-        Error::Unauthorized(_) | Error::InvalidConfig { .. } | Error::Tls(_) | Error::Io(_)
-    )
+async fn bind_listener(address: Option<SocketAddr>) -> Result<Option<TcpListener>> {
+    let Some(address) = address else {
+        return Ok(None);
+    };
+    (TcpListener::bind(address).await.map(Some))
+        .with_context(|| format!("cannot listen on {address}"))
 }
 
-/// Repeats `read` until it succeeds or fails permanently.
-pub async fn retry_read<T, F: Future<Output = Result<T, Error>>>(
-    read: impl Fn() -> F,
-) -> Result<T> {
-    loop {
-        match read().await {
-            Err(error) if !is_permanent(&error) => {
-                tracing::warn!(%error, "waiting for the cluster")
-            }
-            result => return Ok(result?),
-        }
-        sleep(RETRY_INTERVAL).await;
-    }
-}
-
-async fn follow_views(
-    mut view_watch: ViewWatch,
-    sender: watch::Sender<View>,
-) -> Result<Infallible> {
-    loop {
-        let height = view_watch.get_view().get_height();
-        let warn_periodically = async {
-            loop {
-                sleep(VIEW_WARNING_INTERVAL).await;
-                tracing::warn!(%height, "the view is stale: the reachable nodes may be cut off from the quorum");
-            }
-        };
-        let result = tokio::select! {
-            result = view_watch.wait_for_view() => result,
-            result = warn_periodically => result,
-        };
-        match result {
-            Ok(()) => _ = sender.send_replace(view_watch.get_view().clone()),
-            Err(error) if is_permanent(&error) => return Err(error.into()),
-            Err(error) => tracing::warn!(%error, %height, "cannot follow the table"),
-        }
-    }
+async fn wait_for_error(task: impl Future<Output = io::Result<()>>) -> Result<Infallible> {
+    task.await?;
+    std::future::pending().await
 }
 
 struct Endpoint {
@@ -157,18 +126,27 @@ impl Endpoint {
             };
             is_restart = false;
             tracing::info!(peer = %self.config.peer.ip(), families = ?parameters.families, "session established");
+            let metrics = &state.monitor.metrics;
+            metrics.sessions.inc();
+            metrics.session_established.set(1);
             tokio::select! {
                 error = run_session(connection, &parameters, state) => {
                     tracing::warn!(error = format!("{error:#}"), "session ended");
+                    // RFC 4724 section 4.
+                    if has_notification(&error) {
+                        state.rib.remove_all_routes();
+                    }
                 }
                 // A peer that has restarted connects before its old connection times out.
                 session = self.establish_session(false), if self.listener.is_some() => {
                     replacement = Some(session);
                 }
             }
+            metrics.session_established.set(0);
+            metrics.exported_routes.set(0);
             state
                 .rib
-                .mark_stale(Instant::now() + self.config.grace_period);
+                .mark_stale(Instant::now() + parameters.retention_time);
             if self.listener.is_none() {
                 sleep(RETRY_INTERVAL).await;
             }

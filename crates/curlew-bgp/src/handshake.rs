@@ -2,6 +2,7 @@
 //!
 //! A gateway either connects or listens, so connections never collide.
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -24,15 +25,16 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_util::codec::Framed;
 
-use crate::codec::MessageCodec;
-use crate::update::FAMILIES;
+use crate::attributes::FAMILIES;
+use crate::codec::ReceivedMessage::Control;
+use crate::codec::{MessageCodec, ReceivedMessage};
 use crate::{GatewayConfig, MAX_GRACE_PERIOD};
 
 /// The session uses the peer's hold time if that is lower.
 const HOLD_TIME_S: u16 = 90;
 /// Limit on the TCP handshake, and on each message of the BGP handshake.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(1);
+pub const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(1);
 const IPV4_VIA_IPV6: ExtendedNextHopEncoding =
     ExtendedNextHopEncoding::new(AddressType::Ipv4Unicast, AddressFamily::IPv6);
 
@@ -42,12 +44,17 @@ pub type Connection = Framed<TcpStream, MessageCodec>;
 #[derive(Clone, Debug)]
 pub struct Parameters {
     pub config: GatewayConfig,
+    pub local_address: IpAddr,
     /// [`Duration::MAX`] if the peer has disabled the hold timer.
     pub hold_time: Duration,
     pub families: Vec<AddressType>,
     pub has_four_octet_as: bool,
     /// Whether an IPv4 prefix may have an IPv6 next hop (RFC 8950).
     pub has_extended_next_hop: bool,
+    /// The families whose stale routes stay until the peer's End-of-RIB marker (RFC 4724).
+    pub restarting_families: Vec<AddressType>,
+    /// How long the peer's routes stay if the session ends without a NOTIFICATION.
+    pub retention_time: Duration,
 }
 
 /// An error that is reported to the peer.
@@ -58,7 +65,16 @@ struct ProtocolError {
     message: String,
 }
 
-fn build_error(notification: Notification, message: String) -> anyhow::Error {
+#[derive(Debug, thiserror::Error)]
+#[error("the peer sent a NOTIFICATION: {0:?}")]
+struct PeerNotification(Notification);
+
+/// Whether either side has ended the session with a NOTIFICATION.
+pub fn has_notification(error: &anyhow::Error) -> bool {
+    error.is::<ProtocolError>() || error.is::<PeerNotification>()
+}
+
+pub fn build_error(notification: Notification, message: String) -> anyhow::Error {
     anyhow!(ProtocolError {
         notification,
         message
@@ -81,9 +97,9 @@ pub async fn notify_peer(sink: &mut (impl Sink<BgpMessage> + Unpin), error: &any
 
 /// Returns the next message, unless that is a NOTIFICATION or takes longer than `hold_time`.
 pub async fn receive_message(
-    stream: &mut (impl Stream<Item = Result<BgpMessage, BgpCodecDecoderError>> + Unpin),
+    stream: &mut (impl Stream<Item = Result<ReceivedMessage, BgpCodecDecoderError>> + Unpin),
     hold_time: Duration,
-) -> Result<BgpMessage> {
+) -> Result<ReceivedMessage> {
     let item = timeout(hold_time, stream.next()).await.map_err(|_| {
         let error = HoldTimerExpiredError::Unspecific {
             sub_code: 0,
@@ -93,7 +109,7 @@ pub async fn receive_message(
         build_error(Notification::HoldTimerExpiredError(error), message)
     })?;
     match item.context("the peer closed the connection")? {
-        Ok(BgpMessage::Notification(reason)) => bail!("the peer sent a NOTIFICATION: {reason:?}"),
+        Ok(Control(BgpMessage::Notification(reason))) => bail!(PeerNotification(reason)),
         Ok(message) => Ok(message),
         Err(BgpCodecDecoderError::BgpMessageParsingError(error)) => {
             let message = format!("the peer sent a malformed message: {error}");
@@ -110,17 +126,19 @@ pub async fn open_session(
     is_restart: bool,
 ) -> Result<(Connection, Parameters)> {
     stream.set_nodelay(true)?;
-    let mut connection = Framed::new(stream, MessageCodec::new(config.is_internal()));
+    let local_address = stream.local_addr()?.ip().to_canonical();
+    let mut connection = Framed::new(stream, MessageCodec::default());
     let exchange_messages = async {
         connection.send(build_open(config, is_restart)).await?;
-        let BgpMessage::Open(open) = receive_message(&mut connection, HANDSHAKE_TIMEOUT).await?
+        let Control(BgpMessage::Open(open)) =
+            receive_message(&mut connection, HANDSHAKE_TIMEOUT).await?
         else {
             return Err(build_order_error("OPEN"));
         };
-        let parameters = negotiate_parameters(&open, config)?;
+        let parameters = negotiate_parameters(&open, config, local_address, is_restart)?;
         connection.send(BgpMessage::KeepAlive).await?;
         match receive_message(&mut connection, HANDSHAKE_TIMEOUT).await? {
-            BgpMessage::KeepAlive => Ok(parameters),
+            Control(BgpMessage::KeepAlive) => Ok(parameters),
             _ => Err(build_order_error("KEEPALIVE")),
         }
     };
@@ -162,7 +180,13 @@ fn build_open(config: &GatewayConfig, is_restart: bool) -> BgpMessage {
     ))
 }
 
-fn negotiate_parameters(open: &BgpOpenMessage, config: &GatewayConfig) -> Result<Parameters> {
+fn negotiate_parameters(
+    open: &BgpOpenMessage,
+    config: &GatewayConfig,
+    local_address: IpAddr,
+    is_restart: bool,
+) -> Result<Parameters> {
+    let mut graceful_restart = None;
     let (mut families, mut has_four_octet_as, mut has_extended_next_hop) = (vec![], false, false);
     for capability in open.capabilities() {
         match capability {
@@ -171,6 +195,7 @@ fn negotiate_parameters(open: &BgpOpenMessage, config: &GatewayConfig) -> Result
             BgpCapability::ExtendedNextHopEncoding(value) => {
                 has_extended_next_hop |= value.encodings().contains(&IPV4_VIA_IPV6);
             }
+            BgpCapability::GracefulRestartCapability(value) => graceful_restart = Some(value),
             _ => {}
         }
     }
@@ -178,6 +203,17 @@ fn negotiate_parameters(open: &BgpOpenMessage, config: &GatewayConfig) -> Result
         families.push(AddressType::Ipv4Unicast);
     }
     families.retain(|family| FAMILIES.contains(family));
+    // A restarted gateway awaits the marker of every peer with the capability (RFC 4724 section 4.1).
+    // A restarted peer must also have kept its forwarding state (section 4.2).
+    let is_restarting = |family: &AddressType| {
+        let preserved = GracefulRestartAddressFamily::new(true, *family);
+        graceful_restart
+            .is_some_and(|value| is_restart || value.address_families().contains(&preserved))
+    };
+    let restart_time = (graceful_restart.filter(|value| !value.address_families().is_empty()))
+        .map_or(Duration::MAX, |value| {
+            Duration::from_secs(value.time().into())
+        });
 
     let (peer_as, router_id, hold_time_s) = (open.my_asn4(), open.bgp_id(), open.hold_time());
     let value = Box::default();
@@ -206,6 +242,9 @@ fn negotiate_parameters(open: &BgpOpenMessage, config: &GatewayConfig) -> Result
                 0 => Duration::MAX,
                 seconds => Duration::from_secs(seconds.into()),
             },
+            local_address,
+            restarting_families: families.iter().copied().filter(is_restarting).collect(),
+            retention_time: config.grace_period.min(restart_time),
             families,
             has_four_octet_as,
             has_extended_next_hop,

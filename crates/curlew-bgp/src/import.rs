@@ -8,66 +8,24 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::Result;
-use curlew_client::{Error, Pipeline, PlannedChange, VersionPolicy, WriteCommit, Writer};
-use curlew_table::{Entry, Prefix, Route};
+use curlew_client::{Client, Error, Pipeline, PlannedChange, VersionPolicy, WriteCommit, Writer};
+use curlew_table::{Prefix, Route};
 use curlew_types::{Height, View};
 use futures::FutureExt;
+use tokio::sync::watch;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 
 use crate::claims::{Claim, ClaimLog, Claims};
-use crate::gateway::{SharedState, retry_read};
+use crate::ownership::{Action, select_action};
+use crate::retry::retry_read;
 use crate::rib::Announcement;
+use crate::state::SharedState;
 
 /// Pause after a pass that submitted a request, so that a moderate rate does not use up the window.
 const PASS_INTERVAL: Duration = Duration::from_millis(10);
 /// Interval between reports, and between attempts to submit refused changes.
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
-
-#[derive(Debug, PartialEq, Eq)]
-pub enum Action {
-    Keep,
-    /// The table already holds the peer's route.
-    Adopt(Route),
-    /// `None` withdraws the prefix.
-    Submit(Option<Route>),
-    /// The peer has no route, and none of its routes can be in the table.
-    Release,
-}
-
-/// Decides about a prefix that has no request in flight, and the `current` entry in the table.
-pub fn select_action(
-    announcement: Option<Announcement>,
-    claim: &Claim,
-    current: Option<&Entry>,
-    operator_id: u32,
-) -> Action {
-    let current_route = current.and_then(|entry| entry.route.as_ref());
-    let is_foreign = (current.zip(current_route))
-        .is_some_and(|(entry, route)| entry.operator_id != operator_id || !claim.contains(route));
-    // A request without a receipt can still be decided, until a later one outranks it.
-    let is_undecided = !claim.submitted.is_empty();
-    match announcement {
-        Some(Announcement::Stale { .. }) => Action::Keep,
-        Some(Announcement::Current(route)) if current_route == Some(&route) => {
-            match (is_undecided, is_foreign) {
-                (false, _) => Action::Adopt(route),
-                (true, true) => Action::Keep,
-                (true, false) => Action::Submit(Some(route)),
-            }
-        }
-        // Someone has replaced this very route. Writing it again would make two gateways oscillate.
-        Some(Announcement::Current(route))
-            if is_foreign && claim.certified.as_ref() == Some(&route) =>
-        {
-            Action::Keep
-        }
-        Some(Announcement::Current(route)) => Action::Submit(Some(route)),
-        None if is_foreign && is_undecided => Action::Keep,
-        None if !is_foreign && (is_undecided || current_route.is_some()) => Action::Submit(None),
-        None => Action::Release,
-    }
-}
 
 /// Changes of one kind share a request, and a pass sends the kinds in this order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -102,7 +60,8 @@ pub struct Importer {
     refused_prefixes: BTreeSet<Prefix>,
     /// The prefixes whose route the operator cannot write in this epoch.
     rejected_prefixes: BTreeSet<Prefix>,
-    certified_count: usize,
+    /// The prefixes whose route yields to another writer's.
+    overridden_prefixes: BTreeSet<Prefix>,
 }
 
 impl Importer {
@@ -121,20 +80,21 @@ impl Importer {
             receipts: Vec::new(),
             refused_prefixes: BTreeSet::new(),
             rejected_prefixes: BTreeSet::new(),
-            certified_count: 0,
+            overridden_prefixes: BTreeSet::new(),
         }
     }
 
     pub async fn import_routes(mut self) -> Result<Infallible> {
         let mut report_timer = interval(REPORT_INTERVAL);
         report_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut reported_counts = [0; 4];
+        let mut reported_counts = [0; 5];
         loop {
             let woken_at = Instant::now();
             block_in_place(|| {
                 self.adopt_view();
                 self.submit_changes(woken_at)
             })?;
+            self.publish_status();
             tokio::select! {
                 biased;
                 _ = report_timer.tick() => {
@@ -158,6 +118,10 @@ impl Importer {
         }
     }
 
+    fn get_operator_id(&self) -> u32 {
+        self.pipeline.get_writer().get_key().get_operator_id()
+    }
+
     fn adopt_view(&mut self) {
         let view = self.state.views.borrow_and_update().clone();
         if view.get_height().epoch != self.view.get_height().epoch {
@@ -169,12 +133,17 @@ impl Importer {
         let claims = &mut *self.state.claims.lock();
         prefixes.retain(|prefix| {
             !self.in_flight_prefixes.contains(prefix)
-                && *claims.get_claim(prefix) != Claim::default()
+                && (self.overridden_prefixes.contains(prefix)
+                    || *claims.get_claim(prefix) != Claim::default())
         });
         self.changed_prefixes.extend(prefixes);
+        let operator_id = self.get_operator_id();
         let receipts = (self.receipts).extract_if(.., |(height, _)| *height <= view.get_height());
         for change in receipts.flat_map(|(_, batch)| batch) {
-            claims.set_claim(change.prefix, Claim::from_certified(change.route));
+            let claim = claims.get_claim(&change.prefix);
+            let entry = view.get_table().get_entry(&change.prefix);
+            let claim = claim.with_receipt(change.route, entry, operator_id);
+            claims.set_claim(change.prefix, claim);
             self.in_flight_prefixes.remove(&change.prefix);
             self.changed_prefixes.insert(change.prefix);
         }
@@ -224,6 +193,7 @@ impl Importer {
             return None;
         }
         self.rejected_prefixes.remove(&prefix);
+        self.overridden_prefixes.remove(&prefix);
         let current = self.view.get_table().get_entry(&prefix);
         // A forbidden route counts as a withdrawal, since the peer has given up its previous route.
         let mut announcement = self.state.rib.get_announcement(&prefix);
@@ -232,15 +202,13 @@ impl Importer {
             self.rejected_prefixes.insert(prefix);
             announcement = None;
         }
-        let action = select_action(
-            announcement,
-            claims.get_claim(&prefix),
-            current.as_ref(),
-            self.pipeline.get_writer().get_key().get_operator_id(),
-        );
-        match action {
+        let (claim, operator_id) = (claims.get_claim(&prefix), self.get_operator_id());
+        match select_action(announcement, claim, current.as_ref(), operator_id) {
+            Action::Yield => _ = self.overridden_prefixes.insert(prefix),
             Action::Keep => {}
-            Action::Adopt(route) => claims.set_claim(prefix, Claim::from_certified(Some(route))),
+            Action::Adopt(route) => {
+                claims.set_claim(prefix, claim.with_certified(route, operator_id))
+            }
             Action::Release => claims.set_claim(prefix, Claim::default()),
             Action::Submit(route) => {
                 let highest_rank = (self.view.get_height().epoch, u64::MAX);
@@ -262,16 +230,15 @@ impl Importer {
             let mut claim = claims.get_claim(prefix).clone();
             if !claim.submitted.contains(route) {
                 claim.submitted.push(route.clone());
+                if claim.certified.is_none() {
+                    claim.operator_id.get_or_insert(self.get_operator_id());
+                }
                 claims.set_claim(*prefix, claim);
             }
         }
-        // A withdrawal must lose to a route that someone else has written since `view`.
-        let policy = match batch[0].route {
-            None => VersionPolicy::Lowest,
-            Some(_) => VersionPolicy::Timestamp,
-        };
-        self.pipeline
-            .push_batch(batch, policy, (Instant::now(), batch.to_vec()));
+        // The change was decided for the entry in `view`, so it must lose to any later one.
+        let tag = (Instant::now(), batch.to_vec());
+        self.pipeline.push_batch(batch, VersionPolicy::Lowest, tag);
     }
 
     async fn handle_result(
@@ -282,18 +249,22 @@ impl Importer {
     ) -> Result<()> {
         let error = match result {
             Ok(commit) => {
-                self.certified_count += batch.len();
+                (self.state.monitor.metrics.certified_updates).inc_by(batch.len() as u64);
                 self.receipts.push((commit.certificate.get_height(), batch));
                 return Ok(());
             }
             Err(error @ Error::Io(_)) => return Err(error.into()),
             Err(error) => error,
         };
+        self.state.monitor.metrics.failed_requests.inc();
         tracing::warn!(update_count = batch.len(), %error, "a request failed; its prefixes will be retried");
         let queue = match error {
             Error::Unavailable(_) | Error::Overloaded(_) => {
                 if signed_at >= self.fresh_read_at {
-                    self.wait_for_fresh_view().await?;
+                    // Nothing is signed during a partition, so its changes collapse to one per prefix.
+                    let client = self.pipeline.get_writer().get_client();
+                    wait_for_fresh_view(client, &mut self.state.views).await?;
+                    self.fresh_read_at = Instant::now();
                 }
                 &mut self.changed_prefixes
             }
@@ -306,35 +277,55 @@ impl Importer {
         Ok(())
     }
 
-    /// Signs nothing during a partition, so the changes meanwhile collapse to one per prefix.
-    async fn wait_for_fresh_view(&mut self) -> Result<()> {
-        let client = self.pipeline.get_writer().get_client();
-        let read = retry_read(|| client.read_fresh_certificate()).await?;
-        let is_fresh = |view: &View| view.get_height() >= read.certificate.get_height();
-        self.state.views.wait_for(is_fresh).await?;
-        self.fresh_read_at = Instant::now();
-        Ok(())
+    fn publish_status(&self) {
+        let metrics = &self.state.monitor.metrics;
+        let queued_count =
+            self.pass.len() + self.in_flight_prefixes.len() + self.refused_prefixes.len();
+        metrics.queued_changes.set(queued_count as i64);
+        metrics
+            .rejected_routes
+            .set(self.rejected_prefixes.len() as i64);
+        metrics
+            .overridden_routes
+            .set(self.overridden_prefixes.len() as i64);
     }
 
-    fn report_counts(&self, reported_counts: &mut [usize; 4]) {
-        let (route_count, changed_count) = self.state.rib.get_counts();
-        let pending_count = changed_count
-            + self.pass.len()
-            + self.in_flight_prefixes.len()
-            + self.refused_prefixes.len();
-        let (rejected_count, certified_count) =
-            (self.rejected_prefixes.len(), self.certified_count);
-        let counts = [route_count, pending_count, rejected_count, certified_count];
+    fn report_counts(&self, reported_counts: &mut [usize; 5]) {
+        let monitor = &self.state.monitor;
+        let (route_count, pending_count) = monitor.get_import_counts();
+        let (rejected_count, overridden_count) =
+            (self.rejected_prefixes.len(), self.overridden_prefixes.len());
+        let certified_count = monitor.metrics.certified_updates.get() as usize;
+        let counts = [
+            route_count,
+            pending_count,
+            rejected_count,
+            overridden_count,
+            certified_count,
+        ];
         if std::mem::replace(reported_counts, counts) != counts {
-            let first_rejected = self.rejected_prefixes.first().map(tracing::field::display);
             tracing::info!(
                 route_count,
                 pending_count,
                 rejected_count,
+                overridden_count,
                 certified_count,
-                first_rejected,
+                first_rejected = self.rejected_prefixes.first().map(tracing::field::display),
+                first_overridden = self
+                    .overridden_prefixes
+                    .first()
+                    .map(tracing::field::display),
                 "import status"
             );
         }
     }
+}
+
+/// Returns once `views` has reached the height of a fresh read.
+pub async fn wait_for_fresh_view(client: &Client, views: &mut watch::Receiver<View>) -> Result<()> {
+    let certificate = retry_read(|| client.read_fresh_certificate())
+        .await?
+        .certificate;
+    (views.wait_for(|view| view.get_height() >= certificate.get_height())).await?;
+    Ok(())
 }

@@ -1,20 +1,35 @@
 //! A gateway between one BGP peer and the certified table (`docs/bgp.md`).
 
+mod attributes;
 mod claims;
 mod codec;
+mod decode;
+mod encode;
 mod export;
+#[path = "../../curlew-import/src/bgp.rs"]
+#[expect(dead_code, reason = "only MRT files need the rest")]
+mod fields;
 mod gateway;
 mod handshake;
+mod host_route;
 mod import;
+mod monitor;
+mod ownership;
+mod protection;
+mod retry;
 mod rib;
 mod session;
+mod state;
 #[cfg(test)]
 mod tests;
-mod update;
+mod views;
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
+use curlew_table::Prefix;
+
+pub use attributes::TABLE_AS;
 pub use gateway::run_gateway;
 
 /// The largest restart time that the graceful restart capability can carry (RFC 4724).
@@ -35,8 +50,14 @@ pub struct GatewayConfig {
     /// setting: enable it only if the router removes that community from untrusted routes.
     pub accept_blackhole: bool,
     pub export: bool,
-    /// How long each side keeps the other's routes without a session.
+    /// The LOCAL_PREF of exported routes on an internal session.
+    pub local_preference: u32,
+    /// The router's own most specific routes to the nodes and the gateway, if it is on another host.
+    pub node_routes: Vec<Prefix>,
+    /// How long each side keeps the other's routes after a session has ended without a NOTIFICATION.
     pub grace_period: Duration,
+    /// Address of the unauthenticated HTTP server for metrics and readiness.
+    pub http_listen: Option<SocketAddr>,
 }
 
 impl GatewayConfig {

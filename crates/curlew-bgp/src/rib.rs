@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use crate::update::get_family;
+use crate::attributes::get_family;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Announcement {
@@ -68,6 +68,11 @@ impl Rib {
         }
     }
 
+    pub fn remove_all_routes(&self) {
+        self.mark_stale(Instant::now());
+        self.remove_stale_if(|_, _| true);
+    }
+
     pub fn remove_stale_routes(&self, family: AddressType) {
         self.remove_stale_if(|prefix, _| get_family(prefix) == family);
     }
@@ -94,7 +99,7 @@ impl Rib {
         if route_count > 0 {
             tracing::warn!(
                 route_count,
-                "withdrawing routes that the peer has not announced again"
+                "withdrawing routes of a session that has ended"
             );
             self.change_signal.notify_one();
         }

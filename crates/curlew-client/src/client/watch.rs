@@ -1,6 +1,6 @@
 //! Whole tables: a [`Follower`] that obeys and raises the client's minimum height.
 
-use curlew_types::View;
+use curlew_types::{Adoption, View};
 
 use super::Client;
 use super::floor::Durability;
@@ -27,7 +27,7 @@ impl Client {
         config.minimum_height = start.certificate.get_height();
         config.first_node = Some(start.node);
         let mut follower = Follower::start(config, None);
-        let view = self.receive_view(&mut follower).await?;
+        let view = self.receive_adoption(&mut follower).await?.view;
         Ok(ViewWatch {
             client: self.clone(),
             follower,
@@ -35,13 +35,23 @@ impl Client {
         })
     }
 
-    async fn receive_view(&self, follower: &mut Follower) -> Result<View> {
-        let view = follower.receive_adoption().await?.view;
+    /// Follows the views above the stored `view`, even those below the client's minimum height.
+    pub fn resume_views(&self, view: View) -> ViewWatch {
+        let config = FollowerConfig::new(self.get_connector().clone());
+        ViewWatch {
+            client: self.clone(),
+            follower: Follower::start(config, Some(view.clone())),
+            view,
+        }
+    }
+
+    async fn receive_adoption(&self, follower: &mut Follower) -> Result<Adoption> {
+        let adoption = follower.receive_adoption().await?;
         self.0
             .floor
-            .raise_height(view.get_height(), Durability::Synced)
+            .raise_height(adoption.view.get_height(), Durability::Synced)
             .await?;
-        Ok(view)
+        Ok(adoption)
     }
 }
 
@@ -53,7 +63,13 @@ impl ViewWatch {
     /// Waits until [`Self::get_view`] has a greater height. After [`crate::Error::Unavailable`] the
     /// watch keeps looking for a node, so the caller may wait again.
     pub async fn wait_for_view(&mut self) -> Result<()> {
-        self.view = self.client.receive_view(&mut self.follower).await?;
-        Ok(())
+        self.receive_adoption().await.map(drop)
+    }
+
+    /// Like [`Self::wait_for_view`], and returns the view with its change.
+    pub async fn receive_adoption(&mut self) -> Result<Adoption> {
+        let adoption = self.client.receive_adoption(&mut self.follower).await?;
+        self.view = adoption.view.clone();
+        Ok(adoption)
     }
 }

@@ -149,12 +149,15 @@ impl ViewStore {
         Some(stored_us.or(self.damage.is_some().then_some(0))? + elapsed_us)
     }
 
+    /// Records that a view is served without being stored, so that [`Self::open`] reports the stored one as damaged.
+    pub fn write_served_height(&mut self, height: Height) -> io::Result<()> {
+        self.served_height_file.write_height(height)
+    }
+
     /// Makes the view of `adoption`, which must be above the stored one, durable.
     pub fn write_view(&mut self, adoption: &Adoption) -> io::Result<()> {
-        let result = (self.write_delta_or_snapshot(adoption)).and_then(|()| {
-            self.served_height_file
-                .write_height(adoption.view.get_height())
-        });
+        let result = (self.write_delta_or_snapshot(adoption))
+            .and_then(|()| self.write_served_height(adoption.view.get_height()));
         if result.is_ok() {
             self.view = Some(adoption.view.clone());
             let is_transfer = adoption.base == adoption.view.get_height();

@@ -4,7 +4,8 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use clap::{ArgGroup, Args, value_parser};
-use curlew_bgp::{GatewayConfig, MAX_GRACE_PERIOD};
+use curlew_bgp::{GatewayConfig, MAX_GRACE_PERIOD, TABLE_AS};
+use curlew_table::Prefix;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::edge::{check_address, resolve_address};
@@ -43,7 +44,16 @@ pub struct BgpArguments {
     /// Announce the certified table to the router
     #[arg(long, group = "direction")]
     export: bool,
-    /// Seconds for which each side keeps the other's routes without a session
+    /// The LOCAL_PREF of exported routes over iBGP; keep it below that of every imported route [default: 0]
+    #[arg(long, value_name = "N", requires = "export")]
+    local_preference: Option<u32>,
+    /// The most specific route to a node that a router on another host has by itself; repeatable
+    #[arg(long = "node-route", value_name = "PREFIX", requires = "export")]
+    node_routes: Vec<Prefix>,
+    /// Serve /metrics and /ready over HTTP at this address, without authentication
+    #[arg(long, value_name = "HOST:PORT", value_parser = check_address)]
+    http_listen: Option<String>,
+    /// Seconds for which each side keeps the other's routes after a connection is lost
     #[arg(long, value_name = "N", default_value_t = 60, value_parser = value_parser!(u64).range(..=MAX_GRACE_PERIOD.as_secs()))]
     grace_period_s: u64,
 }
@@ -68,6 +78,17 @@ pub fn run_bgp(arguments: BgpArguments, options: &GlobalOptions) -> anyhow::Resu
         let message = format!("--source-address {address} is not of the address family of --peer");
         return Err(Failure::InvalidInput.with_message(message));
     }
+    if arguments.local_preference.is_some() && arguments.local_as != arguments.peer_as {
+        return Err(Failure::InvalidInput.with_message(format!(
+            "--peer-as is {}, expected {} with --local-preference: eBGP carries no LOCAL_PREF, so set it on the router",
+            arguments.peer_as, arguments.local_as
+        )));
+    }
+    if [arguments.local_as, arguments.peer_as].contains(&TABLE_AS) {
+        return Err(Failure::InvalidInput.with_message(format!(
+            "--local-as or --peer-as is {TABLE_AS}, expected another AS: this one marks exported routes"
+        )));
+    }
     output::start_logging(options.json);
     let config = GatewayConfig {
         local_as: arguments.local_as,
@@ -81,6 +102,11 @@ pub fn run_bgp(arguments: BgpArguments, options: &GlobalOptions) -> anyhow::Resu
         import: arguments.import,
         accept_blackhole: arguments.accept_blackhole,
         export: arguments.export,
+        local_preference: arguments.local_preference.unwrap_or(0),
+        node_routes: arguments.node_routes,
+        http_listen: (arguments.http_listen)
+            .map(|text| resolve_address("--http-listen", &text))
+            .transpose()?,
         grace_period: Duration::from_secs(arguments.grace_period_s),
     };
     super::block_on(async {

@@ -1,0 +1,21 @@
+//! What the tasks of one gateway share.
+
+use std::sync::Arc;
+
+use curlew_client::follower::SourceAddresses;
+use curlew_types::View;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::claims::Claims;
+use crate::monitor::Monitor;
+use crate::rib::Rib;
+
+#[derive(Clone)]
+pub struct SharedState {
+    pub rib: Arc<Rib>,
+    pub claims: Arc<Mutex<Claims>>,
+    pub views: watch::Receiver<View>,
+    pub source_addresses: watch::Receiver<SourceAddresses>,
+    pub monitor: Arc<Monitor>,
+}

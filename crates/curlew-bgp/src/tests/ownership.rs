@@ -1,0 +1,138 @@
+use curlew_types::encode_borsh;
+use curlew_types::frame::{FileFormat, Framing};
+use tokio::time::Instant;
+
+use super::{build_changes, build_entry, build_route, parse_prefix};
+use crate::claims::{Claim, ClaimLog};
+use crate::ownership::Action::{Adopt, Keep, Release, Submit, Yield};
+use crate::ownership::select_action;
+use crate::rib::Announcement;
+
+#[test]
+#[rustfmt::skip]
+fn change_foreign_route_only_for_lower_metric() {
+    let first = || build_route("10.0.0.1").with_metric(10);
+    let second = |metric| build_route("10.0.0.2").with_metric(metric);
+    let announce = || Some(Announcement::Current(first()));
+    let stale = Some(Announcement::Stale { expires_at: Instant::now() });
+    let unclaimed = &Claim::default();
+    let certified = &unclaimed.with_certified(second(10), 1).with_certified(first(), 1);
+    let replaced_key = &unclaimed.with_certified(second(10), 3).with_certified(first(), 3).with_certified(first(), 1);
+    let undecided = &Claim { submitted: vec![Some(second(10))], ..certified.clone() };
+    let cases = [
+        (announce(), unclaimed, 2, Some(second(11)), Submit(Some(first()))),
+        (announce(), certified, 2, Some(second(11)), Submit(Some(first()))),
+        (announce(), unclaimed, 2, Some(second(10)), Yield),
+        (announce(), unclaimed, 1, Some(second(9)), Yield),
+        (announce(), unclaimed, 2, Some(first()), Yield),
+        (announce(), unclaimed, 1, Some(first()), Adopt(first())),
+        (announce(), certified, 2, Some(first()), Adopt(first())),
+        (announce(), certified, 2, Some(second(10)), Yield),
+        (announce(), certified, 1, Some(second(10)), Yield),
+        (announce(), replaced_key, 2, Some(second(10)), Submit(Some(first()))),
+        (announce(), certified, 2, None, Submit(Some(first()))),
+        (announce(), undecided, 1, Some(first()), Submit(Some(first()))),
+        (announce(), undecided, 1, Some(second(10)), Submit(Some(first()))),
+        (stale, certified, 2, None, Keep),
+        (None, certified, 1, Some(first()), Submit(None)),
+        (None, certified, 2, Some(first()), Submit(None)),
+        (None, replaced_key, 3, Some(first()), Submit(None)),
+        (None, unclaimed, 1, Some(first()), Keep),
+        (None, certified, 1, Some(second(10)), Keep),
+        (None, certified, 2, None, Release),
+        (None, undecided, 1, None, Submit(None)),
+        (None, undecided, 2, Some(second(10)), Keep),
+    ];
+    for (index, (announcement, claim, operator_id, route, expected)) in
+        cases.into_iter().enumerate()
+    {
+        let entry = build_entry(operator_id, 1, route);
+        assert_eq!(
+            select_action(announcement, claim, Some(&entry), 1),
+            expected,
+            "case {index}"
+        );
+    }
+}
+
+#[test]
+fn claim_no_equal_route_of_concurrent_gateway() {
+    let route = Some(build_route("10.0.0.1"));
+    let claim = Claim {
+        submitted: vec![route.clone()],
+        operator_id: Some(1),
+        ..Claim::default()
+    };
+    for winner_id in [1, 2] {
+        let entry = build_entry(winner_id, 0, route.clone());
+        let claim = claim.with_receipt(route.clone(), Some(entry.clone()), 1);
+        assert_eq!(claim.owns_entry(&entry, 1), winner_id == 1);
+    }
+}
+
+#[test]
+fn read_claims_of_version_1() {
+    let directory = tempfile::tempdir().unwrap();
+    let (prefix, routes) = (
+        parse_prefix("10.1.0.0/16"),
+        ["10.0.0.1", "10.0.0.2"].map(|text| Some(build_route(text))),
+    );
+    let format = FileFormat {
+        name: "",
+        magic: *b"CURLEWBG",
+        version: 1,
+    };
+    let frame = Framing::PACKED.encode(&encode_borsh(&vec![(prefix, &routes[0], &routes[1..])]));
+    std::fs::write(
+        directory.path().join("imported"),
+        [format.encode_header(), frame].concat(),
+    )
+    .unwrap();
+    // The first call rewrites the file.
+    for _ in 0..2 {
+        let claims = ClaimLog::open(directory.path()).unwrap().1;
+        for route in &routes {
+            let owns_entry = |signer_id| {
+                claims
+                    .get_claim(&prefix)
+                    .owns_entry(&build_entry(signer_id, 1, route.clone()), 1)
+            };
+            assert_eq!([1, 2].map(owns_entry), [true, false]);
+        }
+    }
+}
+
+#[test]
+fn recover_claims_before_torn_append_and_refuse_damage() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("imported");
+    let (mut log, mut claims) = ClaimLog::open(directory.path()).unwrap();
+    assert!(ClaimLog::open(directory.path()).is_err());
+    for (prefix, route) in build_changes(&[
+        ("10.1.0.0/16", "10.0.0.1"),
+        ("10.2.0.0/16", "10.0.0.2"),
+        ("10.1.0.0/16", ""),
+        ("10.3.0.0/16", "10.0.0.3"),
+    ]) {
+        claims.set_claim(
+            prefix,
+            Claim {
+                certified: route,
+                ..Claim::default()
+            },
+        );
+        log.save_changes(&mut claims).unwrap();
+    }
+    drop(log);
+    let mut bytes = std::fs::read(&path).unwrap();
+    std::fs::write(&path, &bytes[..bytes.len() - 1]).unwrap();
+    let claims = ClaimLog::open(directory.path()).unwrap().1;
+    assert_eq!(
+        Vec::from_iter(claims.iter_prefixes()),
+        [parse_prefix("10.2.0.0/16")]
+    );
+    bytes[80] ^= 1;
+    std::fs::write(&path, bytes).unwrap();
+    let error = ClaimLog::open(directory.path()).err().unwrap();
+    assert!(error.to_string().contains("invalid checksum"), "{error}");
+}

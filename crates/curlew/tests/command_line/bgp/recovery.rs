@@ -1,0 +1,265 @@
+//! Lost sessions, restarts and partitions.
+
+use super::network::{
+    Bird, Gateway, Routes, build_routes, build_session, start_network, wait_for_next_hops,
+};
+use crate::namespace::enter_namespace;
+use crate::support::{TestCluster, wait_until};
+
+/// Router 1 is an internal peer that the gateway connects to, and router 2 an external one that
+/// connects to the gateway.
+const GATEWAY_AS_NUMBERS: [u32; 2] = [65000, 4_200_000_000];
+
+fn start_router(cluster: &TestCluster, index: u8, routes: &Routes) -> Bird {
+    let session = build_session(65000, 100, GATEWAY_AS_NUMBERS[usize::from(index) - 1], "");
+    Bird::start_with_routes(cluster, index, &session, routes)
+}
+
+fn start_gateway(cluster: &TestCluster, index: u8, options: &str) -> Gateway {
+    let listen = if index == 2 {
+        "--listen 10.0.0.100:179"
+    } else {
+        ""
+    };
+    Gateway::start(
+        cluster,
+        index,
+        GATEWAY_AS_NUMBERS[usize::from(index) - 1],
+        &format!("{listen} {options}"),
+    )
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+fn keep_routers_equal_after_reset_kill_and_partition() {
+    if !enter_namespace() {
+        return;
+    }
+    let cluster = start_network();
+    let mut routes = build_routes(&[("0.0.0.0/0", "10.9.0.1", 7), ("::/0", "fd00::1", 8)]);
+    for index in 1..=600 {
+        let (high, low, host) = (index / 256, index % 256, 1 + index % 2);
+        routes.insert(
+            format!("172.{high}.{low}.0/24"),
+            (format!("10.9.0.{host}"), 0),
+        );
+        routes.insert(
+            format!("2001:db8:{index:x}::/48"),
+            (format!("fd00::{host}"), 0),
+        );
+    }
+    let mut source = start_router(&cluster, 1, &routes);
+    let target = start_router(&cluster, 2, &Routes::new());
+    let importer = start_gateway(&cluster, 1, "--import --grace-period-s 600");
+    let exporter = start_gateway(&cluster, 2, "--export --grace-period-s 600");
+    target.wait_for_routes(&routes);
+    assert!(
+        target
+            .run_command("show route all 0.0.0.0/0")
+            .contains("(65535,65281)")
+    );
+
+    let edit_routes = |routes: &mut Routes, step: u64| {
+        routes.remove(&format!("172.0.{step}.0/24")).unwrap();
+        routes.remove(&format!("2001:db8:{step}::/48")).unwrap();
+        routes.insert(format!("192.0.2.{step}/32"), ("10.9.0.3".into(), 0));
+        routes.insert("::/0".into(), (format!("fd00::{step}"), step));
+    };
+    let change_routes = |source: &Bird, routes: &mut Routes, step| {
+        edit_routes(routes, step);
+        source.announce_routes(routes);
+    };
+    let get_version = || {
+        cluster.retry_json("route get 0.0.0.0/0 --fresh")["version"]
+            .as_u64()
+            .unwrap()
+    };
+    let version = get_version();
+    change_routes(&source, &mut routes, 1);
+    target.wait_for_routes(&routes);
+
+    importer.process.wait_for_log("received End-of-RIB", 2);
+    // A killed router sends no NOTIFICATION.
+    drop(source);
+    edit_routes(&mut routes, 2);
+    source = start_router(&cluster, 1, &routes);
+    importer.process.wait_for_log("received End-of-RIB", 4);
+    target.wait_for_routes(&routes);
+
+    drop((importer, exporter));
+    target.wait_for_output("show protocols all peer100", "graceful restart active");
+    assert_eq!(target.get_learned_routes(), routes);
+    change_routes(&source, &mut routes, 3);
+    let importer = start_gateway(&cluster, 1, "--import --grace-period-s 600");
+    let _exporter = start_gateway(&cluster, 2, "--export");
+    target.wait_for_routes(&routes);
+
+    cluster.run_testnet("partition 0");
+    change_routes(&source, &mut routes, 4);
+    importer.process.wait_for_log("a request failed", 1);
+    routes.remove("192.0.2.4/32");
+    change_routes(&source, &mut routes, 5);
+    cluster.run_testnet("heal");
+    target.wait_for_routes(&routes);
+    assert_eq!(get_version(), version, "an unchanged route is written once");
+
+    // A Cease ends the grace period, which is longer than any wait of this test.
+    source.run_command("disable peer100");
+    target.wait_for_routes(&Routes::new());
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+fn announce_last_view_after_start_without_quorum_or_nodes() {
+    if !enter_namespace() {
+        return;
+    }
+    let cluster = start_network();
+    let wait_for_readiness = |gateway: &Gateway, expected| {
+        wait_until(expected, || {
+            gateway
+                .fetch_path("/ready")
+                .contains(expected)
+                .then_some(())
+        });
+    };
+    cluster.retry_json("route add 203.0.113.0/24 --next-hop 10.0.0.51");
+    cluster.retry_json("route get 203.0.113.0/24 --node 0");
+    cluster.run_testnet("partition 0");
+    let router = start_router(&cluster, 1, &Routes::new());
+    let gateway = start_gateway(&cluster, 1, "--import --export");
+    router.wait_for_routes(&build_routes(&[("203.0.113.0/24", "10.0.0.51", 0)]));
+    wait_for_readiness(&gateway, "view age is");
+
+    cluster.run_testnet("heal");
+    cluster.retry_json("route add 203.0.113.0/24 --next-hop 10.0.0.52");
+    let expected = build_routes(&[("203.0.113.0/24", "10.0.0.52", 0)]);
+    router.wait_for_routes(&expected);
+    wait_for_readiness(&gateway, "200 OK");
+    drop(router);
+    wait_for_readiness(&gateway, "session is not established");
+
+    drop(gateway);
+    cluster.run_testnet("down");
+    let router = start_router(&cluster, 1, &Routes::new());
+    let gateway = start_gateway(&cluster, 1, "--import --export");
+    router.wait_for_routes(&expected);
+    assert!(
+        gateway
+            .fetch_path("/ready")
+            .contains("503 Service Unavailable")
+    );
+    assert_eq!(gateway.get_metric("exported_routes"), Some(1));
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+fn withdraw_only_routes_of_lost_peer_and_echo_none() {
+    if !enter_namespace() {
+        return;
+    }
+    let cluster = start_network();
+    let first_routes = build_routes(&[
+        ("192.0.2.0/24", "10.9.0.1", 5),
+        ("198.51.100.0/24", "10.9.0.1", 0),
+        ("2001:db8::/32", "fd00::1", 0),
+    ]);
+    let first = start_router(&cluster, 1, &first_routes);
+    let second = start_router(&cluster, 2, &Routes::new());
+    let _gateways =
+        [1, 2].map(|index| start_gateway(&cluster, index, "--import --export --grace-period-s 3"));
+    second.wait_for_routes(&first_routes);
+
+    // The second router has a lower metric than the first, whose route returns when the second withdraws.
+    let mut other_routes = build_routes(&[
+        ("172.16.0.0/12", "10.9.0.2", 0),
+        ("192.0.2.0/24", "10.9.0.2", 0),
+    ]);
+    second.announce_routes(&other_routes);
+    first.wait_for_routes(&other_routes);
+    other_routes.remove("192.0.2.0/24");
+    second.announce_routes(&other_routes);
+    first.wait_for_routes(&other_routes);
+    second.wait_for_routes(&first_routes);
+
+    cluster.retry_json("route add 203.0.113.0/24 --next-hop 10.9.0.3");
+    cluster.retry_json(
+        "route add 198.51.100.0/24 --next-hop 10.9.0.4 --config net/client-restricted.toml",
+    );
+    let manual_routes = build_routes(&[
+        ("203.0.113.0/24", "10.9.0.3", 0),
+        ("198.51.100.0/24", "10.9.0.4", 0),
+    ]);
+    other_routes.extend(manual_routes.clone());
+    first.wait_for_routes(&other_routes);
+
+    let killed_at = std::time::Instant::now();
+    drop(first);
+    second.wait_for_routes(&manual_routes);
+    assert!(
+        killed_at.elapsed().as_secs() >= 3,
+        "withdrawn within the grace period"
+    );
+    for (prefix, (next_hop, _)) in other_routes {
+        let route = cluster.retry_json(&format!("route get {prefix} --fresh"));
+        assert_eq!(route["next_hops"][0], next_hop);
+    }
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+fn withdraw_stale_route_of_peer_without_graceful_restart() {
+    if !enter_namespace() {
+        return;
+    }
+    let cluster = start_network();
+    // Such a router sends no End-of-RIB marker.
+    let session = build_session(
+        65000,
+        100,
+        65000,
+        "graceful restart off; long lived graceful restart off;",
+    );
+    let gateway = start_gateway(&cluster, 1, "--import --grace-period-s 600");
+    let mut routes = build_routes(&[
+        ("172.16.0.0/24", "10.0.0.51", 0),
+        ("172.17.0.0/24", "10.0.0.51", 0),
+    ]);
+    let router = Bird::start_with_routes(&cluster, 1, &session, &routes);
+    gateway.wait_for_metric("certified_updates_total", 2);
+    drop(router);
+    routes.remove("172.16.0.0/24");
+    let _router = Bird::start_with_routes(&cluster, 1, &session, &routes);
+    wait_for_next_hops(&cluster, "172.16.0.0/24", "");
+    gateway.wait_for_metric("pending_changes", 0);
+    assert_eq!(gateway.get_metric("certified_updates_total"), Some(3));
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+fn export_without_storing_view_and_never_announce_older_one() {
+    if !enter_namespace() {
+        return;
+    }
+    let cluster = start_network();
+    let router = start_router(&cluster, 1, &Routes::new());
+    let gateway = start_gateway(&cluster, 1, "--export");
+    cluster.retry_json("route add 203.0.113.0/24 --next-hop 10.0.0.51");
+    router.wait_for_routes(&build_routes(&[("203.0.113.0/24", "10.0.0.51", 0)]));
+    drop(gateway);
+
+    let directory = &cluster.list_files(cluster.load_config().state_directory, "bgp")[0];
+    for name in ["log.partial", "snapshot.partial"] {
+        std::fs::create_dir(directory.join("10.0.0.1-179/view-10.0.1.1").join(name)).unwrap();
+    }
+    let gateway = start_gateway(&cluster, 1, "--export");
+    gateway.process.wait_for_log("cannot store the view", 1);
+    cluster.retry_json("route add 203.0.113.0/24 --next-hop 10.0.0.52");
+    router.wait_for_routes(&build_routes(&[("203.0.113.0/24", "10.0.0.52", 0)]));
+    drop(gateway);
+
+    cluster.run_testnet("down");
+    let gateway = start_gateway(&cluster, 1, "--export");
+    gateway.process.wait_for_log("waiting for the cluster", 1);
+    assert!(gateway.fetch_path("/ready").contains("holds no view"));
+}

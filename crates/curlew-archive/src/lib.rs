@@ -3,6 +3,7 @@
 
 mod error;
 mod history;
+mod monitor;
 mod reader;
 mod recorder;
 mod revert;

@@ -14,7 +14,7 @@ use crate::segment::{Segment, Step, list_segments};
 use crate::{Error, Result, Time};
 
 /// A longer interval between two archived views is a gap, whatever the archiver has recorded.
-const MAX_VIEW_INTERVAL: Duration = Duration::from_secs(3);
+pub(crate) const MAX_VIEW_INTERVAL: Duration = Duration::from_secs(3);
 
 /// A period of which the archive holds only the net change, in the view at `end`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,10 +1,14 @@
 //! Follows a cluster, and passes its views to an [`ArchiveWriter`].
 
+use std::sync::Arc;
+
 use curlew_client::Connector;
 use curlew_client::follower::{Follower, FollowerConfig};
 use curlew_types::View;
+use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 
+use crate::monitor::Monitor;
 use crate::{ArchiveWriter, Error, ReceivedView, Result};
 
 /// About 10 s of views, so that the follower merges none while the disk stores a whole table.
@@ -12,26 +16,39 @@ const MAX_QUEUED_VIEW_COUNT: usize = 1024;
 
 /// Archives each view until `shutdown` completes, a write fails or the credential is refused.
 /// `report_ready` is called once, when the first received view is durable.
+/// `http_listener` serves `/metrics` and `/ready`.
 pub async fn record_views(
     connector: Connector,
     mut writer: ArchiveWriter,
+    http_listener: Option<TcpListener>,
     report_ready: impl FnOnce(&View) + Send + 'static,
     shutdown: impl Future<Output = ()>,
 ) -> Result<()> {
     let chain = connector.get_chain().clone();
+    // The archive stores its own cluster files, and must follow the cluster to free a full disk.
+    chain.use_directory_as_cache();
+    let monitor = Arc::new(Monitor::default());
+    let writer_monitor = Arc::clone(&monitor);
     let follower = Follower::start(FollowerConfig::new(connector), writer.get_view().cloned());
     let (sender, mut receiver) = mpsc::channel(MAX_QUEUED_VIEW_COUNT);
     let writer_task = tokio::task::spawn_blocking(move || {
         let (mut views, mut report_ready) = (Vec::new(), Some(report_ready));
         while receiver.blocking_recv_many(&mut views, MAX_QUEUED_VIEW_COUNT) > 0 {
             writer = writer.write_views(views.drain(..), &chain.get_newest())?;
+            writer_monitor.record_progress(&writer);
             if let Some((report_ready, view)) = report_ready.take().zip(writer.get_view()) {
                 report_ready(view);
             }
         }
         Ok::<_, Error>(())
     });
+    let serve_http = async {
+        let router = Arc::clone(&monitor).build_router();
+        Some(curlew_server::serve_http(http_listener?, router).await)
+    };
     let result = tokio::select! {
+        Some(result) = serve_http => result.map_err(Error::from),
+        never = monitor.warn_while_not_ready() => match never {},
         result = forward_views(follower, &sender) => result,
         () = sender.closed() => Ok(()),
         () = shutdown => Ok(()),

@@ -10,7 +10,7 @@ use curlew_storage::files::{self, add_path};
 use curlew_table::Table;
 use curlew_types::{Cluster, View};
 
-use crate::reader::verify_in_epoch;
+use crate::reader::{MAX_VIEW_INTERVAL, verify_in_epoch};
 use crate::segment::{Segment, Step, encode_frame, encode_header, list_segments};
 use crate::{Error, Result, Time};
 
@@ -29,6 +29,16 @@ pub struct ReceivedView {
     pub is_transfer: bool,
 }
 
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Statistics {
+    /// The views and gaps that this writer has stored.
+    pub view_count: u64,
+    pub gap_count: u64,
+    /// From the oldest view of the archive to the newest.
+    pub period: Duration,
+    pub free_bytes: Option<u64>,
+}
+
 /// A locked archive directory.
 pub struct ArchiveWriter {
     directory: PathBuf,
@@ -37,7 +47,8 @@ pub struct ArchiveWriter {
     open_segment: Option<OpenSegment>,
     /// The greatest archived timestamp. Retention never depends on the local clock.
     time: Time,
-    has_received_view: bool,
+    view_count: u64,
+    gap_count: u64,
     _lock: File,
 }
 
@@ -59,7 +70,8 @@ impl ArchiveWriter {
             segments: list_segments(directory)?,
             open_segment: None,
             time: Time::default(),
-            has_received_view: false,
+            view_count: 0,
+            gap_count: 0,
         };
         if let Some(segment) = writer.segments.last().cloned() {
             let cluster = ClusterChain::load(cluster.clone(), directory).get_newest();
@@ -78,6 +90,17 @@ impl ArchiveWriter {
         self.open_segment.as_ref().map(|open| &open.newest_view)
     }
 
+    pub(crate) fn get_statistics(&self) -> Statistics {
+        let start = self.segments.first().map_or(self.time, |first| first.start);
+        let space = nix::sys::statvfs::statvfs(&self.directory).ok();
+        Statistics {
+            view_count: self.view_count,
+            gap_count: self.gap_count,
+            period: self.time.get_duration_since(start),
+            free_bytes: space.map(|space| space.blocks_available() * space.fragment_size()),
+        }
+    }
+
     /// Makes `views` durable. Their heights must increase, and `cluster` must know their epochs.
     /// An error consumes the writer, since a repeated fsync can succeed after a loss of data.
     pub fn write_views(
@@ -89,7 +112,6 @@ impl ArchiveWriter {
             self.add_view(received, cluster)?;
         }
         self.flush_steps()?;
-        self.remove_expired_segments()?;
         Ok(self)
     }
 
@@ -115,13 +137,17 @@ impl ArchiveWriter {
 
     fn add_view(&mut self, received: ReceivedView, cluster: &Cluster) -> io::Result<()> {
         let ReceivedView { view, is_transfer } = received;
-        let follows_gap = !std::mem::replace(&mut self.has_received_view, true) || is_transfer;
+        let follows_gap = self.view_count == 0 || is_transfer;
         let time = (self.time).max(Time::from_header(view.get_certificate().get_header()));
         let is_unchanged = self.get_view().map(View::get_table) == Some(view.get_table());
         if is_unchanged && !follows_gap && time.get_duration_since(self.time) < IDLE_VIEW_INTERVAL {
             return Ok(());
         }
-        self.time = time;
+        let is_gap = follows_gap || time.get_duration_since(self.time) > MAX_VIEW_INTERVAL;
+        self.gap_count += u64::from(is_gap && !self.segments.is_empty());
+        (self.time, self.view_count) = (time, self.view_count + 1);
+        // Precedes the write, which may need the space.
+        self.remove_expired_segments()?;
         let build_step = |base: &Table| Step {
             certificate: view.get_certificate().to_wire(),
             follows_gap,
@@ -144,12 +170,23 @@ impl ArchiveWriter {
 
     fn start_segment(&mut self, step: Step, view: View, cluster: &Cluster) -> io::Result<()> {
         self.flush_steps()?;
-        save_files(cluster, &self.directory)?;
         let index = (self.segments.last()).map_or(0, |last| last.index.saturating_add(1));
         let segment = Segment::new(&self.directory, index, self.time);
         let mut bytes = encode_header(cluster.get_file().cluster_id);
         bytes.extend(encode_frame(std::slice::from_ref(&step)));
-        files::write_new(&segment.path, &bytes)?;
+        let write_files = || {
+            save_files(cluster, &self.directory)?;
+            files::write_new(&segment.path, &bytes)
+        };
+        match write_files() {
+            // The last view before a gap is the base of its changes, so it goes only to make room.
+            Err(error) if is_disk_full(&error) && self.has_newest_segment_expired() => {
+                self.open_segment = None;
+                (self.segments.drain(..)).try_for_each(|segment| remove_file(&segment.path))?;
+                write_files()?;
+            }
+            result => result?,
+        }
         self.segments.push(segment.clone());
         self.open_segment = Some(OpenSegment::open(segment, &step, bytes.len(), view)?);
         Ok(())
@@ -157,6 +194,13 @@ impl ArchiveWriter {
 
     fn flush_steps(&mut self) -> io::Result<()> {
         (self.open_segment.as_mut()).map_or(Ok(()), OpenSegment::flush_steps)
+    }
+
+    fn has_newest_segment_expired(&self) -> bool {
+        self.open_segment.as_ref().is_some_and(|open| {
+            let end = Time::from_header(open.newest_view.get_certificate().get_header());
+            self.time.get_duration_since(end.max(open.segment.start)) > self.retention
+        })
     }
 
     /// A segment has expired once the next one starts before the retention period.
@@ -205,6 +249,13 @@ impl OpenSegment {
             .and_then(|()| self.file.sync_data())
             .map_err(|error| add_path(error, "append to", &self.segment.path))
     }
+}
+
+fn is_disk_full(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
+    )
 }
 
 /// Removes what a crash in [`files::write_new`] has left.

@@ -3,13 +3,16 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use anyhow::Context;
 use clap::Args;
 use curlew_archive::{Archive, ArchiveWriter, Coverage, Gap, parse_duration, record_views};
 use curlew_client::{ClientConfig, Connector};
 use curlew_types::{Cluster, View};
 use serde_json::{Value, json};
+use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
+use super::edge::{check_address, resolve_address};
 use crate::{GlobalOptions, output};
 
 #[derive(Args)]
@@ -20,6 +23,9 @@ pub struct ArchiveArguments {
     /// Keep the changes of at least this period, such as 12h or 30d
     #[arg(long, value_name = "DURATION", default_value = "7d", value_parser = parse_duration)]
     retention: Duration,
+    /// Serve /metrics and /ready at this address, over unauthenticated HTTP
+    #[arg(long, value_name = "HOST:PORT", value_parser = check_address)]
+    http_listen: Option<String>,
 }
 
 pub fn run_archive(arguments: ArchiveArguments, options: &GlobalOptions) -> anyhow::Result<()> {
@@ -47,7 +53,13 @@ pub fn run_archive(arguments: ArchiveArguments, options: &GlobalOptions) -> anyh
                 _ = interrupt.recv() => {}
             }
         };
-        Ok(record_views(connector, writer, report_ready, shutdown).await?)
+        let mut listener = None;
+        if let Some(text) = &arguments.http_listen {
+            let result = TcpListener::bind(resolve_address("--http-listen", text)?).await;
+            listener =
+                Some(result.with_context(|| format!("cannot listen on --http-listen {text}"))?);
+        }
+        Ok(record_views(connector, writer, listener, report_ready, shutdown).await?)
     })
 }
 

@@ -1,6 +1,10 @@
 //! The `curlew` command against real node processes behind the wide-area proxy.
 
+mod archive;
 mod bgp;
+#[path = "../common/mod.rs"]
+#[expect(dead_code, reason = "only `fetch_http` is used here")]
+mod common;
 mod edge;
 mod faults;
 mod freshness;
@@ -13,5 +17,7 @@ mod packaging;
 mod receipts;
 mod replace;
 mod routers;
+mod stream;
 mod support;
 mod tables;
+mod writers;

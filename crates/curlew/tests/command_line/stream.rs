@@ -1,0 +1,164 @@
+//! `route stream` across epoch changes, partitions, a full table and an idle consumer.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, Lines, Write};
+use std::process::{ChildStdout, Stdio};
+use std::thread::sleep;
+use std::time::Duration;
+
+use serde_json::{Value, json};
+
+use crate::support::{ChildGuard, TestCluster, wait_until};
+use crate::writers::{change_epoch, get_next_hops, sign_route};
+
+struct Stream {
+    process: ChildGuard,
+    results: Lines<BufReader<ChildStdout>>,
+}
+
+impl Stream {
+    /// Starts a stream with its own `state_directory`, and commits a route for 10.0.0.0/16.
+    fn start(cluster: &TestCluster) -> Self {
+        cluster.create_client("stream");
+        let mut command = cluster.build_command("route stream --config stream.toml");
+        command.stderr(File::create(cluster.get_path("notices")).unwrap());
+        let mut process = command
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let mut stream = Self {
+            results: BufReader::new(process.stdout.take().unwrap()).lines(),
+            process: ChildGuard(process),
+        };
+        assert_eq!(stream.submit_lines(&[(0, true)]), ["applied"]);
+        stream
+    }
+
+    /// Each line has the second octet of a prefix, and whether to announce or withdraw it.
+    fn send_lines(&mut self, lines: &[(u8, bool)]) {
+        let text = String::from_iter(lines.iter().map(|(octet, is_announcement)| {
+            let next_hops = Vec::from_iter(is_announcement.then_some("192.0.2.1"));
+            let line = json!({ "prefix": format!("10.{octet}.0.0/16"), "next_hops": next_hops });
+            format!("{line}\n")
+        }));
+        let input = self.process.0.stdin.as_mut().unwrap();
+        input.write_all(text.as_bytes()).unwrap();
+    }
+
+    /// Returns the `outcome` or the `error` of each line.
+    fn read_results(&mut self, line_count: usize) -> Vec<Value> {
+        let parse_line = |line: std::io::Result<String>| {
+            let result: Value = serde_json::from_str(&line.unwrap()).unwrap();
+            result.get("error").unwrap_or(&result["outcome"]).clone()
+        };
+        self.results
+            .by_ref()
+            .take(line_count)
+            .map(parse_line)
+            .collect()
+    }
+
+    fn submit_lines(&mut self, lines: &[(u8, bool)]) -> Vec<Value> {
+        self.send_lines(lines);
+        self.read_results(lines.len())
+    }
+}
+
+#[test]
+fn outrank_earlier_write_after_idle_epoch_change() {
+    let cluster = TestCluster::start("--nodes 4");
+    let mut stream = Stream::start(&cluster);
+    for collects_tombstones in [false, true] {
+        change_epoch(&cluster, collects_tombstones);
+        cluster.retry_json("route add 10.1.0.0/16 --next-hop 192.0.2.9");
+        sleep(Duration::from_secs(1));
+        assert_eq!(stream.submit_lines(&[(1, false)]), ["applied"]);
+        assert_eq!(get_next_hops(&cluster, 1), json!([]));
+    }
+}
+
+#[test]
+fn order_queued_lines_by_the_time_that_they_were_read() {
+    let cluster = TestCluster::start("--nodes 4");
+    let mut stream = Stream::start(&cluster);
+    cluster.run_testnet("partition 0");
+    cluster.retry_json("route add 10.2.0.0/16 --next-hop 192.0.2.9 --node 1");
+    // Separate requests fill the window, so the last lines wait without a signature.
+    for _ in 0..12 {
+        stream.send_lines(&[(0, true)]);
+        sleep(Duration::from_millis(30));
+    }
+    stream.send_lines(&[(1, true), (2, true)]);
+    sleep(Duration::from_secs(1));
+    cluster.retry_json("route withdraw 10.1.0.0/16 --node 1");
+    cluster.run_testnet("heal");
+    assert_eq!(stream.read_results(14)[12..], ["superseded", "applied"]);
+    assert_eq!(get_next_hops(&cluster, 1), json!([]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn outrank_future_version_without_reading_it() {
+    let cluster = TestCluster::start("--nodes 4");
+    let request = sign_route(&cluster, 1, "192.0.2.9", Duration::from_secs(3600));
+    let deadline = tokio::time::Instant::now() + crate::support::TIMEOUT;
+    cluster
+        .open_client()
+        .submit_request_until(request, deadline)
+        .await
+        .unwrap();
+    let results = Stream::start(&cluster).submit_lines(&[(1, true), (1, false)]);
+    assert_eq!(results, ["superseded", "applied"]);
+    assert_eq!(get_next_hops(&cluster, 1), json!([]));
+}
+
+#[test]
+fn fail_only_lines_that_do_not_fit_in_table() {
+    let cluster = TestCluster::start("--nodes 4 --max-entry-count 3");
+    let mut stream = Stream::start(&cluster);
+    let lines = [
+        (1, true),
+        (2, true),
+        (3, true),
+        (0, false),
+        (3, false),
+        (4, true),
+    ];
+    let expected = ["applied", "applied", "other", "applied", "applied", "other"];
+    assert_eq!(stream.submit_lines(&lines), expected);
+    assert_eq!(
+        cluster.retry_json("route withdraw 10.5.0.0/16")["outcome"],
+        "applied"
+    );
+    assert_eq!(
+        cluster.run_text("route export --fresh", 0),
+        "prefix,next_hop,metric\n10.1.0.0/16,192.0.2.1,0\n10.2.0.0/16,192.0.2.1,0\n"
+    );
+}
+
+#[test]
+fn keep_submitting_and_warn_while_results_are_unread() {
+    let cluster = TestCluster::start("--nodes 4");
+    let mut stream = Stream::start(&cluster);
+    stream.send_lines(&[(0, true); 3000]);
+    let wait_for_notice = |text| wait_until(text, || cluster.read_file("notices").find(text));
+    wait_for_notice("standard output is not being read");
+    stream.send_lines(&[(0, false)]);
+    wait_until("the withdrawal", || {
+        (get_next_hops(&cluster, 0) == json!([])).then_some(())
+    });
+    assert_eq!(stream.read_results(3001)[3000], "applied");
+
+    let Stream {
+        mut process,
+        results,
+    } = stream;
+    drop(results);
+    // A process that another test is starting holds the pipe until its `exec`.
+    let exit_status = wait_until("the stream exits", || {
+        writeln!(process.0.stdin.as_mut().unwrap(), "{{}}").ok();
+        process.0.try_wait().unwrap()
+    });
+    assert_eq!(exit_status.code(), Some(1));
+    wait_for_notice("cannot write results");
+}

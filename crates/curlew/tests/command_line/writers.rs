@@ -1,0 +1,168 @@
+//! Commands that meet undecided writes, or a `state_directory` that cannot be written.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::Duration;
+
+use curlew_table::{Route, Update};
+use curlew_types::{Hash, WireRequest, sign_request};
+use serde_json::{Value, json};
+
+use crate::archive::start_archiver;
+use crate::support::{TIMEOUT, TestCluster};
+
+pub fn change_epoch(cluster: &TestCluster, collects_tombstones: bool) {
+    let current = cluster.load_config().load_cluster().unwrap();
+    let mut plan = current.get_file().clone();
+    (plan.epoch, plan.previous_hash) = (plan.epoch + 1, Some(current.get_hash()));
+    (plan.starting_root, plan.signatures) = (Hash([0; 32]), Vec::new());
+    plan.nodes
+        .iter_mut()
+        .for_each(|node| node.boot_nonce = None);
+    if collects_tombstones {
+        plan.minimum_request_epoch = plan.epoch;
+    }
+    let name = format!("epoch-{}.toml", plan.epoch);
+    cluster.write_file(&name, plan.to_toml());
+    cluster.retry_json(&format!(
+        "admin change-epoch {name} --key net/keys/administrator.toml"
+    ));
+    cluster.retry_json("route export --fresh");
+}
+
+/// Reads the route of 10.`octet`.0.0/16.
+pub fn get_next_hops(cluster: &TestCluster, octet: u8) -> Value {
+    let export = cluster.retry_json(&format!("route export --fresh --scope 10.{octet}.0.0/16"));
+    export["routes"]
+        .get(0)
+        .map_or(json!([]), |route| route["next_hops"].clone())
+}
+
+/// Signs a route for 10.`octet`.0.0/16, with a version that is `lead` ahead of the clock.
+pub fn sign_route(
+    cluster: &TestCluster,
+    octet: u8,
+    next_hops: &str,
+    lead: Duration,
+) -> WireRequest {
+    let next_hops = Vec::from_iter(next_hops.split(',').map(|text| text.parse().unwrap()));
+    let update = Update {
+        prefix: format!("10.{octet}.0.0/16").parse().unwrap(),
+        version: curlew_client::get_unix_time_us() + lead.as_micros() as u64,
+        route: Route::new(&next_hops, 0).ok(),
+    };
+    let config = cluster.load_config();
+    let key = config.load_operator_key().unwrap();
+    sign_request(&config.load_cluster().unwrap(), &key, &[update]).unwrap()
+}
+
+fn get_record_directory(cluster: &TestCluster) -> PathBuf {
+    (cluster.list_files(cluster.load_config().state_directory, "undecided")).remove(0)
+}
+
+/// Leaves the record of a command that was killed before its receipt.
+fn record_route(cluster: &TestCluster, octet: u8, next_hops: &str) -> WireRequest {
+    let request = sign_route(cluster, octet, next_hops, Duration::ZERO);
+    let name = format!("{}.request", request.get_id());
+    fs::write(
+        get_record_directory(cluster).join(name),
+        request.get_bytes(),
+    )
+    .unwrap();
+    request
+}
+
+fn count_records(cluster: &TestCluster) -> usize {
+    cluster
+        .list_files(get_record_directory(cluster), "request")
+        .len()
+}
+
+async fn deliver_requests(cluster: &TestCluster, requests: impl IntoIterator<Item = WireRequest>) {
+    let (client, deadline) = (cluster.open_client(), tokio::time::Instant::now() + TIMEOUT);
+    for request in requests {
+        client
+            .submit_request_until(request, deadline)
+            .await
+            .unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn drain_undecided_routes_and_remove_decided_records() {
+    let cluster = TestCluster::start("--nodes 4");
+    cluster.retry_json("route add 10.1.0.0/16 --next-hop 192.0.2.1");
+    let requests = [
+        record_route(&cluster, 1, "192.0.2.9"),
+        record_route(&cluster, 2, "192.0.2.9"),
+        record_route(&cluster, 3, "192.0.2.9,192.0.2.3"),
+        record_route(&cluster, 4, "192.0.2.4"),
+    ];
+    // This higher one never arrives.
+    record_route(&cluster, 2, "192.0.2.2");
+    assert_eq!(
+        cluster.retry_json("route drain 192.0.2.9")["certified_count"],
+        3
+    );
+    assert_eq!(count_records(&cluster), 1);
+    deliver_requests(&cluster, requests).await;
+    assert_eq!(
+        json!([1, 2, 3, 4].map(|octet| get_next_hops(&cluster, octet))),
+        json!([["192.0.2.1"], [], ["192.0.2.3"], ["192.0.2.4"]])
+    );
+    cluster.retry_json("route drain 192.0.2.9");
+    assert_eq!(count_records(&cluster), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn revert_only_undecided_routes_of_selected_operator() {
+    let cluster = TestCluster::start("--nodes 4");
+    cluster.retry_json("route add 10.1.0.0/16 --next-hop 192.0.2.1");
+    let _archiver = start_archiver(&cluster, "");
+    let since = curlew_archive::Time(curlew_client::get_unix_time_us());
+    cluster.retry_json("route add 10.3.0.0/16 --next-hop 192.0.2.9");
+    let requests = [1, 2].map(|octet| record_route(&cluster, octet, "192.0.2.9"));
+
+    let revert = format!("route revert --archive archive --since {since}");
+    assert_eq!(
+        cluster.retry_json(&format!("{revert} --operator 1"))["certified_count"],
+        0
+    );
+    let scoped = cluster.run_json(&format!("{revert} --config net/client-restricted.toml"), 8);
+    assert_eq!(scoped["outcome"], "superseded");
+    assert_eq!(cluster.retry_json(&revert)["certified_count"], 3);
+    deliver_requests(&cluster, requests).await;
+    assert_eq!(
+        cluster.run_text("route export", 0),
+        "prefix,next_hop,metric\n10.1.0.0/16,192.0.2.1,0\n"
+    );
+}
+
+#[test]
+fn withdraw_while_state_directory_cannot_be_written() {
+    let cluster = TestCluster::start("--nodes 4");
+    for (octet, name) in [(1, "used"), (2, "new")] {
+        cluster.create_client(name);
+        cluster.retry_json(&format!(
+            "route add 10.{octet}.0.0/16 --next-hop 192.0.2.1 --config used.toml"
+        ));
+    }
+    change_epoch(&cluster, false);
+    for (octet, arguments) in [
+        (1, "withdraw 10.1.0.0/16 --config used.toml"),
+        (2, "drain 192.0.2.1 --config new.toml"),
+    ] {
+        let script = format!("trap '' XFSZ; ulimit -f 0; exec \"$0\" route {arguments}");
+        let output = (Command::new("sh").args(["-c", &script, env!("CARGO_BIN_EXE_curlew")]))
+            .current_dir(cluster.get_path(""))
+            .output()
+            .unwrap();
+        let notices = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            output.status.success() && notices.contains("without a record"),
+            "{output:?}"
+        );
+        assert_eq!(get_next_hops(&cluster, octet), json!([]));
+    }
+}

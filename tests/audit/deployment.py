@@ -88,12 +88,12 @@ class Deployment:
     def cluster(self) -> Cluster:
         return self.history.clusters[-1]
 
-    async def start(self) -> None:
+    async def start(self, *options: object) -> None:
         for _ in range(MAX_START_ATTEMPT_COUNT):
             self._base_port = select_base_port()
             self._supervisor = await start_curlew(
                 *("testnet", "up", "--json", "--directory", self.directory, "--operators", 2),
-                *("--nodes", NODE_COUNT, "--base-port", self._base_port),
+                *("--nodes", NODE_COUNT, "--base-port", self._base_port, *options),
             )
             assert self._supervisor.stdout
             output = json.loads(await self._supervisor.stdout.readline())

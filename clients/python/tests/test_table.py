@@ -86,3 +86,12 @@ def test_truncated_delta_is_refused():
     for size in range(len(delta)):
         with pytest.raises(VerificationError):
             decode_delta(delta[:size], 1 << 20)
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [{"metric": 1.5}, {"metric": "1"}, {"weights": (1.0,)}, {"next_hops": ("192.0.2.1",)}],
+)
+def test_route_names_field_of_wrong_type(fields):
+    with pytest.raises(TypeError, match=f"{next(iter(fields))} is "):
+        Route(**{"next_hops": ROUTE.next_hops} | fields)

@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import time
 from collections.abc import AsyncGenerator, Callable, Coroutine, Mapping, Sequence
 from contextlib import aclosing
 from dataclasses import dataclass
@@ -10,20 +9,20 @@ from typing import Generic, Self
 
 from curlew.batcher import Batcher
 from curlew.certificate import Certificate, Height
+from curlew.clock import get_monotonic_us
 from curlew.config import ClientConfig
 from curlew.connection import Connection
 from curlew.encoding import T, VerificationError
 from curlew.follower import Follower
-from curlew.pool import RequestError
-from curlew.receipt import Outcome, Receipt
-from curlew.request import OperatorKey, Request, Update
+from curlew.receipt import Receipt
+from curlew.request import Request
 from curlew.session import Session, encode_height
+from curlew.state import warn_of_storage_error
 from curlew.table import Address, Entry, Prefix, Proof, Route
 from curlew.trie import Table
 from curlew.v1.updates_pb2 import SubmitRequest
 from curlew.v1.views_pb2 import GetEntriesRequest, LookupAddressRequest, ProofResponse, ViewHeight
-
-Change = tuple[Prefix, Route | None]
+from curlew.writer import ChangeResult, Commit, Writer
 
 # Exceeds the branches and the leaf on the path to one key.
 MAX_PROOF_SIZE_PER_KEY = 32 << 10
@@ -35,21 +34,6 @@ MAX_INLINE_PROOF_SIZE = 256 << 10
 class Read(Generic[T]):
     value: T
     certificate: Certificate
-
-
-@dataclass(frozen=True)
-class Commit:
-    receipt: Receipt
-    outcomes: list[Outcome]
-    certificate: Certificate
-
-
-@dataclass(frozen=True)
-class ChangeResult:
-    """`commit` also covers the other changes of the same request."""
-
-    outcome: Outcome
-    commit: Commit
 
 
 @dataclass(frozen=True)
@@ -72,11 +56,8 @@ class Client(Session):
 
     def __init__(self, config: ClientConfig, timeout_s: float = 5.0) -> None:
         super().__init__(config, timeout_s)
-        # A write without a receipt may still be decided, so a later write must outrank it.
-        self._undecided_versions: dict[Prefix, int] = {}
-        self._batcher: Batcher[Change, Request, Commit] = Batcher(
-            self._sign_changes, self._submit_own_request
-        )
+        self._writer = Writer(self, self._read_entries_for_write, self._submit_own_request)
+        self._batcher = Batcher(self._writer.sign_changes, self._writer.commit_separately)
         self._followers: set[Follower] = set()
 
     async def __aenter__(self) -> Self:
@@ -93,24 +74,26 @@ class Client(Session):
 
     async def submit_changes(self, changes: Mapping[Prefix, Route | None]) -> Commit:
         """Commits `changes` atomically, with versions above the entries that it reads first."""
-        return await self._submit_own_request(await self._sign_changes(list(changes.items())))
+        issued_at_us, writer = get_monotonic_us(), self._writer
+        issued = [writer.build_change(*change, issued_at_us) for change in changes.items()]
+        return await writer.commit_request((await writer.sign_changes(issued)).request)
 
     async def submit_change(self, prefix: Prefix, route: Route | None) -> ChangeResult:
         """Commits one change, in one signed request with those of concurrent calls.
 
-        Of two concurrent changes of a prefix, that of the later call wins.
+        Of two concurrent changes of a prefix, that of the later call wins. An invalid or refused
+        change fails alone.
         """
-        # An invalid change would make the nodes refuse its whole request.
-        if route:
-            route.check_next_hops()
-        operator_id = self._get_operator_key().operator_id
-        if self.config.cluster.find_violation(operator_id, prefix, route):
+        change = self._writer.build_change(prefix, route, get_monotonic_us())
+        if self._writer.find_violation(change):
             # A later epoch may allow it.
-            await self.get_entries([prefix])
-            if reason := self.config.cluster.find_violation(operator_id, prefix, route):
+            await self._read_entries_for_write([change.prefix])
+            if reason := self._writer.find_violation(change):
                 raise ValueError(reason)
-        commit, index = await self._batcher.submit_item((prefix, route))
-        return ChangeResult(commit.outcomes[index], commit)
+        results, index = await self._batcher.submit_item(change)
+        if isinstance(result := results[index], Exception):
+            raise result
+        return result
 
     async def submit_request(self, request: Request) -> Commit:
         request_bytes, attempt_counter = request.encode(), itertools.count()
@@ -126,32 +109,30 @@ class Client(Session):
             return Commit(receipt, outcomes, certificate)
 
         commit = await self.call_with_failover(call_node)
-        await self.record_height(commit.certificate.height, is_durable=False)
+        with warn_of_storage_error("another process's read may lack this write"):
+            await self.record_height(commit.certificate.height, is_durable=False)
         return commit
 
     async def get_entries(
         self, prefixes: Sequence[Prefix], *, fresh: bool = False
     ) -> Read[list[Entry | None]]:
-        return await self._read_with_proof(
-            lambda connection, height: connection.get_entries(
-                GetEntriesRequest(prefixes=map(str, prefixes), minimum_height=height)
-            ),
-            lambda proof: [proof.get_entry(prefix) for prefix in prefixes],
-            len(prefixes),
-            fresh,
-        )
+        read = await self._fetch_entries(prefixes, await self.find_minimum_height(fresh=fresh))
+        await self.record_height(read.certificate.height, is_durable=True)
+        return read
 
     async def lookup_address(
         self, address: Address, *, fresh: bool = False
     ) -> Read[tuple[Prefix, Entry] | None]:
-        return await self._read_with_proof(
+        read = await self._read_with_proof(
             lambda connection, height: connection.lookup_address(
                 LookupAddressRequest(address=str(address), minimum_height=height)
             ),
             lambda proof: proof.find_longest_match(address),
             address.max_prefixlen,
-            fresh,
+            await self.find_minimum_height(fresh=fresh),
         )
+        await self.record_height(read.certificate.height, is_durable=True)
+        return read
 
     async def read_table(self, *, fresh: bool = False) -> Read[Table]:
         """Downloads the whole table of one certified view."""
@@ -180,50 +161,36 @@ class Client(Session):
             self._followers.discard(follower)
             await follower.close()
 
-    def _get_operator_key(self) -> OperatorKey:
-        if self.config.operator_key is None:
-            raise ValueError("the client configuration has no operator_key_file")
-        return self.config.operator_key
-
-    async def _sign_changes(self, changes: Sequence[Change]) -> Request:
-        key, prefixes = self._get_operator_key(), [prefix for prefix, _ in changes]
-        # These may be decided, and removed, before the read below returns without them.
-        earlier_versions = [self._undecided_versions.get(prefix, 0) for prefix in prefixes]
-        entries = (await self.get_entries(prefixes)).value
-        cluster, now_us = self.config.cluster, time.time_ns() // 1000
-        updates = []
-        for (prefix, route), entry, version in zip(changes, entries, earlier_versions, strict=True):
-            # Rank starts with the epoch, so any version outranks an entry of an earlier one.
-            if entry and entry.epoch == cluster.epoch:
-                version = max(version, entry.version)
-            version = max(now_us, max(version, self._undecided_versions.get(prefix, 0)) + 1)
-            self._undecided_versions[prefix] = version
-            updates.append(Update(prefix, min(version, 2**64 - 1), route))
-        return key.sign_request(cluster, updates)
-
     async def _submit_own_request(self, request: Request) -> Commit:
-        """Signs the changes of `request` again if its epoch has expired meanwhile."""
-        try:
-            commit = await self.submit_request(request)
-        except RequestError:
-            if request.epoch >= self.config.cluster.minimum_request_epoch:
-                raise
-            changes = [(update.prefix, update.route) for update in request.updates]
-            return await self._submit_own_request(await self._sign_changes(changes))
-        for update in request.updates:
-            if self._undecided_versions.get(update.prefix) == update.version:
-                del self._undecided_versions[update.prefix]
-        return commit
+        """Looks `submit_request` up at each call, so that a caller can wrap it."""
+        return await self.submit_request(request)
+
+    async def _read_entries_for_write(self, prefixes: Sequence[Prefix]) -> list[Entry | None]:
+        """No caller sees this read, so it does not need the height file."""
+        height = self.minimum_height
+        with warn_of_storage_error("the write continues without the height file"):
+            height = await self.find_minimum_height(fresh=False)
+        return (await self._fetch_entries(prefixes, height)).value
+
+    async def _fetch_entries(
+        self, prefixes: Sequence[Prefix], minimum_height: Height
+    ) -> Read[list[Entry | None]]:
+        return await self._read_with_proof(
+            lambda connection, height: connection.get_entries(
+                GetEntriesRequest(prefixes=map(str, prefixes), minimum_height=height)
+            ),
+            lambda proof: [proof.get_entry(prefix) for prefix in prefixes],
+            len(prefixes),
+            minimum_height,
+        )
 
     async def _read_with_proof(
         self,
         fetch_proof: Callable[[Connection, ViewHeight], Coroutine[None, None, ProofResponse]],
         extract_value: Callable[[Proof], T],
         key_count: int,
-        fresh: bool,
+        height: Height,
     ) -> Read[T]:
-        height = await self.find_minimum_height(fresh=fresh)
-
         async def call_node(connection: Connection) -> Read[T]:
             reply = await fetch_proof(connection, encode_height(height))
             certificate = await self.verify_certificate(connection, reply.certificate, height)
@@ -232,6 +199,4 @@ class Client(Session):
             )
             return Read(value, certificate)
 
-        read = await self.call_with_failover(call_node)
-        await self.record_height(read.certificate.height, is_durable=True)
-        return read
+        return await self.call_with_failover(call_node)

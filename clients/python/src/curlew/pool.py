@@ -7,6 +7,7 @@ from collections.abc import Callable, Collection, Coroutine, Iterable
 from contextlib import suppress
 from typing import Any
 
+from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
 from curlew.config import ClientConfig
@@ -22,15 +23,21 @@ MIN_PROBE_INTERVAL_S = 1.0
 MAX_PROBE_INTERVAL_S = 8.0
 # Characters of one node's error that a message repeats, since a faulty node chooses the text.
 MAX_ERROR_LENGTH = 300
+REFUSALS = (Status.FAILED_PRECONDITION, Status.INVALID_ARGUMENT, Status.PERMISSION_DENIED)
 
 
 class RequestError(Exception):
     """No node gave a valid answer. A write that ends this way may still be decided."""
 
-    def __init__(self, errors_by_node: dict[int, Exception]) -> None:
+    def __init__(self, errors_by_node: dict[int, Exception], reason: str = "") -> None:
         messages = (f"node {node}: {error!r}" for node, error in errors_by_node.items())
-        super().__init__("; ".join(message[:MAX_ERROR_LENGTH] for message in messages))
+        super().__init__("; ".join(text[:MAX_ERROR_LENGTH] for text in (reason, *messages) if text))
         self.errors_by_node = errors_by_node
+
+    def count_refusals(self) -> int:
+        """Returns the number of nodes that refused the request for its contents."""
+        errors = self.errors_by_node.values()
+        return sum(isinstance(error, GRPCError) and error.status in REFUSALS for error in errors)
 
 
 async def cancel_tasks(tasks: Iterable[asyncio.Task[Any]]) -> None:

@@ -4,6 +4,7 @@ import struct
 import tomllib
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
+from ipaddress import ip_address, ip_network
 from pathlib import Path
 from typing import Self
 
@@ -12,6 +13,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from curlew.cluster import Cluster
 from curlew.encoding import (
     FORMAT_VERSION,
+    Reader,
     VerificationError,
     check_format_version,
     compute_hash,
@@ -21,6 +23,9 @@ from curlew.table import Entry, Prefix, Route, encode_key
 
 REQUEST_TAG = b"CURLEW-V1-REQUEST:"
 OPERATOR_REQUEST_KIND = 0
+# Format version, epoch, kind, operator id and update count.
+HEADER = struct.Struct("<BQBIH")
+NEXT_HOP_COUNT_MASK = 0x0F
 IPV6_FLAG = 0x10
 VERSION_FLAG = 0x20
 EXTENDED_FLAG = 0x40
@@ -50,6 +55,20 @@ class Update:
             flags |= EXTENDED_FLAG * self.route.is_extended
         return bytes([flags, self.prefix.prefixlen]) + data
 
+    @classmethod
+    def decode(cls, reader: Reader, previous_version: int) -> Self:
+        flags, length = reader.read_bytes(2)
+        address = reader.read_bytes((length + 7) // 8).ljust(16 if flags & IPV6_FLAG else 4, b"\0")
+        version = reader.read_unsigned(8) if flags & VERSION_FLAG else previous_version
+        next_hop_count, route = flags & NEXT_HOP_COUNT_MASK, None
+        if next_hop_count or flags & EXTENDED_FLAG:
+            metric, families = reader.read_unsigned(4), reader.read_byte()
+            sizes = (16 if families >> index & 1 else 4 for index in range(next_hop_count))
+            next_hops = tuple(ip_address(reader.read_bytes(size)) for size in sizes)
+            weights = reader.read_bytes(next_hop_count if flags & EXTENDED_FLAG else 0)
+            route = Route(next_hops, metric, tuple(weights.rstrip(b"\0")), discard=not next_hops)
+        return cls(ip_network((address, length)), version, route)
+
 
 @dataclass(frozen=True)
 class Request:
@@ -58,11 +77,24 @@ class Request:
     updates: tuple[Update, ...]
     signature: bytes
 
+    @classmethod
+    def load(cls, path: Path) -> Self:
+        """Reads the canonical bytes of a request from a file that is named by its id."""
+        data = path.read_bytes()
+        if compute_hash(data).hex() != path.stem:
+            raise OSError(
+                f"the hash of {path} differs from its name; "
+                "delete it, and check the routes of the last failed write"
+            )
+        reader, updates = Reader(data), list[Update]()
+        _, epoch, _, operator_id, update_count = HEADER.unpack(reader.read_bytes(HEADER.size))
+        for _ in range(update_count):
+            updates.append(Update.decode(reader, updates[-1].version if updates else 0))
+        return cls(epoch, operator_id, tuple(updates), reader.read_bytes(reader.remaining_size))
+
     def encode_body(self) -> bytes:
-        parts = [
-            struct.pack("<BQB", FORMAT_VERSION, self.epoch, OPERATOR_REQUEST_KIND),
-            struct.pack("<IH", self.operator_id, len(self.updates)),
-        ]
+        fields = (self.epoch, OPERATOR_REQUEST_KIND, self.operator_id, len(self.updates))
+        parts = [HEADER.pack(FORMAT_VERSION, *fields)]
         previous_version = 0
         for update in self.updates:
             parts.append(update.encode(previous_version))
@@ -71,6 +103,16 @@ class Request:
 
     def encode(self) -> bytes:
         return self.encode_body() + self.signature
+
+    def compute_id(self) -> bytes:
+        return compute_hash(self.encode())
+
+    def build_entries(self) -> dict[Prefix, Entry]:
+        """Returns the entry of each prefix's last update."""
+        return {
+            update.prefix: Entry(self.epoch, update.version, self.operator_id, update.route)
+            for update in self.updates
+        }
 
     def build_signed_message(self, cluster: Cluster) -> bytes:
         return REQUEST_TAG + cluster.cluster_id + compute_hash(self.encode_body())

@@ -11,7 +11,7 @@ from curlew.config import ClientConfig
 from curlew.connection import Connection
 from curlew.encoding import T, VerificationError
 from curlew.pool import NodeCall, NodePool, RequestError, cancel_tasks
-from curlew.state import StateDirectory
+from curlew.state import StateDirectory, warn_of_storage_error
 from curlew.v1.epochs_pb2 import GetClusterFileRequest
 from curlew.v1.views_pb2 import GetCertificateRequest, ViewHeight
 
@@ -36,6 +36,8 @@ class Session:
         self.config = config.move_to_epoch(self._state.load_newest_cluster(config.cluster))
         self.timeout_s = timeout_s
         self.minimum_height = Height()
+        # The monotonic time at which each epoch was fetched.
+        self.epoch_learned_at_ns: dict[int, int] = {}
         self._written_height = self._synced_height = Height()
         self.pool = NodePool(self.config)
         # Calls may still be using these. The nodes close their connections at an epoch change.
@@ -186,7 +188,9 @@ class Session:
             raise VerificationError(f"the node has no cluster file of epoch {cluster.epoch + 1}")
         if self.config.cluster is cluster:
             successor = Cluster.decode(reply.cluster_file, cluster)
-            self._state.store_cluster_file(successor.epoch, reply.cluster_file)
+            self.epoch_learned_at_ns[successor.epoch] = time.monotonic_ns()
+            with warn_of_storage_error("the next start fetches this cluster file again"):
+                self._state.store_cluster_file(successor.epoch, reply.cluster_file)
             self._earlier_pools.append(self.pool)
             self.config = self.config.move_to_epoch(successor)
             self.pool = NodePool(self.config)

@@ -1,11 +1,13 @@
 """The state directory, which this client shares with the command line and the Rust client."""
 
 import fcntl
+import logging
 import os
 import struct
 import tempfile
 import zlib
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple, Self
 
@@ -16,6 +18,36 @@ from curlew.encoding import FORMAT_VERSION, VerificationError
 HEIGHT = struct.Struct("<QQQ")
 HEIGHT_OFFSET = 40
 RECORD_SIZE = HEIGHT_OFFSET + HEIGHT.size
+
+
+@contextmanager
+def warn_of_storage_error(consequence: str) -> Iterator[None]:
+    """Logs an `OSError` instead of raising it, so that a full disk does not prevent a write."""
+    try:
+        yield
+    except OSError as error:
+        logging.getLogger(__name__).warning("state_directory: %s; %s", error, consequence)
+
+
+def create_file(path: Path, data: bytes) -> None:
+    """Creates `path` and its directory atomically and durably, unless they exist."""
+    if not path.parent.is_dir():
+        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        _sync_directory(path.parent.parent)
+    with tempfile.NamedTemporaryFile(dir=path.parent) as file, suppress(FileExistsError):
+        file.write(data)
+        file.flush()
+        os.fsync(file)
+        os.link(file.name, path)
+    _sync_directory(path.parent)
+
+
+def _sync_directory(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 class HeightRecord(NamedTuple):
@@ -46,11 +78,12 @@ class StateDirectory:
     def __init__(self, path: Path, cluster_id: bytes) -> None:
         self._path = path
         self._height_path = path / f"{cluster_id.hex()}.height"
-        path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        with warn_of_storage_error("reads fail until it exists"):
+            path.mkdir(mode=0o700, parents=True, exist_ok=True)
 
     def read_height(self) -> HeightRecord:
         if not self._height_path.exists():
-            self._create_file(self._height_path, HeightRecord(Height(), True).encode())
+            create_file(self._height_path, HeightRecord(Height(), True).encode())
         with self._height_path.open("rb", buffering=0) as file:
             fcntl.flock(file, fcntl.LOCK_SH)
             return self._decode_record(file.read(RECORD_SIZE))
@@ -76,7 +109,7 @@ class StateDirectory:
 
     def store_cluster_file(self, epoch: int, data: bytes) -> None:
         self._get_cluster_path(epoch).unlink(missing_ok=True)
-        self._create_file(self._get_cluster_path(epoch), data)
+        create_file(self._get_cluster_path(epoch), data)
 
     def _get_cluster_path(self, epoch: int) -> Path:
         return self._path / f"epoch-{epoch}.borsh"
@@ -88,16 +121,3 @@ class StateDirectory:
             f"{self._height_path} is damaged: truncate the file to 0 bytes, "
             "and the next read restores it from a quorum"
         )
-
-    def _create_file(self, path: Path, data: bytes) -> None:
-        """Creates `path` atomically and durably, unless it exists."""
-        with tempfile.NamedTemporaryFile(dir=self._path) as file, suppress(FileExistsError):
-            file.write(data)
-            file.flush()
-            os.fsync(file)
-            os.link(file.name, path)
-        descriptor = os.open(self._path, os.O_RDONLY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)

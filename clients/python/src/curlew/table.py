@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 from ipaddress import IPv4Address, IPv4Network, IPv6Address, IPv6Network, ip_address, ip_network
+from numbers import Integral
 from typing import Self
 
 from curlew.encoding import (
@@ -43,6 +44,12 @@ class Route:
     discard: bool = False
 
     def __post_init__(self) -> None:
+        if not all(isinstance(next_hop, Address) for next_hop in self.next_hops):
+            raise TypeError(f"next_hops is {self.next_hops!r}, expected results of ip_address")
+        if not isinstance(self.metric, Integral):
+            raise TypeError(f"metric is {self.metric!r}, expected an integer")
+        if not all(isinstance(weight, Integral) for weight in self.weights):
+            raise TypeError(f"weights is {self.weights!r}, expected integers")
         if self.discard and self.next_hops:
             raise ValueError("discard is true, expected empty next_hops")
         if not self.discard and not 1 <= len(self.next_hops) <= MAX_NEXT_HOP_COUNT:
@@ -63,7 +70,7 @@ class Route:
     @property
     def is_extended(self) -> bool:
         """Whether the route needs a cluster file of format version 2."""
-        return self.discard or bool(self.weights)
+        return bool(self.discard or self.weights)
 
     def encode_next_hops(self) -> bytes:
         weights = bytes(self.weights).ljust(len(self.next_hops), b"\0") if self.weights else b""
@@ -122,6 +129,13 @@ def encode_key(prefix: Prefix) -> bytes:
 
 def decode_key(key: bytes) -> Prefix:
     return (IPv6Network if key[0] else IPv4Network)((key[1:-1], key[-1]))
+
+
+def normalize_prefix(prefix: Prefix) -> Prefix:
+    """Returns `prefix` as the table stores it, which is without an IPv6 zone."""
+    if not isinstance(prefix, Prefix):
+        raise TypeError(f"prefix is {prefix!r}, expected a result of ip_network")
+    return decode_key(encode_key(prefix))
 
 
 def split_record(record: bytes) -> tuple[bytes, bytes]:

@@ -1,0 +1,88 @@
+"""The nodes' time, which versions follow (docs/command-line.md)."""
+
+import asyncio
+import time
+from typing import NamedTuple
+
+from curlew.connection import Connection
+from curlew.pool import RequestError, cancel_tasks
+from curlew.session import Session
+from curlew.v1.views_pb2 import GetCertificateRequest
+
+# Two clocks agree within this offset, which the nodes also allow between their own.
+MAX_OFFSET_US = 500_000
+# Bounds the drift of the local clock between two comparisons with the nodes'.
+MAX_CLOCK_AGE_US = 60_000_000
+
+
+def get_monotonic_us() -> int:
+    return time.monotonic_ns() // 1000
+
+
+def _get_local_offset_us() -> int:
+    return time.time_ns() // 1000 - get_monotonic_us()
+
+
+class _Sample(NamedTuple):
+    """The bounds of a node's clock minus the monotonic clock."""
+
+    min_offset_us: int
+    max_offset_us: int
+
+    def confirms(self, offset_us: int) -> bool:
+        return self.min_offset_us - MAX_OFFSET_US <= offset_us <= self.max_offset_us + MAX_OFFSET_US
+
+
+async def _fetch_sample(connection: Connection) -> _Sample | None:
+    sent_at_us = get_monotonic_us()
+    time_us = (await connection.get_certificate(GetCertificateRequest())).unix_time_us
+    return _Sample(time_us - get_monotonic_us(), time_us - sent_at_us) if time_us else None
+
+
+class Clock:
+    """The local clock if one node's agrees with it, and otherwise the median of a quorum's."""
+
+    def __init__(self, session: Session) -> None:
+        self._session = session
+        self._lock = asyncio.Lock()
+        self._expires_at_us = self._offset_us = self._local_offset_us = 0
+
+    def get_time_us(self, monotonic_us: int) -> int:
+        return monotonic_us + self._offset_us
+
+    async def synchronize(self) -> None:
+        async with self._lock:
+            local_offset_us = _get_local_offset_us()
+            has_stepped = abs(local_offset_us - self._local_offset_us) > MAX_OFFSET_US
+            if get_monotonic_us() < self._expires_at_us and not has_stepped:
+                return
+            sample = await self._session.call_with_failover(_fetch_sample)
+            if not (sample and sample.confirms(local_offset_us)):
+                sample = await self._fetch_median(_Sample(local_offset_us, local_offset_us))
+            is_correct = sample.confirms(local_offset_us)
+            self._offset_us = local_offset_us if is_correct else sample.min_offset_us
+            self._local_offset_us = local_offset_us
+            self._expires_at_us = get_monotonic_us() + MAX_CLOCK_AGE_US
+
+    async def _fetch_median(self, local: _Sample) -> _Sample:
+        """At most f of a quorum's clocks are faulty, so their median is between two honest ones."""
+        pool, quorum = self._session.pool, self._session.config.cluster.quorum
+        samples: list[_Sample] = []
+        errors: dict[int, Exception] = {}
+
+        async def ask_node(node: int) -> None:
+            try:
+                sample = await pool.call_node(node, _fetch_sample, self._session.timeout_s)
+                samples.append(sample or local)
+            except Exception as error:
+                errors[node] = error
+
+        tasks = [asyncio.create_task(ask_node(node)) for node in range(len(pool.connections))]
+        try:
+            for task in asyncio.as_completed(tasks):
+                await task
+                if len(samples) >= quorum:
+                    return sorted(samples)[len(samples) // 2]
+        finally:
+            await cancel_tasks(tasks)
+        raise RequestError(errors, f"checking the local clock needs the time of {quorum} nodes")

@@ -1,0 +1,65 @@
+"""The requests that have left a state directory without a receipt, as in the Rust client."""
+
+import asyncio
+from collections.abc import Collection, Mapping
+from contextlib import suppress
+from pathlib import Path
+
+from curlew.request import Request
+from curlew.state import create_file, warn_of_storage_error
+from curlew.table import Entry, Prefix
+
+
+class UndecidedRequests:
+    """Each is one file with the signed bytes, from before it is sent until a view dominates it."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        # By file: the updates that no certified entry is known to dominate.
+        self._entries: dict[Path, dict[Prefix, Entry]] = {}
+        # These are remembered even if their files could not be written.
+        self._own_paths: set[Path] = set()
+
+    def find_entries(self, prefixes: Collection[Prefix]) -> list[tuple[Prefix, Entry]]:
+        """Returns the undecided updates of `prefixes`, of any process."""
+        paths = self._own_paths.union(self._directory.glob("*.request"))
+        for path in self._entries.keys() - paths:
+            del self._entries[path]
+        for path in paths - self._entries.keys():
+            # Another process may have just received its receipt.
+            with suppress(FileNotFoundError):
+                self._entries[path] = Request.load(path).build_entries()
+        return [
+            (prefix, entries[prefix])
+            for entries in self._entries.values()
+            for prefix in entries.keys() & prefixes
+        ]
+
+    async def add_request(self, request: Request) -> None:
+        """`find_entries` includes `request` from before the first suspension of this call."""
+        path = self._get_path(request)
+        self._own_paths.add(path)
+        self._entries[path] = request.build_entries()
+        with warn_of_storage_error("the write is sent without a record"):
+            await asyncio.to_thread(create_file, path, request.encode())
+
+    def remove_request(self, request: Request) -> None:
+        self._remove_file(self._get_path(request))
+
+    def remove_dominated(self, certified: Mapping[Prefix, Entry], minimum_epoch: int) -> None:
+        for path, entries in list(self._entries.items()):
+            for prefix in entries.keys() & certified.keys():
+                if entries[prefix].encode() <= certified[prefix].encode():
+                    del entries[prefix]
+            if all(entry.epoch < minimum_epoch for entry in entries.values()):
+                self._remove_file(path)
+
+    def _get_path(self, request: Request) -> Path:
+        return self._directory / f"{request.compute_id().hex()}.request"
+
+    def _remove_file(self, path: Path) -> None:
+        self._entries.pop(path, None)
+        self._own_paths.discard(path)
+        # A file that remains is harmless: a later writer finds its request dominated.
+        with suppress(OSError):
+            path.unlink()

@@ -1,0 +1,150 @@
+"""Checks that the Python client orders its writes as the command line does."""
+
+import asyncio
+import errno
+import itertools
+import time
+from dataclasses import replace
+from ipaddress import ip_address, ip_network
+
+import pytest
+
+from audit.deployment import Deployment, run_successfully
+from audit.processes import TIMEOUT_S
+from audit.test_api import ROUTE, retry_write
+from audit.test_python_client import run_in_event_loop, write_routes
+from curlew import Client, ClientConfig, RequestError, Route
+from curlew.request import Request, Update
+
+pytestmark = pytest.mark.xdist_group("second_worker")
+
+PREFIXES = ip_network("10.0.0.0/8").subnets(new_prefix=24)
+MAX_ENTRY_COUNT = 30
+HOUR_US = 3600 * 10**6
+
+
+@pytest.fixture(scope="module")
+def deployment(tmp_path_factory):
+    deployment = Deployment(tmp_path_factory.mktemp("writer") / "testnet")
+    with asyncio.Runner() as runner:
+        try:
+            runner.run(deployment.start("--max-entry-count", MAX_ENTRY_COUNT))
+            yield deployment
+        finally:
+            runner.run(deployment.stop())
+
+
+@pytest.fixture
+def config(deployment, tmp_path):
+    return replace(ClientConfig.load(deployment.config_path), state_directory=tmp_path)
+
+
+async def lose_write(config, changes):
+    """Returns the request of a client that ended before it could send it."""
+    requests = []
+
+    async def lose_request(request):
+        requests.append(request)
+        raise RequestError({})
+
+    async with Client(config, TIMEOUT_S) as client:
+        client.submit_request = lose_request
+        with pytest.raises(RequestError):
+            await client.submit_changes(changes)
+    return requests[0]
+
+
+async def deliver_request(client, request):
+    return (await retry_write(lambda: client.submit_request(request))).outcomes
+
+
+@pytest.mark.parametrize("offset_us", [HOUR_US, -HOUR_US])
+@run_in_event_loop
+async def test_version_follows_clocks_of_nodes(config, monkeypatch, offset_us):
+    get_time_ns, issued_us = time.time_ns, time.time_ns() // 1000
+    monkeypatch.setattr(time, "time_ns", lambda: get_time_ns() + offset_us * 1000)
+    request = await lose_write(config, {next(PREFIXES): ROUTE})
+    assert abs(request.updates[0].version - issued_us) < HOUR_US / 60
+
+
+@pytest.mark.parametrize("canceller", ["python", "command_line"])
+@run_in_event_loop
+async def test_later_process_cancels_undecided_write(deployment, canceller):
+    config, prefix = ClientConfig.load(deployment.config_path), next(PREFIXES)
+    weighted = Route(ROUTE.next_hops, weights=(3,))
+    async with Client(config) as client:
+        update = Update(prefix, time.time_ns() // 1000 + HOUR_US, None)
+        await deliver_request(
+            client, config.operator_key.sign_request(client.config.cluster, [update])
+        )
+        requests = [
+            await lose_write(config, {prefix: route}) for route in (Route(discard=True), weighted)
+        ]
+        paths = list(config.state_directory.glob("*.undecided/*"))
+        assert set(map(Request.load, paths)) == set(requests)
+        if canceller == "python":
+            await write_routes(client, {prefix: None})
+        else:
+            await run_successfully(
+                "route", "drain", ROUTE.next_hops[0], "--config", deployment.config_path
+            )
+        for request in requests:
+            assert await deliver_request(client, request) == ["superseded"]
+    assert not any(path.exists() for path in paths)
+
+
+@pytest.mark.parametrize("delayed_method", ["call_with_failover", "submit_request"])
+@run_in_event_loop
+async def test_delayed_write_keeps_its_order_across_epochs(deployment, config, delayed_method):
+    withdrawn, other = itertools.islice(PREFIXES, 2)
+    is_waiting, may_continue = asyncio.Event(), asyncio.Event()
+    later_config = replace(config, state_directory=config.state_directory / "later")
+    async with Client(config, TIMEOUT_S) as client, Client(later_config) as later_client:
+        method = getattr(client, delayed_method)
+
+        async def delay_call(argument):
+            is_waiting.set()
+            await may_continue.wait()
+            return await method(argument)
+
+        setattr(client, delayed_method, delay_call)
+        write = asyncio.create_task(client.submit_changes({withdrawn: ROUTE, other: ROUTE}))
+        await is_waiting.wait()
+        await asyncio.sleep(2)
+        await write_routes(later_client, {withdrawn: None})
+        await deployment.change_epoch(f"{deployment.cluster.epoch:064}", collects_tombstones=False)
+        await write_routes(later_client, {next(PREFIXES): None})
+        may_continue.set()
+        assert (await write).outcomes == ["superseded", "applied"]
+        earlier = config.operator_key.sign_request(deployment.cluster, [Update(other, 1, None)])
+        assert await deliver_request(later_client, earlier) == ["superseded"]
+
+
+@run_in_event_loop
+async def test_withdrawal_needs_no_disk_space(config, monkeypatch, caplog):
+    def refuse_file(**_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr("curlew.state.tempfile.NamedTemporaryFile", refuse_file)
+    async with Client(config) as client:
+        assert (await write_routes(client, {next(PREFIXES): None})).outcomes == ["applied"]
+    assert "without a record" in caplog.text
+
+
+@run_in_event_loop
+async def test_refused_change_fails_alone(config):
+    existing = next(PREFIXES)
+    async with Client(config, TIMEOUT_S) as client:
+        await write_routes(client, {existing: ROUTE})
+        table = (await client.read_table()).value
+        free_count = MAX_ENTRY_COUNT - len(list(table.iter_entries()))
+        changes = [
+            *((next(PREFIXES), ROUTE) for _ in range(free_count + 2)),
+            ("192.0.2.0/24", ROUTE),
+            (next(PREFIXES), ip_address("192.0.2.1")),
+            (existing, None),
+        ]
+        calls = itertools.starmap(client.submit_change, changes)
+        results = await asyncio.gather(*calls, return_exceptions=True)
+    expected = ["applied"] * free_count + [RequestError] * 2 + [TypeError] * 2 + ["applied"]
+    assert [getattr(result, "outcome", type(result)) for result in results] == expected

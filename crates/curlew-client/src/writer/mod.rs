@@ -81,7 +81,8 @@ impl Writer {
         let (client, operator_id) = (self.client.clone(), self.key.get_operator_id());
         let operator = client.get_cluster().get_operator(operator_id);
         if operator.is_none_or(|operator| operator.public_key != self.key.get_public_key()) {
-            let message = format!("the cluster file has no operator {operator_id} with this key");
+            let message =
+                format!("the cluster file has no operator_id {operator_id} with this key");
             return Err(Error::Unauthorized(message));
         }
         Ok(move |prefix, route: Option<&Route>| {
@@ -199,8 +200,9 @@ impl Writer {
             })??,
             None => synchronization.await?,
         };
-        let recorded_requests = self.records.read_new_requests()?;
+        let recorded_requests = self.records.poll_new_requests();
         let (mut assigner, now) = (shared.lock(), Instant::now());
+        assigner.observe_epoch(self.client.get_cluster().get_epoch(), now);
         for (prefix, entry) in recorded_requests.iter().flat_map(iter_entries) {
             assigner.observe_entry(prefix, &entry, now);
         }

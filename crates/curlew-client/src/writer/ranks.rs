@@ -17,6 +17,8 @@ const MAX_EPOCH_AGE: Duration = Duration::from_secs(1);
 const MAX_EPOCH_DELAY: Duration = Duration::from_millis(1500);
 /// Bounds the drift of the local clock between two comparisons with the nodes'.
 const MAX_CLOCK_AGE: Duration = Duration::from_secs(60);
+/// Changes within this period get the same version, which a request stores only once.
+const TIME_RESOLUTION: Duration = Duration::from_millis(1);
 /// Largest increment over a version that is ahead of the clock.
 const MAX_VERSION_INCREMENT: u64 = 100_000;
 
@@ -86,6 +88,11 @@ impl RankAssigner {
     /// Records the answer to a call that began at `asked_at`.
     pub fn confirm_epoch(&mut self, epoch: u64, asked_at: Instant, now: Instant) {
         self.epoch_confirmed_at = self.epoch_confirmed_at.max(asked_at);
+        self.observe_epoch(epoch, now);
+    }
+
+    /// Records that `epoch` has begun.
+    pub fn observe_epoch(&mut self, epoch: u64, now: Instant) {
         if self.epochs.iter().all(|(known, _)| *known < epoch) {
             self.epochs.push((epoch, now));
             // Rank starts with the epoch, so any version outranks those of an earlier one.
@@ -110,8 +117,10 @@ impl RankAssigner {
         undecided: &HashMap<Prefix, Entry>,
     ) -> Vec<Rank> {
         let mut ranks = Vec::with_capacity(changes.len());
-        for changes in changes.chunk_by(|first, second| first.issued_at == second.issued_at) {
-            let issued_at = changes[0].issued_at;
+        while let remaining @ [PlannedChange { issued_at, .. }, ..] = &changes[ranks.len()..] {
+            let period = *issued_at..*issued_at + TIME_RESOLUTION;
+            let end = (remaining.iter()).position(|change| !period.contains(&change.issued_at));
+            let (changes, issued_at) = (&remaining[..end.unwrap_or(remaining.len())], *issued_at);
             let time_us = self.clock.get_time_us(issued_at);
             let epoch = (changes.iter())
                 .filter_map(|change| Some(change.current.as_ref()?.epoch))

@@ -56,6 +56,14 @@ impl RecordDirectory {
         Ok(requests)
     }
 
+    /// Like [`Self::read_new_requests`], for a running writer, which an error must not stop.
+    pub fn poll_new_requests(&self) -> Vec<WireRequest> {
+        self.read_new_requests().unwrap_or_else(|error| {
+            (self.warning).report_error(&error, "the records of other processes are ignored");
+            Vec::new()
+        })
+    }
+
     /// A failure is only a warning: a route must be changeable while the local disk is full, and
     /// its version still orders the request, as it does between two directories.
     pub async fn add_request(&self, request: &WireRequest) {

@@ -1,25 +1,21 @@
 //! Reads the lines of a stream, and notes when each was issued.
 
 use std::io::{self, BufRead, Read};
-use std::time::Duration;
 
 use anyhow::anyhow;
 use curlew_client::PlannedChange;
 use tokio::sync::mpsc;
-use tokio::time::Instant;
 
 use crate::exit::Failure;
 
 const MAX_LINE_BYTES: usize = 64 << 10;
-/// Lines within this period get the same version, which a request stores only once.
-const TIME_RESOLUTION: Duration = Duration::from_millis(1);
 
 /// A line's number, from 1, and its contents.
 pub type Line<T> = (u64, anyhow::Result<T>);
 
 /// Sends each line of standard input that is not blank, until its end.
 pub fn read_lines(sender: &mpsc::Sender<Line<PlannedChange>>) -> io::Result<()> {
-    let (mut input, mut bytes, mut issued_at) = (io::stdin().lock(), Vec::new(), Instant::now());
+    let (mut input, mut bytes) = (io::stdin().lock(), Vec::new());
     for number in 1.. {
         bytes.clear();
         if (&mut input)
@@ -37,16 +33,8 @@ pub fn read_lines(sender: &mpsc::Sender<Line<PlannedChange>>) -> io::Result<()> 
         } else {
             curlew_import::parse_route_line(&bytes)
         };
-        if issued_at.elapsed() >= TIME_RESOLUTION {
-            issued_at = Instant::now();
-        }
         let change = match parsed {
-            Ok((prefix, route)) => Ok(PlannedChange {
-                prefix,
-                route,
-                current: None,
-                issued_at,
-            }),
+            Ok((prefix, route)) => Ok(PlannedChange::new(prefix, route, None)),
             Err(error) => Err(Failure::InvalidInput.with_message(error)),
         };
         if sender.blocking_send((number, change)).is_err() {

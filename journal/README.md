@@ -118,6 +118,9 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [086](086-python-client.md) A second client, from the documents alone
 - [310](310-fresh-reads.md) Fresh reads
 - [311](311-undecided-writes.md) Cancelling an undecided write
+- [430](430-the-time-of-a-write.md) Where a writer takes the time from
+- [431](431-rank-at-issue.md) Ranking a change by the instant of its issue
+- [432](432-writes-on-a-full-disk-or-table.md) Writes with a full disk, a full table or a blocked pipe
 - [321](321-python-client-follows-the-table.md) The Python client: hostile replies, epochs and the whole table
 - [351](351-stream-failover.md) Failover of a stream
 
@@ -135,6 +138,7 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [422](422-bgp-path-to-nodes.md) Keeping a gateway's path to the nodes
 - [423](423-bgp-error-handling.md) Decoding UPDATE messages, and when stale routes go
 - [385](385-archive-and-revert.md) The archive, and what a revert restores
+- [433](433-commands-that-destroyed-routes.md) Commands that took missing data for absent routes
 
 ## Relays and subscriptions
 

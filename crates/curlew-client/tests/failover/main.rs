@@ -134,8 +134,21 @@ async fn report_unavailable_after_trying_all_regions() {
     assert!(matches!(submissions[0], (0 | 8, _)));
     let regions: HashSet<_> = submissions.iter().map(|(node, _)| node % 8).collect();
     assert_eq!(regions.len(), 8);
-    let nodes: HashSet<_> = submissions.iter().map(|(node, _)| node).collect();
-    assert_eq!(submissions.len(), nodes.len(), "{submissions:?}");
+    // Each of the 9 streams gets the request once. The rest are probes: 4 per second for 3.3 s.
+    let first_nodes: HashSet<_> = submissions[..9].iter().map(|(node, _)| node).collect();
+    assert_eq!(first_nodes.len(), 9, "{submissions:?}");
+    assert!(submissions.len() <= 9 + 14, "{submissions:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commit_through_any_single_available_region() {
+    for region in 0..8 {
+        let mock = MockCluster::start().await;
+        let others = (0..16).filter(|node| node % 8 != region);
+        mock.set_behavior(others, Behavior::Refuse(Code::Unavailable));
+        let result = submit_route(&mock.open_client(), &mock.generated.operator_keys[0], 0).await;
+        assert_eq!(usize::from(result.unwrap().node) % 8, region);
+    }
 }
 
 /// On one thread, the client has queued all requests before the first refusal pauses their operator.

@@ -1,17 +1,22 @@
-//! Assigns requests to streams, and moves them when a stream fails. No I/O: time is an argument.
+//! Assigns requests to streams, and hedges the late ones (`docs/api.md`). No I/O: time is an argument.
 
-use curlew_types::{Author, DELTA, NodeIndex, NodeSet, WireRequest, verify_request};
+use curlew_types::{Author, NodeIndex, NodeSet, WireRequest};
 use rand::Rng;
 use tokio::time::Instant;
 
 use super::Tag;
-use super::nodes::NodeTable;
-use super::primary::PrimarySelector;
-use super::requests::{Denials, PendingRequests};
-use super::stream_state::{Attempt, INITIAL_CREDIT, StreamState};
-use super::timeouts::{FAILOVER_TIMEOUT, IDLE_TIMEOUT, SUBMIT_TIMEOUT};
-use crate::client::failure::{FailureKind, FailureTally, NodeFailure};
+use super::requests::PendingRequests;
+use super::stream_set::{BASE_STREAM_COUNT, Health, Stream, StreamSet};
+use super::stream_state::{Attempt, INITIAL_CREDIT};
+use super::timeouts::{
+    HEDGE_TIMEOUT, HISTORY_INTERVAL, PROBE_INTERVAL, PROMISED_LATENCY, SUBMIT_TIMEOUT,
+    SWEEP_INTERVAL,
+};
+use crate::client::failure::{FailureKind, NodeFailure};
 use crate::{Connector, Error};
+
+/// A request that two nodes have delayed goes to this many more, since a third delay would break the promise.
+const REPEATED_HEDGE_STREAM_COUNT: usize = 3;
 
 pub enum Command {
     Open(NodeIndex),
@@ -23,44 +28,36 @@ pub enum Command {
 
 pub struct Dispatcher {
     requests: PendingRequests,
-    nodes: NodeTable,
-    selector: PrimarySelector,
-    /// These nodes get a copy of the next new request.
-    probes: Vec<NodeIndex>,
+    set: StreamSet,
+    /// A stream has been demoted since the last sweep.
+    has_new_fault: bool,
+    next_sweep_at: Instant,
     next_probe_at: Instant,
-    next_retry_at: Instant,
     /// No timer runs after this time unless a request is pending.
     active_until: Instant,
-    receipt_at: Option<Instant>,
-    /// All standbys have got a request. If no receipt arrives before this time, the cluster is stalled.
-    stalled_at: Option<Instant>,
     commands: Vec<Command>,
+}
+
+fn build_timeout_failure() -> NodeFailure {
+    NodeFailure::new(FailureKind::Unavailable, "no receipt before the timeout")
 }
 
 impl Dispatcher {
     pub fn new(connector: Connector, rng: &mut impl Rng, now: Instant) -> Self {
-        let mut nodes = NodeTable::new(connector, rng);
         Self {
             requests: PendingRequests::default(),
-            selector: PrimarySelector::new(&mut nodes, now),
-            nodes,
-            probes: Vec::new(),
-            next_probe_at: now + FAILOVER_TIMEOUT,
-            next_retry_at: now,
+            set: StreamSet::new(connector, rng, now),
+            has_new_fault: false,
+            next_sweep_at: now,
+            next_probe_at: now,
             active_until: now,
-            receipt_at: None,
-            stalled_at: None,
             commands: Vec::new(),
         }
     }
 
-    /// Whether requests are pending, and all failovers have failed.
+    /// Whether requests are pending, and all streams have failed.
     pub fn is_unavailable(&self) -> bool {
-        self.selector.primary.is_none() && self.requests.total_cost > 0
-    }
-
-    fn is_pinned(&self) -> bool {
-        self.nodes.connector.get_nodes().len() == 1
+        self.requests.total_cost > 0 && self.set.have_all_failed()
     }
 
     /// `tag` is greater than all earlier tags.
@@ -71,7 +68,7 @@ impl Dispatcher {
         deadline: Instant,
         now: Instant,
     ) {
-        self.active_until = now + 2 * IDLE_TIMEOUT;
+        self.active_until = now + 2 * HISTORY_INTERVAL;
         self.requests.insert(tag, request, deadline, now);
     }
 
@@ -80,14 +77,8 @@ impl Dispatcher {
     }
 
     pub fn handle_connection(&mut self, node: NodeIndex, now: Instant) {
-        self.nodes
-            .get_record(node)
-            .failure
-            .take_if(|(_, failure)| failure.kind == FailureKind::Unreachable);
-        if let Some(stream) = self.nodes.streams.get_mut(&node) {
-            stream.connect_time = Some(now - stream.ready_at);
-            // Handshakes and a commit together can exceed the failover timeout.
-            stream.ready_at = now;
+        if let Some(connection) = self.set.get_connection(node) {
+            connection.record_connection(now);
         }
     }
 
@@ -98,72 +89,81 @@ impl Dispatcher {
         is_draining: bool,
         now: Instant,
     ) {
-        let is_draining = is_draining && !self.is_pinned();
-        let Some(stream) = self.nodes.streams.get_mut(&node) else {
+        let Some(connection) = self.set.get_connection(node) else {
             return;
         };
-        if std::mem::replace(&mut stream.credit, credit) == INITIAL_CREDIT {
+        if std::mem::replace(&mut connection.credit, credit) == INITIAL_CREDIT {
             self.requests.mark_all_ready();
         }
-        if !is_draining || std::mem::replace(&mut stream.is_draining, true) {
-            return;
-        }
-        // Two draining nodes suggest that their whole region stops.
-        let cluster = self.nodes.connector.get_cluster();
-        let peers = cluster.get_region_nodes(cluster.get_region(node)) - NodeSet::from_node(node);
-        if self
-            .nodes
-            .streams
-            .iter()
-            .any(|(&peer, stream)| peers.contains(peer) && stream.is_draining)
-        {
-            self.nodes.get_region(node).failed_at = Some(now);
-        }
-        if self.selector.primary == Some(node) {
-            self.selector.fail_over(&mut self.nodes, true, now);
+        if is_draining && !std::mem::replace(&mut connection.is_draining, true) {
+            let failure = NodeFailure::new(FailureKind::Unavailable, "this node is stopping");
+            self.record_fault(node, Health::Failed, failure, now);
         }
     }
 
     /// Returns the request that the proof with `tag` must be verified against, if one is expected.
     pub fn accept_proof(&mut self, node: NodeIndex, tag: Tag) -> Option<WireRequest> {
-        self.nodes.streams.get_mut(&node)?.accept_proof(tag)
+        self.set.get_connection(node)?.accept_proof(tag)
     }
 
-    /// Ends a request with a verified receipt. Unless `is_applied`, it needed no decision.
+    /// Ends a request with a verified receipt. Unless `is_applied`, it may have needed no decision.
     pub fn handle_receipt(&mut self, node: NodeIndex, tag: Tag, is_applied: bool, now: Instant) {
         let pending = self.requests.remove(tag);
-        (self.receipt_at, self.stalled_at) = (Some(now), None);
-        if let Some((attempt, start)) = self.remove_attempt(node, tag) {
-            let record = self.nodes.get_record(node);
-            (record.failure, record.receipt_at) = (None, Some(now));
-            if self.nodes.is_usable(node, now) {
-                self.nodes.get_region(node).failed_at = None;
+        let Some((index, attempt)) = self.remove_attempt(node, tag) else {
+            return;
+        };
+        self.record_receipt(index, &attempt, now);
+        let first_sent_at =
+            (pending.filter(|_| is_applied)).and_then(|pending| pending.first_sent_at);
+        for stream in &mut self.set.streams {
+            if let Some(connection) = stream.connection.as_mut().filter(|_| stream.node != node) {
+                connection.start_loss_timer(tag, &attempt, first_sent_at, now);
             }
-            let latency = (attempt.is_first && is_applied).then(|| now - start);
-            let is_winner = (pending.as_ref().zip(self.selector.primary))
-                .is_some_and(|(pending, primary)| pending.holders.contains(primary));
-            self.selector
-                .handle_receipt(&mut self.nodes, node, &attempt, latency, is_winner, now);
-        }
-        let denials = pending.and_then(|pending| pending.denials);
-        for node in denials
-            .iter()
-            .flat_map(|denials| (denials.nodes - NodeSet::from_node(node)).iter())
-        {
-            let failure =
-                NodeFailure::from_invalid_response("refused a request that another node committed");
-            self.fail_node(node, failure, now);
         }
     }
 
-    fn remove_attempt(&mut self, node: NodeIndex, tag: Tag) -> Option<(Attempt, Instant)> {
-        let (attempt, start) = self.nodes.streams.get_mut(&node)?.remove_attempt(tag)?;
-        if self.requests.has_queued() {
-            self.requests
-                .ready_operators
-                .insert(attempt.request.get_author());
+    fn record_receipt(&mut self, index: usize, attempt: &Attempt, now: Instant) -> Option<()> {
+        let stream = &mut self.set.streams[index];
+        let connection = stream.connection.as_mut()?;
+        connection.grow_window(&attempt.request);
+        stream.receipt_at = Some(now);
+        if connection.is_draining {
+            return None;
         }
-        Some((attempt, start))
+        stream.failure = None;
+        stream.health = match stream.health {
+            health if health < Health::Late => Health::Healthy,
+            _ if attempt.is_first
+                && attempt.sent_at >= stream.demoted_until
+                && now < connection.compute_timeout(&attempt) =>
+            {
+                // Requests that have ended elsewhere no longer count against the stream.
+                loop {
+                    match connection
+                        .get_first_timeout()
+                        .filter(|&(time, _)| now >= time)
+                    {
+                        None => break Health::Healthy,
+                        Some((_, tag)) if self.requests.get_mut(tag).is_some() => {
+                            break Health::Late;
+                        }
+                        Some((_, tag)) => connection.remove_attempt(tag),
+                    };
+                }
+            }
+            _ => Health::Late,
+        };
+        Some(())
+    }
+
+    /// Also returns the index of the stream.
+    fn remove_attempt(&mut self, node: NodeIndex, tag: Tag) -> Option<(usize, Attempt)> {
+        let index = self.set.find_index(node)?;
+        let attempt = (self.set.streams[index].connection.as_mut()?).remove_attempt(tag)?;
+        if self.requests.has_queued() {
+            (self.requests.ready_operators).insert(attempt.request.get_author());
+        }
+        Some((index, attempt))
     }
 
     pub fn handle_refusal(
@@ -173,482 +173,360 @@ impl Dispatcher {
         failure: &NodeFailure,
         now: Instant,
     ) {
-        let Some((attempt, start)) = self.remove_attempt(node, tag) else {
+        let Some((index, attempt)) = self.remove_attempt(node, tag) else {
             return;
         };
-        // Overload makes refusals slow too, and then they must not cause copies.
-        let is_overload =
-            failure.kind == FailureKind::Overloaded && self.nodes.is_cluster_overloaded(now);
-        let stream = self.open_stream(node, now);
-        let is_delayed =
-            !is_overload && now - start > DELTA + stream.connect_time.unwrap_or_default() / 2;
-        let is_node_failure = failure.kind == FailureKind::Unavailable && !stream.is_draining;
-        stream.record_refusal(&attempt, now);
-        self.nodes.get_record(node).refused_at = Some(now);
-        if !attempt.is_copy {
-            self.selector.start_probing(now);
-            if is_delayed {
-                self.nodes.get_record(node).dropped_start = Some(start);
+        let is_confirmed = self.release_request(node, tag, failure, now);
+        let stream = &mut self.set.streams[index];
+        match failure.kind {
+            FailureKind::Overloaded => {
+                (stream.overloaded_at, stream.failure) = (Some(now), Some((node, failure.clone())));
+                if let Some(connection) = &mut stream.connection {
+                    connection.shrink_window(attempt.request.get_author(), now);
+                }
+                if now >= attempt.sent_at + SWEEP_INTERVAL {
+                    self.set.demote_stream(index, Health::Late, now);
+                }
             }
-        }
-        if is_node_failure {
-            self.fail_node(node, failure.clone(), now);
-        } else if failure.kind == FailureKind::Overloaded {
-            self.nodes.get_region(node).overloaded_at = Some(now);
-            self.nodes.get_record(node).failure = Some((now, failure.clone()));
-            if let Some(pending) = self.requests.get_mut(tag) {
-                pending.is_retry = true;
+            FailureKind::Unauthorized | FailureKind::Refused if is_confirmed => {}
+            FailureKind::Unauthorized | FailureKind::Refused => {
+                self.record_fault(node, Health::Late, failure.clone(), now)
             }
+            _ => self.record_fault(node, Health::Failed, failure.clone(), now),
         }
-        self.count_refusal(node, tag, failure, now);
-        self.release_request(node, tag, is_delayed || is_node_failure, now);
     }
 
     /// The stream has broken, or has carried an invalid answer.
     pub fn close_stream(&mut self, node: NodeIndex, failure: NodeFailure, now: Instant) {
-        self.fail_node(node, failure.clone(), now);
-        let Some(stream) = self.nodes.streams.remove(&node) else {
+        let index = self.set.find_index(node);
+        let Some(connection) = index.and_then(|index| self.set.streams[index].connection.take())
+        else {
             return;
         };
         self.commands.push(Command::Close(node));
-        let record = self.nodes.get_record(node);
-        record.dropped_start = stream.find_oldest_start(false).or(record.dropped_start);
-        for tag in stream.list_tags() {
-            self.count_refusal(node, tag, &failure, now);
+        self.record_fault(node, Health::Failed, failure.clone(), now);
+        for tag in connection.list_tags() {
+            self.release_request(node, tag, &failure, now);
         }
     }
 
-    /// Ends the request if `failure` shows that waiting is useless.
-    fn count_refusal(&mut self, node: NodeIndex, tag: Tag, failure: &NodeFailure, now: Instant) {
-        let (Some(pending), connector) = (self.requests.get_mut(tag), &self.nodes.connector) else {
-            return;
+    fn record_fault(
+        &mut self,
+        node: NodeIndex,
+        health: Health,
+        failure: NodeFailure,
+        now: Instant,
+    ) {
+        if let Some(index) = self.set.find_index(node) {
+            self.has_new_fault |= self.set.streams[index].health < Health::Late;
+            self.set.streams[index].failure = Some((node, failure));
+            self.set.demote_stream(index, health, now);
+        }
+    }
+
+    /// Stops waiting for `node` to commit the request. Returns whether the request has thereby failed.
+    fn release_request(
+        &mut self,
+        node: NodeIndex,
+        tag: Tag,
+        failure: &NodeFailure,
+        now: Instant,
+    ) -> bool {
+        let Some(pending) = self.requests.get_mut(tag) else {
+            return false;
         };
-        pending.refusing_nodes.insert(node);
-        let error = match failure.kind {
-            FailureKind::Overloaded => None,
-            FailureKind::Unauthorized | FailureKind::Refused => {
-                let own_error = pending
-                    .denials
-                    .is_none()
-                    .then(|| find_request_error(&pending.request, connector));
-                let denials = pending.denials.get_or_insert_with(|| {
-                    Box::new(Denials {
-                        nodes: NodeSet::default(),
-                        tally: FailureTally::new(connector),
-                        has_asked_quorum: false,
-                    })
-                });
-                denials.nodes.insert(node);
-                denials.tally.add_failure(node, failure.clone());
-                own_error
-                    .flatten()
-                    .or_else(|| denials.tally.find_permanent_error())
-            }
-            _ => {
-                pending.failed_nodes.insert(node);
-                (pending.failed_nodes == connector.get_nodes())
-                    .then(|| self.nodes.collect_failures(now).build_error())
-            }
-        };
-        if let Some(error) = error {
+        if let Some(error) = pending.record_failure(node, failure, &self.set.connector) {
             self.requests.remove(tag);
             self.commands.push(Command::Fail(tag, error));
+            return true;
         }
-    }
-
-    /// Moves all requests of `node` to other nodes.
-    fn fail_node(&mut self, node: NodeIndex, failure: NodeFailure, now: Instant) {
-        let is_stopped = failure.kind == FailureKind::Unreachable;
-        self.nodes.get_record(node).failure = Some((now, failure));
-        if self.is_pinned() {
-            return;
-        }
-        let (mut tags, is_primary) = (Vec::new(), self.selector.primary == Some(node));
-        if let Some(stream) = self
-            .nodes
-            .streams
-            .get_mut(&node)
-            .filter(|stream| !stream.is_abandoned)
-        {
-            tags = stream.list_tags();
-            stream.is_abandoned = !tags.is_empty();
-            if stream.find_oldest_start(false).is_some() {
-                self.selector.start_probing(now);
+        let is_denied = !pending.denying_nodes.is_empty();
+        if pending.holders == pending.probed_nodes {
+            let operator = pending.request.get_author();
+            self.requests.enqueue(operator, tag);
+            if is_denied && !self.broadcast_request(tag, BASE_STREAM_COUNT, now) {
+                self.confirm_denial(tag, now);
             }
         }
-        self.nodes.demote_node(node);
-        if !is_stopped {
-            self.nodes.get_region(node).failed_at = Some(now);
-        }
-        if is_primary {
-            self.selector.fail_over(&mut self.nodes, is_stopped, now);
-            self.requests.mark_all_ready();
-        }
-        for &tag in &tags {
-            self.release_request(node, tag, true, now);
-        }
-        // The new primary may be faulty too. The oldest request finds a working successor meanwhile.
-        if let Some(&oldest) = tags
-            .iter()
-            .find(|&&tag| is_primary && self.requests.get_mut(tag).is_some())
-        {
-            self.send_to_failover_nodes(oldest, now);
-        }
+        false
     }
 
-    /// Stops waiting for `node` to commit the request, and sends it elsewhere if no other node holds it.
-    fn release_request(&mut self, node: NodeIndex, tag: Tag, is_delayed: bool, now: Instant) {
-        let Some(pending) = self.requests.get_mut(tag) else {
-            return;
-        };
-        if !pending.holders.remove(node) || !pending.holders.is_empty() {
-            return;
-        }
-        pending.delay_count += usize::from(is_delayed);
-        // A third faulty node in a row would exceed the latency promise. In a stall copies cannot help.
-        let is_urgent = pending.delay_count > 1
-            && pending
-                .first_sent_at
-                .is_some_and(|time| now >= time + self.nodes.compute_failover_timeout(now))
-            && self.stalled_at.is_none_or(|time| now < time);
-        let (operator, mut witnesses) = (pending.request.get_author(), Vec::new());
-        let is_denied = pending
-            .denials
-            .as_ref()
-            .is_some_and(|denials| denials.nodes.len() == 1);
-        if let Some(denials) = &mut pending.denials
-            && !is_denied
-            && !std::mem::replace(&mut denials.has_asked_quorum, true)
-        {
-            // A quorum holds the f + 1 honest nodes that confirm a true refusal.
-            let connector = &self.nodes.connector;
-            let others = (connector.get_nodes() - denials.nodes)
-                .iter()
-                .filter(|&node| self.nodes.is_usable(node, now));
-            witnesses.extend(others.take(connector.get_cluster().get_quorum()));
-        }
-        self.requests.enqueue(operator, tag);
-        for node in witnesses {
-            self.send_request(node, tag, true, now);
-        }
-        if is_denied || (is_delayed && is_urgent) {
-            self.send_to_failover_nodes(tag, now);
-        }
+    /// Sends the request to a quorum, which holds the f + 1 honest nodes that confirm a true refusal.
+    fn confirm_denial(&mut self, tag: Tag, now: Instant) {
+        let quorum = self.set.connector.get_cluster().get_quorum();
+        self.set.add_streams(quorum, now);
+        self.broadcast_request(tag, quorum, now);
     }
 
-    fn send_to_failover_nodes(&mut self, tag: Tag, now: Instant) {
-        if let Some(primary) = self.selector.primary {
-            self.stalled_at
-                .get_or_insert(now + self.nodes.compute_failover_timeout(now));
-            self.send_request(primary, tag, false, now);
-            let nodes = self.nodes.list_failover_nodes(None, now);
-            self.send_copies(tag, nodes, now);
+    /// Sends the request on the first `stream_count` streams. Returns whether any took it.
+    fn broadcast_request(&mut self, tag: Tag, stream_count: usize, now: Instant) -> bool {
+        let mut is_sent = false;
+        for index in 0..stream_count.min(self.set.streams.len()) {
+            is_sent |= self.set.streams[index].health != Health::Failed
+                && self.send_request(index, tag, now).is_some();
         }
+        is_sent
     }
 
-    fn send_copies(&mut self, tag: Tag, nodes: Vec<NodeIndex>, now: Instant) {
-        // A node that has failed the request gets no copy until all other nodes have been tried.
-        let excluded = (self.requests.get_mut(tag))
-            .filter(|pending| pending.recipients != self.nodes.connector.get_nodes())
-            .map(|pending| pending.failed_nodes)
-            .unwrap_or_default();
-        for node in nodes {
-            if !excluded.contains(node)
-                && self.nodes.is_usable(node, now)
-                && self.reserve_stream(node)
-            {
-                self.send_request(node, tag, true, now);
-            }
+    /// Returns `None` if the node holds the request or has denied it.
+    fn send_request(&mut self, index: usize, tag: Tag, now: Instant) -> Option<()> {
+        self.connect_unused_stream(index, now);
+        let (pending, stream) = (self.requests.get_mut(tag)?, &mut self.set.streams[index]);
+        if pending.denying_nodes.contains(stream.node) || !pending.holders.insert(stream.node) {
+            return None;
         }
-    }
-
-    fn send_request(&mut self, node: NodeIndex, tag: Tag, is_copy: bool, now: Instant) {
-        let Some(pending) = self.requests.get_mut(tag) else {
-            return;
-        };
-        if pending.get_denying_nodes().contains(node) || !pending.holders.insert(node) {
-            return;
-        }
-        pending.recipients.insert(node);
-        let (request, is_first) = (
-            pending.request.clone(),
-            *pending.first_sent_at.get_or_insert(now) == now,
-        );
-        // A probe during an outage must not keep its request from the next primary.
-        if self.selector.primary.is_some() {
-            self.requests.dequeue(request.get_author(), tag);
-        }
+        let (connection, request) = (stream.connection.as_mut()?, pending.request.clone());
         let attempt = Attempt {
             request: request.clone(),
             sent_at: now,
-            is_first,
-            is_copy,
+            is_first: *pending.first_sent_at.get_or_insert(now) == now,
             has_proof: false,
         };
-        self.open_stream(node, now).insert_attempt(tag, attempt);
-        self.commands.push(Command::Send(node, tag, request));
-    }
-
-    fn open_stream(&mut self, node: NodeIndex, now: Instant) -> &mut StreamState {
-        self.nodes.streams.entry(node).or_insert_with(|| {
-            self.commands.push(Command::Open(node));
-            StreamState::new(now)
-        })
+        if pending.holders - pending.probed_nodes == NodeSet::from_node(stream.node) {
+            (pending.sent_at, pending.hedge_at) = (now, connection.compute_timeout(&attempt));
+            self.requests.dequeue(request.get_author(), tag);
+        }
+        connection.insert_attempt(tag, attempt);
+        self.commands.push(Command::Send(stream.node, tag, request));
+        Some(())
     }
 
     /// Returns the time at which [`Self::poll_commands`] is due even without an event.
     pub fn get_deadline(&self, now: Instant) -> Option<Instant> {
-        let expires_at = self
-            .requests
-            .iter_deadlines()
-            .next()
-            .map(|(deadline, _)| deadline);
+        let expires_at = self.requests.get_first_deadline();
         let is_active = expires_at.is_some() || now < self.active_until;
         let deadlines = [
             expires_at,
-            is_active.then_some(self.next_probe_at),
-            self.requests.has_queued().then_some(self.next_retry_at),
-            self.selector.get_deadline(),
-            self.find_stream_timeout(now).map(|(time, ..)| time),
+            is_active.then(|| self.set.get_connect_deadline()),
+            self.get_sweep_deadline(now),
         ];
         deadlines.into_iter().flatten().min()
     }
 
+    fn get_sweep_deadline(&self, now: Instant) -> Option<Instant> {
+        let timeouts = self.set.streams.iter().filter_map(Stream::get_timeout);
+        let has_work = self.requests.has_queued() || self.has_new_fault;
+        Some(
+            timeouts
+                .chain(has_work.then_some(now))
+                .min()?
+                .max(self.next_sweep_at),
+        )
+    }
+
     /// Runs the timers, and sends the queued requests that have credit.
     pub fn poll_commands(&mut self, now: Instant) -> Vec<Command> {
-        self.selector.compare_nodes(&mut self.nodes, now);
-        while let Some((_, node, closes)) = self
-            .find_stream_timeout(now)
-            .filter(|&(time, ..)| time <= now)
-        {
-            let failure =
-                NodeFailure::new(FailureKind::Unavailable, "no receipt before the timeout");
-            if closes {
-                self.close_stream(node, failure, now);
-            } else {
-                self.fail_node(node, failure, now);
-            }
-        }
         self.expire_requests(now);
-        if now >= self.next_probe_at {
-            self.next_probe_at = now + FAILOVER_TIMEOUT;
-            self.probes = self.selector.select_probes(&mut self.nodes, now);
-            self.maintain_streams(now);
-        }
-        if now >= self.next_retry_at {
-            self.next_retry_at = now + DELTA / 2;
+        if self.get_sweep_deadline(now).is_some_and(|time| now >= time) {
+            self.next_sweep_at = now + SWEEP_INTERVAL;
+            self.check_streams(now);
+            self.hedge_oldest_request(now);
+            self.hedge_late_requests(now);
             self.requests.mark_all_ready();
         }
-        if let Some(primary) = self.selector.primary {
-            let mut overflow_nodes = None;
-            while let Some(operator) = self.requests.ready_operators.pop_first() {
-                self.send_queued(operator, primary, &mut overflow_nodes, now);
-            }
-        } else if let Some((_, newest)) = { self.requests.iter_deadlines().next_back() } {
-            let probes = std::mem::take(&mut self.probes);
-            self.send_copies(newest, probes, now);
+        if self.is_unavailable() {
+            self.set.add_all_regions(now);
         }
+        if now >= self.set.get_connect_deadline() {
+            self.maintain_connections(now);
+        }
+        if !self.requests.ready_operators.is_empty() {
+            let mut ranking = self.set.rank_streams(now);
+            while let Some(operator) = self.requests.ready_operators.pop_first() {
+                self.send_queued(operator, &mut ranking, now);
+            }
+        }
+        self.send_probe(now);
         std::mem::take(&mut self.commands)
     }
 
-    /// Returns the next timeout of a stream, its node, and whether it closes the stream.
-    fn find_stream_timeout(&self, now: Instant) -> Option<(Instant, NodeIndex, bool)> {
-        let failover_timeout = self.nodes.compute_failover_timeout(now);
-        let timeouts = self.nodes.streams.iter().filter_map(|(&node, stream)| {
-            let closes = stream.is_abandoned || self.is_pinned();
-            // A new connection finds a heal sooner than one whose retransmissions have backed off.
-            let is_home_probe =
-                self.nodes.is_home(node) && stream.find_oldest_start(false).is_none();
-            let timeout = match (closes, is_home_probe) {
-                (false, _) => failover_timeout,
-                (true, true) => SUBMIT_TIMEOUT.min(2 * failover_timeout),
-                (true, false) => SUBMIT_TIMEOUT,
-            };
-            Some((stream.find_oldest_start(true)? + timeout, node, closes))
-        });
-        timeouts.min()
-    }
-
-    /// A busy client needs the credit of more nodes than a failover uses.
-    fn count_extra_nodes(&self) -> usize {
-        (self.requests.total_cost / INITIAL_CREDIT).min(self.requests.get_count())
-    }
-
-    /// Copies and standbys open no stream beyond this many, so a stall cannot make every client
-    /// connect to every node. It allows the primary, a standby per region and one replacement: with
-    /// fewer, the probes that rotate through the regions would reconnect without end.
-    fn get_max_stream_count(&self) -> usize {
-        self.nodes.regions.len() + 2
-    }
-
-    fn may_open_stream(&self) -> bool {
-        self.nodes.streams.len() < self.get_max_stream_count() + 2 * self.count_extra_nodes()
-    }
-
-    /// Returns whether a stream to `node` exists or may be opened, if need be in place of an idle one.
-    fn reserve_stream(&mut self, node: NodeIndex) -> bool {
-        if self.nodes.streams.contains_key(&node) || self.may_open_stream() {
-            return true;
-        }
-        let idle = (self.nodes.streams.iter())
-            .filter(|&(&node, stream)| {
-                self.selector.primary != Some(node) && stream.find_oldest_start(true).is_none()
-            })
-            .min_by_key(|(_, stream)| stream.used_at);
-        let Some((&idle, _)) = idle else {
-            return self.nodes.is_home(node);
-        };
-        self.nodes.streams.remove(&idle);
-        self.commands.push(Command::Close(idle));
-        true
-    }
-
-    fn send_queued(
-        &mut self,
-        operator: Author,
-        primary: NodeIndex,
-        overflow_nodes: &mut Option<Vec<NodeIndex>>,
-        now: Instant,
-    ) {
-        let extra_count = self.count_extra_nodes();
-        let is_stalled = self.stalled_at.is_some_and(|time| now >= time);
-        while let Some((tag, pending)) = self.requests.get_first_queued(operator) {
-            let excluded = pending.refusing_nodes | pending.holders | pending.get_denying_nodes();
-            let is_retry = pending.is_retry || is_stalled;
-            let late_at = pending
-                .is_retry
-                .then_some(pending.submitted_at + FAILOVER_TIMEOUT);
-            let can_send = |nodes: &NodeTable, node| {
-                // Retries go one at a time to a node that may be overloaded or stalled too.
-                let has_credit = |stream: &StreamState| {
-                    stream.has_credit(operator, now)
-                        && (!is_retry
-                            || stream.get_operator_cost(operator) == 0
-                            || nodes.is_committing(node))
-                };
-                !excluded.contains(node) && nodes.streams.get(&node).is_none_or(has_credit)
-            };
-            // Under overload, capacity must not go to requests that expire before their receipt.
-            let is_expiring = pending.delay_count == 0
-                && now > pending.submitted_at + FAILOVER_TIMEOUT
-                && now
-                    + self
-                        .nodes
-                        .compute_failover_timeout(now)
-                        .min(2 * FAILOVER_TIMEOUT)
-                    > pending.deadline;
-            if !is_expiring {
-                let node = Some(primary)
-                    .filter(|&node| can_send(&self.nodes, node))
-                    .or_else(|| {
-                        let nodes = overflow_nodes.get_or_insert_with(|| {
-                            self.nodes.list_overflow_nodes(primary, extra_count, now)
-                        });
-                        nodes
-                            .iter()
-                            .copied()
-                            .find(|&node| can_send(&self.nodes, node))
-                    });
-                let Some(node) = node else {
-                    pending.refusing_nodes = NodeSet::default();
-                    return;
-                };
-                self.send_request(node, tag, false, now);
-                // Waiting for this node alone could exceed the latency promise, so a late retry stays
-                // queued for the first node that commits.
-                if late_at.is_some_and(|time| now + self.nodes.estimate_connect_delay(node) >= time)
-                    && !self.nodes.is_committing(node)
-                {
-                    self.requests.enqueue(operator, tag);
-                    continue;
+    /// Demotes the late streams. Closes the dead ones.
+    fn check_streams(&mut self, now: Instant) {
+        for index in 0..self.set.streams.len() {
+            let stream = &self.set.streams[index];
+            match stream.get_timeout() {
+                // An honest node answers each request within `SUBMIT_TIMEOUT`, even in a stall.
+                Some(time) if now >= time + SUBMIT_TIMEOUT => {
+                    self.close_stream(stream.node, build_timeout_failure(), now)
                 }
-                if self
-                    .requests
-                    .get_mut(tag)
-                    .is_some_and(|pending| pending.first_sent_at == Some(now))
+                Some(time)
+                    if now >= time.max(stream.receipt_at.unwrap_or(time)) + PROMISED_LATENCY =>
                 {
-                    let probes = std::mem::take(&mut self.probes);
-                    self.send_copies(tag, probes, now);
+                    self.record_fault(stream.node, Health::Failed, build_timeout_failure(), now)
                 }
+                Some(time) if now >= time && stream.health < Health::Late => {
+                    self.record_fault(stream.node, Health::Late, build_timeout_failure(), now)
+                }
+                _ => {}
             }
-            self.requests.dequeue(operator, tag);
         }
+    }
+
+    fn maintain_connections(&mut self, now: Instant) {
+        if let Some(node) = self.set.connect_next_stream(now) {
+            self.commands.push(Command::Open(node));
+            self.next_probe_at = now;
+        }
+        if let Some(node) = self.set.select_replaced_node(now) {
+            self.close_stream(node, build_timeout_failure(), now);
+        }
+        while let Some(stream) = self.set.pop_idle_stream(self.count_needed_streams(), now) {
+            (self.commands).extend(stream.connection.map(|_| Command::Close(stream.node)));
+        }
+    }
+
+    /// After a fault, one request finds out which nodes work, and whether the whole cluster is stalled.
+    fn hedge_oldest_request(&mut self, now: Instant) {
+        let has_new_fault = std::mem::take(&mut self.has_new_fault);
+        let Some((tag, oldest)) = self.requests.iter().next() else {
+            return;
+        };
+        let answer_times = (self.set.streams.iter())
+            .filter_map(|stream| stream.receipt_at.max(stream.overloaded_at));
+        if !oldest.denying_nodes.is_empty() && now >= oldest.submitted_at + PROMISED_LATENCY {
+            self.confirm_denial(tag, now);
+        } else if now >= answer_times.fold(oldest.submitted_at, Instant::max) + PROMISED_LATENCY {
+            // The nodes of all streams may be faulty. The other regions count as failed until they commit.
+            let previous_count = self.set.streams.len();
+            self.set.add_all_regions(now);
+            for index in previous_count..self.set.streams.len() {
+                self.send_request(index, tag, now);
+                self.set.demote_stream(index, Health::Failed, now);
+            }
+        }
+        if has_new_fault {
+            self.broadcast_request(tag, BASE_STREAM_COUNT, now);
+        }
+    }
+
+    /// In a stall every stream is late and none loses requests, so hedging stops by itself.
+    fn hedge_late_requests(&mut self, now: Instant) {
+        let losing_nodes = (self.set).collect_nodes(|stream| {
+            stream.get_timeout().is_some() && stream.is_losing_requests(now)
+        });
+        let mut timeouts = self.set.streams.iter().filter_map(Stream::get_timeout);
+        if losing_nodes.is_empty() && timeouts.all(|time| now < time) {
+            return;
+        }
+        let late = self.requests.iter().filter_map(|(tag, pending)| {
+            let is_lost = (pending.holders - losing_nodes).is_empty();
+            (!pending.holders.is_empty() && (is_lost || now >= pending.hedge_at))
+                .then_some((tag, is_lost))
+        });
+        let (late, mut ranking): (Vec<_>, _) = (late.collect(), self.set.rank_streams(now));
+        ranking.sort_by_key(|&index| self.set.streams[index].has_recent_fault(now));
+        for (tag, is_lost) in late {
+            let Some(pending) = self.requests.get_mut(tag) else {
+                continue;
+            };
+            let targets = ranking.iter().copied().filter(|&index| {
+                let stream = &self.set.streams[index];
+                (is_lost || (stream.health < Health::Late && !stream.is_overloaded(now)))
+                    && ((!pending.is_hedged && stream.health < Health::Late)
+                        || stream.receipt_at > Some(pending.sent_at))
+                    && !(pending.holders | pending.denying_nodes | losing_nodes)
+                        .contains(stream.node)
+                    && stream.may_send(pending.request.get_author(), pending.is_retry, now)
+            });
+            let target_count = if pending.is_hedged {
+                REPEATED_HEDGE_STREAM_COUNT
+            } else {
+                1
+            };
+            let targets: Vec<_> = targets.take(target_count).collect();
+            if let Some(&first) = targets.first() {
+                pending.record_hedge(self.set.streams[first].get_round_trip(), now);
+            }
+            for index in targets {
+                self.send_request(index, tag, now);
+            }
+        }
+    }
+
+    /// A busy client needs the credit of more nodes.
+    fn count_needed_streams(&self) -> usize {
+        (self.requests.total_cost / INITIAL_CREDIT + 1)
+            .min(self.requests.get_count())
+            .min(self.set.connector.get_nodes().len())
+    }
+
+    fn connect_unused_stream(&mut self, index: usize, now: Instant) {
+        let stream = &mut self.set.streams[index];
+        if stream.connection.is_none() && stream.health != Health::Failed {
+            stream.connect(now);
+            self.commands.push(Command::Open(stream.node));
+        }
+    }
+
+    fn send_queued(&mut self, operator: Author, ranking: &mut Vec<usize>, now: Instant) {
+        while let Some((tag, pending)) = self.requests.get_next_queued(operator, now) {
+            let first = &self.set.streams[ranking[0]];
+            if self.set.streams.len() < self.count_needed_streams()
+                && (first.health < Health::Late || first.is_committing())
+                && !first.may_send(operator, pending.is_retry, now)
+            {
+                self.set.add_streams(self.count_needed_streams(), now);
+                (0..self.set.streams.len())
+                    .for_each(|index| self.connect_unused_stream(index, now));
+                *ranking = self.set.rank_streams(now);
+                continue;
+            }
+            let Some(&index) = ranking.iter().find(|&&index| {
+                let stream = &self.set.streams[index];
+                stream.may_send(operator, pending.is_retry, now)
+                    && !pending.denying_nodes.contains(stream.node)
+            }) else {
+                if pending.denying_nodes.is_empty() {
+                    return;
+                }
+                // It waits for `confirm_denial`, and must not block the operator's other requests.
+                self.requests.dequeue(operator, tag);
+                continue;
+            };
+            self.send_request(index, tag, now);
+            self.requests.dequeue(operator, tag);
+            let stream = &mut self.set.streams[index];
+            if stream.health < Health::Late {
+                stream.serving_since.get_or_insert(now);
+            }
+        }
+    }
+
+    /// Also sends the newest request to an unhealthy stream, which can thereby recover its rank.
+    fn send_probe(&mut self, now: Instant) -> Option<()> {
+        let (tag, newest) = self.requests.iter().next_back()?;
+        if now >= self.next_probe_at
+            && (newest.first_sent_at.is_none_or(|time| time == now) || self.requests.is_queued(tag))
+        {
+            let index = self.set.select_probe_stream(now)?;
+            (self.set.streams[index].probed_at, self.next_probe_at) = (now, now + PROBE_INTERVAL);
+            let (pending, node) = (self.requests.get_mut(tag)?, self.set.streams[index].node);
+            if !(pending.holders | pending.denying_nodes).contains(node) {
+                pending.probed_nodes.insert(node);
+                self.send_request(index, tag, now);
+            }
+        }
+        Some(())
     }
 
     fn expire_requests(&mut self, now: Instant) {
-        let expired = self
-            .requests
-            .iter_deadlines()
-            .take_while(|&(deadline, _)| deadline <= now);
-        let (expired, mut tally): (Vec<_>, _) = (expired.collect(), None);
-        for (_, tag) in expired {
-            let Some(pending) = self.requests.remove(tag) else {
-                continue;
-            };
+        let mut tally = None;
+        while let Some((tag, pending)) = self.requests.pop_expired(now) {
             // Only a recent receipt proves that a quorum exists.
-            let has_quorum = self.selector.primary.is_some()
-                && self.receipt_at.is_some_and(|time| {
-                    time > pending.submitted_at && now < time + FAILOVER_TIMEOUT
-                });
-            let error = if has_quorum && pending.holders.is_empty() && pending.delay_count == 0 {
+            let has_quorum = self.set.streams.iter().any(|stream| {
+                stream.health != Health::Failed
+                    && (stream.receipt_at).is_some_and(|time| {
+                        time > pending.submitted_at && now < time + HEDGE_TIMEOUT
+                    })
+            });
+            let was_queued = pending.holders.is_empty()
+                || (!pending.is_hedged && pending.sent_at > pending.submitted_at + HEDGE_TIMEOUT);
+            let error = if has_quorum && was_queued {
                 Error::Overloaded("no node had capacity for the request before its deadline".into())
             } else {
-                let tally = tally.get_or_insert_with(|| self.nodes.collect_failures(now));
-                tally
-                    .find_permanent_error()
-                    .unwrap_or_else(|| tally.build_error())
+                (tally.get_or_insert_with(|| self.set.collect_failures(now))).build_error()
             };
             self.commands.push(Command::Fail(tag, error));
         }
     }
-
-    /// Opens the streams that a failover would use, since handshakes take longer than a commit.
-    /// Closes other streams that are idle.
-    fn maintain_streams(&mut self, now: Instant) {
-        let mut needed = self.nodes.list_failover_nodes(self.selector.primary, now);
-        if let Some(primary) = self.selector.primary {
-            let extra_count = self.count_extra_nodes();
-            needed.extend(self.nodes.list_overflow_nodes(primary, extra_count, now));
-            // Few at a time, so that many clients that start together do not delay their first requests.
-            for _ in 0..=extra_count {
-                let Some(&node) = needed
-                    .iter()
-                    .find(|node| !self.nodes.streams.contains_key(node) && self.may_open_stream())
-                else {
-                    break;
-                };
-                self.open_stream(node, now);
-            }
-        }
-        needed.extend(self.selector.primary);
-        let idle_timeout = if self.nodes.streams.len() < self.get_max_stream_count() {
-            IDLE_TIMEOUT
-        } else {
-            DELTA
-        };
-        let is_idle = |node: &NodeIndex, stream: &mut StreamState| {
-            !needed.contains(node)
-                && now >= stream.used_at + idle_timeout
-                && stream.find_oldest_start(true).is_none()
-        };
-        self.commands.extend(
-            self.nodes
-                .streams
-                .extract_if(.., is_idle)
-                .map(|(node, _)| Command::Close(node)),
-        );
-    }
-}
-
-/// Validity depends on the bytes and the cluster file alone, so the client can judge it.
-fn find_request_error(request: &WireRequest, connector: &Connector) -> Option<Error> {
-    Some(
-        match verify_request(request.clone(), connector.get_cluster()).err()? {
-            // `InvalidRequest` would mean that the request had no effect.
-            error @ curlew_types::Error::Expired { .. } => {
-                Error::Refused(format!("{error}; its own epoch may have decided it"))
-            }
-            error => Error::from_invalid_request(error),
-        },
-    )
 }

@@ -17,7 +17,7 @@ use tonic::Status;
 
 use super::dispatcher::{Command, Dispatcher};
 use super::stream::{RequestStream, StreamEvent};
-use super::timeouts::{FAILOVER_TIMEOUT, SUBMIT_TIMEOUT};
+use super::timeouts::{HEDGE_TIMEOUT, SUBMIT_TIMEOUT};
 use super::{Commit, SubmitCounts, Tag};
 use crate::client::failure::NodeFailure;
 use crate::client::{Client, SharedState};
@@ -247,7 +247,7 @@ impl Driver {
 
     fn remove_cancelled(&mut self, now: Instant) {
         if now >= self.next_cleanup_at {
-            self.next_cleanup_at = now + FAILOVER_TIMEOUT;
+            self.next_cleanup_at = now + HEDGE_TIMEOUT;
             for (tag, _) in self
                 .callers
                 .extract_if(|_, caller| caller.result.is_closed())

@@ -2,10 +2,9 @@
 
 pub mod dispatcher;
 mod driver;
-mod nodes;
-mod primary;
 mod requests;
 mod stream;
+mod stream_set;
 mod stream_state;
 #[cfg(test)]
 mod tests;

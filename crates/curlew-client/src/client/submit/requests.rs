@@ -1,47 +1,85 @@
 //! The requests without a result, and each operator's queue of those that no node holds.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use curlew_types::{Author, NodeSet, WireRequest};
+use curlew_types::{Author, NodeIndex, NodeSet, WireRequest, verify_request};
 use tokio::time::Instant;
 
 use super::Tag;
-use crate::client::failure::FailureTally;
+use super::timeouts::{HEDGE_TIMEOUT, PROMISED_LATENCY, compute_size_delay};
+use crate::client::failure::{FailureKind, FailureTally, NodeFailure};
+use crate::{Connector, Error};
 
 pub struct PendingRequest {
     pub request: WireRequest,
     pub submitted_at: Instant,
-    pub deadline: Instant,
+    deadline: Instant,
     pub first_sent_at: Option<Instant>,
-    /// The nodes that the request was ever sent to.
-    pub recipients: NodeSet,
-    /// The nodes from which a receipt is expected.
-    pub holders: NodeSet,
-    /// The nodes that have refused the request. The others are tried first.
-    pub refusing_nodes: NodeSet,
+    /// When the request last left the queue or was hedged, and when that transmission is late.
+    pub sent_at: Instant,
+    pub hedge_at: Instant,
+    pub is_hedged: bool,
     /// A node has refused the request as overloaded.
     pub is_retry: bool,
+    /// The nodes from which an answer is expected.
+    pub holders: NodeSet,
+    /// The request was a probe for these nodes, and does not wait for them.
+    pub probed_nodes: NodeSet,
+    /// The nodes that claim that no node will ever accept the request.
+    pub denying_nodes: NodeSet,
     /// The nodes that were unavailable or sent an invalid answer.
-    pub failed_nodes: NodeSet,
-    /// How often the request was queued again after a node had delayed it.
-    pub delay_count: usize,
-    pub denials: Option<Box<Denials>>,
+    failed_nodes: NodeSet,
+    failures: Option<Box<FailureTally>>,
 }
 
 impl PendingRequest {
-    pub fn get_denying_nodes(&self) -> NodeSet {
-        self.denials
-            .as_ref()
-            .map(|denials| denials.nodes)
-            .unwrap_or_default()
+    pub fn record_hedge(&mut self, round_trip: Duration, now: Instant) {
+        self.hedge_at = now + HEDGE_TIMEOUT + round_trip + compute_size_delay(&self.request);
+        (self.sent_at, self.is_hedged) = (now, true);
+    }
+
+    /// Returns the request's error if `failure` shows that waiting is useless.
+    pub fn record_failure(
+        &mut self,
+        node: NodeIndex,
+        failure: &NodeFailure,
+        connector: &Connector,
+    ) -> Option<Error> {
+        self.holders.remove(node);
+        self.probed_nodes.remove(node);
+        if failure.kind == FailureKind::Overloaded {
+            self.is_retry = true;
+            return None;
+        }
+        let tally = (self.failures).get_or_insert_with(|| Box::new(FailureTally::new(connector)));
+        tally.add_failure(node, failure.clone());
+        if matches!(
+            failure.kind,
+            FailureKind::Unauthorized | FailureKind::Refused
+        ) {
+            self.denying_nodes.insert(node);
+            let own_error = (self.denying_nodes.len() == 1)
+                .then(|| find_request_error(&self.request, connector));
+            own_error.flatten().or_else(|| tally.find_permanent_error())
+        } else {
+            self.failed_nodes.insert(node);
+            (self.failed_nodes == connector.get_nodes()).then(|| tally.build_error())
+        }
     }
 }
 
-/// Claims that no node will ever accept a request.
-pub struct Denials {
-    pub nodes: NodeSet,
-    pub tally: FailureTally,
-    pub has_asked_quorum: bool,
+/// Validity depends on the bytes and the cluster file alone, so the client can judge it.
+fn find_request_error(request: &WireRequest, connector: &Connector) -> Option<Error> {
+    Some(
+        match verify_request(request.clone(), connector.get_cluster()).err()? {
+            // `InvalidRequest` would mean that the request had no effect.
+            error @ curlew_types::Error::Expired { .. } => {
+                Error::Refused(format!("{error}; its own epoch may have decided it"))
+            }
+            error => Error::from_invalid_request(error),
+        },
+    )
 }
 
 #[derive(Default)]
@@ -65,13 +103,15 @@ impl PendingRequests {
             submitted_at: now,
             deadline,
             first_sent_at: None,
-            recipients: NodeSet::default(),
-            holders: NodeSet::default(),
-            refusing_nodes: NodeSet::default(),
-            failed_nodes: NodeSet::default(),
+            sent_at: now,
+            hedge_at: now,
+            is_hedged: false,
             is_retry: false,
-            delay_count: 0,
-            denials: None,
+            holders: NodeSet::default(),
+            probed_nodes: NodeSet::default(),
+            denying_nodes: NodeSet::default(),
+            failed_nodes: NodeSet::default(),
+            failures: None,
         };
         self.requests.insert(tag, pending);
     }
@@ -102,9 +142,27 @@ impl PendingRequests {
         }
     }
 
-    pub fn get_first_queued(&mut self, operator: Author) -> Option<(Tag, &mut PendingRequest)> {
-        let tag = *self.queues.get(&operator)?.first()?;
-        Some((tag, self.get_mut(tag)?))
+    /// Returns the oldest queued request of `operator`. Once that one has missed the promised latency,
+    /// it returns the newest, so that a backlog does not make new requests miss it too.
+    pub fn get_next_queued(
+        &self,
+        operator: Author,
+        now: Instant,
+    ) -> Option<(Tag, &PendingRequest)> {
+        let queue = self.queues.get(&operator)?;
+        let is_backlogged = now >= self.requests[queue.first()?].submitted_at + PROMISED_LATENCY;
+        let tag = if is_backlogged {
+            queue.last()
+        } else {
+            queue.first()
+        }?;
+        Some((*tag, &self.requests[tag]))
+    }
+
+    pub fn is_queued(&self, tag: Tag) -> bool {
+        let queue = (self.requests.get(&tag))
+            .and_then(|pending| self.queues.get(&pending.request.get_author()));
+        queue.is_some_and(|queue| queue.contains(&tag))
     }
 
     pub fn get_count(&self) -> usize {
@@ -119,8 +177,20 @@ impl PendingRequests {
         self.ready_operators.extend(self.queues.keys());
     }
 
-    /// Returns the requests in the order of their deadlines.
-    pub fn iter_deadlines(&self) -> impl DoubleEndedIterator<Item = (Instant, Tag)> {
-        self.deadlines.iter().copied()
+    /// Iterates from the oldest request to the newest.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (Tag, &PendingRequest)> {
+        self.requests.iter().map(|(tag, pending)| (*tag, pending))
+    }
+
+    pub fn get_first_deadline(&self) -> Option<Instant> {
+        self.deadlines.first().map(|&(deadline, _)| deadline)
+    }
+
+    pub fn pop_expired(&mut self, now: Instant) -> Option<(Tag, PendingRequest)> {
+        let &(_, tag) = self
+            .deadlines
+            .first()
+            .filter(|(deadline, _)| *deadline <= now)?;
+        Some((tag, self.remove(tag)?))
     }
 }

@@ -1,13 +1,13 @@
-//! The unanswered requests and the credit of one stream.
+//! The unanswered requests, timers and flow control of one connection.
 
 use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
-use curlew_types::{Author, DELTA, WireRequest};
+use curlew_types::{Author, WireRequest};
 use tokio::time::Instant;
 
 use super::Tag;
-use super::timeouts::{FAILOVER_TIMEOUT, compute_size_delay};
+use super::timeouts::{HEDGE_TIMEOUT, OVERLOAD_PAUSE, SWEEP_INTERVAL, compute_size_delay};
 
 /// The credit before a node's first response: 100 requests of one update.
 pub const INITIAL_CREDIT: usize = 1100;
@@ -16,10 +16,8 @@ pub const INITIAL_CREDIT: usize = 1100;
 pub struct Attempt {
     pub request: WireRequest,
     pub sent_at: Instant,
-    /// No node got the request earlier, so its latency is a valid sample.
+    /// No node got the request earlier, so its latency is that of a whole commit.
     pub is_first: bool,
-    /// The request also went to another node, and does not depend on this one.
-    pub is_copy: bool,
     /// A proof has arrived, and is being verified.
     pub has_proof: bool,
 }
@@ -30,64 +28,78 @@ impl Attempt {
     }
 }
 
+/// An operator's limit after the answer `overloaded`.
+struct Window {
+    max_cost: usize,
+    paused_until: Instant,
+}
+
 pub struct StreamState {
     attempts: HashMap<Tag, Attempt>,
     /// The keys of `attempts`, by the start of their timers.
     timers: BTreeSet<(Instant, Tag)>,
     operator_costs: HashMap<Author, usize>,
-    /// The end of an operator's pause after a refusal, and its cost in flight at the refusal.
-    pauses: HashMap<Author, (Instant, usize)>,
-    /// No timer starts earlier.
-    pub ready_at: Instant,
+    windows: HashMap<Author, Window>,
+    /// Another node has committed a request from the first time. So this node must answer all
+    /// attempts up to that one by the second time.
+    loss_timer: Option<(Instant, Instant)>,
+    /// No timer starts earlier: the end of the handshakes, or an estimate of it.
+    ready_at: Instant,
+    pub opened_at: Instant,
     pub used_at: Instant,
-    /// The duration of the handshakes, which is about two round trips.
-    pub connect_time: Option<Duration>,
+    pub round_trip: Duration,
     pub credit: usize,
-    /// Other nodes have taken over all of `attempts`. The stream is not used until it has answered them.
-    pub is_abandoned: bool,
     pub is_draining: bool,
 }
 
 impl StreamState {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(max_round_trip: Duration, now: Instant) -> Self {
         Self {
             attempts: HashMap::new(),
             timers: BTreeSet::new(),
             operator_costs: HashMap::new(),
-            pauses: HashMap::new(),
-            ready_at: now,
+            windows: HashMap::new(),
+            loss_timer: None,
+            ready_at: now + 2 * max_round_trip,
+            opened_at: now,
             used_at: now,
-            connect_time: None,
+            round_trip: max_round_trip,
             credit: INITIAL_CREDIT,
-            is_abandoned: false,
             is_draining: false,
         }
+    }
+
+    /// The handshakes take two round trips.
+    pub fn record_connection(&mut self, now: Instant) {
+        self.round_trip = self.round_trip.min((now - self.opened_at) / 2);
+        self.ready_at = now;
     }
 
     pub fn get_operator_cost(&self, operator: Author) -> usize {
         self.operator_costs.get(&operator).copied().unwrap_or(0)
     }
 
-    /// After a pause, an operator's limit starts at the cost that was refused, and doubles every Δ/2.
     pub fn has_credit(&self, operator: Author, now: Instant) -> bool {
         let cost = self.get_operator_cost(operator);
         cost < self.credit.max(1)
-            && self
-                .pauses
-                .get(&operator)
-                .is_none_or(|&(ends_at, refused_cost)| {
-                    let step_count = (now - ends_at).div_duration_f32(DELTA / 2) as u32;
-                    now >= ends_at && cost.unbounded_shr(step_count) < refused_cost
-                })
+            && (self.windows.get(&operator))
+                .is_none_or(|window| now >= window.paused_until && cost < window.max_cost)
     }
 
-    /// Pauses the operator of the removed `attempt`: longer if the node has admitted nothing from it.
-    pub fn record_refusal(&mut self, attempt: &Attempt, now: Instant) {
-        let operator = attempt.request.get_author();
+    /// Limits `operator` to its cost in flight.
+    pub fn shrink_window(&mut self, operator: Author, now: Instant) {
         let cost = self.get_operator_cost(operator);
-        let ends_at = now + if cost > 0 { DELTA } else { FAILOVER_TIMEOUT };
-        self.pauses
-            .insert(operator, (ends_at, cost + attempt.request.get_cost()));
+        let window = Window {
+            max_cost: cost.max(1),
+            paused_until: now + OVERLOAD_PAUSE * u32::from(cost == 0),
+        };
+        self.windows.insert(operator, window);
+    }
+
+    pub fn grow_window(&mut self, committed: &WireRequest) {
+        if let Some(window) = self.windows.get_mut(&committed.get_author()) {
+            window.max_cost = window.max_cost.saturating_add(committed.get_cost());
+        }
     }
 
     pub fn insert_attempt(&mut self, tag: Tag, attempt: Attempt) {
@@ -100,14 +112,13 @@ impl StreamState {
         self.attempts.insert(tag, attempt);
     }
 
-    /// Also returns the start of the attempt's timer.
-    pub fn remove_attempt(&mut self, tag: Tag) -> Option<(Attempt, Instant)> {
+    pub fn remove_attempt(&mut self, tag: Tag) -> Option<Attempt> {
         let attempt = self.attempts.remove(&tag)?;
-        let start = attempt.compute_start();
-        self.timers.remove(&(start, tag));
+        self.timers.remove(&(attempt.compute_start(), tag));
         *self.operator_costs.get_mut(&attempt.request.get_author())? -= attempt.request.get_cost();
-        self.is_abandoned &= !self.attempts.is_empty();
-        Some((attempt, start.max(self.ready_at)))
+        let oldest = self.timers.first();
+        (self.loss_timer).take_if(|(sent_at, _)| oldest.is_none_or(|(start, _)| start > sent_at));
+        Some(attempt)
     }
 
     /// Returns the request for the first proof with `tag`, so a node cannot cause further verifications.
@@ -120,12 +131,43 @@ impl StreamState {
         self.timers.iter().map(|&(_, tag)| tag).collect()
     }
 
-    /// Returns the start of the oldest timer.
-    pub fn find_oldest_start(&self, includes_copies: bool) -> Option<Instant> {
-        let oldest = self
-            .timers
-            .iter()
-            .find(|(_, tag)| includes_copies || !self.attempts[tag].is_copy);
-        oldest.map(|&(start, _)| start.max(self.ready_at))
+    fn add_timeout(&self, start: Instant) -> Instant {
+        start.max(self.ready_at) + HEDGE_TIMEOUT + self.round_trip
+    }
+
+    /// Returns the time from which `attempt` is late.
+    pub fn compute_timeout(&self, attempt: &Attempt) -> Instant {
+        self.add_timeout(attempt.compute_start())
+    }
+
+    /// Returns the attempt that is late first, and that time.
+    pub fn get_first_timeout(&self) -> Option<(Instant, Tag)> {
+        (self.timers.first()).map(|&(start, tag)| (self.add_timeout(start), tag))
+    }
+
+    /// Records that another node has committed the request of `attempt`, whose first transmission was
+    /// at `first_sent_at`. This node must then answer what it got earlier.
+    pub fn start_loss_timer(
+        &mut self,
+        tag: Tag,
+        attempt: &Attempt,
+        first_sent_at: Option<Instant>,
+        now: Instant,
+    ) {
+        let own = (self.attempts.get(&tag)).filter(|own| own.sent_at <= attempt.sent_at);
+        if let Some(sent_at) = own.map(Attempt::compute_start).or(first_sent_at)
+            && self
+                .timers
+                .first()
+                .is_some_and(|(start, _)| *start <= sent_at)
+        {
+            (self.loss_timer).get_or_insert((sent_at, now + self.round_trip + SWEEP_INTERVAL));
+        }
+    }
+
+    /// Whether a request is late here although the cluster is not stalled.
+    pub fn has_lost_request(&self, now: Instant) -> bool {
+        self.loss_timer.is_some_and(|(_, due_at)| now >= due_at)
+            && (self.get_first_timeout()).is_some_and(|(time, _)| now >= time)
     }
 }

@@ -252,8 +252,8 @@ fn simulate_fault(
             react(sent)
         }
     };
-    (0..24).map(move |seed| {
-        let rate = if seed < 4 { 500 } else { 20 };
+    (0..240).map(move |seed| {
+        let rate = if seed % 24 < 4 { 500 } else { 20 };
         (
             Run::simulate(seed as usize % 2, seed, rate, duration_ms, react),
             rate,

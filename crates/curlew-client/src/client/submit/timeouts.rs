@@ -4,26 +4,24 @@ use std::time::Duration;
 
 use curlew_types::{DELTA, WireRequest};
 
-/// A receipt that takes longer is late. A failed node is avoided for as long.
-pub const LATE_LATENCY: Duration = DELTA.saturating_mul(4);
-/// A stream fails over if its oldest request has no receipt after this long. Also the probe interval.
-pub const FAILOVER_TIMEOUT: Duration = DELTA.saturating_mul(5);
-/// How long a latency sample or a failure counts. Also the highest failover timeout.
-pub const SAMPLE_LIFETIME: Duration = DELTA.saturating_mul(20);
+/// A request is late on a stream after this long, plus the stream's round trip.
+pub const HEDGE_TIMEOUT: Duration = DELTA.saturating_mul(4);
+/// Late and queued requests are handled together, once per this interval.
+pub const SWEEP_INTERVAL: Duration = DELTA.checked_div(2).unwrap();
+/// A client sends at most one probe per this interval.
+pub const PROBE_INTERVAL: Duration = SWEEP_INTERVAL.saturating_mul(5);
+/// An operator's pause on a stream whose node has admitted none of its requests.
+pub const OVERLOAD_PAUSE: Duration = DELTA.saturating_mul(6);
+/// Mean interval between the connections that no request waits for.
+pub const CONNECT_INTERVAL: Duration = DELTA.saturating_mul(3);
+/// The latency that the cluster promises.
+pub const PROMISED_LATENCY: Duration = DELTA.saturating_mul(20);
 /// Default limit on one submission: a node's own limit of 3 s, and a round trip.
 pub const SUBMIT_TIMEOUT: Duration = DELTA.saturating_mul(33);
-/// Probes end this long after the last late receipt or refusal, and an unused extra stream closes.
-pub const IDLE_TIMEOUT: Duration = DELTA.saturating_mul(100);
-/// How long a region is avoided after each consecutive time that it delayed a request. The first
-/// time may be the fault of a single node.
-pub const PENALTIES: [Duration; 4] = [
-    Duration::ZERO,
-    DELTA.saturating_mul(20),
-    DELTA.saturating_mul(600),
-    DELTA.saturating_mul(6000),
-];
-/// A region's penalties are forgotten this long after the last one has ended.
-pub const PENALTY_LIFETIME: Duration = DELTA.saturating_mul(300);
+/// How long a stream's faults and use count. Also the interval between replacements of streams.
+pub const HISTORY_INTERVAL: Duration = DELTA.saturating_mul(100);
+/// How long a stream stays demoted if it alone is late twice in a row.
+pub const DEMOTION_INTERVAL: Duration = DELTA.saturating_mul(300);
 
 /// Returns the time that is added to each timeout of `request`: Δ per 1,000 updates.
 pub fn compute_size_delay(request: &WireRequest) -> Duration {

@@ -12,7 +12,7 @@ use curlew_types::{
 };
 
 use crate::catch_up::{Job, JobOutput, Progress};
-use crate::{LogRecord, RateLimitState, VerificationJob, VerificationOutput};
+use crate::{Load, LogRecord, RateLimitState, VerificationJob, VerificationOutput};
 
 /// Upper bound on one encoded message between nodes.
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
@@ -171,6 +171,7 @@ pub struct Status {
     pub catch_up: Option<Progress>,
     pub pending_request_count: usize,
     pub forwarded_request_count: usize,
+    pub load: Load,
     pub evidence: Vec<Evidence>,
     pub rate_limits: RateLimitState,
     pub counters: Counters,
@@ -192,8 +193,6 @@ pub struct Counters {
     pub vote_count: u64,
     pub nack_count: u64,
     pub adoption_count: u64,
-    /// The cost of the requests in adopted proposals, in the unit of `WireRequest::get_cost`.
-    pub decided_cost: u64,
     pub term_change_count: u64,
     pub announced_request_count: u64,
     pub bypassed_message_count: u64,

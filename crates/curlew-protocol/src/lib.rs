@@ -34,7 +34,7 @@ pub use interface::{
     Action, Counters, Event, MAX_MESSAGE_BYTES, Now, PeerStatus, Priority, Refusal, ReplicaConfig,
     Role, StateMachine, Status,
 };
-pub use mempool::{Admission, AdmissionPermit, VerificationJob, VerificationOutput};
+pub use mempool::{Admission, AdmissionPermit, Load, VerificationJob, VerificationOutput};
 pub use replica::Replica;
 pub use safety::durable::{
     Checkpoint, Decided, Deficits, DurableState, EpochChange, LogRecord, LoggedChange,

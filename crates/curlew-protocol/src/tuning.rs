@@ -31,8 +31,16 @@ pub const FIRST_PROGRESS_TIMEOUT: Duration = multiply_delta(9.0);
 pub const LATE_TIMEOUT: Duration = multiply_delta(3.0);
 /// A node complains about a request that is undecided this long after its announcement arrived.
 pub const OVERDUE_TIMEOUT: Duration = multiply_delta(7.5);
-/// How long a new proposer may work off a backlog before all late requests are announced again.
-pub const RECOVERY_INTERVAL: Duration = multiply_delta(60.0);
+/// An ingress complains about a request that its chain lacks this long after its admission: a round
+/// trip to the proposer, a tick, and one more round trip for a retransmission or a fetch.
+pub const FORWARD_TIMEOUT: Duration = multiply_delta(5.0);
+/// Added to both timeouts of an ingress if its chain holds the request, or the node is saturated.
+/// A new proposer gets as much beyond the age of its backlog.
+pub const GRACE_TIMEOUT: Duration = multiply_delta(3.0);
+/// The delay that a new proposer inherits falls to zero in this time, from `FIRST_PROGRESS_TIMEOUT` on.
+pub const DRAIN_TIMEOUT: Duration = multiply_delta(40.0);
+/// A backlog counts as at most this old, so that a request is late before `REQUEST_LIFETIME` ends.
+pub const MAX_INHERITED_AGE: Duration = multiply_delta(18.0);
 /// A standing complaint is repeated at this interval, and counts for twice as long.
 pub const COMPLAINT_INTERVAL: Duration = multiply_delta(5.0);
 /// A client's request that is undecided after this long is refused as `unavailable`.
@@ -84,6 +92,9 @@ pub const FORWARDER_COUNT: usize = 2;
 
 /// Upper bound on a batch of several requests, and on the input of one verification job.
 pub const MAX_BATCH_BYTES: usize = 64 << 10;
+/// An ingress forwards a backlog in batches of this size, so that the proposer's fair queue serves
+/// every node's oldest requests first.
+pub const BACKLOG_BATCH_BYTES: usize = 4 << 10;
 /// The proposer sends a batch of this size ahead of the tick. A verification job of this size
 /// starts at once, and a smaller one of forwarded requests after [`VERIFICATION_INTERVAL`].
 pub const EFFICIENT_BATCH_BYTES: usize = 16 << 10;

@@ -247,9 +247,9 @@ impl Ingress {
                 self.answer_requests(&request_ids, result, runtime);
             }
             self.measure_view_age();
-            let decided_cost = self.shared.get_status().protocol.counters.decided_cost;
+            let load = self.shared.get_status().protocol.load;
             let (mut admitted, now) = (self.admitted.lock(), self.shared.clock.get_now().monotonic);
-            admitted.admission.record_cluster_cost(decided_cost, now);
+            admitted.admission.set_load(load);
             let expired = admitted.list_expired(now);
             drop(admitted);
             let reason = format!("the request was not decided within {REPLY_TIMEOUT:?}");

@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use curlew_types::{DELTA, OperatorId};
 
+use super::Load;
+
 const TARGET_LATENCY: Duration = DELTA.saturating_mul(4);
 /// The sum of all nodes' smallest windows: 36,000 requests of one update, or 1.8 s of the peak load.
 /// One node's window is at most twice this.
 const MIN_CLUSTER_WINDOW: usize = 396_000;
-/// 20,000 requests of one update per second.
-const PEAK_COST_RATE: f64 = 220_000.0;
 
 /// An admitted request's part of the window, until [`Admission::complete`] or [`Admission::cancel`].
 #[derive(Debug)]
@@ -28,9 +28,7 @@ pub struct AdmissionPermit {
 #[derive(Debug, Default)]
 pub struct Admission {
     min_window: usize,
-    /// A moving average of the cost that the whole cluster decides per second, and its last input.
-    cluster_cost_rate: f64,
-    cluster_sample: (Duration, u64),
+    load: Load,
     /// The time and cost of the decisions within [`TARGET_LATENCY`], and their sum.
     decisions: VecDeque<(Duration, usize)>,
     decided_cost: usize,
@@ -56,27 +54,13 @@ impl Admission {
     }
 
     pub fn get_window(&self) -> usize {
-        let floor = self.min_window as f64
-            * (PEAK_COST_RATE / self.cluster_cost_rate)
-                .powi(2)
-                .clamp(0.25, 1.0);
+        let floor = self.min_window as f64 * self.load.compute_window_factor();
         self.decided_cost
             .clamp(floor as usize, 2 * MIN_CLUSTER_WINDOW)
     }
 
-    /// Takes the cost of all requests that this node has seen decided since it started.
-    ///
-    /// The floor keeps a slow proposer from throttling the peak load. A cluster that decides more
-    /// than that is not being throttled, and a lower floor shortens its queue.
-    pub fn record_cluster_cost(&mut self, total_cost: u64, now: Duration) {
-        let (sampled_at, previous_cost) =
-            std::mem::replace(&mut self.cluster_sample, (now, total_cost));
-        let weight = 1.0 - (-(now - sampled_at).div_duration_f64(TARGET_LATENCY / 2)).exp();
-        if weight > 0.0 {
-            let rate =
-                total_cost.saturating_sub(previous_cost) as f64 / (now - sampled_at).as_secs_f64();
-            self.cluster_cost_rate += weight * (rate - self.cluster_cost_rate);
-        }
+    pub fn set_load(&mut self, load: Load) {
+        self.load = load;
     }
 
     /// An operator may add a request while its undecided cost is below this value. It is a limit and
@@ -309,13 +293,18 @@ mod tests {
     }
 
     #[test]
-    fn lower_floor_only_while_cluster_decides_more_than_peak() {
-        let (mut admission, mut total_cost) = (Admission::new(120), 0);
-        for (second, (cost, expected_window)) in
-            (1..).zip([(220_000, 3300), (900_000, 825), (0, 3300)])
-        {
-            total_cost += cost;
-            admission.record_cluster_cost(total_cost, Duration::from_secs(second));
+    fn lower_floor_only_above_peak_or_while_saturated() {
+        let mut admission = Admission::new(120);
+        for (cost_rate, utilization, expected_window) in [
+            (220_000.0, 0.5, 3300),
+            (900_000.0, 0.5, 825),
+            (110_000.0, 1.0, 206),
+            (0.0, 0.0, 3300),
+        ] {
+            admission.set_load(Load {
+                utilization,
+                cost_rate,
+            });
             assert_eq!(admission.get_window(), expected_window);
         }
     }

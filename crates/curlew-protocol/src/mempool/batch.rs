@@ -26,6 +26,14 @@ impl Batch {
 
     /// Splits `requests` into batches within the size limit, in order.
     pub fn iter_sealed(requests: impl IntoIterator<Item = Request>) -> impl Iterator<Item = Self> {
+        Self::iter_sealed_within(requests, MAX_BATCH_BYTES)
+    }
+
+    /// `max_bytes` is at most [`MAX_BATCH_BYTES`].
+    pub(super) fn iter_sealed_within(
+        requests: impl IntoIterator<Item = Request>,
+        max_bytes: usize,
+    ) -> impl Iterator<Item = Self> {
         let mut requests = requests.into_iter().peekable();
         std::iter::from_fn(move || {
             let mut sealed = vec![requests.next()?];
@@ -33,7 +41,7 @@ impl Batch {
             sealed.extend(std::iter::from_fn(|| {
                 requests.next_if(|request| {
                     byte_count += BatchBody::measure_request(request);
-                    byte_count <= MAX_BATCH_BYTES
+                    byte_count <= max_bytes
                 })
             }));
             Some(Self::seal(sealed))

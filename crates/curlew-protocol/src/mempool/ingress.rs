@@ -1,24 +1,25 @@
 //! Requests that entered the cluster at this node, until it has answered them.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use curlew_table::{Record, Table};
 use curlew_types::{Height, Request, View};
 
 use super::Batch;
+use super::announcer::{Announcer, get_late_timeout};
+use super::deadline::Deadline;
 use super::rate_limits::RateLimits;
 use super::tracker::{RequestTracker, Tracked};
 use crate::context::Context;
 use crate::hold_timer::HoldTimer;
 use crate::interface::{Action, Refusal};
-use crate::message::{Announcement, BatchBody, Message};
+use crate::message::Message;
 use crate::outbox::Effect;
 use crate::recent_ids::RecentIds;
-use crate::safety::{MAX_CLOCK_OFFSET_US, Safety};
+use crate::safety::Safety;
 use crate::tuning::{
-    FIRST_PROGRESS_TIMEOUT, LATE_TIMEOUT, MAX_BATCH_BYTES, OVERDUE_TIMEOUT, PROGRESS_TIMEOUT,
-    RECOVERY_INTERVAL, REQUEST_LIFETIME, TICK_PER_NODE,
+    BACKLOG_BATCH_BYTES, FIRST_PROGRESS_TIMEOUT, FORWARD_TIMEOUT, GRACE_TIMEOUT, MAX_BATCH_BYTES,
+    PROGRESS_TIMEOUT, REQUEST_LIFETIME, TICK_PER_NODE,
 };
 
 #[derive(Default)]
@@ -27,23 +28,12 @@ pub(super) struct Ingress {
     /// Admitted requests that wait for `next_forward_at`.
     unforwarded: Vec<Request>,
     next_forward_at: Duration,
-    /// No request's timer has started before this: the term's entry, or the end of a stall.
-    restarted_at: Duration,
     adopted_at: Duration,
-    /// The requests below this sequence number have been announced in this term, or are in `large_late`.
-    next_announced_sequence: u64,
-    /// A large request takes a long slot, so it waits until no small one is late.
-    large_late: VecDeque<Request>,
-    /// The end of the last announcement's slot, by the monotonic clock and by the wall clock.
-    slot_end: (Duration, u64),
-    /// After a very late request, requests are announced at once. Otherwise a faulty proposer
-    /// could hold each for `LATE_TIMEOUT` before its own timeout even starts.
-    immediate_announcements: HoldTimer,
-    /// The proposer may be showing this node proposals that it shows no other.
-    chain_distrust: HoldTimer,
-    /// A term that inherits late requests needs the links for that backlog. Until this time, one
-    /// request per `OVERDUE_TIMEOUT` is announced.
-    recovery_end: Duration,
+    pub deadline: Deadline,
+    announcer: Announcer,
+    /// Own complaints wait longer after a change of term, for twice as long after each repeated
+    /// change. So slow or lossy links cannot end one term after another.
+    complaint_grace: HoldTimer,
 }
 
 impl Ingress {
@@ -92,7 +82,7 @@ impl Ingress {
         if self.get_deadline().is_some_and(|time| context.now >= time) {
             let node_count = context.cluster.get_node_count() as u32;
             self.next_forward_at = context.now + TICK_PER_NODE * node_count;
-            forward_requests(context, self.unforwarded.drain(..));
+            forward_requests(context, self.unforwarded.drain(..), MAX_BATCH_BYTES);
         }
     }
 
@@ -126,34 +116,38 @@ impl Ingress {
 
     /// Sends the proposer what it may have missed, since the path to it is new.
     pub fn forward_unproposed(&mut self, context: &mut Context) {
-        self.unforwarded.clear();
-        let unproposed = self.tracker.iter().filter(|entry| !entry.is_proposed());
-        forward_requests(context, unproposed.map(|entry| entry.request.clone()));
+        self.forward_backlog(context, |entry| !entry.is_proposed());
     }
 
-    /// Gives the new proposer every request, with new timers.
-    pub fn enter_term(&mut self, context: &mut Context) {
-        let has_backlog = (self.tracker.iter().next())
-            .is_some_and(|oldest| context.has_expired(oldest.added_at, LATE_TIMEOUT));
-        *self = Self {
-            recovery_end: context.now + RECOVERY_INTERVAL * u32::from(has_backlog),
-            tracker: std::mem::take(&mut self.tracker),
-            restarted_at: context.now,
-            ..Self::default()
-        };
+    fn forward_backlog(&mut self, context: &mut Context, is_needed: fn(&Tracked<()>) -> bool) {
+        self.unforwarded.clear();
+        let entries = self.tracker.iter().filter(|entry| is_needed(entry));
         forward_requests(
             context,
-            self.tracker.iter().map(|entry| entry.request.clone()),
+            entries.map(|entry| entry.request.clone()),
+            BACKLOG_BATCH_BYTES,
         );
+    }
+
+    /// Gives the new proposer every request.
+    pub fn enter_term(&mut self, context: &mut Context) {
+        self.announcer = Announcer::default();
+        self.complaint_grace.restart(context.now);
+        self.restart_deadline(context);
+        self.forward_backlog(context, |_| true);
+    }
+
+    /// Records that the current proposer has not caused the age of the undecided requests.
+    pub fn restart_deadline(&mut self, context: &Context) {
+        let oldest = self.tracker.iter().next();
+        self.deadline
+            .restart(context, oldest.map(|entry| entry.added_at));
+        self.adopted_at = context.now;
     }
 
     pub fn forget_proposals(&mut self, context: &Context) {
         if let Some(height) = self.tracker.get_awaited_height() {
-            self.next_announced_sequence = 0;
-            self.large_late.clear();
-            if height.term == context.get_term() {
-                self.chain_distrust.restart(context.now);
-            }
+            self.announcer.forget_proposals(context, height);
         }
         self.tracker.forget_proposals();
     }
@@ -161,36 +155,34 @@ impl Ingress {
     /// A term outlasts a stall only if the quorum was lost, which is not the proposer's fault.
     pub fn record_adoption(&mut self, context: &mut Context, safety: &Safety) {
         let previous = std::mem::replace(&mut self.adopted_at, context.now);
-        if context.has_expired(
-            previous.max(self.restarted_at),
-            PROGRESS_TIMEOUT + FIRST_PROGRESS_TIMEOUT,
-        ) {
-            self.restarted_at = context.now;
+        if context.has_expired(previous, PROGRESS_TIMEOUT + FIRST_PROGRESS_TIMEOUT) {
+            self.restart_deadline(context);
         }
         self.answer_decided(context, safety);
     }
 
     fn answer_decided(&mut self, context: &mut Context, safety: &Safety) {
-        let Some(view) = safety.get_decided().get_view() else {
-            return;
-        };
-        let decided = self.tracker.remove_decided(safety.get_chain());
-        if (decided.iter())
-            .any(|entry| context.has_expired(self.get_timer_start(entry), FIRST_PROGRESS_TIMEOUT))
-        {
-            self.immediate_announcements.restart(context.now);
+        if let Some(view) = safety.get_decided().get_view() {
+            let decided = self.tracker.remove_decided(safety.get_chain());
+            send_reply(context, list_requests(decided), Ok(view.clone()));
         }
-        send_reply(context, list_requests(decided), Ok(view.clone()));
     }
 
-    fn get_timer_start(&self, entry: &Tracked<()>) -> Duration {
-        entry.added_at.max(self.restarted_at)
+    /// This node knows that it forwarded its requests, so it can complain without an announcement.
+    pub fn has_overdue_request(&self, context: &Context, rate_limits: &RateLimits) -> bool {
+        let timeout = context.scale_timeout(FORWARD_TIMEOUT);
+        let is_late = self.deadline.build_filter(context, timeout, false);
+        let is_past_grace = self.deadline.build_filter(context, timeout, true);
+        let min_age = FORWARD_TIMEOUT
+            + GRACE_TIMEOUT * u32::from(self.complaint_grace.is_active(context.now));
+        (self.tracker.iter())
+            .take_while(|entry| is_late(entry) && context.has_expired(entry.added_at, min_age))
+            .filter(|entry| !entry.is_proposed() || is_past_grace(entry))
+            .any(|entry| !rate_limits.is_in_debt(entry.request.get_author(), context.now))
     }
 
     pub fn poll(&mut self, context: &mut Context, safety: &Safety, rate_limits: &RateLimits) {
-        let now = context.now;
-        let late_timeout = context.scale_timeout(LATE_TIMEOUT)
-            + Duration::from_micros(Announcement::get_min_slot_length_us(&context.cluster));
+        let (now, late_timeout) = (context.now, get_late_timeout(context));
         for entry in self
             .tracker
             .look_up_unproposed(safety.get_chain(), now, |entry| {
@@ -212,91 +204,7 @@ impl Ingress {
                 Err(Refusal::Unavailable(cause)),
             );
         }
-        if now < self.slot_end.0 || context.term.is_none() {
-            return;
-        }
-        if now < self.recovery_end {
-            let late = (self.tracker.iter().next())
-                .filter(|oldest| now >= self.get_timer_start(oldest) + late_timeout);
-            if let Some(request) = late.map(|entry| entry.request.clone()) {
-                self.announce_requests(context, vec![request]);
-                self.slot_end.0 += context.scale_timeout(OVERDUE_TIMEOUT);
-            }
-        } else {
-            let is_immediate = self.immediate_announcements.is_active(now);
-            let requests = self.take_late_requests(late_timeout * u32::from(!is_immediate), now);
-            self.announce_requests(context, requests);
-        }
-    }
-
-    /// Returns one batch of the unannounced requests that have waited for `min_age`.
-    fn take_late_requests(&mut self, min_age: Duration, now: Duration) -> Vec<Request> {
-        let (mut requests, mut byte_count, mut last_proposed) = (Vec::new(), 0, None);
-        for (sequence, entry) in self.tracker.iter_from(self.next_announced_sequence) {
-            let request_bytes = BatchBody::measure_request(&entry.request);
-            if now < self.get_timer_start(entry) + min_age {
-                break;
-            } else if entry.is_proposed() && !self.chain_distrust.is_active(now) {
-                last_proposed = Some(entry)
-                    .into_iter()
-                    .chain(last_proposed)
-                    .max_by_key(|entry| entry.proposed_height);
-            } else if request_bytes > MAX_BATCH_BYTES {
-                self.large_late.push_back(entry.request.clone());
-            } else if byte_count + request_bytes <= MAX_BATCH_BYTES {
-                byte_count += request_bytes;
-                requests.push(entry.request.clone());
-            } else {
-                break;
-            }
-            self.next_announced_sequence = sequence + 1;
-        }
-        // Deciding one request of this node's chain decides all below it, or replaces the chain.
-        if let Some(Tracked { request, .. }) = last_proposed {
-            if byte_count + BatchBody::measure_request(request) <= MAX_BATCH_BYTES {
-                requests.push(request.clone());
-            } else {
-                self.large_late.push_back(request.clone());
-            }
-        }
-        self.large_late
-            .retain(|request| self.tracker.contains(request));
-        if requests.is_empty() {
-            requests.extend(self.large_late.pop_front());
-        }
-        requests
-    }
-
-    fn announce_requests(&mut self, context: &mut Context, requests: Vec<Request>) {
-        if requests.is_empty() {
-            return;
-        }
-        context.counters.announced_request_count += requests.len() as u64;
-        // The wall clock may run a little slower than the monotonic one, or have been stepped back.
-        let start_us = (self.slot_end.1).clamp(
-            context.unix_us,
-            context.unix_us.saturating_add(MAX_CLOCK_OFFSET_US),
-        );
-        let batch = Batch::seal(requests).get_body().clone();
-        let (cluster, term) = (&context.cluster, context.get_term());
-        let announcement = Announcement::sign(
-            cluster,
-            context.node,
-            term,
-            start_us,
-            &batch,
-            &*context.signer,
-        );
-        let end_us = announcement.slot_us.end;
-        self.slot_end = (
-            context.now + Duration::from_micros(end_us - context.unix_us),
-            end_us,
-        );
-        let message = Message::Announcement {
-            announcement,
-            batch,
-        };
-        context.outbox.multicast(cluster.get_all_nodes(), message);
+        self.announcer.poll(context, &self.tracker, &self.deadline);
     }
 }
 
@@ -336,11 +244,15 @@ fn send_reply(
     }
 }
 
-fn forward_requests(context: &mut Context, requests: impl IntoIterator<Item = Request>) {
+fn forward_requests(
+    context: &mut Context,
+    requests: impl IntoIterator<Item = Request>,
+    max_batch_bytes: usize,
+) {
     let Some((certificate, proposer)) = &context.term else {
         return;
     };
-    for batch in Batch::iter_sealed(requests) {
+    for batch in Batch::iter_sealed_within(requests, max_batch_bytes) {
         let message = Message::Forward {
             term_certificate: certificate.to_wire(),
             batch: batch.get_body().clone(),

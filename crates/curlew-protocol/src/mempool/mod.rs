@@ -4,11 +4,14 @@
 //! signature is verified once, on another thread.
 
 mod admission;
+mod announcer;
 mod batch;
 mod boot_requests;
 mod censorship;
+mod deadline;
 mod ingress;
 mod intake;
+mod load;
 mod messages;
 mod queue;
 mod rate_limits;
@@ -30,6 +33,8 @@ use self::boot_requests::BootRequests;
 use self::censorship::CensorshipMonitor;
 use self::ingress::Ingress;
 use self::intake::Intake;
+pub use self::load::Load;
+use self::load::LoadMeter;
 use self::queue::VerificationQueue;
 pub(crate) use self::rate_limits::DeficitReport;
 use self::rate_limits::RateLimits;
@@ -55,6 +60,7 @@ pub(crate) struct Mempool {
     pub store: BatchStore,
     /// Empty unless this node is the proposer.
     pub intake: Intake,
+    pub load_meter: LoadMeter,
     /// This node is the proposer of a term that it entered since it started.
     is_proposing: bool,
     ingress: Ingress,
@@ -76,6 +82,7 @@ impl Mempool {
         Self {
             store: BatchStore::default(),
             intake: Intake::default(),
+            load_meter: LoadMeter::default(),
             is_proposing: false,
             ingress: Ingress::default(),
             censorship: CensorshipMonitor::new(cluster),
@@ -106,7 +113,8 @@ impl Mempool {
     }
 
     pub fn has_overdue_request(&self, context: &Context, chain: &ProposalChain) -> bool {
-        self.censorship.has_overdue_request(context)
+        self.ingress.has_overdue_request(context, &self.rate_limits)
+            || self.censorship.has_overdue_request(context)
             || self.boot_requests.has_overdue_request(context, chain)
     }
 
@@ -190,18 +198,21 @@ impl Mempool {
         self.censorship.tracker.remove_decided(safety.get_chain());
         self.intake.remove_decided(context, safety.get_chain());
         if let Change::Requests(requests) = change {
-            context.counters.decided_cost += requests
-                .iter()
-                .map(|request| request.get_cost() as u64)
-                .sum::<u64>();
             self.rate_limits.charge_decided(context, requests, previous);
+            self.load_meter
+                .record_decision(requests.iter().map(|request| request.get_cost()).sum());
         }
     }
 
-    pub fn poll(&mut self, context: &mut Context, safety: &Safety) {
+    pub fn poll(&mut self, context: &mut Context, safety: &Safety, has_quorum: bool) {
         let (chain, now) = (safety.get_chain(), context.now);
         self.rate_limits
             .apply_reports(context, safety.get_decided().get_height());
+        if !has_quorum {
+            self.ingress.restart_deadline(context);
+        }
+        let load = self.load_meter.get_load();
+        self.ingress.deadline.is_saturated = load.is_saturated();
         self.ingress.poll(context, safety, &self.rate_limits);
         self.censorship.poll(context, chain, &self.rate_limits);
         self.censorship.send_offers(context, &self.proposed_heights);
@@ -217,7 +228,7 @@ impl Mempool {
         self.store.remove_expired(context);
     }
 
-    /// Returns when [`Self::start_jobs`] has requests to forward or a job to start.
+    /// Returns when [`Self::finish_event`] has requests to forward or a job to start.
     pub fn get_deadline(&self, context: &Context) -> Option<Duration> {
         let deadlines = [self.ingress.get_deadline(), self.get_job_deadline(context)];
         deadlines.into_iter().flatten().min()
@@ -232,8 +243,22 @@ impl Mempool {
         may_start.then_some(self.next_queue_job_at * u32::from(!is_efficient))
     }
 
-    pub fn start_jobs(&mut self, context: &mut Context, chain: &ProposalChain) {
+    /// Runs after each event. `has_unbuilt_proposal` says that a verified proposal waits for its join.
+    pub fn finish_event(
+        &mut self,
+        context: &mut Context,
+        chain: &ProposalChain,
+        has_unbuilt_proposal: bool,
+    ) {
         self.ingress.forward_admitted(context);
+        self.start_jobs(context, chain);
+        let is_busy = self.store_job_count > 0
+            || has_unbuilt_proposal
+            || (self.is_proposing && self.queue_job_count == MAX_JOB_COUNT);
+        self.load_meter.record_state(is_busy, context.now);
+    }
+
+    fn start_jobs(&mut self, context: &mut Context, chain: &ProposalChain) {
         while self.store_job_count < MAX_JOB_COUNT
             && self.start_job(context, chain, |mempool| {
                 Some((Origin::Proposed, mempool.store.take_unverified()?))

@@ -89,6 +89,11 @@ impl<T: Default> RequestTracker<T> {
         self.proposed.keys().next().copied()
     }
 
+    /// Returns one of the requests that the chain took last.
+    pub fn find_last_proposed(&self) -> Option<&Tracked<T>> {
+        (self.proposed.values().rev().flatten()).find_map(|sequence| self.entries.get(sequence))
+    }
+
     /// Returns the entry of `request`, which stays as it is if it exists. `proposed_height` is the
     /// height of a table in the chain that already holds it.
     pub fn insert(

@@ -171,7 +171,7 @@ impl Pacemaker {
         } else if has_expired(self.progress_at, progress_timeout) {
             Some("no fresh certificate has arrived")
         } else if observations.has_overdue_request && has_expired(None, PROGRESS_TIMEOUT) {
-            Some("an announced request is overdue")
+            Some("a request is overdue")
         } else {
             None
         }

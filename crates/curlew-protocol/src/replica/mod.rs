@@ -196,7 +196,9 @@ impl Replica {
                 &mut self.mempool.store,
             );
         }
-        self.mempool.poll(&mut self.context, &self.safety);
+        let has_quorum = self.dissemination.links.has_quorum();
+        self.mempool
+            .poll(&mut self.context, &self.safety, has_quorum);
 
         let has_overdue_request = |replica: &Self| {
             (replica.mempool).has_overdue_request(&replica.context, replica.safety.get_chain())
@@ -259,7 +261,11 @@ impl StateMachine for Replica {
         }
         let mut actions = Vec::new();
         self.collect_actions(&mut actions);
-        (self.mempool).start_jobs(&mut self.context, self.safety.get_chain());
+        (self.mempool).finish_event(
+            &mut self.context,
+            self.safety.get_chain(),
+            self.builder.has_backlog,
+        );
         self.collect_actions(&mut actions);
         actions
     }
@@ -295,6 +301,7 @@ impl StateMachine for Replica {
             catch_up: self.catch_up.get_progress(),
             pending_request_count: self.safety.iter_pending_requests().count(),
             forwarded_request_count: self.mempool.get_submitted_count(),
+            load: self.mempool.load_meter.get_load(),
             evidence: context.penalties.evidence.values().cloned().collect(),
             rate_limits: self.mempool.rate_limits.get_state(context),
             counters: Counters {

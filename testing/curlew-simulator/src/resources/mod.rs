@@ -190,7 +190,7 @@ impl Simulator {
             queues.next_status_at = now + STATUS_INTERVAL;
             let status = running.machine.get_status();
             queues.inbox.set_proposer(status.proposer);
-            (running.admission).record_cluster_cost(status.counters.decided_cost, now);
+            running.admission.set_load(status.load);
         }
         let is_timer_due = running.machine.get_deadline() <= now - process.started_at;
         queues.was_timer_last = is_timer_due && (!queues.was_timer_last || queues.inbox.is_empty());

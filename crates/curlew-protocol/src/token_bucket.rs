@@ -23,19 +23,19 @@ impl TokenBucket {
         }
     }
 
-    fn compute_balance(&self, now: Duration) -> f64 {
+    pub fn get_balance(&self, now: Duration) -> f64 {
         let elapsed = now.saturating_sub(self.updated_at);
         (self.capacity).min(self.balance + elapsed.as_secs_f64() * self.tokens_per_second)
     }
 
     /// Returns the balance minus `token_count`, in seconds of the rate.
     pub fn get_balance_s(&self, token_count: usize, now: Duration) -> f64 {
-        (self.compute_balance(now) - token_count as f64) / self.tokens_per_second
+        (self.get_balance(now) - token_count as f64) / self.tokens_per_second
     }
 
     /// Returns by how many tokens the balance is below zero.
     pub fn get_deficit(&self, now: Duration) -> u32 {
-        -self.compute_balance(now) as u32
+        -self.get_balance(now) as u32
     }
 
     pub fn get_refill_duration(&self, token_count: u32) -> Duration {
@@ -49,7 +49,7 @@ impl TokenBucket {
 
     /// Subtracts `token_count` and returns `true`, unless the bucket is exhausted.
     pub fn try_take(&mut self, token_count: usize, now: Duration) -> bool {
-        (self.balance, self.updated_at) = (self.compute_balance(now), now);
+        (self.balance, self.updated_at) = (self.get_balance(now), now);
         let is_admitted = self.balance > 0.0;
         if is_admitted {
             self.balance -= token_count as f64;

@@ -99,6 +99,10 @@ pub const BACKLOG_BATCH_BYTES: usize = 4 << 10;
 /// starts at once, and a smaller one of forwarded requests after [`VERIFICATION_INTERVAL`].
 pub const EFFICIENT_BATCH_BYTES: usize = 16 << 10;
 pub const VERIFICATION_INTERVAL: Duration = multiply_delta(0.01);
+/// The requests per second that a cluster is sized for.
+pub const PEAK_REQUEST_RATE: usize = 20_000;
+/// The requests per second that each operator gets even while the cluster decides more than the peak.
+pub const GUARANTEED_REQUEST_RATE: usize = PEAK_REQUEST_RATE / 10;
 /// Lower bound on the proposer's window of undecided cost: about one second of the peak load.
 pub const MIN_WINDOW_COST: usize = 200_000;
 /// The cost that one proposal adds at most, so that its join delays no keep-alive.

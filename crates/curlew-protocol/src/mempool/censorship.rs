@@ -6,10 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use curlew_types::{Cluster, Height, NodeIndex, NodeSet, Request};
+use curlew_types::{Author, Cluster, Height, NodeIndex, NodeSet, Request};
 
 use super::Batch;
-use super::rate_limits::RateLimits;
 use super::tracker::RequestTracker;
 use crate::context::Context;
 use crate::message::{Announcement, MAX_LIST_LENGTH, Message};
@@ -162,11 +161,15 @@ impl CensorshipMonitor {
         Ok(())
     }
 
-    pub fn poll(&mut self, context: &Context, chain: &ProposalChain, rate_limits: &RateLimits) {
+    pub fn poll(
+        &mut self,
+        context: &Context,
+        chain: &ProposalChain,
+        is_throttled: impl Fn(Author) -> bool,
+    ) {
         let now = context.now;
-        (self.tracker).look_up_unproposed(chain, now, |entry| {
-            rate_limits.is_in_debt(entry.request.get_author(), now)
-        });
+        (self.tracker)
+            .look_up_unproposed(chain, now, |entry| is_throttled(entry.request.get_author()));
         self.tracker.remove_decided(chain);
         (self.tracker).remove_expired(
             context.scale_timeout(OVERDUE_TIMEOUT + RETENTION_TIMEOUT),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use curlew_table::{Record, Table};
-use curlew_types::{Height, Request, View};
+use curlew_types::{Author, Height, Request, View};
 
 use super::Batch;
 use super::announcer::{Announcer, get_late_timeout};
@@ -18,8 +18,8 @@ use crate::outbox::Effect;
 use crate::recent_ids::RecentIds;
 use crate::safety::Safety;
 use crate::tuning::{
-    BACKLOG_BATCH_BYTES, FIRST_PROGRESS_TIMEOUT, FORWARD_TIMEOUT, GRACE_TIMEOUT, MAX_BATCH_BYTES,
-    PROGRESS_TIMEOUT, REQUEST_LIFETIME, TICK_PER_NODE,
+    BACKLOG_BATCH_BYTES, FIRST_PROGRESS_TIMEOUT, FORWARD_TIMEOUT, GRACE_TIMEOUT,
+    GUARANTEED_REQUEST_RATE, MAX_BATCH_BYTES, PROGRESS_TIMEOUT, REQUEST_LIFETIME, TICK_PER_NODE,
 };
 
 #[derive(Default)]
@@ -169,7 +169,11 @@ impl Ingress {
     }
 
     /// This node knows that it forwarded its requests, so it can complain without an announcement.
-    pub fn has_overdue_request(&self, context: &Context, rate_limits: &RateLimits) -> bool {
+    pub fn has_overdue_request(
+        &self,
+        context: &Context,
+        is_throttled: impl Fn(Author) -> bool,
+    ) -> bool {
         let timeout = context.scale_timeout(FORWARD_TIMEOUT);
         let is_late = self.deadline.build_filter(context, timeout, false);
         let is_past_grace = self.deadline.build_filter(context, timeout, true);
@@ -178,19 +182,31 @@ impl Ingress {
         (self.tracker.iter())
             .take_while(|entry| is_late(entry) && context.has_expired(entry.added_at, min_age))
             .filter(|entry| !entry.is_proposed() || is_past_grace(entry))
-            .any(|entry| !rate_limits.is_in_debt(entry.request.get_author(), context.now))
+            .any(|entry| !is_throttled(entry.request.get_author()))
     }
 
-    pub fn poll(&mut self, context: &mut Context, safety: &Safety, rate_limits: &RateLimits) {
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        safety: &Safety,
+        rate_limits: &RateLimits,
+        is_throttled: impl Fn(Author) -> bool,
+    ) {
         let (now, late_timeout) = (context.now, get_late_timeout(context));
         for entry in self
             .tracker
             .look_up_unproposed(safety.get_chain(), now, |entry| {
-                now >= entry.added_at + late_timeout
-                    && rate_limits.is_in_debt(entry.request.get_author(), now)
+                now >= entry.added_at + late_timeout && is_throttled(entry.request.get_author())
             })
         {
-            let refusal = build_rate_refusal(context, &entry.request);
+            let author = entry.request.get_author();
+            let refusal = if rate_limits.is_in_debt(author, now) {
+                build_rate_refusal(context, &entry.request)
+            } else {
+                Refusal::Overloaded(format!(
+                    "{author} exceeds {GUARANTEED_REQUEST_RATE} requests per second while the cluster is congested"
+                ))
+            };
             send_reply(context, [entry.request], Err(refusal));
         }
         self.answer_decided(context, safety);
@@ -215,8 +231,8 @@ fn list_requests(entries: Vec<Tracked<()>>) -> impl Iterator<Item = Request> {
 fn build_rate_refusal(context: &Context, request: &Request) -> Refusal {
     let author = request.get_author();
     let rate = match author {
-        curlew_types::Author::Operator(id) => context.cluster.get_operator(id),
-        curlew_types::Author::Node(_) => None,
+        Author::Operator(id) => context.cluster.get_operator(id),
+        Author::Node(_) => None,
     }
     .map_or(0, |operator| operator.max_updates_per_second);
     Refusal::Overloaded(format!("{author} exceeds max_updates_per_second {rate}"))

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use curlew_types::Request;
+use curlew_types::{Author, Request};
 
 use super::Batch;
 use super::queue::Class;
@@ -16,7 +16,8 @@ use crate::context::Context;
 use crate::message::{BatchBody, MAX_LIST_LENGTH, MAX_PROPOSAL_BYTES};
 use crate::safety::{ProposalChain, Safety};
 use crate::tuning::{
-    EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, MAX_PROPOSAL_COST, MIN_WINDOW_COST, RETRY_TIMEOUT,
+    EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, MAX_PROPOSAL_COST, MIN_WINDOW_COST, PEAK_REQUEST_RATE,
+    RETRY_TIMEOUT,
 };
 
 #[derive(Default)]
@@ -53,6 +54,13 @@ impl Intake {
 
     pub(super) fn is_stalled(&self, context: &Context) -> bool {
         (self.decisions.back()).is_none_or(|(time, _)| context.has_expired(*time, RETRY_TIMEOUT))
+    }
+
+    /// Whether requests queue at the voters, and `author` has more than an equal share of one second of the peak.
+    pub(super) fn is_congested_by(&self, author: Author) -> bool {
+        self.tracker.get_cost() > self.decided_cost * 3 / 4
+            && self.tracker.get_update_count(author) * self.tracker.get_author_count()
+                > PEAK_REQUEST_RATE
     }
 
     pub fn has_requests(&self) -> bool {

@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use crate::tuning::RETRY_TIMEOUT;
+use crate::tuning::{PEAK_REQUEST_RATE, RETRY_TIMEOUT};
 
-/// 20,000 requests of one update per second.
-const PEAK_COST_RATE: f64 = 220_000.0;
+/// A request of one update costs 11.
+const PEAK_COST_RATE: f64 = 11.0 * PEAK_REQUEST_RATE as f64;
 /// Below 1, since the proposer has more work than the other nodes and is saturated first.
 const SATURATED_UTILIZATION: f64 = 0.7;
 

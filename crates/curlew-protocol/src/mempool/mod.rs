@@ -16,6 +16,7 @@ mod messages;
 mod queue;
 mod rate_limits;
 mod retrieval;
+mod shares;
 mod store;
 mod tracker;
 mod verification;
@@ -23,7 +24,7 @@ mod verification;
 use std::time::Duration;
 
 use curlew_table::Table;
-use curlew_types::{Change, Cluster, Height, NodeIndex, NodeSet, Request};
+use curlew_types::{Author, Change, Cluster, Height, NodeIndex, NodeSet, Request};
 
 pub use self::admission::{Admission, AdmissionPermit};
 use rand::RngExt;
@@ -39,6 +40,7 @@ use self::queue::VerificationQueue;
 pub(crate) use self::rate_limits::DeficitReport;
 use self::rate_limits::RateLimits;
 use self::retrieval::Retrieval;
+use self::shares::OperatorShares;
 pub(crate) use self::store::{BatchStore, Unusable};
 use self::verification::{Origin, VerifiedCache};
 pub use self::verification::{VerificationJob, VerificationOutput};
@@ -68,6 +70,7 @@ pub(crate) struct Mempool {
     boot_requests: BootRequests,
     retrieval: Retrieval,
     pub rate_limits: RateLimits,
+    shares: OperatorShares,
     queue: VerificationQueue,
     cache: VerifiedCache,
     /// The heights at which the chain took its most recent requests.
@@ -75,6 +78,15 @@ pub(crate) struct Mempool {
     store_job_count: usize,
     queue_job_count: usize,
     next_queue_job_at: Duration,
+}
+
+/// Returns a test for the operators whose requests an honest proposer may have dropped.
+fn build_throttle_filter(
+    rate_limits: &RateLimits,
+    shares: &OperatorShares,
+    now: Duration,
+) -> impl Fn(Author) -> bool {
+    move |author| rate_limits.is_in_debt(author, now) || shares.is_in_excess(author, now)
 }
 
 impl Mempool {
@@ -89,6 +101,7 @@ impl Mempool {
             boot_requests: BootRequests::default(),
             retrieval: Retrieval::new(cluster),
             rate_limits: RateLimits::new(cluster),
+            shares: OperatorShares::new(),
             queue: VerificationQueue::default(),
             cache: VerifiedCache::new(),
             proposed_heights: RecentIds::new(PROPOSED_ID_COUNT),
@@ -113,7 +126,8 @@ impl Mempool {
     }
 
     pub fn has_overdue_request(&self, context: &Context, chain: &ProposalChain) -> bool {
-        self.ingress.has_overdue_request(context, &self.rate_limits)
+        let is_throttled = build_throttle_filter(&self.rate_limits, &self.shares, context.now);
+        self.ingress.has_overdue_request(context, is_throttled)
             || self.censorship.has_overdue_request(context)
             || self.boot_requests.has_overdue_request(context, chain)
     }
@@ -199,6 +213,7 @@ impl Mempool {
         self.intake.remove_decided(context, safety.get_chain());
         if let Change::Requests(requests) = change {
             self.rate_limits.charge_decided(context, requests, previous);
+            self.shares.charge_decided(requests, previous, context.now);
             self.load_meter
                 .record_decision(requests.iter().map(|request| request.get_cost()).sum());
         }
@@ -213,8 +228,10 @@ impl Mempool {
         }
         let load = self.load_meter.get_load();
         self.ingress.deadline.is_saturated = load.is_saturated();
-        self.ingress.poll(context, safety, &self.rate_limits);
-        self.censorship.poll(context, chain, &self.rate_limits);
+        let is_throttled = build_throttle_filter(&self.rate_limits, &self.shares, now);
+        self.ingress
+            .poll(context, safety, &self.rate_limits, &is_throttled);
+        self.censorship.poll(context, chain, is_throttled);
         self.censorship.send_offers(context, &self.proposed_heights);
         self.intake
             .tracker
@@ -300,7 +317,13 @@ impl Mempool {
         if inputs.is_empty() {
             return false;
         }
+        let mut dropped_operators =
+            (self.shares).list_excess_operators(self.is_proposing, context.now);
+        dropped_operators
+            .retain(|&author| !self.is_proposing || self.intake.is_congested_by(author));
         context.outbox.push_action(Action::Verify(VerificationJob {
+            dropped_operators,
+            needs_nacked_batches: self.intake.is_stalled(context),
             cluster: context.cluster.clone(),
             decided: chain.get_base_table().clone(),
             sample_index: context.rng.random::<u32>() as usize,

@@ -70,6 +70,10 @@ impl<T: Default> RequestTracker<T> {
         self.update_counts.get(&author).copied().unwrap_or(0)
     }
 
+    pub fn get_author_count(&self) -> usize {
+        self.update_counts.len()
+    }
+
     pub fn contains(&self, request: &Request) -> bool {
         self.sequences.contains_key(&request.get_id())
     }
@@ -125,7 +129,11 @@ impl<T: Default> RequestTracker<T> {
         let entry = self.entries.remove(&sequence)?;
         let request = &entry.request;
         self.sequences.remove(&request.get_id());
-        *self.update_counts.entry(request.get_author()).or_default() -= request.get_update_count();
+        let update_count = self.update_counts.entry(request.get_author()).or_default();
+        *update_count -= request.get_update_count();
+        if *update_count == 0 {
+            self.update_counts.remove(&request.get_author());
+        }
         self.cost -= request.get_cost();
         Some(entry)
     }

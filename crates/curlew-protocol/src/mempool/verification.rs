@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use curlew_table::Table;
 use curlew_types::{
-    Cluster, NodeIndex, Request, WireRequest, remove_redundant_requests, verify_requests,
+    Author, Cluster, NodeIndex, Request, WireRequest, remove_redundant_requests, verify_requests,
 };
 
 use super::Batch;
@@ -57,6 +57,10 @@ pub struct VerificationJob {
     pub(super) cluster: Arc<Cluster>,
     /// The node's decided table. Requests that it dominates are dropped.
     pub(super) decided: Table,
+    /// Unproposed requests of these operators are dropped before their verification.
+    pub(super) dropped_operators: Vec<Author>,
+    /// No certificate forms, so nothing is dropped from a nacked batch.
+    pub(super) needs_nacked_batches: bool,
     /// A secret random number.
     pub(super) sample_index: usize,
     pub(super) cache: VerifiedCache,
@@ -91,7 +95,8 @@ impl VerificationJob {
                 let requests: Vec<Request> = (requests.iter())
                     .filter(|request| {
                         !(matches!(origin, Origin::Announced(_))
-                            && request.is_dominated_by(&self.decided))
+                            && (self.dropped_operators.contains(&request.get_author())
+                                || request.is_dominated_by(&self.decided)))
                     })
                     .map(|request| verified[&request.get_id()].clone())
                     .collect();
@@ -122,6 +127,17 @@ impl VerificationJob {
             !has_boot_request || matches!(origin, Origin::Proposed | Origin::Nacked(_)),
             "an ingress's batch holds a boot request",
         )?;
+        let is_dropped =
+            |request: &WireRequest| self.dropped_operators.contains(&request.get_author());
+        match origin {
+            // All or nothing, for the same reason as below.
+            Origin::Announced(_) if requests.iter().all(is_dropped) => requests.clear(),
+            Origin::Proposed | Origin::Announced(_) => {}
+            Origin::Nacked(_) if self.needs_nacked_batches => {}
+            Origin::Forwarded(_) | Origin::Nacked(_) => {
+                requests.retain(|request| !is_dropped(request))
+            }
+        }
         let may_be_redundant = match origin {
             // An honest proposer has dropped the decided requests. A random sample finds padding,
             // and lets through no more of it on average than the batch has new requests.
@@ -186,6 +202,8 @@ mod tests {
         let job = VerificationJob {
             cluster: build_context(0).cluster,
             decided: Table::default().join_records(decided.iter_records()),
+            dropped_operators: Vec::new(),
+            needs_nacked_batches: false,
             sample_index: 0,
             cache: VerifiedCache::new(),
             inputs: bodies.map(|body| (Origin::Proposed, body)).into(),

@@ -7,7 +7,7 @@ use curlew_types::{Height, Request};
 
 use super::Batch;
 use super::deadline::Deadline;
-use super::tracker::RequestTracker;
+use super::tracker::{RequestTracker, Tracked};
 use crate::context::Context;
 use crate::hold_timer::HoldTimer;
 use crate::message::{Announcement, BatchBody, Message};
@@ -56,7 +56,23 @@ impl Announcer {
             && context.term.is_some()
             && tracker.get_request_count() > 0
         {
-            let requests = self.take_late_requests(context, tracker, deadline);
+            let mut requests = Vec::new();
+            self.add_late_requests(
+                context,
+                tracker,
+                deadline,
+                get_late_timeout(context),
+                &mut requests,
+            );
+            if !requests.is_empty() {
+                // These become late during the slot, and would otherwise wait for its end.
+                let timeout = context.scale_timeout(LATE_TIMEOUT);
+                self.add_late_requests(context, tracker, deadline, timeout, &mut requests);
+            }
+            self.large_late.retain(|request| tracker.contains(request));
+            if requests.is_empty() {
+                requests.extend(self.large_late.pop_front());
+            }
             self.announce_requests(context, requests);
         }
     }
@@ -65,11 +81,9 @@ impl Announcer {
     /// Deciding that one decides all below it, or replaces the chain.
     fn take_proposed_request<'a>(
         &mut self,
-        context: &Context,
         tracker: &'a RequestTracker<()>,
-        deadline: &Deadline,
+        is_late: impl Fn(&Tracked<()>) -> bool,
     ) -> Option<&'a Request> {
-        let is_late = deadline.build_filter(context, get_late_timeout(context), true);
         (tracker.iter_from(self.next_proposed_sequence))
             .take_while(|(sequence, entry)| {
                 *sequence < self.next_unproposed_sequence && is_late(entry)
@@ -83,15 +97,20 @@ impl Announcer {
         Some(&newest.request)
     }
 
-    /// Returns one batch of the late requests that are not yet announced.
-    fn take_late_requests(
+    /// Fills the batch `requests` with those that have exceeded `timeout` and are not yet announced.
+    fn add_late_requests(
         &mut self,
         context: &Context,
         tracker: &RequestTracker<()>,
         deadline: &Deadline,
-    ) -> Vec<Request> {
-        let is_late = deadline.build_filter(context, get_late_timeout(context), false);
-        let (mut requests, mut byte_count) = (Vec::new(), 0);
+        timeout: Duration,
+        requests: &mut Vec<Request>,
+    ) {
+        let is_late = deadline.build_filter(context, timeout, false);
+        let mut byte_count: usize = (requests
+            .iter()
+            .map(|request| BatchBody::measure_request(request)))
+        .sum();
         for (sequence, entry) in tracker.iter_from(self.next_unproposed_sequence) {
             let request_bytes = BatchBody::measure_request(&entry.request);
             if !is_late(entry) {
@@ -108,18 +127,15 @@ impl Announcer {
             }
             self.next_unproposed_sequence = sequence + 1;
         }
-        if let Some(request) = self.take_proposed_request(context, tracker, deadline) {
+        if let Some(request) =
+            self.take_proposed_request(tracker, deadline.build_filter(context, timeout, true))
+        {
             if byte_count + BatchBody::measure_request(request) > MAX_BATCH_BYTES {
                 self.large_late.push_back(request.clone());
             } else if !requests.contains(request) {
                 requests.push(request.clone());
             }
         }
-        self.large_late.retain(|request| tracker.contains(request));
-        if requests.is_empty() {
-            requests.extend(self.large_late.pop_front());
-        }
-        requests
     }
 
     fn announce_requests(&mut self, context: &mut Context, requests: Vec<Request>) {

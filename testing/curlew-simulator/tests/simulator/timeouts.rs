@@ -76,23 +76,45 @@ fn keep_term_and_rarely_announce_with_long_round_trips() -> Result<()> {
     Ok(())
 }
 
+/// Starts 16 nodes, of which the proposer and four others have `behavior`.
+fn start_with_faulty_proposer(behavior: Behavior, seed: u64) -> Result<Simulator> {
+    let (_, proposer) = start_cluster(Config::new(16, seed))?;
+    let faulty_nodes: NodeSet = (proposer..).take(5).map(|node| node % 16).collect();
+    let factory = build_attack_factory(AttackConfig {
+        behavior,
+        faulty_nodes,
+    });
+    let (simulator, proposer) = start_cluster(Config {
+        behaviors: faulty_nodes
+            .iter()
+            .map(|node| (node, factory.clone()))
+            .collect(),
+        ..Config::new(16, seed)
+    })?;
+    assert!(faulty_nodes.contains(proposer));
+    Ok(simulator)
+}
+
+#[test]
+fn replace_proposer_that_delays_all_nodes() -> Result<()> {
+    for seed in 0..3 {
+        let mut simulator = start_with_faulty_proposer(Behavior::Slow, seed)?;
+        let term = get_term(&simulator);
+        let latencies = measure_latencies(&mut simulator, 800)?;
+        assert!(get_term(&simulator) > term);
+        assert!(
+            latencies[400] < OVERDUE_TIMEOUT / 2,
+            "seed {seed}: median {:?}",
+            latencies[400]
+        );
+    }
+    Ok(())
+}
+
 #[test]
 fn commit_in_time_under_slow_proposer_that_keeps_its_term() -> Result<()> {
     for seed in 0..3 {
-        let (_, proposer) = start_cluster(Config::new(16, seed))?;
-        let faulty_nodes: NodeSet = (proposer..).take(5).map(|node| node % 16).collect();
-        let factory = build_attack_factory(AttackConfig {
-            behavior: Behavior::Slow,
-            faulty_nodes,
-        });
-        let (mut simulator, proposer) = start_cluster(Config {
-            behaviors: faulty_nodes
-                .iter()
-                .map(|node| (node, factory.clone()))
-                .collect(),
-            ..Config::new(16, seed)
-        })?;
-        assert!(faulty_nodes.contains(proposer));
+        let mut simulator = start_with_faulty_proposer(Behavior::Selective, seed)?;
         let term = get_term(&simulator);
         let latencies = measure_latencies(&mut simulator, 800)?;
         println!(

@@ -31,6 +31,10 @@ pub struct Dispatcher {
     set: StreamSet,
     /// A stream has been demoted since the last sweep.
     has_new_fault: bool,
+    next_broadcast_at: Instant,
+    /// A late request has committed on its first stream, so the cluster is slow and hedges would only
+    /// add load. Until this time a request that is not lost waits twice as long for its hedge.
+    slow_until: Instant,
     next_sweep_at: Instant,
     next_probe_at: Instant,
     /// No timer runs after this time unless a request is pending.
@@ -48,6 +52,8 @@ impl Dispatcher {
             requests: PendingRequests::default(),
             set: StreamSet::new(connector, rng, now),
             has_new_fault: false,
+            next_broadcast_at: now,
+            slow_until: now,
             next_sweep_at: now,
             next_probe_at: now,
             active_until: now,
@@ -113,6 +119,13 @@ impl Dispatcher {
             return;
         };
         self.record_receipt(index, &attempt, now);
+        if let Some(pending) = &pending
+            && attempt.is_first
+            && !pending.probed_nodes.contains(node)
+            && (pending.is_hedged || now >= pending.hedge_at)
+        {
+            self.slow_until = now + PROMISED_LATENCY;
+        }
         let first_sent_at =
             (pending.filter(|_| is_applied)).and_then(|pending| pending.first_sent_at);
         for stream in &mut self.set.streams {
@@ -394,7 +407,8 @@ impl Dispatcher {
                 self.set.demote_stream(index, Health::Failed, now);
             }
         }
-        if has_new_fault {
+        if has_new_fault && (now >= self.next_broadcast_at || now >= self.slow_until) {
+            self.next_broadcast_at = now + PROMISED_LATENCY;
             self.broadcast_request(tag, BASE_STREAM_COUNT, now);
         }
     }
@@ -408,9 +422,10 @@ impl Dispatcher {
         if losing_nodes.is_empty() && timeouts.all(|time| now < time) {
             return;
         }
+        let extra_delay = HEDGE_TIMEOUT * u32::from(now < self.slow_until);
         let late = self.requests.iter().filter_map(|(tag, pending)| {
             let is_lost = (pending.holders - losing_nodes).is_empty();
-            (!pending.holders.is_empty() && (is_lost || now >= pending.hedge_at))
+            (!pending.holders.is_empty() && (is_lost || now >= pending.hedge_at + extra_delay))
                 .then_some((tag, is_lost))
         });
         let (late, mut ranking): (Vec<_>, _) = (late.collect(), self.set.rank_streams(now));

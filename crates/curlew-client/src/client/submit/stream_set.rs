@@ -11,7 +11,8 @@ use tokio::time::Instant;
 
 use super::stream_state::StreamState;
 use super::timeouts::{
-    CONNECT_INTERVAL, DEMOTION_INTERVAL, HISTORY_INTERVAL, PROMISED_LATENCY, SUBMIT_TIMEOUT,
+    CONNECT_INTERVAL, DEMOTION_INTERVAL, HEDGE_TIMEOUT, HISTORY_INTERVAL, PROMISED_LATENCY,
+    SUBMIT_TIMEOUT,
 };
 use crate::Connector;
 use crate::client::failure::{FailureKind, FailureTally, NodeFailure};
@@ -258,16 +259,23 @@ impl StreamSet {
         }
     }
 
-    /// Returns the unhealthy stream whose probe is due first. Nearer ones are probed more often.
+    /// Returns the unhealthy stream whose probe is due first. Nearer ones are probed more often, and
+    /// those with a healthy substitute less often.
     pub fn select_probe_stream(&self, now: Instant) -> Option<usize> {
+        let get_due_time = |stream: &Stream| stream.probed_at + 10 * stream.get_round_trip();
+        let has_substitute = |stream: &Stream| {
+            self.streams.iter().any(|other| {
+                other.health == Health::Healthy && other.max_round_trip <= stream.max_round_trip
+            })
+        };
         let candidates = self.streams.iter().enumerate().filter(|(_, stream)| {
             stream.health != Health::Healthy
+                && (now >= get_due_time(stream) + 2 * HEDGE_TIMEOUT || !has_substitute(stream))
                 && stream.connection.is_some()
                 && !stream.is_draining()
                 && now >= stream.demoted_until
         });
-        let due =
-            candidates.min_by_key(|(_, stream)| stream.probed_at + 10 * stream.get_round_trip());
+        let due = candidates.min_by_key(|(_, stream)| get_due_time(stream));
         due.map(|(index, _)| index)
     }
 

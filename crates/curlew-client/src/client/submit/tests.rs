@@ -81,6 +81,7 @@ struct Run {
     submitted_ms: Vec<u64>,
     results: HashMap<Tag, (u64, Result<NodeIndex, Error>)>,
     transmissions: Vec<Transmission>,
+    opened_count: usize,
 }
 
 impl Run {
@@ -156,6 +157,7 @@ impl Run {
             for command in dispatcher.poll_commands(now) {
                 match command {
                     Command::Open(node) => {
+                        run.opened_count += 1;
                         let ready_ms = time_ms + 2 * ROUND_TRIPS_MS[usize::from(node) % 8];
                         assert!(streams.insert(node, (ready_ms, 0)).is_none());
                         events.insert((ready_ms, node, 0), None);
@@ -373,6 +375,18 @@ fn bound_delay_by_faulty_home_region() {
 }
 
 #[test]
+fn keep_promise_when_faulty_nodes_imitate_slow_cluster() {
+    let react = |sent: Transmission| match sent.node % 8 {
+        0 | 1 if sent.tag % 5 == 4 && sent.time_ms > FAULT_MS + 300 => Ignore,
+        0 | 1 => Commit(200),
+        _ => Commit(0),
+    };
+    for (run, _) in simulate_fault(12_000, react) {
+        run.check_latency(0..12_000, 100, 2000);
+    }
+}
+
+#[test]
 fn return_home_after_each_stall_of_the_cluster() {
     for stall_ms in [400_u64, 700, 2000] {
         let react = |sent: Transmission| Commit(stall_ms.saturating_sub(sent.time_ms % FAULT_MS));
@@ -399,6 +413,18 @@ fn stop_failing_over_while_all_regions_are_slow() {
             "{}: {sent_count}",
             run.name
         );
+    }
+}
+
+#[test]
+fn add_little_load_and_no_connection_while_latency_varies_around_timeout() {
+    let react = |sent: Transmission| Commit(130 + sent.time_ms / 100 * 37 % 200);
+    for (run, rate) in simulate_fault(13_000, react) {
+        run.check_latency(0..13_000, 100, 800);
+        // A quarter of the requests, and 8 probes per second.
+        run.check_extra_transmissions(9 * (rate / 4 + 8));
+        // Seven streams, and one replacement per 10 s.
+        assert!(run.opened_count <= 8, "{}: {}", run.name, run.opened_count);
     }
 }
 

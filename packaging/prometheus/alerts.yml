@@ -102,3 +102,74 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} routes on {{ $labels.instance }} have no next hop that the host can reach. See unresolved_next_hops in /v1/status."
+      - alert: CurlewWritesSlow
+        expr: curlew_write_latency_estimate_seconds > 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A write at {{ $labels.instance }} takes more than 1 s, and may time out."
+      - alert: CurlewWritesNotReady
+        expr: curlew_write_ready == 0 and curlew_voting == 1 and curlew_quorum_margin >= 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} reaches a quorum, but commits too slowly or not at all."
+      - alert: CurlewEdgeNotReady
+        expr: curlew_edge_ready == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The relay {{ $labels.instance }} has no fresh view, so its routes may be out of date."
+      - alert: CurlewEdgeGatewayFailed
+        expr: curlew_edge_failed_gateways > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A next hop of the relay {{ $labels.instance }} answers no neighbor request."
+      - alert: CurlewEdgeKernelErrors
+        expr: increase(curlew_edge_kernel_errors_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The kernel keeps rejecting changes of the relay {{ $labels.instance }}."
+      - alert: CurlewBgpSessionDown
+        expr: curlew_bgp_session_established == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} has no session with its router."
+      - alert: CurlewBgpNotReady
+        expr: curlew_bgp_ready == 0 and curlew_bgp_session_established == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} has no fresh view, so its router gets no changes."
+      - alert: CurlewBgpImportStalled
+        expr: curlew_bgp_pending_changes > 0 and increase(curlew_bgp_failed_requests_total[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} cannot get the changes of its router certified."
+      - alert: CurlewBgpRoutesRejected
+        expr: curlew_bgp_rejected_routes > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} may not write some routes of its router."
+      - alert: CurlewArchiveNotReady
+        expr: curlew_archive_ready == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The archiver {{ $labels.instance }} is not recording changes."
+      - alert: CurlewArchiveGap
+        expr: increase(curlew_archive_gaps_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive of {{ $labels.instance }} has only the net change of a recent period."
+      - alert: CurlewArchiveDiskNearlyFull
+        expr: curlew_archive_disk_free_bytes < 2^30 or predict_linear(curlew_archive_disk_free_bytes[6h], 86400) < 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of the archiver {{ $labels.instance }} has less than 1 GiB free, or will be full within a day."

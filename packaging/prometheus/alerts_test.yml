@@ -181,3 +181,127 @@ tests:
         exp_alerts:
           - exp_labels: {job: curlew, instance: a, severity: warning}
             exp_annotations: {summary: "7 routes on a have no next hop that the host can reach. See unresolved_next_hops in /v1/status."}
+  - interval: 1m
+    input_series:
+      - {series: 'curlew_write_latency_estimate_seconds{job="curlew",instance="a"}', values: "0.2x20 1.5x30"}
+    alert_rule_test:
+      - {alertname: CurlewWritesSlow, eval_time: 20m}
+      - alertname: CurlewWritesSlow
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {job: curlew, instance: a, severity: warning}
+            exp_annotations: {summary: "A write at a takes more than 1 s, and may time out."}
+  - interval: 1m
+    input_series:
+      - {series: 'curlew_write_ready{job="curlew",instance="a"}', values: "1x20 0x30"}
+      - {series: 'curlew_voting{job="curlew",instance="a"}', values: "1x51"}
+      - {series: 'curlew_quorum_margin{job="curlew",instance="a"}', values: "2x51"}
+    alert_rule_test:
+      - {alertname: CurlewWritesNotReady, eval_time: 20m}
+      - alertname: CurlewWritesNotReady
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {job: curlew, instance: a, severity: critical}
+            exp_annotations: {summary: "a reaches a quorum, but commits too slowly or not at all."}
+  - interval: 1m
+    input_series:
+      - {series: 'curlew_edge_ready{job="curlew",instance="a"}', values: "1x20 0x30"}
+    alert_rule_test:
+      - {alertname: CurlewEdgeNotReady, eval_time: 20m}
+      - alertname: CurlewEdgeNotReady
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {job: curlew, instance: a, severity: critical}
+            exp_annotations: {summary: "The relay a has no fresh view, so its routes may be out of date."}
+  - interval: 1m
+    input_series:
+      - {series: 'curlew_edge_failed_gateways{job="curlew",instance="a"}', values: "0x20 1x30"}
+    alert_rule_test:
+      - {alertname: CurlewEdgeGatewayFailed, eval_time: 20m}
+      - alertname: CurlewEdgeGatewayFailed
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {job: curlew, instance: a, severity: warning}
+            exp_annotations: {summary: "A next hop of the relay a answers no neighbor request."}
+  - interval: 1m
+    input_series:
+      - {series: 'curlew_edge_kernel_errors_total{job="curlew",instance="a"}', values: "0x20 0+1x30"}
+    alert_rule_test:
+      - {alertname: CurlewEdgeKernelErrors, eval_time: 20m}
+      - alertname: CurlewEdgeKernelErrors
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {job: curlew, instance: a, severity: warning}
+            exp_annotations: {summary: "The kernel keeps rejecting changes of the relay a."}
+  - interval: 1m
+    input_series:
+      - {series: 'curlew_bgp_session_established{job="curlew",instance="a"}', values: "1x20 0x30"}
+    alert_rule_test:
+      - {alertname: CurlewBgpSessionDown, eval_time: 20m}
+      - alertname: CurlewBgpSessionDown
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {job: curlew, instance: a, severity: critical}
+            exp_annotations: {summary: "The gateway a has no session with its router."}
+  - interval: 1m
+    input_series:
+      - {series: 'curlew_bgp_ready{job="curlew",instance="a"}', values: "1x20 0x30"}
+      - {series: 'curlew_bgp_session_established{job="curlew",instance="a"}', values: "1x51"}
+    alert_rule_test:
+      - {alertname: CurlewBgpNotReady, eval_time: 20m}
+      - alertname: CurlewBgpNotReady
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {job: curlew, instance: a, severity: critical}
+            exp_annotations: {summary: "The gateway a has no fresh view, so its router gets no changes."}
+  - interval: 1m
+    input_series:
+      - {series: 'curlew_bgp_pending_changes{job="curlew",instance="a"}', values: "0x20 9x30"}
+      - {series: 'curlew_bgp_failed_requests_total{job="curlew",instance="a"}', values: "0x20 0+5x30"}
+    alert_rule_test:
+      - {alertname: CurlewBgpImportStalled, eval_time: 20m}
+      - alertname: CurlewBgpImportStalled
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {job: curlew, instance: a, severity: warning}
+            exp_annotations: {summary: "The gateway a cannot get the changes of its router certified."}
+  - interval: 1m
+    input_series:
+      - {series: 'curlew_bgp_rejected_routes{job="curlew",instance="a"}', values: "0x20 2x30"}
+    alert_rule_test:
+      - {alertname: CurlewBgpRoutesRejected, eval_time: 20m}
+      - alertname: CurlewBgpRoutesRejected
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {job: curlew, instance: a, severity: warning}
+            exp_annotations: {summary: "The gateway a may not write some routes of its router."}
+  - interval: 1m
+    input_series:
+      - {series: 'curlew_archive_ready{job="curlew",instance="a"}', values: "1x20 0x30"}
+    alert_rule_test:
+      - {alertname: CurlewArchiveNotReady, eval_time: 20m}
+      - alertname: CurlewArchiveNotReady
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {job: curlew, instance: a, severity: critical}
+            exp_annotations: {summary: "The archiver a is not recording changes."}
+  - interval: 1m
+    input_series:
+      - {series: 'curlew_archive_gaps_total{job="curlew",instance="a"}', values: "0x20 1x30"}
+    alert_rule_test:
+      - {alertname: CurlewArchiveGap, eval_time: 20m}
+      - alertname: CurlewArchiveGap
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {job: curlew, instance: a, severity: warning}
+            exp_annotations: {summary: "The archive of a has only the net change of a recent period."}
+  - interval: 1m
+    input_series:
+      - {series: 'curlew_archive_disk_free_bytes{job="curlew",instance="a"}', values: "9000000000x20 1000000x30"}
+    alert_rule_test:
+      - {alertname: CurlewArchiveDiskNearlyFull, eval_time: 20m}
+      - alertname: CurlewArchiveDiskNearlyFull
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {job: curlew, instance: a, severity: warning}
+            exp_annotations: {summary: "The disk of the archiver a has less than 1 GiB free, or will be full within a day."}

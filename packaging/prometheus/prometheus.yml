@@ -11,3 +11,5 @@ scrape_configs:
     static_configs:
       # The http_listen address of each node.
       - targets: ["127.0.0.1:7402"]
+      # The --listen address of each relay, and the --http-listen address of each archiver and gateway.
+      # - targets: ["127.0.0.1:7480", "127.0.0.1:7481", "127.0.0.1:7482"]

@@ -1,9 +1,11 @@
-//! What a node reports while links are cut or slow.
+//! What a node reports while links are cut or slow, and the metrics of all programs.
+
+use std::process::Stdio;
 
 use serde_json::{Value, json};
 
-use crate::support::{TestCluster, wait_until};
-use crate::tables::fetch_json;
+use crate::support::{ChildGuard, TestCluster, wait_until};
+use crate::tables::{fetch_json, fetch_text};
 
 #[track_caller]
 fn wait_for_status(cluster: &TestCluster, node: u16, condition: impl Fn(&Value) -> bool) -> Value {
@@ -65,4 +67,55 @@ fn name_hidden_lost_disk_and_the_node_that_must_return() {
         cluster.retry_json(&format!("status --node {observer}"))["proposer"],
         Value::Null
     );
+}
+
+#[test]
+fn export_version_and_every_metric_that_an_alert_uses() {
+    let cluster = TestCluster::start("--nodes 4");
+    let (mut addresses, mut children) = (vec![cluster.get_http_address(0)], Vec::new());
+    let gateway = format!(
+        "bgp --local-as 65000 --peer-as 65000 --router-id 192.0.2.1 --peer 127.0.0.1 --listen {} --export --http-listen",
+        cluster.get_free_address(0)
+    );
+    let commands = [
+        "edge --data-directory relay --listen",
+        "archive --data-directory archive --http-listen",
+        &gateway,
+    ];
+    for (index, command) in (1..).zip(commands) {
+        let address = cluster.get_free_address(index);
+        let mut command = cluster.build_command(&format!("{command} {address}"));
+        children.push(ChildGuard(
+            command
+                .stdout(Stdio::null())
+                .stderr(Stdio::null())
+                .spawn()
+                .unwrap(),
+        ));
+        addresses.push(address);
+    }
+    // `curlew_requests_total` exists from the first request on.
+    cluster.retry_json("route add 10.0.0.0/8 --next-hop 192.0.2.1 --node 0");
+
+    let version = format!(
+        "\ncurlew_build_info{{version=\"{}\"}} 1",
+        env!("CARGO_PKG_VERSION")
+    );
+    let mut metrics = String::new();
+    for address in &addresses {
+        let text = wait_until(address, || {
+            fetch_text(address, "/metrics").filter(|text| text.contains("view_age_seconds"))
+        });
+        assert!(text.contains(&version), "{text}");
+        metrics += &text;
+    }
+    let rules = include_str!("../../../../packaging/prometheus/alerts.yml");
+    let words = rules.split(|character: char| !character.is_alphanumeric() && character != '_');
+    for name in words.filter(|word| word.starts_with("curlew_")) {
+        let mut names = metrics.lines().map(|line| line.split([' ', '{']).next());
+        assert!(
+            names.any(|other| other == Some(name)),
+            "no program exports {name}"
+        );
+    }
 }

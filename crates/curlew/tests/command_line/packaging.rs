@@ -37,11 +37,21 @@ fn generate_man_pages_and_completions_for_nested_commands() {
 fn point_example_configs_at_state_directories_of_units() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../packaging");
     let node = NodeConfig::load(directory.join("examples/node.toml")).unwrap();
-    let edge = ClientConfig::load(&directory.join("examples/edge.toml")).unwrap();
-    for data_directory in [node.data_directory, edge.state_directory] {
+    let load_state_directory = |name| {
+        ClientConfig::load(&directory.join("examples").join(name))
+            .unwrap()
+            .state_directory
+    };
+    for (data_directory, suffix) in [
+        (node.data_directory, ""),
+        (load_state_directory("edge.toml"), ""),
+        (load_state_directory("archive.toml"), ""),
+        (load_state_directory("bgp.toml"), "@"),
+    ] {
         let name = data_directory.strip_prefix("/var/lib").unwrap().display();
         let unit =
-            std::fs::read_to_string(directory.join(format!("systemd/{name}.service"))).unwrap();
+            std::fs::read_to_string(directory.join(format!("systemd/{name}{suffix}.service")))
+                .unwrap();
         assert!(unit.contains(&format!("\nStateDirectory={name}\n")));
     }
 }

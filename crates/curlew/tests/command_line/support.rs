@@ -35,6 +35,11 @@ impl TestCluster {
         format!("127.0.0.1:{}", self.ports.get_base_port() + 600 + node)
     }
 
+    /// Returns a reserved address that the testnet does not use. `index` is below 100.
+    pub fn get_free_address(&self, index: u16) -> String {
+        format!("127.0.0.1:{}", self.ports.get_base_port() + 900 + index)
+    }
+
     pub fn get_path(&self, name: &str) -> PathBuf {
         self.directory.path().join(name)
     }

@@ -124,6 +124,10 @@ fn read_line(pipe: impl Read) -> String {
 }
 
 pub fn fetch_json(address: &str, path: &str) -> Option<Value> {
+    serde_json::from_str(&fetch_text(address, path)?).ok()
+}
+
+pub fn fetch_text(address: &str, path: &str) -> Option<String> {
     let mut stream = TcpStream::connect(address).ok()?;
     stream.set_read_timeout(Some(TIMEOUT)).ok()?;
     stream
@@ -131,7 +135,7 @@ pub fn fetch_json(address: &str, path: &str) -> Option<Value> {
         .ok()?;
     let mut response = String::new();
     stream.read_to_string(&mut response).ok()?;
-    serde_json::from_str(response.split_once("\r\n\r\n")?.1).ok()
+    Some(response.split_once("\r\n\r\n")?.1.to_owned())
 }
 
 #[test]

@@ -43,6 +43,13 @@ impl Host {
         }
     }
 
+    /// Returns whether `rules` name a table whose routes have not been followed.
+    pub fn replace_rules(&mut self, rules: Vec<Rule>) -> bool {
+        let previous_ids = BTreeSet::from_iter(self.iter_table_ids());
+        self.rules = rules.into();
+        self.iter_table_ids().any(|id| !previous_ids.contains(&id))
+    }
+
     /// Yields the tables whose routes matter, some several times.
     pub fn iter_table_ids(&self) -> impl Iterator<Item = u32> {
         let rule_table_ids = self.rules.iter().filter_map(|rule| match rule.target {

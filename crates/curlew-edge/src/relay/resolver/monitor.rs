@@ -178,7 +178,12 @@ impl HostMonitor {
                 self.gateways.as_mut()?.record_entry(entry);
                 is_affected.then_some(Update::Interfaces)
             }
-            libc::RTM_NEWRULE | libc::RTM_DELRULE => Some(Update::Routes),
+            libc::RTM_NEWRULE | libc::RTM_DELRULE => {
+                match dump_rules().map(|rules| self.host.replace_rules(rules)) {
+                    Ok(false) => Some(Update::Snapshot),
+                    Ok(true) | Err(_) => Some(Update::Routes),
+                }
+            }
             libc::RTM_NEWROUTE | libc::RTM_DELROUTE => self.handle_route(message),
             _ => None,
         }

@@ -5,8 +5,9 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
+use curlew_client::{PlannedChange, VersionPolicy, Write, Writer};
 use curlew_table::{Route, Update};
-use curlew_types::{Hash, WireRequest, sign_request};
+use curlew_types::{Hash, Outcome, WireRequest, sign_request};
 use serde_json::{Value, json};
 
 use crate::archive::start_archiver;
@@ -165,4 +166,39 @@ fn withdraw_while_state_directory_cannot_be_written() {
         );
         assert_eq!(get_next_hops(&cluster, octet), json!([]));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sign_again_for_new_epoch_unless_later_write_has_superseded() {
+    let cluster = TestCluster::start("--nodes 4");
+    let key = cluster.load_config().load_operator_key().unwrap();
+    let writer = Writer::open(cluster.open_client(), key).unwrap();
+    let changes = ["10.1.0.0/16", "10.2.0.0/16"]
+        .map(|prefix| PlannedChange::new(prefix.parse().unwrap(), None, None));
+    writer.synchronize(changes[1].issued_at).await.unwrap();
+    cluster.retry_json("route add 10.1.0.0/16 --next-hop 192.0.2.1");
+    change_epoch(&cluster, false);
+
+    let mut write = Write::new(changes.into(), VersionPolicy::Timestamp);
+    let deadline = Some(tokio::time::Instant::now() + TIMEOUT);
+    let commit = writer.submit_write(&mut write, deadline).await.unwrap();
+    assert_eq!(commit.outcomes, [Outcome::Superseded, Outcome::Applied]);
+    let requests = (commit.receipts.iter().map(|receipt| &receipt.request))
+        .map(|request| (request.get_epoch(), request.get_update_count()));
+    assert_eq!(Vec::from_iter(requests), [(1, 2), (2, 1)]);
+}
+
+#[test]
+fn drain_other_routes_if_one_does_not_fit_in_table() {
+    let cluster = TestCluster::start("--nodes 4 --max-entry-count 1");
+    cluster.retry_json("route add 10.1.0.0/16 --next-hop 192.0.2.9");
+    record_route(&cluster, 2, "192.0.2.9,192.0.2.2");
+    record_route(&cluster, 3, "192.0.2.9");
+    let result = cluster.run_json("route drain 192.0.2.9", 1);
+    assert_eq!(
+        [&result["withdrawn_count"], &result["remaining_count"]],
+        [1, 1]
+    );
+    assert_eq!(get_next_hops(&cluster, 1), json!([]));
+    cluster.run_json("route withdraw 10.3.0.0/16", 1);
 }

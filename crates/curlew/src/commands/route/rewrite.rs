@@ -1,6 +1,7 @@
 //! Writes that derive from a fresh read and yield to concurrent changes: `drain` and `revert`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use anyhow::Context;
 use curlew_client::{Client, Error, SUBMIT_TIMEOUT, VersionPolicy, ViewWatch, Writer};
@@ -14,6 +15,9 @@ use super::plan::{Plan, Refusal};
 use super::{format_prefixes, open_writer};
 use crate::exit::Failure;
 use crate::{GlobalOptions, output};
+
+/// Time in which a BGP gateway sees a withdrawal and writes its router's route again.
+const RESTORATION_DELAY: Duration = Duration::from_secs(2);
 
 pub struct Rewrite {
     client: Client,
@@ -111,6 +115,10 @@ impl Rewrite {
 
         let progress =
             submit_changes(self.writer, &mut plan.changes, VersionPolicy::Lowest).await?;
+        let withdrawals = plan.changes.iter().filter(|change| change.route.is_none());
+        if withdrawals.clone().next().is_some() {
+            tokio::time::sleep(RESTORATION_DELAY).await;
+        }
         (refresh_view(&self.client, &mut self.watch).await)
             .context("the updates are certified, but their result is not checked")?;
         let view = self.watch.get_view();
@@ -150,6 +158,16 @@ impl Rewrite {
         output::print_certified(text, result, view.get_certificate(), self.json)?;
         admission?;
         if !is_complete {
+            let restored_prefixes =
+                Vec::from_iter(withdrawals.map(|change| change.prefix).filter(|prefix| {
+                    remaining.contains(prefix) && !tied_prefixes.contains(prefix)
+                }));
+            if !restored_prefixes.is_empty() {
+                output::print_notice(format!(
+                    "warning: another writer has restored {}; if that is a BGP gateway, filter the routes on its router first",
+                    format_prefixes(&restored_prefixes)
+                ));
+            }
             return Err(Failure::Superseded.with_message(format!(
                 "superseded: {} prefixes had a tie, and {remaining_count} still need the change; run the command again",
                 tied_prefixes.len()

@@ -8,6 +8,7 @@ use std::net::IpAddr;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use curlew_client::RouteChange;
+use curlew_import::bgp::{Decoder, Family};
 use curlew_table::{Prefix, Route};
 use netgauze_bgp_pkt::iana::PathAttributeType as Type;
 use netgauze_bgp_pkt::notification::{BgpNotificationMessage, UpdateMessageError as Subcode};
@@ -17,7 +18,6 @@ use crate::attributes::{
     BLACKHOLE, EXPORT_COMMUNITY, FAMILIES, NO_ADVERTISE, NO_EXPORT, NO_EXPORT_SUBCONFED, TABLE_AS,
     get_family, is_unicast_prefix, is_usable_next_hop,
 };
-use crate::fields::{Decoder, Family};
 use crate::handshake::{Parameters, build_error};
 
 const OPTIONAL_FLAG: u8 = 0x80;

@@ -6,9 +6,6 @@ mod codec;
 mod decode;
 mod encode;
 mod export;
-#[path = "../../curlew-import/src/bgp.rs"]
-#[expect(dead_code, reason = "only MRT files need the rest")]
-mod fields;
 mod gateway;
 mod handshake;
 mod host_route;

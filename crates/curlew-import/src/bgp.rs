@@ -9,14 +9,14 @@ use curlew_table::Prefix;
 const SAFI_UNICAST: u8 = 1;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Family {
+pub enum Family {
     Ipv4,
     Ipv6,
 }
 
 /// A prefix, with its path identifier if the session uses ADD-PATH.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) struct Nlri {
+pub struct Nlri {
     pub prefix: Prefix,
     pub path_id: Option<u32>,
 }
@@ -51,7 +51,7 @@ pub(super) fn build_masked_prefix(address: IpAddr, length: u8) -> Result<Prefix>
 
 /// Reads big-endian fields. Each `field` argument names the field in errors.
 #[derive(Clone, Copy)]
-pub(super) struct Decoder<'a>(pub &'a [u8]);
+pub struct Decoder<'a>(pub &'a [u8]);
 
 impl<'a> Decoder<'a> {
     pub fn is_empty(&self) -> bool {

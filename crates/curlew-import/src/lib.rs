@@ -1,7 +1,7 @@
 //! Readers of route files: MRT, `bgpdump -m` output, CSV and JSON, each optionally compressed.
 
 mod add_path;
-mod bgp;
+pub mod bgp;
 mod bgpdump;
 mod collector;
 mod csv;

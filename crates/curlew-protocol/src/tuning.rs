@@ -103,8 +103,10 @@ pub const VERIFICATION_INTERVAL: Duration = multiply_delta(0.01);
 pub const PEAK_REQUEST_RATE: usize = 20_000;
 /// The requests per second that each operator gets even while the cluster decides more than the peak.
 pub const GUARANTEED_REQUEST_RATE: usize = PEAK_REQUEST_RATE / 10;
-/// Lower bound on the proposer's window of undecided cost: about one second of the peak load.
-pub const MIN_WINDOW_COST: usize = 200_000;
+/// After repeated failed terms, the windows' minimums follow the decided rate for this long.
+pub const BACKOFF_INTERVAL: Duration = multiply_delta(150.0);
+/// They then hold what is decided in this time. The proposer's minimum always does.
+pub const BACKOFF_LATENCY: Duration = multiply_delta(6.5);
 /// The cost that one proposal adds at most, so that its join delays no keep-alive.
 pub const MAX_PROPOSAL_COST: usize = 16_000;
 /// The bytes per second that all nodes together may announce, and also nack.

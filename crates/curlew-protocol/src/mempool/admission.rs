@@ -12,9 +12,8 @@ use curlew_types::{DELTA, OperatorId};
 use super::Load;
 
 const TARGET_LATENCY: Duration = DELTA.saturating_mul(4);
-/// The sum of all nodes' smallest windows: 36,000 requests of one update, or 1.8 s of the peak load.
-/// One node's window is at most twice this.
-const MIN_CLUSTER_WINDOW: usize = 396_000;
+/// 72,000 requests of one update.
+const MAX_WINDOW: usize = 792_000;
 
 /// An admitted request's part of the window, until [`Admission::complete`] or [`Admission::cancel`].
 #[derive(Debug)]
@@ -27,8 +26,8 @@ pub struct AdmissionPermit {
 
 #[derive(Debug, Default)]
 pub struct Admission {
+    node_count: usize,
     min_window: usize,
-    load: Load,
     /// The time and cost of the decisions within [`TARGET_LATENCY`], and their sum.
     decisions: VecDeque<(Duration, usize)>,
     decided_cost: usize,
@@ -45,22 +44,21 @@ pub struct Admission {
 
 impl Admission {
     pub fn new(node_count: usize) -> Self {
-        let min_window = MIN_CLUSTER_WINDOW / node_count;
-        Self {
-            min_window,
-            credit: min_window,
+        let mut admission = Self {
+            node_count,
             ..Self::default()
-        }
+        };
+        admission.set_load(Load::default());
+        admission.credit = admission.min_window;
+        admission
     }
 
     pub fn get_window(&self) -> usize {
-        let floor = self.min_window as f64 * self.load.compute_window_factor();
-        self.decided_cost
-            .clamp(floor as usize, 2 * MIN_CLUSTER_WINDOW)
+        self.decided_cost.clamp(self.min_window, MAX_WINDOW)
     }
 
     pub fn set_load(&mut self, load: Load) {
-        self.load = load;
+        self.min_window = load.compute_min_cluster_window() as usize / self.node_count;
     }
 
     /// An operator may add a request while its undecided cost is below this value. It is a limit and
@@ -304,6 +302,7 @@ mod tests {
             admission.set_load(Load {
                 utilization,
                 cost_rate,
+                is_backing_off: false,
             });
             assert_eq!(admission.get_window(), expected_window);
         }

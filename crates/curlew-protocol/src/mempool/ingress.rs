@@ -169,11 +169,15 @@ impl Ingress {
     }
 
     /// This node knows that it forwarded its requests, so it can complain without an announcement.
+    /// A saturated node cannot tell who caused the delay, and leaves that to its announcements.
     pub fn has_overdue_request(
         &self,
         context: &Context,
         is_throttled: impl Fn(Author) -> bool,
     ) -> bool {
+        if self.deadline.is_saturated {
+            return false;
+        }
         let timeout = context.scale_timeout(FORWARD_TIMEOUT);
         let is_late = self.deadline.build_filter(context, timeout, false);
         let is_past_grace = self.deadline.build_filter(context, timeout, true);

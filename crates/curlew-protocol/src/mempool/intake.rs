@@ -9,6 +9,7 @@ use std::time::Duration;
 use curlew_types::{Author, Request};
 
 use super::Batch;
+use super::load::LoadMeter;
 use super::queue::Class;
 use super::rate_limits::RateLimits;
 use super::tracker::RequestTracker;
@@ -16,8 +17,7 @@ use crate::context::Context;
 use crate::message::{BatchBody, MAX_LIST_LENGTH, MAX_PROPOSAL_BYTES};
 use crate::safety::{ProposalChain, Safety};
 use crate::tuning::{
-    EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, MAX_PROPOSAL_COST, MIN_WINDOW_COST, PEAK_REQUEST_RATE,
-    RETRY_TIMEOUT,
+    EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, MAX_PROPOSAL_COST, PEAK_REQUEST_RATE, RETRY_TIMEOUT,
 };
 
 #[derive(Default)]
@@ -40,8 +40,11 @@ impl Intake {
     /// The window holds what was decided within `LAG_TIMEOUT`, so that is the longest queue at the
     /// voters. It never stops announced batches, whose rate is bounded, nor nacked ones that the
     /// next certificate may depend on.
-    pub(super) fn get_last_open_class(&self, context: &Context) -> Class {
-        if self.tracker.get_cost() < self.decided_cost.max(MIN_WINDOW_COST)
+    pub(super) fn get_last_open_class(&self, context: &Context, load_meter: &LoadMeter) -> Class {
+        if self.tracker.get_cost()
+            < self
+                .decided_cost
+                .max(load_meter.compute_min_proposer_window())
             && !self.is_proposal_full()
         {
             Class::Forwarded

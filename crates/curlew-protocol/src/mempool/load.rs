@@ -1,24 +1,34 @@
-//! Measures how busy a node is with proposed requests.
+//! Estimates whether the cluster is overloaded, which sets the minimum of each window.
 //!
 //! Latency cannot tell overload from a slow proposer. Utilization can: behind a slow proposer a node
-//! is idle, however the proposer times its bursts.
+//! is idle, however the proposer times its bursts. Slow links leave it idle too, but they end one
+//! term after another.
 
 use std::time::Duration;
 
-use crate::tuning::{PEAK_REQUEST_RATE, RETRY_TIMEOUT};
+use crate::tuning::{
+    BACKOFF_INTERVAL, BACKOFF_LATENCY, DELTA, FAILED_TERMS_PER_DOUBLING, HOLD_INTERVAL,
+    PEAK_REQUEST_RATE, RETRY_TIMEOUT,
+};
 
 /// A request of one update costs 11.
 const PEAK_COST_RATE: f64 = 11.0 * PEAK_REQUEST_RATE as f64;
 /// Below 1, since the proposer has more work than the other nodes and is saturated first.
 const SATURATED_UTILIZATION: f64 = 0.7;
 
+/// The ingress windows together admit at least this much of the peak load.
+const ADMITTED_PEAK_DURATION: Duration = DELTA.saturating_mul(18);
+
 /// Moving averages over about one round trip.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Load {
     /// The fraction of time in which proposed requests waited for this node's verification or join.
+    /// It falls slowly, so that a short stall does not open the windows of an overloaded cluster.
     pub utilization: f64,
     /// The cost that the whole cluster decides per second.
     pub cost_rate: f64,
+    /// Several recent terms have ended with undecided requests.
+    pub is_backing_off: bool,
 }
 
 impl Load {
@@ -26,39 +36,73 @@ impl Load {
         self.utilization > SATURATED_UTILIZATION
     }
 
-    /// The minimum of each window keeps a slow proposer from throttling the peak load. Returns the
-    /// fraction of it that applies: less once the node is saturated or the cluster decides more than
-    /// the peak, since neither is throttling, and a smaller window shortens the queue.
-    pub(super) fn compute_window_factor(&self) -> f64 {
+    /// Returns the sum of the ingress windows' minimums, which keep a slow proposer from throttling the
+    /// peak load. It falls to a sixteenth on signs of overload, where a smaller window shortens the queue.
+    pub(super) fn compute_min_cluster_window(&self) -> f64 {
         let idle_ratio = (1.0 - self.utilization) / (1.0 - SATURATED_UTILIZATION);
-        let rate_ratio = PEAK_COST_RATE / self.cost_rate;
-        (idle_ratio.max(0.25).min(rate_ratio.clamp(0.5, 1.0))).powi(2)
+        let rate_ratio = (PEAK_COST_RATE / self.cost_rate).clamp(0.5, 1.0);
+        let full_window = PEAK_COST_RATE * ADMITTED_PEAK_DURATION.as_secs_f64();
+        let mut window = full_window * idle_ratio.min(rate_ratio).powi(2);
+        if self.is_backing_off {
+            window = window.min(self.cost_rate * BACKOFF_LATENCY.as_secs_f64());
+        }
+        window.max(full_window / 16.0)
     }
 }
 
 #[derive(Default)]
 pub(crate) struct LoadMeter {
-    load: Load,
+    /// The averages, and their slowly falling maximums.
+    utilization: f64,
+    max_utilization: f64,
+    cost_rate: f64,
+    max_cost_rate: f64,
     sampled_at: Duration,
     is_busy: bool,
+    /// The ends of the last terms that left undecided requests, the oldest first.
+    failure_times: [Option<Duration>; FAILED_TERMS_PER_DOUBLING as usize],
+    backoff_end: Duration,
 }
 
 impl LoadMeter {
     pub fn get_load(&self) -> Load {
-        self.load
+        Load {
+            utilization: self.max_utilization,
+            cost_rate: self.cost_rate,
+            is_backing_off: self.sampled_at < self.backoff_end,
+        }
+    }
+
+    /// Returns the minimum of the proposer's window. Voters keep what it proposes until that is
+    /// decided, so it must not far exceed what the cluster has shown that it can carry.
+    pub(super) fn compute_min_proposer_window(&self) -> usize {
+        let round_trip_cost = PEAK_COST_RATE * RETRY_TIMEOUT.as_secs_f64();
+        (self.max_cost_rate.min(PEAK_COST_RATE) * BACKOFF_LATENCY.as_secs_f64())
+            .max(round_trip_cost) as usize
     }
 
     /// `is_busy` holds from `now` until the next call.
     pub(super) fn record_state(&mut self, is_busy: bool, now: Duration) {
         let elapsed = now - std::mem::replace(&mut self.sampled_at, now);
-        let weight = 1.0 - (-elapsed.div_duration_f64(RETRY_TIMEOUT)).exp();
+        let [weight, max_weight] = [RETRY_TIMEOUT, HOLD_INTERVAL]
+            .map(|interval| (-elapsed.div_duration_f64(interval)).exp());
         let was_busy = std::mem::replace(&mut self.is_busy, is_busy);
-        self.load.utilization += weight * (f64::from(was_busy) - self.load.utilization);
-        self.load.cost_rate -= weight * self.load.cost_rate;
+        self.utilization = weight * self.utilization + (1.0 - weight) * f64::from(was_busy);
+        self.cost_rate *= weight;
+        self.max_utilization = self.utilization.max(max_weight * self.max_utilization);
+        self.max_cost_rate = self.cost_rate.max(max_weight * self.max_cost_rate);
     }
 
     pub(super) fn record_decision(&mut self, cost: usize) {
-        self.load.cost_rate += cost as f64 / RETRY_TIMEOUT.as_secs_f64();
+        self.cost_rate += cost as f64 / RETRY_TIMEOUT.as_secs_f64();
+    }
+
+    pub(super) fn record_failed_term(&mut self, now: Duration) {
+        self.failure_times[0] = Some(now);
+        self.failure_times.rotate_left(1);
+        if self.failure_times[0].is_some_and(|time| now < time + 2 * BACKOFF_INTERVAL) {
+            self.backoff_end = now + BACKOFF_INTERVAL;
+        }
     }
 }
 
@@ -69,12 +113,36 @@ mod tests {
     #[test]
     fn shrink_windows_only_while_saturated() {
         let (mut meter, mut time_ms) = (LoadMeter::default(), 0);
-        for (busy_ms, expected_factor) in [(15, 1.0), (29, 0.0625), (0, 1.0)] {
+        for (busy_ms, expected_window) in [(15, 396_000), (29, 24_750), (0, 396_000)] {
             for _ in 0..990 {
                 meter.record_state(time_ms % 30 < busy_ms, Duration::from_millis(time_ms));
                 time_ms += 1;
             }
-            assert_eq!(meter.get_load().compute_window_factor(), expected_factor);
+            assert_eq!(
+                meter.get_load().compute_min_cluster_window() as usize,
+                expected_window
+            );
+        }
+    }
+
+    #[test]
+    fn back_off_for_15_s_after_third_failed_term_within_30_s() {
+        let mut meter = LoadMeter::default();
+        for (time_s, has_failed, expected) in [
+            (1, true, false),
+            (2, true, false),
+            (40, true, false),
+            (41, true, false),
+            (42, true, true),
+            (56, false, true),
+            (57, false, false),
+        ] {
+            let now = Duration::from_secs(time_s);
+            if has_failed {
+                meter.record_failed_term(now);
+            }
+            meter.record_state(false, now);
+            assert_eq!(meter.get_load().is_backing_off, expected, "time_s {time_s}");
         }
     }
 }

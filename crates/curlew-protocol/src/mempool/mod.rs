@@ -178,6 +178,9 @@ impl Mempool {
         self.retrieval = Retrieval::new(&context.cluster);
         self.queue = VerificationQueue::default();
         self.store.enter_term();
+        if self.get_submitted_count() > 0 {
+            self.load_meter.record_failed_term(context.now);
+        }
         self.ingress.enter_term(context);
         self.boot_requests.enter_term(context);
     }
@@ -255,7 +258,7 @@ impl Mempool {
         let may_start = self.queue_job_count < MAX_JOB_COUNT
             && self
                 .queue
-                .has_batch(self.intake.get_last_open_class(context));
+                .has_batch(self.intake.get_last_open_class(context, &self.load_meter));
         let is_efficient = self.queue.get_byte_count() >= EFFICIENT_BATCH_BYTES;
         may_start.then_some(self.next_queue_job_at * u32::from(!is_efficient))
     }
@@ -289,7 +292,7 @@ impl Mempool {
             .is_some_and(|deadline| now >= deadline)
         {
             self.next_queue_job_at = now + VERIFICATION_INTERVAL;
-            let last_class = self.intake.get_last_open_class(context);
+            let last_class = self.intake.get_last_open_class(context, &self.load_meter);
             let has_started = self.start_job(context, chain, |mempool| {
                 // The ingress has already refused the requests of an older batch.
                 std::iter::from_fn(|| mempool.queue.pop(last_class))

@@ -148,7 +148,7 @@ impl Dispatcher {
             health if health < Health::Late => Health::Healthy,
             _ if attempt.is_first
                 && attempt.sent_at >= stream.demoted_until
-                && now < connection.compute_timeout(&attempt) =>
+                && now < connection.compute_timeout(attempt) =>
             {
                 // Requests that have ended elsewhere no longer count against the stream.
                 loop {
@@ -255,8 +255,7 @@ impl Dispatcher {
         }
         let is_denied = !pending.denying_nodes.is_empty();
         if pending.holders == pending.probed_nodes {
-            let operator = pending.request.get_author();
-            self.requests.enqueue(operator, tag);
+            self.requests.enqueue(tag);
             if is_denied && !self.broadcast_request(tag, BASE_STREAM_COUNT, now) {
                 self.confirm_denial(tag, now);
             }
@@ -297,7 +296,7 @@ impl Dispatcher {
         };
         if pending.holders - pending.probed_nodes == NodeSet::from_node(stream.node) {
             (pending.sent_at, pending.hedge_at) = (now, connection.compute_timeout(&attempt));
-            self.requests.dequeue(request.get_author(), tag);
+            self.requests.dequeue(tag);
         }
         connection.insert_attempt(tag, attempt);
         self.commands.push(Command::Send(stream.node, tag, request));
@@ -495,11 +494,11 @@ impl Dispatcher {
                     return;
                 }
                 // It waits for `confirm_denial`, and must not block the operator's other requests.
-                self.requests.dequeue(operator, tag);
+                self.requests.dequeue(tag);
                 continue;
             };
             self.send_request(index, tag, now);
-            self.requests.dequeue(operator, tag);
+            self.requests.dequeue(tag);
             let stream = &mut self.set.streams[index];
             if stream.health < Health::Late {
                 stream.serving_since.get_or_insert(now);

@@ -15,6 +15,8 @@ pub struct PendingRequest {
     pub request: WireRequest,
     pub submitted_at: Instant,
     deadline: Instant,
+    /// That of the first update: normally the time of signing, which a resubmission does not change.
+    version: u64,
     pub first_sent_at: Option<Instant>,
     /// When the request last left the queue or was hedged, and when that transmission is late.
     pub sent_at: Instant,
@@ -86,8 +88,8 @@ fn find_request_error(request: &WireRequest, connector: &Connector) -> Option<Er
 pub struct PendingRequests {
     requests: BTreeMap<Tag, PendingRequest>,
     deadlines: BTreeSet<(Instant, Tag)>,
-    /// No queue is empty.
-    queues: BTreeMap<Author, BTreeSet<Tag>>,
+    /// By version. No queue is empty.
+    queues: BTreeMap<Author, BTreeSet<(u64, Tag)>>,
     /// The operators that may have gained a request or credit.
     pub ready_operators: BTreeSet<Author>,
     pub total_cost: usize,
@@ -97,8 +99,11 @@ impl PendingRequests {
     pub fn insert(&mut self, tag: Tag, request: WireRequest, deadline: Instant, now: Instant) {
         self.total_cost += request.get_cost();
         self.deadlines.insert((deadline, tag));
-        self.enqueue(request.get_author(), tag);
         let pending = PendingRequest {
+            version: request
+                .iter_updates()
+                .next()
+                .map_or(0, |update| update.version),
             request,
             submitted_at: now,
             deadline,
@@ -114,6 +119,7 @@ impl PendingRequests {
             failures: None,
         };
         self.requests.insert(tag, pending);
+        self.enqueue(tag);
     }
 
     pub fn get_mut(&mut self, tag: Tag) -> Option<&mut PendingRequest> {
@@ -121,25 +127,39 @@ impl PendingRequests {
     }
 
     pub fn remove(&mut self, tag: Tag) -> Option<PendingRequest> {
+        self.dequeue(tag);
         let pending = self.requests.remove(&tag)?;
         self.total_cost -= pending.request.get_cost();
         self.deadlines.remove(&(pending.deadline, tag));
-        self.dequeue(pending.request.get_author(), tag);
         Some(pending)
     }
 
-    pub fn enqueue(&mut self, operator: Author, tag: Tag) {
-        self.queues.entry(operator).or_default().insert(tag);
-        self.ready_operators.insert(operator);
+    fn get_queue_key(&self, tag: Tag) -> Option<(Author, (u64, Tag))> {
+        let pending = self.requests.get(&tag)?;
+        Some((pending.request.get_author(), (pending.version, tag)))
     }
 
-    pub fn dequeue(&mut self, operator: Author, tag: Tag) {
-        if let Some(queue) = self.queues.get_mut(&operator)
-            && queue.remove(&tag)
+    pub fn enqueue(&mut self, tag: Tag) {
+        if let Some((operator, key)) = self.get_queue_key(tag) {
+            self.queues.entry(operator).or_default().insert(key);
+            self.ready_operators.insert(operator);
+        }
+    }
+
+    pub fn dequeue(&mut self, tag: Tag) {
+        if let Some((operator, key)) = self.get_queue_key(tag)
+            && let Some(queue) = self.queues.get_mut(&operator)
+            && queue.remove(&key)
             && queue.is_empty()
         {
             self.queues.remove(&operator);
         }
+    }
+
+    pub fn is_queued(&self, tag: Tag) -> bool {
+        self.get_queue_key(tag).is_some_and(|(operator, key)| {
+            (self.queues.get(&operator)).is_some_and(|queue| queue.contains(&key))
+        })
     }
 
     /// Returns the oldest queued request of `operator`. Once that one has missed the promised latency,
@@ -150,19 +170,16 @@ impl PendingRequests {
         now: Instant,
     ) -> Option<(Tag, &PendingRequest)> {
         let queue = self.queues.get(&operator)?;
-        let is_backlogged = now >= self.requests[queue.first()?].submitted_at + PROMISED_LATENCY;
-        let tag = if is_backlogged {
-            queue.last()
+        let (&(oldest_version, oldest), &(newest_version, newest)) =
+            (queue.first()?, queue.last()?);
+        let age = (now - self.requests[&oldest].submitted_at)
+            .max(Duration::from_micros(newest_version - oldest_version));
+        let tag = if age < PROMISED_LATENCY {
+            oldest
         } else {
-            queue.first()
-        }?;
-        Some((*tag, &self.requests[tag]))
-    }
-
-    pub fn is_queued(&self, tag: Tag) -> bool {
-        let queue = (self.requests.get(&tag))
-            .and_then(|pending| self.queues.get(&pending.request.get_author()));
-        queue.is_some_and(|queue| queue.contains(&tag))
+            newest
+        };
+        Some((tag, &self.requests[&tag]))
     }
 
     pub fn get_count(&self) -> usize {

@@ -3,31 +3,26 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use curlew_types::{Height, Request};
+use curlew_types::Request;
 
 use super::Batch;
 use super::deadline::Deadline;
-use super::tracker::{RequestTracker, Tracked};
+use super::tracker::RequestTracker;
 use crate::context::Context;
-use crate::hold_timer::HoldTimer;
 use crate::message::{Announcement, BatchBody, Message};
 use crate::safety::MAX_CLOCK_OFFSET_US;
 use crate::tuning::{LATE_TIMEOUT, MAX_BATCH_BYTES};
 
 #[derive(Default)]
 pub(super) struct Announcer {
-    /// The requests below this sequence number are announced, in `large_late`, or in the chain.
-    next_unproposed_sequence: u64,
-    /// Those below this one that the chain holds are at or below `announced_height`.
-    next_proposed_sequence: u64,
-    /// The chain's height of an announced request.
-    announced_height: Option<Height>,
+    /// The requests below this sequence number are announced, or in one of the two queues.
+    next_sequence: u64,
+    /// Late requests that the chain held. They are announced if their grace ends too.
+    proposed_late: VecDeque<u64>,
     /// A large request takes a long slot, so it waits until no small one is late.
     large_late: VecDeque<Request>,
     /// The end of the last announcement's slot, by the monotonic clock and by the wall clock.
     slot_end: (Duration, u64),
-    /// The proposer may be showing this node proposals that it shows no other.
-    chain_distrust: HoldTimer,
 }
 
 pub(super) fn get_late_timeout(context: &Context) -> Duration {
@@ -36,16 +31,6 @@ pub(super) fn get_late_timeout(context: &Context) -> Duration {
 }
 
 impl Announcer {
-    /// Records that the chain has dropped its entries, of which the one at `height` held a request.
-    pub fn forget_proposals(&mut self, context: &Context, height: Height) {
-        (self.next_unproposed_sequence, self.next_proposed_sequence) = (0, 0);
-        self.announced_height = None;
-        self.large_late.clear();
-        if height.term == context.get_term() {
-            self.chain_distrust.restart(context.now);
-        }
-    }
-
     pub fn poll(
         &mut self,
         context: &mut Context,
@@ -77,26 +62,6 @@ impl Announcer {
         }
     }
 
-    /// Once a request is late although the chain holds it, returns the chain's newest request.
-    /// Deciding that one decides all below it, or replaces the chain.
-    fn take_proposed_request<'a>(
-        &mut self,
-        tracker: &'a RequestTracker<()>,
-        is_late: impl Fn(&Tracked<()>) -> bool,
-    ) -> Option<&'a Request> {
-        (tracker.iter_from(self.next_proposed_sequence))
-            .take_while(|(sequence, entry)| {
-                *sequence < self.next_unproposed_sequence && is_late(entry)
-            })
-            .find(|(sequence, entry)| {
-                self.next_proposed_sequence = sequence + 1;
-                entry.proposed_height > self.announced_height
-            })?;
-        let newest = tracker.find_last_proposed()?;
-        self.announced_height = newest.proposed_height;
-        Some(&newest.request)
-    }
-
     /// Fills the batch `requests` with those that have exceeded `timeout` and are not yet announced.
     fn add_late_requests(
         &mut self,
@@ -107,34 +72,36 @@ impl Announcer {
         requests: &mut Vec<Request>,
     ) {
         let is_late = deadline.build_filter(context, timeout, false);
+        let is_past_grace = deadline.build_filter(context, timeout, true);
         let mut byte_count: usize = (requests
             .iter()
             .map(|request| BatchBody::measure_request(request)))
         .sum();
-        for (sequence, entry) in tracker.iter_from(self.next_unproposed_sequence) {
-            let request_bytes = BatchBody::measure_request(&entry.request);
-            if !is_late(entry) {
-                break;
-            } else if entry.is_proposed() && !self.chain_distrust.is_active(context.now) {
-                // `take_proposed_request` covers it.
-            } else if request_bytes > MAX_BATCH_BYTES {
-                self.large_late.push_back(entry.request.clone());
+        let mut try_add = |request: &Request| {
+            let request_bytes = BatchBody::measure_request(request);
+            if request_bytes > MAX_BATCH_BYTES {
+                self.large_late.push_back(request.clone());
             } else if byte_count + request_bytes <= MAX_BATCH_BYTES {
                 byte_count += request_bytes;
-                requests.push(entry.request.clone());
+                requests.push(request.clone());
             } else {
+                return false;
+            }
+            true
+        };
+        while let Some(&sequence) = self.proposed_late.front()
+            && (tracker.get(sequence))
+                .is_none_or(|entry| is_past_grace(entry) && try_add(&entry.request))
+        {
+            self.proposed_late.pop_front();
+        }
+        for (sequence, entry) in tracker.iter_from(self.next_sequence) {
+            if !is_late(entry) || !(entry.is_proposed() || try_add(&entry.request)) {
                 break;
             }
-            self.next_unproposed_sequence = sequence + 1;
-        }
-        if let Some(request) =
-            self.take_proposed_request(tracker, deadline.build_filter(context, timeout, true))
-        {
-            if byte_count + BatchBody::measure_request(request) > MAX_BATCH_BYTES {
-                self.large_late.push_back(request.clone());
-            } else if !requests.contains(request) {
-                requests.push(request.clone());
-            }
+            self.proposed_late
+                .extend(entry.is_proposed().then_some(sequence));
+            self.next_sequence = sequence + 1;
         }
     }
 

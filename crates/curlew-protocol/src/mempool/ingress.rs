@@ -145,13 +145,6 @@ impl Ingress {
         self.adopted_at = context.now;
     }
 
-    pub fn forget_proposals(&mut self, context: &Context) {
-        if let Some(height) = self.tracker.get_awaited_height() {
-            self.announcer.forget_proposals(context, height);
-        }
-        self.tracker.forget_proposals();
-    }
-
     /// A term outlasts a stall only if the quorum was lost, which is not the proposer's fault.
     pub fn record_adoption(&mut self, context: &mut Context, safety: &Safety) {
         let previous = std::mem::replace(&mut self.adopted_at, context.now);

@@ -196,9 +196,9 @@ impl Mempool {
     }
 
     /// Records that the chain has dropped its entries.
-    pub fn forget_proposals(&mut self, context: &Context) {
+    pub fn forget_proposals(&mut self) {
         self.proposed_heights = RecentIds::new(PROPOSED_ID_COUNT);
-        self.ingress.forget_proposals(context);
+        self.ingress.tracker.forget_proposals();
         self.censorship.tracker.forget_proposals();
         self.intake.tracker.forget_proposals();
     }

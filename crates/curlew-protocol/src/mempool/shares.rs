@@ -12,7 +12,7 @@ use curlew_types::{Author, Request};
 use foldhash::{HashMap, HashSet};
 
 use crate::token_bucket::TokenBucket;
-use crate::tuning::{GUARANTEED_REQUEST_RATE, PEAK_REQUEST_RATE};
+use crate::tuning::{FIRST_PROGRESS_TIMEOUT, GUARANTEED_REQUEST_RATE, PEAK_REQUEST_RATE};
 
 /// Every node sees an excess after one burst above a rate. The proposer drops after two.
 const BURST_REQUEST_COUNT: usize = GUARANTEED_REQUEST_RATE;
@@ -20,8 +20,9 @@ const BURST_REQUEST_COUNT: usize = GUARANTEED_REQUEST_RATE;
 pub(super) struct OperatorShares {
     total: TokenBucket,
     buckets: HashMap<Author, TokenBucket>,
-    /// Includes every operator in excess.
-    exhausted: HashSet<Author>,
+    /// The operators above their rate, and the end of their excess. That outlasts the deficits, so
+    /// that an ingress still sees it when a dropped request becomes late.
+    exhausted: HashMap<Author, Duration>,
 }
 
 /// The deficit is limited to two bursts, so an excess ends soon after its cause.
@@ -36,45 +37,50 @@ impl OperatorShares {
         Self {
             total: TokenBucket::new(PEAK_REQUEST_RATE, BURST_REQUEST_COUNT),
             buckets: HashMap::default(),
-            exhausted: HashSet::default(),
+            exhausted: HashMap::default(),
         }
     }
 
-    /// A request that a faulty proposer repeats cannot put its operator in excess.
+    /// A faulty proposer can repeat requests. Finding that out costs a lookup, so it is done only for
+    /// the second half of an operator's balance, and the total counts only while one is exhausted.
     pub fn charge_decided(&mut self, requests: &[Request], previous: &Table, now: Duration) {
         let mut charged_ids = HashSet::default();
         for request in requests {
-            charge_request(&mut self.total, now);
             let bucket = (self.buckets.entry(request.get_author()))
                 .or_insert_with(|| TokenBucket::new(GUARANTEED_REQUEST_RATE, BURST_REQUEST_COUNT));
-            if bucket.get_balance_s(1, now) > 0.5 {
+            if self.exhausted.is_empty() && bucket.get_balance_s(1, now) > 0.5 {
                 charge_request(bucket, now);
             } else if !request.is_dominated_by(previous) && charged_ids.insert(request.get_id()) {
                 charge_request(bucket, now);
-                self.exhausted.insert(request.get_author());
+                charge_request(&mut self.total, now);
+                if bucket.get_balance(now) <= 0.0 {
+                    self.exhausted.entry(request.get_author()).or_default();
+                }
             }
         }
-        (self.exhausted).retain(|author| self.buckets[author].get_balance(now) <= 0.0);
-    }
-
-    fn has_deficit(&self, author: Author, request_count: usize, now: Duration) -> bool {
-        self.exhausted.contains(&author)
-            && [&self.total, &self.buckets[&author]]
-                .iter()
-                .all(|bucket| bucket.get_balance(now) <= -(request_count as f64))
+        self.exhausted.retain(|author, excess_end| {
+            let is_exhausted = self.buckets[author].get_balance(now) <= 0.0;
+            if is_exhausted && self.total.get_balance(now) <= 0.0 {
+                *excess_end = now + FIRST_PROGRESS_TIMEOUT;
+            }
+            is_exhausted || now < *excess_end
+        });
     }
 
     pub fn is_in_excess(&self, author: Author, now: Duration) -> bool {
-        self.has_deficit(author, 0, now)
+        self.exhausted.get(&author).is_some_and(|end| now < *end)
     }
 
     /// Returns the operators in excess, or for the proposer those that every node sees so.
     pub fn list_excess_operators(&self, is_proposer: bool, now: Duration) -> Vec<Author> {
-        let request_count = BURST_REQUEST_COUNT * usize::from(is_proposer);
-        let authors = self.exhausted.iter().copied();
-        authors
-            .filter(|&author| self.has_deficit(author, request_count, now))
-            .collect()
+        let has_second_burst =
+            |bucket: &TokenBucket| bucket.get_balance(now) <= -(BURST_REQUEST_COUNT as f64);
+        let authors = self.exhausted.keys().copied().filter(|&author| {
+            self.is_in_excess(author, now)
+                && (!is_proposer
+                    || (has_second_burst(&self.total) && has_second_burst(&self.buckets[&author])))
+        });
+        authors.collect()
     }
 }
 
@@ -86,7 +92,7 @@ mod tests {
     #[test]
     fn find_excess_only_above_both_rates_and_not_from_repeated_requests() {
         let requests: Vec<_> = (1..=250).map(sign_withdrawal).collect();
-        let (author, repeated) = (requests[0].get_author(), vec![requests[0].clone(); 250]);
+        let (author, repeated) = (requests[0].get_author(), [&requests[..50]; 5].concat());
         for (step_requests, expected) in [
             (&requests[..190], false),
             (&requests[..], true),

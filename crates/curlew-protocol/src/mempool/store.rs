@@ -67,6 +67,9 @@ pub(crate) struct BatchStore {
     unnamed_bytes: BTreeMap<NodeIndex, usize>,
     /// Candidates for verification: named ones, then those sent ahead of their proposal.
     verification_queues: [VecDeque<BatchId>; 2],
+    /// Nobody answers for a body that no proposal names. So after one invalid body, the rest of the
+    /// term verifies only named ones, or forged signatures could saturate this node.
+    has_invalid_body: bool,
 }
 
 impl BatchStore {
@@ -122,7 +125,7 @@ impl BatchStore {
         *unnamed_bytes += size_of::<Entry>() + body.get_byte_count();
         self.insert_body(body, context.now);
         self.use_entry(id, context.now).charged_peer = Some(peer);
-        if verify_ahead {
+        if verify_ahead && !self.has_invalid_body {
             self.verification_queues[1].push_back(id);
         }
         true
@@ -171,6 +174,10 @@ impl BatchStore {
     }
 
     pub(super) fn set_result(&mut self, id: &BatchId, batch: Option<Batch>) {
+        if batch.is_none() {
+            self.has_invalid_body = true;
+            self.verification_queues[1].clear();
+        }
         if let Some(entry) = self.entries.get_mut(id) {
             entry.state = batch.map_or(State::Invalid, State::Verified);
         }
@@ -178,6 +185,7 @@ impl BatchStore {
 
     /// Bodies outlive terms, but a new proposer starts with fresh limits.
     pub(super) fn enter_term(&mut self) {
+        self.has_invalid_body = false;
         for entry in self.entries.values_mut() {
             entry.release_charge(&mut self.unnamed_bytes);
             entry.transmissions = Transmissions::default();
@@ -205,8 +213,31 @@ impl BatchStore {
 
 #[cfg(test)]
 mod tests {
+    use curlew_types::genesis::{Spec, generate_cluster};
+
     use super::*;
     use crate::test_requests::{build_context, sign_withdrawal};
+
+    #[test]
+    fn verify_only_named_bodies_after_invalid_one_until_next_term() {
+        let (mut store, mut context) = (BatchStore::default(), build_context(0));
+        let bodies = [1, 2, 3].map(|version| BatchBody::encode([&*sign_withdrawal(version)]));
+        context.cluster = generate_cluster(&Spec::new(16), &mut context.rng)
+            .unwrap()
+            .cluster
+            .into();
+        let verify_ahead = |store: &mut BatchStore, body| {
+            assert!(store.receive_body(&context, 8, body, true));
+            store.take_unverified().is_some()
+        };
+        assert!(verify_ahead(&mut store, &bodies[0]));
+        store.set_result(&bodies[0].get_id(), None);
+        assert!(!verify_ahead(&mut store, &bodies[1]));
+        store.name_batch(bodies[1].get_id(), context.now);
+        assert!(store.take_unverified().is_some());
+        store.enter_term();
+        assert!(verify_ahead(&mut store, &bodies[2]));
+    }
 
     #[test]
     fn store_body_from_other_region_only_while_proposal_names_it() {

@@ -93,9 +93,8 @@ impl<T: Default> RequestTracker<T> {
         self.proposed.keys().next().copied()
     }
 
-    /// Returns one of the requests that the chain took last.
-    pub fn find_last_proposed(&self) -> Option<&Tracked<T>> {
-        (self.proposed.values().rev().flatten()).find_map(|sequence| self.entries.get(sequence))
+    pub fn get(&self, sequence: u64) -> Option<&Tracked<T>> {
+        self.entries.get(&sequence)
     }
 
     /// Returns the entry of `request`, which stays as it is if it exists. `proposed_height` is the

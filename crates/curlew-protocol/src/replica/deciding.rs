@@ -121,7 +121,7 @@ impl Replica {
         self.record_certificate(adoption.view.get_certificate());
         let previous = self.safety.get_decided().get_table().clone();
         if !self.safety.adopt_view(&mut self.context, &adoption) {
-            self.mempool.forget_proposals(&self.context);
+            self.mempool.forget_proposals();
         }
         (self.mempool).record_adoption(
             &mut self.context,

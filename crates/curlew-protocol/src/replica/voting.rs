@@ -95,7 +95,7 @@ impl Replica {
 
     pub(super) fn clear_chain(&mut self) {
         self.safety.clear_chain();
-        self.mempool.forget_proposals(&self.context);
+        self.mempool.forget_proposals();
         self.update_backlog();
     }
 

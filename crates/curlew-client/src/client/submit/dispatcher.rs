@@ -253,12 +253,17 @@ impl Dispatcher {
             self.commands.push(Command::Fail(tag, error));
             return true;
         }
-        let is_denied = !pending.denying_nodes.is_empty();
-        if pending.holders == pending.probed_nodes {
+        let is_unheld = pending.holders == pending.probed_nodes;
+        let is_first_denial = pending.denying_nodes == NodeSet::from_node(node);
+        let needs_quorum =
+            is_unheld && pending.denying_nodes.contains(node) && pending.is_denied_by_majority();
+        if is_unheld {
             self.requests.enqueue(tag);
-            if is_denied && !self.broadcast_request(tag, BASE_STREAM_COUNT, now) {
-                self.confirm_denial(tag, now);
-            }
+        }
+        if is_first_denial {
+            self.broadcast_request(tag, BASE_STREAM_COUNT, now);
+        } else if needs_quorum {
+            self.confirm_denial(tag, now);
         }
         false
     }
@@ -375,6 +380,7 @@ impl Dispatcher {
     }
 
     fn maintain_connections(&mut self, now: Instant) {
+        self.requests.enqueue_denied();
         if let Some(node) = self.set.connect_next_stream(now) {
             self.commands.push(Command::Open(node));
             self.next_probe_at = now;
@@ -395,7 +401,13 @@ impl Dispatcher {
         };
         let answer_times = (self.set.streams.iter())
             .filter_map(|stream| stream.receipt_at.max(stream.overloaded_at));
-        if !oldest.denying_nodes.is_empty() && now >= oldest.submitted_at + PROMISED_LATENCY {
+        if oldest.is_denied_by_majority()
+            && now
+                >= self
+                    .next_broadcast_at
+                    .max(oldest.submitted_at + PROMISED_LATENCY)
+        {
+            self.next_broadcast_at = now + PROMISED_LATENCY;
             self.confirm_denial(tag, now);
         } else if now >= answer_times.fold(oldest.submitted_at, Instant::max) + PROMISED_LATENCY {
             // The nodes of all streams may be faulty. The other regions count as failed until they commit.
@@ -493,7 +505,7 @@ impl Dispatcher {
                 if pending.denying_nodes.is_empty() {
                     return;
                 }
-                // It waits for `confirm_denial`, and must not block the operator's other requests.
+                // It must not block the operator's other requests. `maintain_connections` queues it again.
                 self.requests.dequeue(tag);
                 continue;
             };
@@ -524,7 +536,7 @@ impl Dispatcher {
     }
 
     fn expire_requests(&mut self, now: Instant) {
-        let mut tally = None;
+        let mut tallies = [None, None];
         while let Some((tag, pending)) = self.requests.pop_expired(now) {
             // Only a recent receipt proves that a quorum exists.
             let has_quorum = self.set.streams.iter().any(|stream| {
@@ -538,7 +550,9 @@ impl Dispatcher {
             let error = if has_quorum && was_queued {
                 Error::Overloaded("no node had capacity for the request before its deadline".into())
             } else {
-                (tally.get_or_insert_with(|| self.set.collect_failures(now))).build_error()
+                (tallies[usize::from(has_quorum)]
+                    .get_or_insert_with(|| self.set.collect_failures(has_quorum)))
+                .build_error()
             };
             self.commands.push(Command::Fail(tag, error));
         }

@@ -7,6 +7,7 @@ use curlew_types::{Author, NodeIndex, NodeSet, WireRequest, verify_request};
 use tokio::time::Instant;
 
 use super::Tag;
+use super::stream_set::BASE_STREAM_COUNT;
 use super::timeouts::{HEDGE_TIMEOUT, PROMISED_LATENCY, compute_size_delay};
 use crate::client::failure::{FailureKind, FailureTally, NodeFailure};
 use crate::{Connector, Error};
@@ -39,6 +40,11 @@ impl PendingRequest {
     pub fn record_hedge(&mut self, round_trip: Duration, now: Instant) {
         self.hedge_at = now + HEDGE_TIMEOUT + round_trip + compute_size_delay(&self.request);
         (self.sent_at, self.is_hedged) = (now, true);
+    }
+
+    /// Whether most base streams claim that no node will ever accept the request.
+    pub fn is_denied_by_majority(&self) -> bool {
+        self.denying_nodes.len() > BASE_STREAM_COUNT / 2
     }
 
     /// Returns the request's error if `failure` shows that waiting is useless.
@@ -99,11 +105,12 @@ impl PendingRequests {
     pub fn insert(&mut self, tag: Tag, request: WireRequest, deadline: Instant, now: Instant) {
         self.total_cost += request.get_cost();
         self.deadlines.insert((deadline, tag));
+        let version = request
+            .iter_updates()
+            .next()
+            .map_or(0, |update| update.version);
         let pending = PendingRequest {
-            version: request
-                .iter_updates()
-                .next()
-                .map_or(0, |update| update.version),
+            version,
             request,
             submitted_at: now,
             deadline,
@@ -153,6 +160,16 @@ impl PendingRequests {
             && queue.is_empty()
         {
             self.queues.remove(&operator);
+        }
+    }
+
+    /// Queues the denied requests that no node holds.
+    pub fn enqueue_denied(&mut self) {
+        let unheld = self
+            .iter()
+            .filter(|(_, pending)| pending.holders.is_empty() && !pending.denying_nodes.is_empty());
+        for tag in Vec::from_iter(unheld.map(|(tag, _)| tag)) {
+            self.enqueue(tag);
         }
     }
 

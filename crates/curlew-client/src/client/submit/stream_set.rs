@@ -1,6 +1,6 @@
 //! A client's streams: their nodes, their health and rank, and the rate at which they connect.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use curlew_types::{Author, DELTA, NodeIndex, NodeSet, RegionIndex};
@@ -338,24 +338,18 @@ impl StreamSet {
         Some(node)
     }
 
-    /// Returns the failures that explain a request without a receipt. They show overload only if most
-    /// regions report it, since faulty nodes may claim it when there is no quorum.
-    pub fn collect_failures(&self, now: Instant) -> FailureTally {
-        let (mut overloads, mut others) = (Vec::new(), Vec::new());
-        for stream in &self.streams {
-            match stream.failure.as_ref().map(|(_, failure)| failure.kind) {
-                Some(FailureKind::Overloaded) if stream.is_overloaded(now) => {
-                    overloads.push(stream)
-                }
-                Some(FailureKind::Overloaded) | None => {}
-                Some(_) => others.push(stream),
-            }
-        }
-        let streams = std::cmp::max_by_key(overloads, others, |streams| {
-            BTreeSet::from_iter(streams.iter().map(|stream| stream.region)).len()
-        });
+    /// Returns the failures that explain a request without a receipt. Unless the client `has_quorum`,
+    /// they show overload only if no stream has failed otherwise, since faulty nodes may claim it.
+    pub fn collect_failures(&self, has_quorum: bool) -> FailureTally {
+        let failures = self
+            .streams
+            .iter()
+            .filter_map(|stream| stream.failure.clone());
+        let (overloads, others): (Vec<_>, Vec<_>) =
+            failures.partition(|(_, failure)| failure.kind == FailureKind::Overloaded);
+        let is_overloaded = others.is_empty() || (has_quorum && !overloads.is_empty());
         let mut tally = FailureTally::new(&self.connector);
-        for (node, failure) in streams.iter().filter_map(|stream| stream.failure.clone()) {
+        for (node, failure) in if is_overloaded { overloads } else { others } {
             tally.add_failure(node, failure);
         }
         tally

@@ -473,6 +473,44 @@ fn report_unavailable_without_quorum_and_commit_soon_after_heal() {
 }
 
 #[test]
+fn open_no_more_streams_and_commit_after_outage_despite_false_denial() {
+    for kind in [FailureKind::Unavailable, FailureKind::Overloaded] {
+        let react = |sent: Transmission| match sent.time_ms {
+            _ if sent.is_home() => Refuse(FailureKind::Refused, 0),
+            ..5000 => Refuse(kind, 0),
+            _ => Commit(0),
+        };
+        for (run, rate) in simulate_fault(6000, react) {
+            run.check_latency(0..6000, 100, 3000);
+            run.check_extra_transmissions(10 * rate + 40);
+            assert!(
+                run.opened_count <= 9 + rate as usize / 100,
+                "{}: {}",
+                run.name,
+                run.opened_count
+            );
+        }
+    }
+}
+
+#[test]
+fn report_unavailable_although_most_streams_claim_overload() {
+    let react = |sent: Transmission| match sent.node % 8 {
+        ..5 => Refuse(FailureKind::Overloaded, 0),
+        _ => Refuse(FailureKind::Unavailable, 0),
+    };
+    for (run, _) in simulate_fault(6000, react) {
+        for (_, result) in run.list_results(FAULT_MS..6000) {
+            assert!(
+                matches!(result, Err(Error::Unavailable(_))),
+                "{}: {result:?}",
+                run.name
+            );
+        }
+    }
+}
+
+#[test]
 fn use_capacity_only_for_requests_that_can_finish() {
     let react = |sent: Transmission| {
         if sent.open_count < 10 {

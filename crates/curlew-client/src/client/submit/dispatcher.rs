@@ -275,14 +275,20 @@ impl Dispatcher {
         self.broadcast_request(tag, quorum, now);
     }
 
-    /// Sends the request on the first `stream_count` streams. Returns whether any took it.
-    fn broadcast_request(&mut self, tag: Tag, stream_count: usize, now: Instant) -> bool {
-        let mut is_sent = false;
+    /// Sends the request on those of the first `stream_count` streams that have credit.
+    fn broadcast_request(&mut self, tag: Tag, stream_count: usize, now: Instant) {
+        let Some(operator) = self
+            .requests
+            .get_mut(tag)
+            .map(|pending| pending.request.get_author())
+        else {
+            return;
+        };
         for index in 0..stream_count.min(self.set.streams.len()) {
-            is_sent |= self.set.streams[index].health != Health::Failed
-                && self.send_request(index, tag, now).is_some();
+            if self.set.streams[index].may_send(operator, false, now) {
+                self.send_request(index, tag, now);
+            }
         }
-        is_sent
     }
 
     /// Returns `None` if the node holds the request or has denied it.

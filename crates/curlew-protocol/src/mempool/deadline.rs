@@ -24,6 +24,16 @@ impl Deadline {
         self.inherited_delay = age.min(MAX_INHERITED_AGE) + context.scale_timeout(GRACE_TIMEOUT);
     }
 
+    /// Whether `entry` was inherited, and the current proposer has had it for `timeout`.
+    pub fn is_inherited_for(
+        &self,
+        context: &Context,
+        entry: &Tracked<()>,
+        timeout: Duration,
+    ) -> bool {
+        entry.added_at < self.restarted_at && context.now >= self.restarted_at + timeout
+    }
+
     /// Returns a test for the requests that have exceeded `timeout`. There is one grace period,
     /// whether the caller grants it with `has_grace`, or the node is saturated, or both.
     pub fn build_filter(

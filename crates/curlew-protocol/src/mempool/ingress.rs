@@ -163,9 +163,11 @@ impl Ingress {
 
     /// This node knows that it forwarded its requests, so it can complain without an announcement.
     /// A saturated node cannot tell who caused the delay, and leaves that to its announcements.
+    /// A proposer that drains a backlog keeps the nodes busy, so a node that `is_idle` grants no delay for one.
     pub fn has_overdue_request(
         &self,
         context: &Context,
+        is_idle: bool,
         is_throttled: impl Fn(Author) -> bool,
     ) -> bool {
         if self.deadline.is_saturated {
@@ -177,7 +179,10 @@ impl Ingress {
         let min_age = FORWARD_TIMEOUT
             + GRACE_TIMEOUT * u32::from(self.complaint_grace.is_active(context.now));
         (self.tracker.iter())
-            .take_while(|entry| is_late(entry) && context.has_expired(entry.added_at, min_age))
+            .take_while(|entry| {
+                (is_late(entry) && context.has_expired(entry.added_at, min_age))
+                    || (is_idle && self.deadline.is_inherited_for(context, entry, timeout))
+            })
             .filter(|entry| !entry.is_proposed() || is_past_grace(entry))
             .any(|entry| !is_throttled(entry.request.get_author()))
     }

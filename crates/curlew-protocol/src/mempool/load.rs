@@ -73,6 +73,10 @@ impl LoadMeter {
         }
     }
 
+    pub(super) fn is_mostly_idle(&self) -> bool {
+        self.utilization < SATURATED_UTILIZATION / 2.0
+    }
+
     /// Returns the minimum of the proposer's window. Voters keep what it proposes until that is
     /// decided, so it must not far exceed what the cluster has shown that it can carry.
     pub(super) fn compute_min_proposer_window(&self) -> usize {

@@ -125,9 +125,18 @@ impl Mempool {
         .min()
     }
 
-    pub fn has_overdue_request(&self, context: &Context, chain: &ProposalChain) -> bool {
+    /// `proposed_height` is that of the newest proposal that this node has received.
+    pub fn has_overdue_request(
+        &self,
+        context: &Context,
+        chain: &ProposalChain,
+        proposed_height: Option<Height>,
+    ) -> bool {
+        let is_idle =
+            self.load_meter.is_mostly_idle() && proposed_height <= Some(chain.get_tip_height());
         let is_throttled = build_throttle_filter(&self.rate_limits, &self.shares, context.now);
-        self.ingress.has_overdue_request(context, is_throttled)
+        self.ingress
+            .has_overdue_request(context, is_idle, is_throttled)
             || self.censorship.has_overdue_request(context)
             || self.boot_requests.has_overdue_request(context, chain)
     }

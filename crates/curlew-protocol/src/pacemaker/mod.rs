@@ -19,8 +19,8 @@ use crate::dissemination::Links;
 use crate::message::Message;
 use crate::outbox::Effect;
 use crate::tuning::{
-    COMPLAINT_INTERVAL, FIRST_PROGRESS_TIMEOUT, FRESHNESS_TIMEOUT, HEARTBEAT_INTERVAL,
-    PROGRESS_TIMEOUT, SILENCE_TIMEOUT,
+    COMPLAINT_INTERVAL, FIRST_PROGRESS_TIMEOUT, FORWARD_TIMEOUT, FRESHNESS_TIMEOUT,
+    HEARTBEAT_INTERVAL, PROGRESS_TIMEOUT, SILENCE_TIMEOUT,
 };
 
 /// What the other components have observed of the proposer.
@@ -170,7 +170,7 @@ impl Pacemaker {
             Some("the proposer is unreachable")
         } else if has_expired(self.progress_at, progress_timeout) {
             Some("no fresh certificate has arrived")
-        } else if observations.has_overdue_request && has_expired(None, PROGRESS_TIMEOUT) {
+        } else if observations.has_overdue_request && has_expired(None, FORWARD_TIMEOUT) {
             Some("a request is overdue")
         } else {
             None

@@ -201,7 +201,13 @@ impl Replica {
             .poll(&mut self.context, &self.safety, has_quorum);
 
         let has_overdue_request = |replica: &Self| {
-            (replica.mempool).has_overdue_request(&replica.context, replica.safety.get_chain())
+            let newest = replica.dissemination.proposals.get_newest();
+            let proposed_height = newest.map(|stored| stored.signed.header.height);
+            (replica.mempool).has_overdue_request(
+                &replica.context,
+                replica.safety.get_chain(),
+                proposed_height,
+            )
         };
         if has_overdue_request(self) || !self.pacemaker.is_progressing(&self.context) {
             self.verify_newest_certificate();

@@ -508,7 +508,10 @@ impl Dispatcher {
                 stream.may_send(operator, pending.is_retry, now)
                     && !pending.denying_nodes.contains(stream.node)
             }) else {
-                if pending.denying_nodes.is_empty() {
+                let usable_nodes = self
+                    .set
+                    .collect_nodes(|stream| stream.health != Health::Failed);
+                if usable_nodes.is_empty() || !(usable_nodes - pending.denying_nodes).is_empty() {
                     return;
                 }
                 // It must not block the operator's other requests. `maintain_connections` queues it again.

@@ -105,8 +105,9 @@ pub const PEAK_REQUEST_RATE: usize = 20_000;
 pub const GUARANTEED_REQUEST_RATE: usize = PEAK_REQUEST_RATE / 10;
 /// After repeated failed terms, the windows' minimums follow the decided rate for this long.
 pub const BACKOFF_INTERVAL: Duration = multiply_delta(150.0);
-/// They then hold what is decided in this time. The proposer's minimum always does.
-pub const BACKOFF_LATENCY: Duration = multiply_delta(6.5);
+/// A window holds what was decided in this time. It exceeds the latency of a busy host, or of a
+/// cluster with `f` silent nodes, which would otherwise shrink the windows without any queue.
+pub const TARGET_LATENCY: Duration = multiply_delta(6.5);
 /// The cost that one proposal adds at most, so that its join delays no keep-alive.
 pub const MAX_PROPOSAL_COST: usize = 16_000;
 /// The bytes per second that all nodes together may announce, and also nack.

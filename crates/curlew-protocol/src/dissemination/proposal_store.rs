@@ -36,7 +36,7 @@ impl ProposalStore {
         self.0.get_mut(&height)
     }
 
-    pub(super) fn get_newest(&self) -> Option<&StoredProposal> {
+    pub fn get_newest(&self) -> Option<&StoredProposal> {
         self.0.values().next_back()
     }
 

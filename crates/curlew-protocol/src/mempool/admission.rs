@@ -10,8 +10,8 @@ use std::time::Duration;
 use curlew_types::{DELTA, OperatorId};
 
 use super::Load;
+use crate::tuning::TARGET_LATENCY;
 
-const TARGET_LATENCY: Duration = DELTA.saturating_mul(4);
 /// 72,000 requests of one update.
 const MAX_WINDOW: usize = 792_000;
 

@@ -7,8 +7,8 @@
 use std::time::Duration;
 
 use crate::tuning::{
-    BACKOFF_INTERVAL, BACKOFF_LATENCY, DELTA, FAILED_TERMS_PER_DOUBLING, HOLD_INTERVAL,
-    PEAK_REQUEST_RATE, RETRY_TIMEOUT,
+    BACKOFF_INTERVAL, DELTA, FAILED_TERMS_PER_DOUBLING, HOLD_INTERVAL, PEAK_REQUEST_RATE,
+    RETRY_TIMEOUT, TARGET_LATENCY,
 };
 
 /// A request of one update costs 11.
@@ -23,7 +23,6 @@ const ADMITTED_PEAK_DURATION: Duration = DELTA.saturating_mul(18);
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Load {
     /// The fraction of time in which proposed requests waited for this node's verification or join.
-    /// It falls slowly, so that a short stall does not open the windows of an overloaded cluster.
     pub utilization: f64,
     /// The cost that the whole cluster decides per second.
     pub cost_rate: f64,
@@ -32,10 +31,6 @@ pub struct Load {
 }
 
 impl Load {
-    pub(super) fn is_saturated(&self) -> bool {
-        self.utilization > SATURATED_UTILIZATION
-    }
-
     /// Returns the sum of the ingress windows' minimums, which keep a slow proposer from throttling the
     /// peak load. It falls to a sixteenth on signs of overload, where a smaller window shortens the queue.
     pub(super) fn compute_min_cluster_window(&self) -> f64 {
@@ -44,7 +39,7 @@ impl Load {
         let full_window = PEAK_COST_RATE * ADMITTED_PEAK_DURATION.as_secs_f64();
         let mut window = full_window * idle_ratio.min(rate_ratio).powi(2);
         if self.is_backing_off {
-            window = window.min(self.cost_rate * BACKOFF_LATENCY.as_secs_f64());
+            window = window.min(self.cost_rate * TARGET_LATENCY.as_secs_f64());
         }
         window.max(full_window / 16.0)
     }
@@ -67,10 +62,15 @@ pub(crate) struct LoadMeter {
 impl LoadMeter {
     pub fn get_load(&self) -> Load {
         Load {
-            utilization: self.max_utilization,
+            utilization: self.utilization,
             cost_rate: self.cost_rate,
             is_backing_off: self.sampled_at < self.backoff_end,
         }
+    }
+
+    /// Stays true for a moment, until the requests that the saturation has delayed are decided.
+    pub(super) fn is_saturated(&self) -> bool {
+        self.max_utilization > SATURATED_UTILIZATION
     }
 
     pub(super) fn is_mostly_idle(&self) -> bool {
@@ -81,8 +81,8 @@ impl LoadMeter {
     /// decided, so it must not far exceed what the cluster has shown that it can carry.
     pub(super) fn compute_min_proposer_window(&self) -> usize {
         let round_trip_cost = PEAK_COST_RATE * RETRY_TIMEOUT.as_secs_f64();
-        (self.max_cost_rate.min(PEAK_COST_RATE) * BACKOFF_LATENCY.as_secs_f64())
-            .max(round_trip_cost) as usize
+        (self.max_cost_rate.min(PEAK_COST_RATE) * TARGET_LATENCY.as_secs_f64()).max(round_trip_cost)
+            as usize
     }
 
     /// `is_busy` holds from `now` until the next call.

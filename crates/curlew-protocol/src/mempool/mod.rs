@@ -238,8 +238,7 @@ impl Mempool {
         if !has_quorum {
             self.ingress.restart_deadline(context);
         }
-        let load = self.load_meter.get_load();
-        self.ingress.deadline.is_saturated = load.is_saturated();
+        self.ingress.deadline.is_saturated = self.load_meter.is_saturated();
         let is_throttled = build_throttle_filter(&self.rate_limits, &self.shares, now);
         self.ingress
             .poll(context, safety, &self.rate_limits, &is_throttled);

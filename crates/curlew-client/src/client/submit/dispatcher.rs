@@ -138,7 +138,7 @@ impl Dispatcher {
     fn record_receipt(&mut self, index: usize, attempt: &Attempt, now: Instant) -> Option<()> {
         let stream = &mut self.set.streams[index];
         let connection = stream.connection.as_mut()?;
-        connection.grow_window(&attempt.request);
+        connection.grow_window(&attempt.request, now < self.slow_until);
         stream.receipt_at = Some(now);
         if connection.is_draining {
             return None;

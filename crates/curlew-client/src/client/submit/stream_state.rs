@@ -96,9 +96,12 @@ impl StreamState {
         self.windows.insert(operator, window);
     }
 
-    pub fn grow_window(&mut self, committed: &WireRequest) {
+    /// A window doubles per round trip. In a slow cluster it grows by a quarter, since the node
+    /// refuses most of what exceeds it.
+    pub fn grow_window(&mut self, committed: &WireRequest, is_cluster_slow: bool) {
         if let Some(window) = self.windows.get_mut(&committed.get_author()) {
-            window.max_cost = window.max_cost.saturating_add(committed.get_cost());
+            let cost = committed.get_cost() / if is_cluster_slow { 4 } else { 1 };
+            window.max_cost = window.max_cost.saturating_add(cost);
         }
     }
 

@@ -137,6 +137,7 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [421](421-bgp-ownership-by-route.md) A gateway owns a route, not a signature
 - [422](422-bgp-path-to-nodes.md) Keeping a gateway's path to the nodes
 - [423](423-bgp-error-handling.md) Decoding UPDATE messages, and when stale routes go
+- [460](460-version-tags-for-imported-routes.md) Showing in the table that a route is imported
 - [385](385-archive-and-revert.md) The archive, and what a revert restores
 - [433](433-commands-that-destroyed-routes.md) Commands that took missing data for absent routes
 
@@ -214,3 +215,4 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [401](401-known-faults-as-a-user.md) The known faults, repeated as a user
 - [402](402-restoring-the-weakened-tests.md) Restoring the weakened tests
 - [403](403-resubmitting-after-an-ingress-restart.md) Resubmitting after an ingress restart
+- [461](461-second-reading-of-the-gateway.md) A second reading of the gateway and the writers

@@ -156,6 +156,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The gateway {{ $labels.instance }} may not write some routes of its router."
+      - alert: CurlewBgpRoutesWithheld
+        expr: curlew_bgp_withheld_routes > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} withholds routes that cover the nodes."
+      - alert: CurlewBgpStorageErrors
+        expr: increase(curlew_bgp_storage_errors_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} cannot write its state."
       - alert: CurlewArchiveNotReady
         expr: curlew_archive_ready == 0
         for: 30s

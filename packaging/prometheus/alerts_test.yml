@@ -277,6 +277,26 @@ tests:
             exp_annotations: {summary: "The gateway a may not write some routes of its router."}
   - interval: 1m
     input_series:
+      - {series: 'curlew_bgp_withheld_routes{job="curlew",instance="a"}', values: "0x20 2x30"}
+    alert_rule_test:
+      - {alertname: CurlewBgpRoutesWithheld, eval_time: 20m}
+      - alertname: CurlewBgpRoutesWithheld
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {job: curlew, instance: a, severity: warning}
+            exp_annotations: {summary: "The gateway a withholds routes that cover the nodes."}
+  - interval: 1m
+    input_series:
+      - {series: 'curlew_bgp_storage_errors_total{job="curlew",instance="a"}', values: "0x20 6+6x30"}
+    alert_rule_test:
+      - {alertname: CurlewBgpStorageErrors, eval_time: 20m}
+      - alertname: CurlewBgpStorageErrors
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {job: curlew, instance: a, severity: warning}
+            exp_annotations: {summary: "The gateway a cannot write its state."}
+  - interval: 1m
+    input_series:
       - {series: 'curlew_archive_ready{job="curlew",instance="a"}', values: "1x20 0x30"}
     alert_rule_test:
       - {alertname: CurlewArchiveNotReady, eval_time: 20m}

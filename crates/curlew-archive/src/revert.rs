@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use curlew_client::RouteChange;
+use curlew_client::{RouteChange, VersionTag};
 use curlew_table::{Entry, Prefix, Route, Table};
 use curlew_types::{OperatorId, View, WireCertificate};
 
@@ -51,6 +51,8 @@ impl Selection {
 pub struct RevertPlan {
     /// Sorted by prefix. Each differs from the current route.
     pub routes: Vec<RouteChange>,
+    /// The prefixes whose earlier route came from a BGP gateway.
+    pub imported_prefixes: BTreeSet<Prefix>,
     /// The prefixes that stay as they are, because an unselected change followed the selected ones.
     pub overwritten_count: usize,
     /// Routes whose withdrawal may be the selected operator's: its tombstone was collected before
@@ -96,9 +98,11 @@ impl Archive {
         }
         let is_difference =
             |(prefix, route): &RouteChange| get_route(current.get_table(), prefix) != *route;
+        (planner.imported_prefixes).retain(|prefix| planner.routes.contains_key(prefix));
         coverage.gaps.retain(|gap| gap.end >= since);
         Ok(RevertPlan {
             routes: planner.routes.into_iter().filter(is_difference).collect(),
+            imported_prefixes: planner.imported_prefixes,
             overwritten_count: planner.overwritten_prefixes.len(),
             unattributed_routes: planner.unattributed_routes,
             gaps: coverage.gaps,
@@ -111,6 +115,7 @@ struct Planner {
     previous: Option<(WireCertificate, Table)>,
     /// The route to restore, for each prefix whose newest change is selected.
     routes: BTreeMap<Prefix, Option<Route>>,
+    imported_prefixes: BTreeSet<Prefix>,
     overwritten_prefixes: BTreeSet<Prefix>,
     unattributed_routes: BTreeMap<Prefix, Route>,
     /// The unverified certificates of the views before and after each change of `routes`.
@@ -123,6 +128,7 @@ impl Planner {
             selection,
             previous: None,
             routes: BTreeMap::new(),
+            imported_prefixes: BTreeSet::new(),
             overwritten_prefixes: BTreeSet::new(),
             unattributed_routes: BTreeMap::new(),
             used_certificates: Vec::new(),
@@ -161,7 +167,18 @@ impl Planner {
                 self.selection.check_outside_gap(gap)?;
             }
             if matches_author && is_in_period {
-                self.routes.entry(prefix).or_insert(previous_route);
+                self.routes.entry(prefix).or_insert_with(|| {
+                    let tag = previous_table
+                        .get_entry(&prefix)
+                        .as_ref()
+                        .and_then(VersionTag::from_entry);
+                    if previous_route.is_some() && tag.is_some() {
+                        self.imported_prefixes.insert(prefix);
+                    } else {
+                        self.imported_prefixes.remove(&prefix);
+                    }
+                    previous_route
+                });
                 self.overwritten_prefixes.remove(&prefix);
                 is_used = true;
             } else if entry.is_none() && may_be_in_period {

@@ -7,11 +7,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
+use curlew_client::VersionTag;
 use curlew_storage::files;
 use curlew_table::{Entry, Prefix, Route};
 use curlew_types::encode_borsh;
 use curlew_types::frame::{FileFormat, Framing, Tail};
+
+use crate::retry::STORE_RETRY_INTERVAL;
 
 const FORMAT: FileFormat = FileFormat {
     name: "BGP import log",
@@ -24,10 +28,10 @@ const FORMAT_VERSION_1: FileFormat = FileFormat {
 };
 /// The log is rewritten when it has this many records more than four for each claim.
 const COMPACTION_RECORD_COUNT: usize = 100_000;
-/// Most routes in [`Claim::earlier`].
+/// Most routes in [`Claim::earlier`] before the last certified one.
 const MAX_EARLIER_ROUTE_COUNT: usize = 8;
 
-/// The routes that the gateway has written for one prefix, since the table last had none.
+/// The routes that the gateway has written for one prefix, since the table last had no entry for it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct Claim {
     /// The peer's last route that was certified, or found in the table.
@@ -57,6 +61,15 @@ impl Claim {
         }
     }
 
+    /// Returns the claim once the table has no route. A revert can still restore an `earlier` one.
+    pub fn with_withdrawal(&self) -> Self {
+        let routes = self.earlier.iter().chain(&self.certified).cloned();
+        Self {
+            earlier: routes.collect(),
+            ..Self::default()
+        }
+    }
+
     /// Returns the claim once `written` has a receipt, and the table holds `entry`. If another writer
     /// has superseded it, that writer or a revert can still restore the previous route.
     pub fn with_receipt(
@@ -71,9 +84,10 @@ impl Claim {
             current if current == written => self.certified.clone(),
             _ => written.or(self.certified.clone()),
         };
-        route.map_or_else(Self::default, |route| {
-            self.with_certified(route, operator_id)
-        })
+        route.map_or_else(
+            || self.with_withdrawal(),
+            |route| self.with_certified(route, operator_id),
+        )
     }
 
     pub fn contains(&self, route: &Route) -> bool {
@@ -81,13 +95,15 @@ impl Claim {
     }
 
     /// Whether `entry` holds a route of this gateway, which now signs as `operator_id`. The route
-    /// decides, not its signer, because a revert restores it under another key. The revert of a
-    /// replaced key also undoes the gateway's own changes, and so restores an `earlier` route.
+    /// decides, not its signer, because a revert restores it under another key. An `earlier` route
+    /// counts only if a revert has restored it, or the gateway's key has been replaced since.
     pub fn owns_entry(&self, entry: &Entry, operator_id: u32) -> bool {
         let is_own_signer =
             entry.operator_id == operator_id || Some(entry.operator_id) == self.operator_id;
+        let is_restored = VersionTag::from_entry(entry) == Some(VersionTag::Restored);
         (entry.route.as_ref()).is_some_and(|route| {
             is_own_signer && self.contains(route)
+                || is_restored && self.earlier.contains(route)
                 || self.operator_id.is_some_and(|writer_id| {
                     self.certified.as_ref() == Some(route)
                         || writer_id != operator_id && self.earlier.contains(route)
@@ -133,12 +149,21 @@ impl Claims {
     pub fn iter_prefixes(&self) -> impl Iterator<Item = Prefix> {
         self.by_prefix.keys().copied()
     }
+
+    /// The prefixes that the gateway has not withdrawn.
+    pub fn iter_announced_prefixes(&self) -> impl Iterator<Item = Prefix> {
+        (self.by_prefix.iter())
+            .filter(|(_, claim)| claim.certified.is_some() || !claim.submitted.is_empty())
+            .map(|(prefix, _)| *prefix)
+    }
 }
 
 /// Frames of `(Prefix, Claim)` records. The last record of a prefix counts.
 pub struct ClaimLog {
     path: PathBuf,
-    file: File,
+    /// `None` before the first write and after a failed one, whose tail may be torn.
+    file: Option<File>,
+    retry_at: Instant,
     record_count: usize,
     _directory_lock: File,
 }
@@ -149,7 +174,8 @@ impl ClaimLog {
         let path = directory.join("imported");
         let claims = read_claims(&path).map_err(|error| files::add_path(error, "read", &path))?;
         let log = Self {
-            file: write_snapshot(&path, &claims)?,
+            file: None,
+            retry_at: Instant::now(),
             path,
             record_count: claims.by_prefix.len(),
             _directory_lock: directory_lock,
@@ -157,20 +183,33 @@ impl ClaimLog {
         Ok((log, claims))
     }
 
-    /// Returns once every change of `claims` is durable.
+    /// Makes every change of `claims` durable. After a failure it does nothing for
+    /// `STORE_RETRY_INTERVAL`, and then writes all claims.
     pub fn save_changes(&mut self, claims: &mut Claims) -> io::Result<()> {
         let records = std::mem::take(&mut claims.unsaved_records);
-        self.record_count += records.len();
-        if self.record_count > 4 * claims.by_prefix.len() + COMPACTION_RECORD_COUNT {
-            self.file = write_snapshot(&self.path, claims)?;
-            self.record_count = claims.by_prefix.len();
-        } else if !records.is_empty() {
-            (self
-                .file
-                .write_all(&Framing::PACKED.encode(&encode_borsh(&records))))
-            .and_then(|()| self.file.sync_data())
-            .map_err(|error| files::add_path(error, "write", &self.path))?;
+        if Instant::now() < self.retry_at {
+            return Ok(());
         }
+        (self.write_records(&records, claims))
+            .inspect_err(|_| self.retry_at = Instant::now() + STORE_RETRY_INTERVAL)
+    }
+
+    fn write_records(&mut self, records: &[(Prefix, Claim)], claims: &Claims) -> io::Result<()> {
+        self.record_count += records.len();
+        let max_record_count = 4 * claims.by_prefix.len() + COMPACTION_RECORD_COUNT;
+        self.file = Some(match self.file.take() {
+            Some(file) if records.is_empty() => file,
+            Some(mut file) if self.record_count <= max_record_count => {
+                (file.write_all(&Framing::PACKED.encode(&encode_borsh(&records))))
+                    .and_then(|()| file.sync_data())
+                    .map_err(|error| files::add_path(error, "write", &self.path))?;
+                file
+            }
+            _ => {
+                self.record_count = claims.by_prefix.len();
+                write_snapshot(&self.path, claims)?
+            }
+        });
         Ok(())
     }
 }
@@ -191,7 +230,7 @@ fn read_claims(path: &Path) -> io::Result<Claims> {
     // Only the last append can be torn: the first frame was written atomically.
     if scan.tail == Tail::LaterFrame || scan.payloads.is_empty() {
         return Err(io::Error::other(
-            "a frame has an invalid checksum; delete the file, and see \"Lost state\" in docs/bgp.md",
+            "a frame has an invalid checksum; delete the file, and see \"Stored state\" in docs/bgp.md",
         ));
     }
     for payload in scan.payloads {

@@ -12,6 +12,7 @@ use tokio_util::codec::{Decoder, Encoder};
 
 const MARKER: [u8; 16] = [0xff; 16];
 const HEADER_BYTES: usize = 19;
+const MIN_UPDATE_BYTES: usize = 23;
 const MAX_MESSAGE_BYTES: usize = 4096;
 
 pub enum ReceivedMessage {
@@ -41,7 +42,13 @@ impl Decoder for MessageCodec {
             return Ok(None);
         };
         let length = u16::from_be_bytes([high, low]);
-        if !(HEADER_BYTES..=MAX_MESSAGE_BYTES).contains(&length.into()) {
+        let is_update = message_type == BgpMessageType::Update as u8;
+        let min_bytes = if is_update {
+            MIN_UPDATE_BYTES
+        } else {
+            HEADER_BYTES
+        };
+        if !(min_bytes..=MAX_MESSAGE_BYTES).contains(&length.into()) {
             let error = BgpMessageParsingError::BadMessageLength { offset, length };
             return Err(BgpCodecDecoderError::BgpMessageParsingError(error));
         }
@@ -49,7 +56,7 @@ impl Decoder for MessageCodec {
             return Ok(None);
         }
         let mut frame = buffer.split_to(length.into());
-        if frame.starts_with(&MARKER) && message_type == BgpMessageType::Update as u8 {
+        if frame.starts_with(&MARKER) && is_update {
             return Ok(Some(ReceivedMessage::Update(frame.split_off(HEADER_BYTES))));
         }
         Ok((self.0.decode(&mut frame)?).map(|(message, _)| ReceivedMessage::Control(message)))

@@ -262,9 +262,13 @@ impl Attributes {
             }
             Ok(Type::MpReachNlri) => {
                 if let Some(family) = value.read_unicast_family()? {
-                    let next_hop = value.read_next_hop()?.to_canonical();
+                    let next_hop = value.read_next_hop()?;
+                    ensure!(
+                        family == Family::Ipv4 || next_hop.is_ipv6(),
+                        "next hop length is 4, expected 16 or 32"
+                    );
                     value.read_u8("reserved byte")?;
-                    self.reachable = Some((next_hop, read_prefixes(value, family)?));
+                    self.reachable = Some((next_hop.to_canonical(), read_prefixes(value, family)?));
                 }
                 OPTIONAL_FLAG
             }
@@ -333,7 +337,11 @@ impl Attributes {
             Err(FilterReason::NoExport)
         } else {
             let route = Route::new(&[next_hop], self.metric).ok();
-            (route.filter(|_| is_usable_next_hop(prefix, next_hop))).ok_or(FilterReason::NextHop)
+            // The gateway forwards no packets, unless the router shares its address (RFC 4271 section 6.3).
+            let is_gateway = next_hop == parameters.local_address
+                && next_hop != parameters.config.peer.ip().to_canonical();
+            (route.filter(|_| is_usable_next_hop(prefix, next_hop) && !is_gateway))
+                .ok_or(FilterReason::NextHop)
         }
     }
 }

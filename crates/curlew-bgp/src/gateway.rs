@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use curlew_client::follower::{FollowerConfig, Freshness, watch_source_addresses};
-use curlew_client::{Client, ClientConfig, Writer};
+use curlew_client::{Client, ClientConfig, Error, Writer};
 use curlew_server::serve_http;
 use curlew_storage::view_store::ViewStore;
 use parking_lot::Mutex;
@@ -72,7 +72,10 @@ pub async fn run_gateway(
     tracing::info!(route_count, "read the certified table");
     let (view_sender, views) = watch::channel(follower.get_view().clone());
     tasks.spawn(follower.follow_views(view_sender));
-    let rib = Rib::new(claims.iter_prefixes(), Instant::now() + config.grace_period);
+    let rib = Rib::new(
+        claims.iter_announced_prefixes(),
+        Instant::now() + config.grace_period,
+    );
     let state = SharedState {
         rib: monitor.rib.get_or_init(|| Arc::new(rib)).clone(),
         claims: Arc::new(Mutex::new(claims)),
@@ -81,11 +84,20 @@ pub async fn run_gateway(
         monitor,
     };
     if let Some((key, log)) = import {
-        let mut state = state.clone();
+        let (mut state, is_exporting) = (state.clone(), config.export);
         tasks.spawn(async move {
             wait_for_fresh_view(&client, &mut state.views).await?;
             let writer = Writer::open(client, key)?;
-            Importer::new(state, log, writer).import_routes().await
+            writer.build_policy_check().map(drop)?;
+            let monitor = state.monitor.clone();
+            let Err(error) = Importer::new(state, log, writer).import_routes().await;
+            // The export needs no operator key, so it outlasts a revocation.
+            if !is_exporting || !matches!(error.downcast_ref(), Some(Error::Unauthorized(_))) {
+                return Err(error);
+            }
+            tracing::error!(%error, "the import has stopped; still exporting");
+            monitor.import_error.get_or_init(|| error.to_string());
+            std::future::pending().await
         });
     }
     let endpoint = Endpoint { config, listener };

@@ -8,7 +8,9 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::Result;
-use curlew_client::{Client, Error, Pipeline, PlannedChange, VersionPolicy, WriteCommit, Writer};
+use curlew_client::{
+    Client, Error, Pipeline, PlannedChange, VersionPolicy, VersionTag, WriteCommit, Writer,
+};
 use curlew_table::{Prefix, Route};
 use curlew_types::{Height, View};
 use futures::FutureExt;
@@ -67,13 +69,14 @@ pub struct Importer {
 impl Importer {
     pub fn new(state: SharedState, log: ClaimLog, writer: Writer) -> Self {
         let view = state.views.borrow().clone();
+        let changed_prefixes = state.claims.lock().iter_prefixes().collect();
         Self {
             state,
             log,
             pipeline: Pipeline::new(writer),
             view,
             fresh_read_at: Instant::now(),
-            changed_prefixes: BTreeSet::new(),
+            changed_prefixes,
             pass: VecDeque::new(),
             next_pass_at: Instant::now(),
             in_flight_prefixes: HashSet::new(),
@@ -150,7 +153,8 @@ impl Importer {
         self.view = view;
     }
 
-    /// Fills the pipeline's window. Each claim is durable before the pipeline is polled again.
+    /// Fills the pipeline's window. Each claim is durable before the pipeline is polled again,
+    /// unless the disk fails: the table must follow the peer even then.
     fn submit_changes(&mut self, now: Instant) -> Result<()> {
         if !self.pipeline.has_capacity() {
             return Ok(());
@@ -180,7 +184,11 @@ impl Importer {
                 self.push_batch(batch, claims);
             }
         }
-        Ok(self.log.save_changes(claims)?)
+        if let Err(error) = self.log.save_changes(claims) {
+            tracing::error!(%error, "cannot record the imported routes; still importing");
+            self.state.monitor.metrics.storage_errors.inc();
+        }
+        Ok(())
     }
 
     fn plan_change(
@@ -209,6 +217,9 @@ impl Importer {
             Action::Adopt(route) => {
                 claims.set_claim(prefix, claim.with_certified(route, operator_id))
             }
+            Action::Release if current.is_some() => {
+                claims.set_claim(prefix, claim.with_withdrawal())
+            }
             Action::Release => claims.set_claim(prefix, Claim::default()),
             Action::Submit(route) => {
                 let highest_rank = (self.view.get_height().epoch, u64::MAX);
@@ -216,7 +227,10 @@ impl Importer {
                     && (current.as_ref())
                         .is_none_or(|entry| (entry.epoch, entry.version) < highest_rank)
                 {
-                    return Some(PlannedChange::new(prefix, route, current));
+                    return Some(PlannedChange {
+                        version_tag: Some(VersionTag::Imported),
+                        ..PlannedChange::new(prefix, route, current)
+                    });
                 }
                 self.rejected_prefixes.insert(prefix);
             }
@@ -238,7 +252,9 @@ impl Importer {
         }
         // The change was decided for the entry in `view`, so it must lose to any later one.
         let tag = (Instant::now(), batch.to_vec());
-        self.pipeline.push_batch(batch, VersionPolicy::Lowest, tag);
+        let epoch = self.view.get_height().epoch;
+        self.pipeline
+            .push_batch(batch, VersionPolicy::Lowest { epoch }, tag);
     }
 
     async fn handle_result(

@@ -26,6 +26,8 @@ pub struct Monitor {
     pub freshness: Freshness,
     pub view: Mutex<Option<View>>,
     pub rib: OnceLock<Arc<Rib>>,
+    /// Why the import has stopped.
+    pub import_error: OnceLock<String>,
     pub metrics: Metrics,
 }
 
@@ -52,6 +54,7 @@ impl Monitor {
             freshness,
             view: Mutex::default(),
             rib: OnceLock::new(),
+            import_error: OnceLock::new(),
             metrics: Metrics::default(),
         }
     }
@@ -70,6 +73,9 @@ impl Monitor {
     }
 
     fn check_readiness(&self) -> Result<(), String> {
+        if let Some(error) = self.import_error.get() {
+            return Err(format!("the import has stopped: {error}"));
+        }
         let age = self.get_view_age().ok_or("the gateway holds no view yet")?;
         if age > MAX_VIEW_AGE {
             return Err(format!(
@@ -126,7 +132,7 @@ async fn get_metrics(monitor: State<Arc<Monitor>>) -> Response {
         ("sessions", "Sessions established", &metrics.sessions),
         ("certified_updates", "Imported changes that were certified", &metrics.certified_updates),
         ("failed_requests", "Requests that ended without a receipt", &metrics.failed_requests),
-        ("storage_errors", "Failed writes of a view", &metrics.storage_errors),
+        ("storage_errors", "Failed writes of a view or of the import log", &metrics.storage_errors),
     ] {
         registry.register(name, help, counter.clone());
     }

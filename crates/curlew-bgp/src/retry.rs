@@ -1,4 +1,4 @@
-//! Repeats reads while the cluster is unreachable.
+//! Retries while the cluster is unreachable or the disk is full.
 
 use std::time::Duration;
 
@@ -8,6 +8,8 @@ use tokio::time::sleep;
 
 /// Pause before another attempt to reach the peer or the cluster.
 pub const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// Pause after a failed write, since the next one writes a whole snapshot.
+pub const STORE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 pub fn is_permanent(error: &Error) -> bool {
     matches!(

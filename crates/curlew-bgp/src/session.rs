@@ -11,11 +11,11 @@ use futures::{SinkExt, StreamExt};
 use netgauze_bgp_pkt::BgpMessage;
 use netgauze_iana::address_family::AddressType;
 use tokio::sync::{Notify, mpsc};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::attributes::FAMILIES;
 use crate::codec::ReceivedMessage;
-use crate::decode::decode_update;
+use crate::decode::{FilterReason, Update, decode_update};
 use crate::export::export_routes;
 use crate::handshake::{
     Connection, NOTIFICATION_TIMEOUT, Parameters, build_order_error, notify_peer, receive_message,
@@ -30,6 +30,8 @@ const INITIAL_UPDATE_PAUSE: Duration = Duration::from_secs(8);
 /// The session ends if the peer reads nothing for this long (RFC 9687).
 const SEND_HOLD_TIME: Duration = Duration::from_secs(480);
 const MAX_QUEUED_MESSAGE_COUNT: usize = 16;
+/// At most one malformed UPDATE is logged in this interval.
+const MALFORMED_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Returns why the session ended.
 pub async fn run_session(
@@ -66,10 +68,20 @@ async fn read_messages(
     update_signal: &Notify,
 ) -> Result<Infallible> {
     let (mut logged_reasons, metrics) = (BTreeSet::new(), &state.monitor.metrics);
+    let mut next_log_at = Instant::now();
     loop {
         match receive_message(stream, parameters.hold_time).await? {
             ReceivedMessage::Update(body) if parameters.config.import => {
-                let update = decode_update(&body, parameters)?;
+                let update = decode_update(&body, parameters)
+                    .inspect_err(|_| log_malformed_update(&body, &Update::default()))?;
+                let is_malformed = update
+                    .filtered
+                    .iter()
+                    .any(|(_, reason)| *reason == FilterReason::Malformed);
+                if is_malformed && Instant::now() >= next_log_at {
+                    next_log_at = Instant::now() + MALFORMED_LOG_INTERVAL;
+                    log_malformed_update(&body, &update);
+                }
                 update_signal.notify_waiters();
                 for (prefix, reason) in update.filtered {
                     let reason = reason.get_name();
@@ -78,11 +90,7 @@ async fn read_messages(
                         .get_or_create(&[("reason", reason)]))
                     .inc();
                     if logged_reasons.insert(reason) {
-                        let error = update
-                            .attribute_error
-                            .as_ref()
-                            .map(|error| format!("{error:#}"));
-                        tracing::warn!(first_prefix = %prefix, reason, error, "treating announcements as withdrawals");
+                        tracing::warn!(first_prefix = %prefix, reason, "treating announcements as withdrawals");
                     }
                 }
                 state.rib.apply_changes(update.changes);
@@ -98,6 +106,21 @@ async fn read_messages(
             _ => {}
         }
     }
+}
+
+/// RFC 7606 section 6 asks for the prefixes and the whole message.
+fn log_malformed_update(body: &bytes::BytesMut, update: &Update) {
+    let prefixes = Vec::from_iter(update.filtered.iter().map(|(prefix, _)| prefix.to_string()));
+    let error = update
+        .attribute_error
+        .as_ref()
+        .map(|error| format!("{error:#}"));
+    tracing::warn!(
+        prefixes = prefixes.join(" "),
+        error,
+        body = format!("{body:x}"),
+        "received a malformed UPDATE"
+    );
 }
 
 async fn write_messages(

@@ -15,10 +15,8 @@ use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::monitor::{MAX_VIEW_AGE, Monitor};
-use crate::retry::{RETRY_INTERVAL, is_permanent, retry_read};
+use crate::retry::{RETRY_INTERVAL, STORE_RETRY_INTERVAL, is_permanent, retry_read};
 
-/// Pause after a failed write, since the next one writes a whole snapshot.
-const STORE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// Lower bound of the time for which a starting gateway tries to update its stored view.
 const MIN_CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
 

@@ -7,6 +7,7 @@ pub mod connection;
 mod error;
 pub mod follower;
 mod storage_warning;
+mod version_tag;
 mod writer;
 
 /// The submission state machine without its I/O, for a caller that supplies its own transport and clock.
@@ -26,6 +27,7 @@ pub use connection::Connector;
 pub use curlew_rpc::{proto, tls};
 pub use error::{Error, Result};
 pub use storage_warning::STORAGE_LOG_TARGET;
+pub use version_tag::VersionTag;
 pub use writer::{
     BatchCommit, BatchResult, BatchWriter, Pipeline, PlannedChange, VersionPolicy, Write,
     WriteCommit, Writer,

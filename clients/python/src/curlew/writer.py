@@ -14,6 +14,8 @@ from curlew.table import Entry, Prefix, Proof, Route, normalize_prefix
 from curlew.undecided import UndecidedRequests
 
 MAX_VERSION = 2**64 - 1
+# A version that ends in these three digits marks a route of a BGP gateway.
+VERSION_TAGS = (998, 999)
 # An epoch that is learned within this time after a change was issued counts as its epoch.
 MAX_EPOCH_DELAY_US = 1_500_000
 
@@ -104,6 +106,8 @@ class Writer:
                     epoch = min(epoch, entry.epoch)
                 elif entry.epoch >= cluster.epoch:
                     version = max(version, entry.version + 1)
+            while version % 1000 in VERSION_TAGS:
+                version += 1
             versions[change.prefix] = version
             updates.append(Update(change.prefix, min(version, MAX_VERSION), change.route))
         request = key.sign_request(cluster.select_epoch(epoch), updates)

@@ -89,6 +89,12 @@ fn treat_unusable_announcement_as_withdrawal() {
         (add("c00804 ffffff01"), internal, Some(NoExport)),
         (add("c00808 fde90001 ffffff02"), external, Some(NoExport)),
         (add("c00804 ffffff03"), internal, Some(NoExport)),
+        // The gateway's own address.
+        (
+            ATTRIBUTES.replace("0a000001", "0a000064"),
+            external,
+            Some(NextHop),
+        ),
         (
             ATTRIBUTES.replace("0a000001", "7f000001"),
             external,
@@ -120,10 +126,20 @@ fn end_session_if_error_hides_prefixes() {
         build_update(&format!("{IPV6_ATTRIBUTE} {ATTRIBUTES} {IPV6_ATTRIBUTE}")),
         build_update(&format!("{ATTRIBUTES} 800f05 000201 2020")),
         build_update(&format!("{ATTRIBUTES} 800e1a 000201")),
+        build_update(&format!(
+            "{ATTRIBUTES} 800e0e 000201 04 0a000001 00 2020010db8"
+        )),
     ] {
         let error = decode_frame(&frame, &build_parameters(65000)).unwrap_err();
         assert!(has_notification(&error), "{error}");
     }
+}
+
+#[test]
+fn refuse_update_below_minimum_length() {
+    let error = decode_frame(&build_frame(2, "000000"), &build_parameters(65000)).unwrap_err();
+    let error: netgauze_bgp_pkt::codec::BgpCodecDecoderError = error.downcast().unwrap();
+    assert!(format!("{error:?}").contains("BadMessageLength"));
 }
 
 #[test]

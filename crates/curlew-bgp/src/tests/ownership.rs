@@ -1,3 +1,4 @@
+use curlew_client::VersionTag::{Imported, Restored};
 use curlew_types::encode_borsh;
 use curlew_types::frame::{FileFormat, Framing};
 use tokio::time::Instant;
@@ -46,11 +47,43 @@ fn change_foreign_route_only_for_lower_metric() {
     for (index, (announcement, claim, operator_id, route, expected)) in
         cases.into_iter().enumerate()
     {
-        let entry = build_entry(operator_id, 1, route);
+        let entry = build_entry(operator_id, Imported as u64, route);
         assert_eq!(
             select_action(announcement, claim, Some(&entry), 1),
             expected,
             "case {index}"
+        );
+    }
+}
+
+#[test]
+fn own_earlier_route_only_if_revert_has_restored_it() {
+    let [first, second, other] = ["10.0.0.1", "10.0.0.2", "10.0.0.3"].map(build_route);
+    let moved = Claim::default()
+        .with_certified(first.clone(), 1)
+        .with_certified(second.clone(), 1);
+    let withdrawn = moved.with_withdrawal();
+    for (claim, route, version, expected) in [
+        (
+            &moved,
+            &first,
+            Restored as u64,
+            Submit(Some(second.clone())),
+        ),
+        (&moved, &second, 1, Submit(Some(second.clone()))),
+        (&moved, &first, 1, Yield),
+        (&withdrawn, &first, Restored as u64, Submit(None)),
+        (&withdrawn, &second, Restored as u64, Submit(None)),
+        (&withdrawn, &other, Restored as u64, Keep),
+        (&withdrawn, &second, Imported as u64, Keep),
+        (&withdrawn, &second, 1, Keep),
+    ] {
+        let announcement = claim.certified.clone().map(Announcement::Current);
+        let entry = build_entry(2, version, Some(route.clone()));
+        assert_eq!(
+            select_action(announcement, claim, Some(&entry), 1),
+            expected,
+            "{entry:?}"
         );
     }
 }
@@ -88,9 +121,10 @@ fn read_claims_of_version_1() {
         [format.encode_header(), frame].concat(),
     )
     .unwrap();
-    // The first call rewrites the file.
+    // The first iteration rewrites the file.
     for _ in 0..2 {
-        let claims = ClaimLog::open(directory.path()).unwrap().1;
+        let (mut log, mut claims) = ClaimLog::open(directory.path()).unwrap();
+        log.save_changes(&mut claims).unwrap();
         for route in &routes {
             let owns_entry = |signer_id| {
                 claims

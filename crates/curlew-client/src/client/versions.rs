@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use curlew_table::{Prefix, Update};
 
 use super::RouteChange;
+use crate::version_tag::round_up_version;
 
 /// Most prefixes whose version is remembered. An update to a prefix beyond this bound may be
 /// reported as superseded.
@@ -54,7 +55,7 @@ impl VersionTracker {
 
     /// Raises the version of each update to the clock, and above those seen for its prefix.
     pub fn raise_versions(&mut self, updates: &mut [Update], now_us: u64) {
-        self.clock_us = now_us.max(self.clock_us + 1);
+        self.clock_us = round_up_version(now_us.max(self.clock_us + 1), None);
         let clock_us = self.clock_us;
         if clock_us - self.pruned_at_us > PRUNE_INTERVAL_US {
             self.versions_ahead
@@ -69,7 +70,8 @@ impl VersionTracker {
                 .get(&update.prefix)
                 .copied()
                 .unwrap_or(0);
-            update.version = update.version.max(minimum).max(seen.saturating_add(1));
+            let minimum = update.version.max(minimum).max(seen.saturating_add(1));
+            update.version = round_up_version(minimum, None);
             self.observe_version(update.prefix, update.version, now_us);
         }
     }

@@ -52,6 +52,7 @@ impl BatchWriter {
             route,
             current: None,
             issued_at,
+            version_tag: None,
         });
         let (caller, result) = oneshot::channel();
         let sender = self.0.as_ref().map_err(Arc::clone)?;

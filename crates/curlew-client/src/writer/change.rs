@@ -7,7 +7,7 @@ use curlew_table::{Entry, Prefix, Route};
 use curlew_types::{Certificate, NodeIndex, Outcome, Receipt};
 use tokio::time::Instant;
 
-use crate::Error;
+use crate::{Error, VersionTag};
 
 /// An update without its version.
 #[derive(Clone, Debug)]
@@ -20,6 +20,8 @@ pub struct PlannedChange {
     /// When the user asked for the change. Its epoch and version are those of this instant,
     /// however long it waits for a request.
     pub issued_at: Instant,
+    /// Applies only with [`VersionPolicy::Lowest`].
+    pub version_tag: Option<VersionTag>,
 }
 
 impl PlannedChange {
@@ -30,6 +32,7 @@ impl PlannedChange {
             route,
             current,
             issued_at: Instant::now(),
+            version_tag: None,
         }
     }
 
@@ -47,8 +50,9 @@ impl PlannedChange {
 pub enum VersionPolicy {
     /// The version is the time of `issued_at`, so the later of the two wins.
     Timestamp,
-    /// The version is the lowest that outranks `current`, so the other change wins.
-    Lowest,
+    /// The version is the lowest that outranks `current`, so the other change wins. `epoch` is that
+    /// of the view that was read, since an update of a later epoch would win with any version.
+    Lowest { epoch: u64 },
 }
 
 /// The verified result of a list of changes.

@@ -131,6 +131,12 @@ impl Writer {
         self.get_assigner(issued_at).await.map(drop)
     }
 
+    /// Returns the Unix time of `instant` by the nodes' clocks.
+    pub async fn read_time_us(&self, instant: Instant) -> Result<u64> {
+        let clock = self.get_assigner(instant).await?.lock().get_clock();
+        Ok(clock.get_time_us(instant))
+    }
+
     /// Commits `write`. Each request has the timeout of [`Client::submit_request`], and `deadline`
     /// bounds the time to the first receipt. A request stays recorded as undecided if the call
     /// fails, is cancelled or the process ends.
@@ -303,7 +309,7 @@ fn correct_ranks(assigner: &mut RankAssigner, write: &mut Write, commit: &Commit
     let (receipt_epoch, now) = (commit.certificate.get_height().epoch, Instant::now());
     let is_final = receipt_epoch == commit.receipt.request.get_epoch()
         && !commit.outcomes.contains(&Outcome::Superseded);
-    if is_final || write.policy == VersionPolicy::Lowest {
+    if is_final || write.policy != VersionPolicy::Timestamp {
         return Vec::new();
     }
     let proven = commit.receipt.verify_proof();

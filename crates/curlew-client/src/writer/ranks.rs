@@ -10,6 +10,7 @@ use super::change::{PlannedChange, VersionPolicy};
 use crate::SUBMIT_TIMEOUT;
 use crate::client::clock::Clock;
 use crate::client::versions::VersionTracker;
+use crate::version_tag::round_up_version;
 
 /// A change needs evidence of the epoch from at most this long before it was issued.
 const MAX_EPOCH_AGE: Duration = Duration::from_secs(1);
@@ -122,9 +123,13 @@ impl RankAssigner {
             let end = (remaining.iter()).position(|change| !period.contains(&change.issued_at));
             let (changes, issued_at) = (&remaining[..end.unwrap_or(remaining.len())], *issued_at);
             let time_us = self.clock.get_time_us(issued_at);
+            let minimum_epoch = match policy {
+                VersionPolicy::Timestamp => self.get_epoch(issued_at),
+                VersionPolicy::Lowest { epoch } => epoch,
+            };
             let epoch = (changes.iter())
                 .filter_map(|change| Some(change.current.as_ref()?.epoch))
-                .fold(self.get_epoch(issued_at), u64::max);
+                .fold(minimum_epoch, u64::max);
             let get_version = |entry: Option<&Entry>| {
                 (entry.filter(|entry| entry.epoch >= epoch)).map(|entry| entry.version)
             };
@@ -132,13 +137,14 @@ impl RankAssigner {
                 let above_current =
                     get_version(change.current.as_ref()).map(|version| match policy {
                         VersionPolicy::Timestamp => compute_successor(version, time_us),
-                        VersionPolicy::Lowest => version.saturating_add(1),
+                        VersionPolicy::Lowest { .. } => version.saturating_add(1),
                     });
                 let above_undecided = get_version(undecided.get(&change.prefix))
                     .map(|version| version.saturating_add(1));
+                let minimum = above_current.max(above_undecided).unwrap_or(0);
                 Update {
                     prefix: change.prefix,
-                    version: above_current.max(above_undecided).unwrap_or(0),
+                    version: round_up_version(minimum, change.version_tag),
                     route: None,
                 }
             }));
@@ -190,6 +196,7 @@ impl RankAssigner {
             }
             _ => return None,
         }
+        let version = round_up_version(version, None);
         self.versions.observe_version(change.prefix, version, 0);
         Some(Rank {
             epoch: receipt_epoch,

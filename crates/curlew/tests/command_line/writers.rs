@@ -14,6 +14,17 @@ use crate::archive::start_archiver;
 use crate::support::{TIMEOUT, TestCluster};
 
 pub fn change_epoch(cluster: &TestCluster, collects_tombstones: bool) {
+    change_cluster_file(cluster, |plan| {
+        if collects_tombstones {
+            plan.minimum_request_epoch = plan.epoch;
+        }
+    });
+}
+
+pub fn change_cluster_file(
+    cluster: &TestCluster,
+    edit_plan: impl FnOnce(&mut curlew_types::ClusterFile),
+) {
     let current = cluster.load_config().load_cluster().unwrap();
     let mut plan = current.get_file().clone();
     (plan.epoch, plan.previous_hash) = (plan.epoch + 1, Some(current.get_hash()));
@@ -21,9 +32,7 @@ pub fn change_epoch(cluster: &TestCluster, collects_tombstones: bool) {
     plan.nodes
         .iter_mut()
         .for_each(|node| node.boot_nonce = None);
-    if collects_tombstones {
-        plan.minimum_request_epoch = plan.epoch;
-    }
+    edit_plan(&mut plan);
     let name = format!("epoch-{}.toml", plan.epoch);
     cluster.write_file(&name, plan.to_toml());
     cluster.retry_json(&format!(

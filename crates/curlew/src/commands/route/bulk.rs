@@ -81,7 +81,7 @@ pub async fn submit_changes(
                     changes.len()
                 )
             })?;
-            if policy == VersionPolicy::Lowest {
+            if policy != VersionPolicy::Timestamp {
                 let requests = commit
                     .receipts
                     .iter()

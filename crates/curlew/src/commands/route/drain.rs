@@ -1,6 +1,6 @@
 //! `curlew route drain`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use clap::Args;
@@ -102,6 +102,12 @@ pub async fn drain_next_hop(
             .collect()
     };
     rewrite
-        .write_routes(routes, arguments.dry_run, json!({}), list_remaining)
+        .write_routes(
+            routes,
+            &BTreeSet::new(),
+            arguments.dry_run,
+            json!({}),
+            list_remaining,
+        )
         .await
 }

@@ -117,6 +117,7 @@ impl Plan {
                     route,
                     current,
                     issued_at,
+                    version_tag: None,
                 }
             });
         Ok(Self {
@@ -160,6 +161,7 @@ impl Plan {
             route,
             current: view.get_table().get_entry(&prefix),
             issued_at,
+            version_tag: None,
         });
         Self {
             changes: changes.collect(),

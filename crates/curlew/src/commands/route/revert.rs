@@ -38,7 +38,7 @@ pub async fn revert_changes(
     options: &GlobalOptions,
 ) -> anyhow::Result<()> {
     let rewrite = Rewrite::read_table(options).await?;
-    let now = Time::from_header(rewrite.get_view().get_certificate().get_header());
+    let now = Time(rewrite.get_read_time_us());
     let selection = Selection {
         since: arguments.since.resolve_time(now),
         until: arguments.until.map(|until| until.resolve_time(now)),
@@ -101,7 +101,13 @@ pub async fn revert_changes(
         prefixes
     };
     rewrite
-        .write_routes(routes, arguments.dry_run, fields, list_remaining)
+        .write_routes(
+            routes,
+            &plan.imported_prefixes,
+            arguments.dry_run,
+            fields,
+            list_remaining,
+        )
         .await?;
     completeness
 }

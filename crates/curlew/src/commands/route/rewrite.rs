@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Context;
-use curlew_client::{Client, Error, SUBMIT_TIMEOUT, VersionPolicy, ViewWatch, Writer};
+use curlew_client::{
+    Client, Error, PlannedChange, SUBMIT_TIMEOUT, VersionPolicy, VersionTag, ViewWatch, Writer,
+};
 use curlew_table::{Entry, Prefix, Route, Table};
 use curlew_types::{Cluster, View};
 use serde_json::{Value, json};
@@ -16,7 +18,7 @@ use super::{format_prefixes, open_writer};
 use crate::exit::Failure;
 use crate::{GlobalOptions, output};
 
-/// Time in which a BGP gateway sees a withdrawal and writes its router's route again.
+/// Time in which a running gateway whose route was overridden sees a withdrawal and writes that route.
 const RESTORATION_DELAY: Duration = Duration::from_secs(2);
 
 pub struct Rewrite {
@@ -24,6 +26,7 @@ pub struct Rewrite {
     writer: Writer,
     watch: ViewWatch,
     read_at: Instant,
+    read_time_us: u64,
     json: bool,
 }
 
@@ -34,12 +37,13 @@ impl Rewrite {
         client.read_fresh_certificate().await?;
         let watch = (client.watch_views().await).map_err(Error::report_lag_as_unavailable)?;
         let read_at = Instant::now();
-        writer.synchronize(read_at).await?;
+        let read_time_us = writer.read_time_us(read_at).await?;
         Ok(Self {
             client,
             writer,
             watch,
             read_at,
+            read_time_us,
             json: options.json,
         })
     }
@@ -49,6 +53,11 @@ impl Rewrite {
     pub fn find_undecided_entries(&self) -> Vec<(Prefix, Entry)> {
         self.writer
             .find_undecided_entries(self.get_view().get_table())
+    }
+
+    /// The time of the fresh read. During a stall, the view's own timestamp is much earlier.
+    pub fn get_read_time_us(&self) -> u64 {
+        self.read_time_us
     }
 
     pub fn get_view(&self) -> &View {
@@ -65,10 +74,11 @@ impl Rewrite {
 
     /// Submits those `routes` that the nodes admit, reads the table again, and prints the result
     /// with `fields`. `list_remaining` returns the prefixes of that table that need another run
-    /// unless they have their planned route.
+    /// unless they have their planned route. The routes of `restored_imports` return to their gateways.
     pub async fn write_routes(
         mut self,
         routes: BTreeMap<Prefix, Option<Route>>,
+        restored_imports: &BTreeSet<Prefix>,
         is_dry_run: bool,
         mut fields: Value,
         list_remaining: impl FnOnce(&Table) -> Vec<Prefix>,
@@ -104,6 +114,26 @@ impl Rewrite {
         if plan.changes.is_empty() && admission.is_err() {
             return admission;
         }
+        for change in &mut plan.changes {
+            change.version_tag = restored_imports
+                .contains(&change.prefix)
+                .then_some(VersionTag::Restored);
+        }
+        let imported_prefixes = Vec::from_iter(
+            (plan
+                .changes
+                .iter()
+                .filter(|change| is_undone_by_gateway(change)))
+            .map(|change| change.prefix),
+        );
+        let imported_count = imported_prefixes.len();
+        if imported_count > 0 {
+            output::print_notice(format!(
+                "warning: a BGP gateway keeps {} equal to its router's routes",
+                format_prefixes(&imported_prefixes)
+            ));
+        }
+        fields["imported_count"] = json!(imported_count);
         fields["out_of_scope_count"] = json!(out_of_scope_count);
         fields["max_version_count"] = json!(max_version_count);
         let (summary, counts) = plan.summarize_changes();
@@ -113,8 +143,13 @@ impl Rewrite {
             return admission;
         }
 
-        let progress =
-            submit_changes(self.writer, &mut plan.changes, VersionPolicy::Lowest).await?;
+        let epoch = self.get_view().get_height().epoch;
+        let progress = submit_changes(
+            self.writer,
+            &mut plan.changes,
+            VersionPolicy::Lowest { epoch },
+        )
+        .await?;
         let withdrawals = plan.changes.iter().filter(|change| change.route.is_none());
         if withdrawals.clone().next().is_some() {
             tokio::time::sleep(RESTORATION_DELAY).await;
@@ -140,7 +175,7 @@ impl Rewrite {
         let (tied_prefixes, remaining_count) = (progress.find_ties(table), remaining.len());
         let (certified_count, superseded_count) =
             (progress.certified_count, progress.superseded_count);
-        let is_complete = tied_prefixes.is_empty() && remaining_count == 0;
+        let is_complete = tied_prefixes.is_empty() && remaining_count == 0 && imported_count == 0;
         let mut result = json!({
             "outcome": if is_complete { "applied" } else { "superseded" },
             "certified_count": certified_count,
@@ -157,6 +192,12 @@ impl Rewrite {
         );
         output::print_certified(text, result, view.get_certificate(), self.json)?;
         admission?;
+        if imported_count > 0 {
+            return Err(Failure::Superseded.with_message(format!(
+                "superseded: a BGP gateway undoes {imported_count} of these changes as soon as it runs; \
+                 make them on its router"
+            )));
+        }
         if !is_complete {
             let restored_prefixes =
                 Vec::from_iter(withdrawals.map(|change| change.prefix).filter(|prefix| {
@@ -175,6 +216,17 @@ impl Rewrite {
         }
         Ok(())
     }
+}
+
+/// A gateway yields to another writer's route, but not to a withdrawal or to an earlier route of its own.
+fn is_undone_by_gateway(change: &PlannedChange) -> bool {
+    change
+        .current
+        .as_ref()
+        .and_then(VersionTag::from_entry)
+        .is_some()
+        && change.is_difference()
+        && (change.route.is_none() || change.version_tag.is_some())
 }
 
 async fn refresh_view(client: &Client, watch: &mut ViewWatch) -> anyhow::Result<()> {

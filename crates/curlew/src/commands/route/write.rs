@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::Context;
-use curlew_client::{Error, PlannedChange, SUBMIT_TIMEOUT, VersionPolicy, Write};
+use curlew_client::{Error, PlannedChange, SUBMIT_TIMEOUT, VersionPolicy, VersionTag, Write};
 use curlew_storage::files;
 use curlew_table::{Prefix, Route};
 use curlew_types::{Outcome, Receipt};
@@ -25,11 +25,19 @@ pub async fn write_route(
     let read = writer.get_client().read_prefix(prefix);
     let (read, ()) = tokio::try_join!(read, writer.synchronize(issued_at))
         .map_err(Error::report_lag_as_unavailable)?;
+    let is_imported = (read.value.as_ref())
+        .is_some_and(|entry| entry.route.is_some() && VersionTag::from_entry(entry).is_some());
+    if is_imported && route.is_none() {
+        output::print_notice(format!(
+            "warning: a BGP gateway imports {prefix}, and writes it again while its router announces it"
+        ));
+    }
     let change = PlannedChange {
         prefix,
         route: route.clone(),
         current: read.value,
         issued_at,
+        version_tag: None,
     };
     let mut write = Write::new(vec![change], VersionPolicy::Timestamp);
     let result = (writer.submit_write(&mut write, Some(issued_at + SUBMIT_TIMEOUT))).await;

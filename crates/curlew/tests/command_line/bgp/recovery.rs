@@ -106,6 +106,15 @@ fn keep_routers_equal_after_reset_kill_and_partition() {
     // A Cease ends the grace period, which is longer than any wait of this test.
     source.run_command("disable peer100");
     target.wait_for_routes(&Routes::new());
+    source.run_command("enable peer100");
+    target.wait_for_routes(&routes);
+
+    // The withdrawals of a reset race with the announcements of the next session.
+    source.run_command("restart peer100");
+    change_routes(&source, &mut routes, 6);
+    importer.process.wait_for_log("received End-of-RIB", 6);
+    importer.wait_for_metric("pending_changes", 0);
+    target.wait_for_routes(&routes);
 }
 
 #[test]
@@ -262,4 +271,35 @@ fn export_without_storing_view_and_never_announce_older_one() {
     let gateway = start_gateway(&cluster, 1, "--export");
     gateway.process.wait_for_log("waiting for the cluster", 1);
     assert!(gateway.fetch_path("/ready").contains("holds no view"));
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+fn import_while_log_cannot_be_written_and_record_routes_later() {
+    if !enter_namespace() {
+        return;
+    }
+    let cluster = start_network();
+    let [withdrawn, kept] = ["172.16.0.0/24", "172.17.0.0/24"];
+    let mut routes = build_routes(&[withdrawn, kept].map(|prefix| (prefix, "10.0.0.51", 0)));
+    let router = start_router(&cluster, 1, &routes);
+    // The log is first written after a fresh read.
+    cluster.run_testnet("partition 0");
+    let gateway = start_gateway(&cluster, 1, "--import");
+    let directory = &cluster.list_files(cluster.load_config().state_directory, "bgp")[0];
+    let log_path = directory.join("10.0.0.1-179/imported");
+    std::fs::create_dir(&log_path).unwrap();
+    cluster.run_testnet("heal");
+    wait_for_next_hops(&cluster, withdrawn, "10.0.0.51");
+    routes.remove(withdrawn);
+    router.announce_routes(&routes);
+    wait_for_next_hops(&cluster, withdrawn, "");
+    assert!(gateway.get_metric("storage_errors_total") > Some(0));
+
+    std::fs::remove_dir(&log_path).unwrap();
+    wait_until("the import log", || log_path.exists().then_some(()));
+    drop((gateway, router));
+    wait_for_next_hops(&cluster, kept, "10.0.0.51");
+    let _gateway = start_gateway(&cluster, 1, "--import --grace-period-s 0");
+    wait_for_next_hops(&cluster, kept, "");
 }

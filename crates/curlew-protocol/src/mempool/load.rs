@@ -115,6 +115,20 @@ mod tests {
     use super::*;
 
     #[test]
+    fn shrink_windows_only_while_cluster_decides_more_than_peak() {
+        let (mut meter, mut time_ms) = (LoadMeter::default(), 0);
+        for (cost_per_ms, expected_window) in [(220, 396_000), (900, 99_000), (0, 396_000)] {
+            for _ in 0..1_000 {
+                time_ms += 1;
+                meter.record_decision(cost_per_ms);
+                meter.record_state(false, Duration::from_millis(time_ms));
+            }
+            let window = meter.get_load().compute_min_cluster_window();
+            assert_eq!(window as usize, expected_window);
+        }
+    }
+
+    #[test]
     fn shrink_windows_only_while_saturated() {
         let (mut meter, mut time_ms) = (LoadMeter::default(), 0);
         for (busy_ms, expected_window) in [(15, 396_000), (29, 24_750), (0, 396_000)] {

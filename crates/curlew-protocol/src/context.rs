@@ -24,6 +24,8 @@ pub(crate) struct Context {
     pub term: Option<(TermCertificate, NodeIndex)>,
     /// The current bound on a one-way delay. Only the pacemaker sets it.
     pub delay_bound: Duration,
+    /// The peers of the last `Event::Congested`.
+    pub congested_peers: NodeSet,
     pub outbox: Outbox,
     pub penalties: Penalties,
     pub counters: Counters,
@@ -40,6 +42,7 @@ impl Context {
             unix_us: now.unix_us,
             term: None,
             delay_bound: DELTA,
+            congested_peers: NodeSet::default(),
             outbox: Outbox::default(),
             penalties: Penalties::default(),
             counters: Counters::default(),

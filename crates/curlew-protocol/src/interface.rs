@@ -48,6 +48,8 @@ pub enum Event {
     Timer,
     Connected(NodeIndex),
     Disconnected(NodeIndex),
+    /// From now on, exactly these peers' links lack the bandwidth for the messages queued to them.
+    Congested(NodeSet),
     /// `bytes` arrived from the authenticated peer `from`.
     Message {
         from: NodeIndex,

@@ -105,6 +105,11 @@ impl CongestionState {
         now < self.lossy_until && self.window_bytes == MAX_WINDOW_BYTES && !self.has_queue()
     }
 
+    /// Whether loss has reduced the window, and it has not grown back yet.
+    pub fn is_window_reduced(&self) -> bool {
+        self.window_bytes < MAX_WINDOW_BYTES
+    }
+
     fn has_queue(&self) -> bool {
         self.round_trip.saturating_sub(self.min_round_trip) > QUEUE_DELAY
     }

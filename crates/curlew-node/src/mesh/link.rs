@@ -111,6 +111,14 @@ impl Link {
         self.is_up
     }
 
+    /// Whether the path's bandwidth delays stream messages by more than Δ.
+    pub fn is_congested(&self, now: Instant) -> bool {
+        let max_age = self.quic.connection.min_rtt() + curlew_types::DELTA;
+        self.is_up
+            && (self.outbox).has_message_older_than(Class::Stream, max_age, now)
+            && self.congestion.lock_state().is_window_reduced()
+    }
+
     /// How early the connection's timer may fire. With nothing in flight it can only be a delayed
     /// acknowledgment, which then shares a wake-up with other work. While messages arrive often, the
     /// last one before the timer provides that wake-up.

@@ -268,6 +268,10 @@ impl Outbox {
             .min()
     }
 
+    pub fn has_message_older_than(&self, class: Class, age: Duration, now: Instant) -> bool {
+        self.queues[class.get_index()].is_older_than(age, now)
+    }
+
     pub fn get_backlog_bytes(&self, class: Class) -> usize {
         self.queues[class.get_index()].backlog_bytes
     }

@@ -77,6 +77,8 @@ pub(super) struct Worker {
     buffered_bytes: Vec<usize>,
     /// Peers whose link has unprocessed input or unsent output.
     dirty_peers: NodeSet,
+    /// As last reported to the protocol.
+    congested_peers: NodeSet,
     /// Links fail together, so after one failure all have the minimum keep-alive interval until then.
     fast_keep_alive_until: Instant,
     /// The proposer when the links were last polled.
@@ -126,6 +128,7 @@ impl Worker {
             deadlines: vec![None; nodes.len()],
             buffered_bytes: vec![0; nodes.len()],
             dirty_peers: NodeSet::default(),
+            congested_peers: NodeSet::default(),
             fast_keep_alive_until: now,
             proposer: None,
             commands,
@@ -346,6 +349,16 @@ impl Worker {
         }
     }
 
+    fn report_congestion(&mut self, now: Instant) {
+        let is_congested = |index: &NodeIndex| {
+            (self.peers[usize::from(*index)].link.iter()).any(|link| link.is_congested(now))
+        };
+        let peers = self.other_nodes.iter().filter(is_congested).collect();
+        if std::mem::replace(&mut self.congested_peers, peers) != peers {
+            self.inbox.push_event(Event::Congested(peers));
+        }
+    }
+
     fn poll_links(&mut self, now: Instant) {
         let mut due_peers = std::mem::take(&mut self.dirty_peers);
         // A new proposer gets its flow-control window without waiting for a packet from it.
@@ -448,6 +461,7 @@ impl Worker {
                     .send_datagram(peer.address, &probe.encode(self.epoch));
             }
         }
+        self.report_congestion(now);
         let backlog_bytes: usize = Class::ALL
             .map(|class| self.sum_backlog_bytes(class))
             .iter()

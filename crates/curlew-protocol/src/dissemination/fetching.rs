@@ -99,6 +99,11 @@ impl Dissemination {
         )?;
         let is_served = match &mut self.proposer {
             _ if fetch.gaps.is_empty() && fetch.batch_ids.is_empty() => false,
+            // What the peer lacks is probably queued, and another copy would delay it further.
+            _ if context.congested_peers.contains(peer) => false,
+            Some(proposer) if proposer.is_congested(context) => {
+                proposer.aggregators.get_suppliers().contains(peer)
+            }
             Some(proposer) => proposer.aggregators.try_subscribe(peer, context.now),
             None => {
                 context.get_proposer() == Some(peer) || context.get_region_peers().contains(peer)

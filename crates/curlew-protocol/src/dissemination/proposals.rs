@@ -129,6 +129,9 @@ impl Dissemination {
         (proposal.batches).retain(|body| body.get_byte_count() <= INLINE_BATCH_BYTES);
         (context.outbox).multicast(recipients - suppliers, Message::Proposal(proposal.clone()));
         if is_direct_height(header.height) {
+            // The recipients' copies wait behind the bodies, and a long queue must not look like silence.
+            let term = header.height.term;
+            (context.outbox).multicast(recipients, Message::KeepAlive { term });
             proposal.is_for_region = false;
             (context.outbox).multicast(
                 context.get_other_nodes() - recipients,

@@ -32,7 +32,8 @@ impl Dissemination {
         signed: &SignedProposal,
         mut missing: Vec<Batch>,
     ) {
-        if context.now < self.next_nack_at {
+        // The last nack may still be queued.
+        if context.now < self.next_nack_at || context.congested_peers.contains(signed.proposer) {
             return;
         }
         self.next_nack_at = context.now + context.scale_timeout(RETRY_TIMEOUT);

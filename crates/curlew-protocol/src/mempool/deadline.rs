@@ -14,6 +14,8 @@ pub(super) struct Deadline {
     inherited_delay: Duration,
     /// This node's own processing is the bottleneck, so it sees proposals late.
     pub is_saturated: bool,
+    /// The windows are small, and hold the latency near `TARGET_LATENCY`.
+    pub is_backing_off: bool,
 }
 
 impl Deadline {
@@ -35,7 +37,7 @@ impl Deadline {
     }
 
     /// Returns a test for the requests that have exceeded `timeout`. There is one grace period,
-    /// whether the caller grants it with `has_grace`, or the node is saturated, or both.
+    /// whether the caller grants it with `has_grace`, or the node is saturated or backing off.
     pub fn build_filter(
         &self,
         context: &Context,
@@ -47,7 +49,8 @@ impl Deadline {
             .div_duration_f64(context.scale_timeout(DRAIN_TIMEOUT));
         let max_age = timeout
             + (self.inherited_delay).mul_f64(1.0 - drained_fraction.min(1.0))
-            + context.scale_timeout(GRACE_TIMEOUT) * u32::from(has_grace || self.is_saturated);
+            + context.scale_timeout(GRACE_TIMEOUT)
+                * u32::from(has_grace || self.is_saturated || self.is_backing_off);
         let (now, earliest_start) = (
             context.now,
             self.restarted_at.saturating_sub(MAX_INHERITED_AGE),

@@ -57,6 +57,7 @@ pub(crate) struct LoadMeter {
     /// The ends of the last terms that left undecided requests, the oldest first.
     failure_times: [Option<Duration>; FAILED_TERMS_PER_DOUBLING as usize],
     backoff_end: Duration,
+    congestion_end: Duration,
 }
 
 impl LoadMeter {
@@ -81,7 +82,16 @@ impl LoadMeter {
     /// decided, so it must not far exceed what the cluster has shown that it can carry.
     pub(super) fn compute_min_proposer_window(&self) -> usize {
         let round_trip_cost = PEAK_COST_RATE * RETRY_TIMEOUT.as_secs_f64();
-        (self.max_cost_rate.min(PEAK_COST_RATE) * TARGET_LATENCY.as_secs_f64()).max(round_trip_cost)
+        let min_cost = round_trip_cost
+            / if self.sampled_at < self.backoff_end.max(self.congestion_end) {
+                4.0
+            } else {
+                1.0
+            };
+        if self.sampled_at < self.congestion_end {
+            return min_cost as usize;
+        }
+        (self.max_cost_rate.min(PEAK_COST_RATE) * TARGET_LATENCY.as_secs_f64()).max(min_cost)
             as usize
     }
 
@@ -99,6 +109,11 @@ impl LoadMeter {
 
     pub(super) fn record_decision(&mut self, cost: usize) {
         self.cost_rate += cost as f64 / RETRY_TIMEOUT.as_secs_f64();
+    }
+
+    /// Records that the links cannot carry this node's proposals.
+    pub fn record_congestion(&mut self, now: Duration) {
+        self.congestion_end = now + HOLD_INTERVAL;
     }
 
     pub(super) fn record_failed_term(&mut self, now: Duration) {

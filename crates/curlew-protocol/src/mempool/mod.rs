@@ -239,6 +239,7 @@ impl Mempool {
             self.ingress.restart_deadline(context);
         }
         self.ingress.deadline.is_saturated = self.load_meter.is_saturated();
+        self.ingress.deadline.is_backing_off = self.load_meter.get_load().is_backing_off;
         let is_throttled = build_throttle_filter(&self.rate_limits, &self.shares, now);
         self.ingress
             .poll(context, safety, &self.rate_limits, &is_throttled);

@@ -79,6 +79,7 @@ impl Replica {
             Event::Timer => self.handle_timer(),
             Event::Connected(peer) => self.handle_connection(peer),
             Event::Disconnected(peer) => self.dissemination.links.mark_down(peer),
+            Event::Congested(peers) => context.congested_peers = peers,
             Event::Message { from, bytes } => self.receive_bytes(from, &bytes),
             Event::Submit(requests) => self.submit_requests(requests),
             Event::Synced { record_count } => context.outbox.release_synced(record_count),
@@ -195,6 +196,10 @@ impl Replica {
                 &self.safety,
                 &mut self.mempool.store,
             );
+        }
+        if (self.dissemination.proposer.iter()).any(|proposer| proposer.is_congested(&self.context))
+        {
+            self.mempool.load_meter.record_congestion(self.context.now);
         }
         let has_quorum = self.dissemination.links.has_quorum();
         self.mempool

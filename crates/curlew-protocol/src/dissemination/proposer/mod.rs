@@ -43,6 +43,12 @@ impl Proposer {
         self.height
     }
 
+    /// Whether the links to most suppliers are congested. Faulty ones can pretend that only for their own.
+    pub fn is_congested(&self, context: &Context) -> bool {
+        let suppliers = self.aggregators.get_suppliers();
+        2 * (suppliers & context.congested_peers).len() > suppliers.len()
+    }
+
     pub fn get_keep_alive_deadline(&self) -> Duration {
         self.keep_alive_at
     }

@@ -23,21 +23,16 @@ impl Deadline {
     pub fn restart(&mut self, context: &Context, oldest_added_at: Option<Duration>) {
         let age = context.now - oldest_added_at.unwrap_or(context.now);
         self.restarted_at = context.now;
-        self.inherited_delay = age.min(MAX_INHERITED_AGE) + context.scale_timeout(GRACE_TIMEOUT);
+        self.inherited_delay = age.min(MAX_INHERITED_AGE);
     }
 
-    /// Whether `entry` was inherited, and the current proposer has had it for `timeout`.
-    pub fn is_inherited_for(
-        &self,
-        context: &Context,
-        entry: &Tracked<()>,
-        timeout: Duration,
-    ) -> bool {
-        entry.added_at < self.restarted_at && context.now >= self.restarted_at + timeout
+    /// Whether the last restart is at least `timeout` ago.
+    pub fn has_run_for(&self, context: &Context, timeout: Duration) -> bool {
+        context.now >= self.restarted_at + timeout
     }
 
     /// Returns a test for the requests that have exceeded `timeout`. There is one grace period,
-    /// whether the caller grants it with `has_grace`, or the node is saturated or backing off.
+    /// whether the caller grants it with `has_grace`, the term is new, or the node is saturated or backing off.
     pub fn build_filter(
         &self,
         context: &Context,
@@ -47,10 +42,12 @@ impl Deadline {
         let drain_start = self.restarted_at + context.scale_timeout(FIRST_PROGRESS_TIMEOUT);
         let drained_fraction = (context.now.saturating_sub(drain_start))
             .div_duration_f64(context.scale_timeout(DRAIN_TIMEOUT));
+        let remaining_fraction = 1.0 - drained_fraction.min(1.0);
+        let has_grace = has_grace || self.is_saturated || self.is_backing_off;
         let max_age = timeout
-            + (self.inherited_delay).mul_f64(1.0 - drained_fraction.min(1.0))
-            + context.scale_timeout(GRACE_TIMEOUT)
-                * u32::from(has_grace || self.is_saturated || self.is_backing_off);
+            + self.inherited_delay.mul_f64(remaining_fraction)
+            + (context.scale_timeout(GRACE_TIMEOUT))
+                .mul_f64(remaining_fraction.max(has_grace.into()));
         let (now, earliest_start) = (
             context.now,
             self.restarted_at.saturating_sub(MAX_INHERITED_AGE),

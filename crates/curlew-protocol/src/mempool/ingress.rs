@@ -175,13 +175,20 @@ impl Ingress {
         }
         let timeout = context.scale_timeout(FORWARD_TIMEOUT);
         let is_late = self.deadline.build_filter(context, timeout, false);
-        let is_past_grace = self.deadline.build_filter(context, timeout, true);
+        let is_past_grace = self.deadline.build_filter(
+            context,
+            timeout + context.scale_timeout(GRACE_TIMEOUT),
+            false,
+        );
+        let is_idle = is_idle && self.deadline.has_run_for(context, timeout);
         let min_age = FORWARD_TIMEOUT
-            + GRACE_TIMEOUT * u32::from(self.complaint_grace.is_active(context.now));
+            + GRACE_TIMEOUT
+                * u32::from(
+                    self.complaint_grace.is_active(context.now) || self.deadline.is_backing_off,
+                );
         (self.tracker.iter())
             .take_while(|entry| {
-                (is_late(entry) && context.has_expired(entry.added_at, min_age))
-                    || (is_idle && self.deadline.is_inherited_for(context, entry, timeout))
+                context.has_expired(entry.added_at, min_age) && (is_idle || is_late(entry))
             })
             .filter(|entry| !entry.is_proposed() || is_past_grace(entry))
             .any(|entry| !is_throttled(entry.request.get_author()))

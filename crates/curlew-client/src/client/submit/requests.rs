@@ -179,23 +179,19 @@ impl PendingRequests {
         })
     }
 
-    /// Returns the oldest queued request of `operator`. Once that one has missed the promised latency,
-    /// it returns the newest, so that a backlog does not make new requests miss it too.
+    /// Returns the oldest queued request of `operator` that can still commit within the promised
+    /// latency, or else the newest. So a backlog does not make new requests miss the promise too.
     pub fn get_next_queued(
         &self,
         operator: Author,
         now: Instant,
     ) -> Option<(Tag, &PendingRequest)> {
         let queue = self.queues.get(&operator)?;
-        let (&(oldest_version, oldest), &(newest_version, newest)) =
-            (queue.first()?, queue.last()?);
-        let age = (now - self.requests[&oldest].submitted_at)
-            .max(Duration::from_micros(newest_version - oldest_version));
-        let tag = if age < PROMISED_LATENCY {
-            oldest
-        } else {
-            newest
-        };
+        let &(newest_version, newest) = queue.last()?;
+        let min_version = newest_version.saturating_sub(PROMISED_LATENCY.as_micros() as u64 / 2);
+        let &(_, oldest) = queue.range((min_version, 0)..).next()?;
+        let is_in_time = now < self.requests[&oldest].submitted_at + PROMISED_LATENCY;
+        let tag = if is_in_time { oldest } else { newest };
         Some((tag, &self.requests[&tag]))
     }
 

@@ -40,3 +40,49 @@ pub fn list_proposers(testnet: &Testnet, samples: &[Sample]) -> Vec<NodeIndex> {
     }
     terms.into_iter().map(|(_, proposer)| proposer).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use curlew_testnet::TestnetSpec;
+    use curlew_types::Candidates;
+
+    use super::*;
+    use crate::replay::actions::parse_faults;
+    use crate::replay::faults::build_external_timeline;
+
+    #[test]
+    fn follow_failed_proposers_in_samples_and_external_actions() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        let hosts = (1..=4).map(|index| format!("127.0.1.{index}=region-{index}").parse().unwrap());
+        let spec = TestnetSpec {
+            operator_count: 1,
+            ..TestnetSpec::from_hosts(7, 7000, hosts.collect())
+        };
+        let testnet = Testnet::create(directory.path(), &spec)?;
+        let first = (3, 2);
+        let second = predict_successor(&testnet, first)?;
+        let third = predict_successor(&testnet, second)?;
+        let placed = (
+            Candidates::Inside(0).find_next_term(testnet.get_cluster(), third.0),
+            0,
+        );
+        let samples = [first, first, third, placed].map(|(term, proposer)| Sample {
+            term,
+            proposer,
+            ..Sample::default()
+        });
+        assert_eq!(
+            list_proposers(&testnet, &samples),
+            [2, second.1, third.1, 0]
+        );
+
+        let actions = parse_faults(
+            r#"[{"at_s": 1, "applied_s": 1, "action": "pause", "nodes": ["proposer"]},
+                {"at_s": 2, "applied_s": 2, "action": "byzantine", "behavior": "slow", "nodes": ["next_proposer"]}]"#,
+        )?;
+        let (timeline, _) = build_external_timeline(actions, first, &testnet)?;
+        assert!(timeline.get_stopped_nodes().iter().eq([2]));
+        assert!(timeline.faulty.iter().eq([second.1]));
+        Ok(())
+    }
+}

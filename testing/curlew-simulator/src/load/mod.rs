@@ -23,7 +23,7 @@ use self::terms::TermObserver;
 use self::workload::{OPERATOR_COUNT, Workload};
 use super::byzantine::{Behavior, EXCEEDED_OPERATOR_RATE, PromisedPeriod, ProposerKind};
 use super::resources::parse_capacity;
-use super::{Config, Operators, Resources, Simulator};
+use super::{Config, Operators, Resources, Simulator, Usage};
 
 /// Allows for the cold start, and for the proposer's move to the best region.
 const STARTUP_DURATION: Duration = Duration::from_secs(10);
@@ -109,6 +109,9 @@ pub fn run_load(options: LoadOptions) -> Result<LoadReport> {
     ]
     .map(to_duration);
     let (started_at, mut terms) = (simulator.now, TermObserver::new(&simulator));
+    for process in &mut simulator.processes {
+        process.usage = Usage::default();
+    }
     let (mut was_active, mut totals) = (false, Vec::new());
     while simulator.now <= started_at + duration || !workload.is_idle() {
         let elapsed = simulator.now - started_at;
@@ -155,6 +158,7 @@ pub fn run_load(options: LoadOptions) -> Result<LoadReport> {
         promised_from,
         promised_window_p99: find_worst_window_p99(&workload.samples, promised_from..duration),
         term_changes: terms.changes,
+        usage_duration: simulator.now - started_at,
         usages: (simulator.get_honest_nodes().iter())
             .map(|node| simulator.get_usage(node))
             .collect(),

@@ -147,6 +147,8 @@ pub struct LoadReport {
     pub term_changes: Vec<TermChange>,
     /// Of each honest node.
     pub usages: Vec<Usage>,
+    /// From the first request until the last one has ended.
+    pub usage_duration: Duration,
 }
 
 impl fmt::Display for LoadReport {
@@ -191,10 +193,8 @@ impl fmt::Display for LoadReport {
                 complaint.unwrap_or("no complaint seen")
             )?;
         }
-        let (request_count, duration) = (
-            self.total.request_count.max(1) as f64,
-            self.total.period.end,
-        );
+        let (request_count, duration) =
+            (self.total.request_count.max(1) as f64, self.usage_duration);
         let find_maximum =
             |get_value: fn(&Usage) -> f64| self.usages.iter().map(get_value).fold(0.0, f64::max);
         write!(

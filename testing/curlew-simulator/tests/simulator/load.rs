@@ -1,8 +1,7 @@
 //! Open-loop loads on nodes with limited cores and links. All times are simulated.
 
-use anyhow::{Context, Result};
-use clap::{Parser, ValueEnum};
-use curlew_simulator::byzantine::Behavior;
+use anyhow::Result;
+use clap::Parser;
 use curlew_simulator::{LoadOptions, LoadReport, run_load};
 
 use crate::{COMMIT_TIMEOUT, SECOND};
@@ -10,7 +9,7 @@ use crate::{COMMIT_TIMEOUT, SECOND};
 /// The size of a request with one update.
 const REQUEST_BYTES: u64 = 107;
 
-fn simulate_load(arguments: &str) -> Result<LoadReport> {
+pub fn simulate_load(arguments: &str) -> Result<LoadReport> {
     println!("{arguments}");
     let arguments = ["simulate-load"].into_iter().chain(arguments.split(' '));
     let report = run_load(LoadOptions::try_parse_from(arguments)?)?;
@@ -58,25 +57,13 @@ fn verify_and_receive_each_request_about_once_through_failover() -> Result<()> {
 }
 
 #[test]
-fn keep_latency_promise_under_each_attack_with_one_faulty_proposer() -> Result<()> {
-    for behavior in Behavior::value_variants() {
-        let name = serde_json::to_value(behavior)?;
-        let name = name.as_str().context("a behavior's name is a string")?;
-        for seed in 1.. {
-            let report = simulate_load(&format!(
-                "{name} --nodes 10 --rate 500 --duration-s 6 --fault-at-s 1 --seed {seed}"
-            ))?;
-            assert_eq!(report.total.failed_count, 0);
-            // The promise does not bind two faulty proposers in a row.
-            if report.term_changes.iter().all(|change| !change.is_faulty) {
-                assert!(report.total.worst_region_p99 <= COMMIT_TIMEOUT);
-                assert!(
-                    report.term_changes.len() <= 1,
-                    "an honest proposer is replaced"
-                );
-                break;
-            }
-        }
+fn limit_throughput_by_client_cores_and_by_host_datagrams() -> Result<()> {
+    let load = "healthy --nodes 4 --rate 4000 --duration-s 2 --fault-at-s 1";
+    // A request costs a client at least 85 µs, so the busy region gets under 1,200 of its 2,000 receipts/s.
+    // A node needs over 300 datagrams/s only to receive all requests.
+    for limit in ["--client-cores 0.1", "--host-datagrams-per-s 200"] {
+        let report = simulate_load(&format!("{load} {limit}"))?;
+        assert!(report.windows[1].receipts_per_s < 3_400.0);
     }
     Ok(())
 }

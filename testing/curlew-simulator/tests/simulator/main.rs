@@ -5,6 +5,7 @@ mod attacks;
 mod deficits;
 mod failures;
 mod forwarding;
+mod latency_promise;
 mod load;
 mod peer_states;
 mod rate_limits;

@@ -42,6 +42,7 @@ pub enum Scenario {
 /// Who attacks first. The busy region, the proposer's region and random nodes follow, up to f.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Attackers {
+    /// Its successor is honest.
     Proposer,
     /// The proposer is paused, and counts as one of the f nodes.
     Successor,
@@ -119,7 +120,7 @@ impl Scenario {
         nodes.sort_by_key(|node| {
             (
                 *node != proposer,
-                !(is_successor_faulty && *node == successor),
+                is_successor_faulty != (*node == successor),
                 !busy_nodes.contains(*node),
                 !proposer_region.contains(*node),
             )

@@ -62,6 +62,9 @@ pub struct LoadOptions {
     /// All operators of a region share one client
     #[arg(long = "gateways")]
     pub has_gateways: bool,
+    /// Also retry requests while no quorum is reachable
+    #[arg(long = "retry-without-quorum")]
+    pub retries_without_quorum: bool,
     /// Check safety after every event. Its cost grows with the table, so use a low rate
     #[arg(long = "check-safety")]
     pub checks_safety: bool,
@@ -124,6 +127,9 @@ pub fn run_load(options: LoadOptions) -> Result<LoadReport> {
             (false, true) => scenario.start_fault(&mut simulator, &mut workload)?,
             (true, false) => scenario.end_fault(&mut simulator, &mut workload)?,
             _ => {}
+        }
+        if is_active && scenario.removes_quorum() {
+            workload.last_outage_at = Some(elapsed);
         }
         if elapsed < duration {
             let factor = if is_active {

@@ -18,8 +18,10 @@ pub struct Sample {
     pub region: RegionIndex,
     /// Since the start of the load.
     pub started_at: Duration,
-    /// `None` if the request failed.
+    /// `None` without a receipt.
     pub latency: Option<Duration>,
+    /// It has no receipt, and no quorum was reachable for a part of its time. No window counts it.
+    pub is_unavailable: bool,
 }
 
 /// Counts since the start of the simulation.
@@ -72,7 +74,10 @@ fn group_latencies(
     let mut regions: BTreeMap<_, Vec<_>> = BTreeMap::new();
     let later_samples =
         &samples[samples.partition_point(|sample| sample.started_at < period.start)..];
-    for sample in (later_samples.iter()).take_while(|sample| sample.started_at < period.end) {
+    for sample in (later_samples.iter())
+        .take_while(|sample| sample.started_at < period.end)
+        .filter(|sample| !sample.is_unavailable)
+    {
         let latencies = regions.entry(sample.region).or_default();
         latencies.push(sample.latency.unwrap_or(Duration::MAX));
     }

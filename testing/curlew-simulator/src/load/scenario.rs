@@ -77,6 +77,13 @@ impl Scenario {
         if matches!(self, Self::Overload) { 3 } else { 1 }
     }
 
+    pub(super) fn removes_quorum(self) -> bool {
+        matches!(
+            self,
+            Self::PartitionHalf | Self::PartitionFlapping | Self::KillAll
+        )
+    }
+
     /// Returns whether the fault is in effect `elapsed` after its start. Only those that the cluster
     /// cannot tolerate end after `duration`.
     pub(super) fn is_active(self, elapsed: Duration, duration: Duration) -> bool {

@@ -32,6 +32,9 @@ pub struct Workload {
     pub clients: Clients,
     pub busy_region: RegionIndex,
     pub samples: Vec<Sample>,
+    /// The last time without a quorum, since the start of the load.
+    pub last_outage_at: Option<Duration>,
+    retries_without_quorum: bool,
     /// The region and the client's index of each operator.
     operators: Vec<(RegionIndex, usize)>,
     rng: ChaCha8Rng,
@@ -71,6 +74,8 @@ impl Workload {
             clients: Clients::new(simulator, &locations, options.client_core_count, &mut rng)?,
             busy_region,
             samples: Vec::new(),
+            last_outage_at: None,
+            retries_without_quorum: options.retries_without_quorum,
             operators,
             rng,
             batch_size: options.batch_size,
@@ -120,6 +125,7 @@ impl Workload {
                 region,
                 started_at: simulator.now - self.started_at,
                 latency: None,
+                is_unavailable: false,
             });
         }
         Ok(())
@@ -138,8 +144,12 @@ impl Workload {
             let age = simulator.now - self.started_at - sample.started_at;
             let delay = MAX_RETRY_DELAY
                 .min(MIN_RETRY_DELAY * 2u32.saturating_pow(submission.failure_count));
-            if has_receipt || age + delay >= REQUEST_TIMEOUT {
+            let may_retry =
+                self.retries_without_quorum || self.last_outage_at < Some(sample.started_at + age);
+            if has_receipt || !may_retry || age + delay >= REQUEST_TIMEOUT {
                 sample.latency = (has_receipt && age <= REQUEST_TIMEOUT).then_some(age);
+                sample.is_unavailable =
+                    sample.latency.is_none() && self.last_outage_at >= Some(sample.started_at);
                 self.running_count -= 1;
             } else {
                 submission.failure_count += 1;

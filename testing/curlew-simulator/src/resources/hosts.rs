@@ -22,6 +22,19 @@ impl Simulator {
             .expect("a node is in its own region")
     }
 
+    /// Like [`Self::charge_datagrams`], for both ends of a link. Traffic within a host is free.
+    pub(super) fn charge_link(
+        &mut self,
+        from: ProcessIndex,
+        to: ProcessIndex,
+        datagram_count: usize,
+    ) -> Duration {
+        if self.find_host(from) == self.find_host(to) {
+            return Duration::ZERO;
+        }
+        (self.charge_datagrams(from, datagram_count)).max(self.charge_datagrams(to, datagram_count))
+    }
+
     /// Returns the time until the host of `process` has handled `datagram_count` more datagrams.
     pub(crate) fn charge_datagrams(
         &mut self,

@@ -279,10 +279,7 @@ impl Simulator {
         };
         // The messages of one poll share their datagrams, and one acknowledgment.
         let (mut byte_count, mut datagram_count) = (0, 0);
-        let charge_hosts = |simulator: &mut Self, count| {
-            (simulator.charge_datagrams(from, count)).max(simulator.charge_datagrams(to, count))
-        };
-        let mut host_delay = charge_hosts(self, 0);
+        let mut host_delay = self.charge_link(from, to, 0);
         while let Some(queues) = self.get_queues(from) {
             let queue = queues.send_queues.entry(to).or_default();
             let is_congested =
@@ -299,7 +296,7 @@ impl Simulator {
             byte_count += bytes.len();
             let previous_count =
                 std::mem::replace(&mut datagram_count, byte_count.div_ceil(DATAGRAM_BYTES) + 1);
-            host_delay = charge_hosts(self, datagram_count - previous_count);
+            host_delay = self.charge_link(from, to, datagram_count - previous_count);
             if !self.network.is_blocked(from, to) {
                 self.transmit_bytes(from, to, priority, &bytes, delay + host_delay);
             }

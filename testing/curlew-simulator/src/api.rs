@@ -24,7 +24,21 @@ pub(super) enum ApiOutput {
 
 impl Simulator {
     pub(super) fn send_calls(&mut self, ingress: ProcessIndex, requests: Vec<Request>) {
-        self.schedule_task(ingress, Duration::ZERO, Task::ReceiveCalls(requests));
+        self.send_messages(ingress, requests.len(), requests);
+    }
+
+    /// Delivers `requests`, which clients have sent in `message_count` messages.
+    pub(super) fn send_messages(
+        &mut self,
+        ingress: ProcessIndex,
+        message_count: usize,
+        requests: Vec<Request>,
+    ) {
+        self.schedule_task(
+            ingress,
+            Duration::ZERO,
+            Task::ReceiveCalls(message_count, requests),
+        );
     }
 
     pub(super) fn start_handshake(&mut self, ingress: ProcessIndex, id: StreamId) {
@@ -47,21 +61,22 @@ impl Simulator {
         self.responses.replace(Vec::new()).unwrap_or_default()
     }
 
-    /// Receiving a call and answering it each take half of its time.
-    fn compute_api_cost(&self, call_count: usize) -> Duration {
+    /// Receiving a call and answering it each take half of its time, and its message three quarters of that.
+    pub(super) fn compute_api_cost(&self, message_count: usize, request_count: usize) -> Duration {
         let call_us = self
             .config
             .resources
             .map_or(0, |resources| resources.call_us);
-        Duration::from_micros(call_us.into()) * call_count as u32 / 2
+        Duration::from_micros(call_us.into()) * (3 * message_count + request_count) as u32 / 8
     }
 
     pub(super) fn receive_calls(
         &mut self,
         index: ProcessIndex,
+        message_count: usize,
         requests: Vec<Request>,
     ) -> Result<()> {
-        let cost = self.compute_api_cost(requests.len());
+        let cost = self.compute_api_cost(message_count, requests.len());
         self.run_after_work(index, Pool::Api, cost, Task::AdmitCalls(requests))
     }
 
@@ -141,7 +156,7 @@ impl Simulator {
         if responses.is_empty() {
             return Ok(());
         }
-        let cost = self.compute_api_cost(responses.len());
+        let cost = self.compute_api_cost(0, responses.len());
         self.run_after_work(process, Pool::Responses, cost, Task::Respond(responses))
     }
 }

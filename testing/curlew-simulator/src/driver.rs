@@ -60,7 +60,13 @@ impl Simulator {
                 let task = Task::Respond(vec![ApiOutput::Handshake(id)]);
                 self.run_after_work(index, Pool::Handshakes, costs::SERVER_CONNECTION, task)?;
             }
-            Task::ReceiveCalls(calls) => self.receive_calls(index, calls)?,
+            Task::ReceiveCalls(message_count, calls) => {
+                self.receive_calls(index, message_count, calls)?
+            }
+            Task::SendResponses(message_count) => {
+                let cost = self.compute_api_cost(message_count, 0);
+                self.run_after_work(index, Pool::Api, cost, Task::FinishWork)?;
+            }
             Task::AdmitCalls(calls) => self.admit_calls(index, calls)?,
             Task::Respond(sent) => {
                 if let Some(responses) = &mut self.responses {

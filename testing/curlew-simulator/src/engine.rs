@@ -88,9 +88,12 @@ pub(super) enum Task {
     SendMessage(NodeSet, Priority, Bytes),
     FinishEvent(EventOutput),
     AcceptConnection(StreamId),
-    ReceiveCalls(Vec<Request>),
+    /// The number of messages, and their requests.
+    ReceiveCalls(usize, Vec<Request>),
     AdmitCalls(Vec<Request>),
     Respond(Vec<ApiOutput>),
+    /// The API threads send this many messages.
+    SendResponses(usize),
     PollProcessor,
     PollSendQueue(ProcessIndex),
     /// The end of work that only occupies a thread.

@@ -28,6 +28,7 @@ pub struct Sample {
 pub struct Totals {
     opened_connection_count: u64,
     hedged_request_count: u64,
+    refusal_count: u64,
     /// By node. It is 0 for a faulty or stopped one, and restarts with the node.
     announced_request_counts: Vec<u64>,
 }
@@ -42,6 +43,7 @@ impl Totals {
         Self {
             opened_connection_count: clients.streams.opened_count,
             hedged_request_count: clients.hedged_count,
+            refusal_count: clients.streams.refusal_count,
             announced_request_counts: (simulator.get_all_processes().iter())
                 .map(count_announced)
                 .collect(),
@@ -63,6 +65,7 @@ pub struct Window {
     pub opened_connection_count: u64,
     /// Transmissions of requests after their first.
     pub hedged_request_count: u64,
+    pub refusal_count: u64,
     pub announced_request_count: u64,
 }
 
@@ -121,6 +124,7 @@ impl Window {
             worst_region_p99: find_worst_region_p99(samples, &period).unwrap_or_default(),
             opened_connection_count: last.opened_connection_count - first.opened_connection_count,
             hedged_request_count: last.hedged_request_count - first.hedged_request_count,
+            refusal_count: last.refusal_count - first.refusal_count,
             announced_request_count: (last
                 .announced_request_counts
                 .iter()
@@ -164,13 +168,13 @@ impl fmt::Display for LoadReport {
         };
         writeln!(
             formatter,
-            "  seconds  requests    failed  receipts/s    p50 ms    p99 ms  region p99  connections/s  hedged/s  announced/s"
+            "  seconds  requests    failed  receipts/s    p50 ms    p99 ms  region p99  connections/s  hedged/s  refused/s  announced/s"
         )?;
         for window in self.windows.iter().chain([&self.total]) {
             let duration_s = (window.period.end - window.period.start).as_secs();
             writeln!(
                 formatter,
-                "{:>3}..{:<4} {:>9} {:>9} {:>11.0} {:>9} {:>9} {:>11} {:>14} {:>9} {:>12}",
+                "{:>3}..{:<4} {:>9} {:>9} {:>11.0} {:>9} {:>9} {:>11} {:>14} {:>9} {:>10} {:>12}",
                 window.period.start.as_secs(),
                 window.period.end.as_secs(),
                 window.request_count,
@@ -181,6 +185,7 @@ impl fmt::Display for LoadReport {
                 format_ms(window.worst_region_p99),
                 window.opened_connection_count / duration_s,
                 window.hedged_request_count / duration_s,
+                window.refusal_count / duration_s,
                 window.announced_request_count / duration_s,
             )?;
         }

@@ -10,6 +10,7 @@ use curlew_types::{NodeIndex, Request, RequestId, View};
 use super::timers::Timers;
 use crate::Simulator;
 use crate::api::{ApiOutput, StreamId};
+use crate::engine::Task;
 
 /// The client library's limit on the handshakes.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -52,13 +53,14 @@ enum Timer {
 pub struct Streams {
     streams: BTreeMap<StreamId, Stream>,
     pub opened_count: u64,
+    pub refusal_count: u64,
     timers: Timers<(StreamId, Timer)>,
     /// The submissions that each node has not answered.
     waiters: HashMap<(NodeIndex, RequestId), Vec<(StreamId, Tag)>>,
     /// The `start_count` of each running node.
     start_counts: BTreeMap<NodeIndex, Option<u64>>,
-    /// The requests that have reached each node in this step. It verifies them as one batch.
-    calls: BTreeMap<NodeIndex, Vec<Request>>,
+    /// The message count and the requests that have reached each node in this step. It verifies them as one batch.
+    calls: BTreeMap<NodeIndex, (usize, Vec<Request>)>,
     events: Vec<(usize, StreamId, StreamEvent)>,
 }
 
@@ -142,8 +144,8 @@ impl Streams {
         for (id, timer) in self.timers.take_due(simulator.now) {
             self.handle_timer(simulator, id, timer);
         }
-        for (node, requests) in std::mem::take(&mut self.calls) {
-            simulator.send_calls(node, requests);
+        for (node, (message_count, requests)) in std::mem::take(&mut self.calls) {
+            simulator.send_messages(node, message_count, requests);
         }
         std::mem::take(&mut self.events)
     }
@@ -168,8 +170,17 @@ impl Streams {
                 }
             }
         }
+        let mut message_counts: BTreeMap<NodeIndex, usize> = BTreeMap::new();
         for (id, results) in results {
+            if let Some(stream) = self.streams.get(&id) {
+                *message_counts.entry(stream.node).or_default() += 1;
+            }
+            self.refusal_count +=
+                results.iter().filter(|(_, result)| result.is_err()).count() as u64;
             self.send_response(simulator, id, results);
+        }
+        for (node, message_count) in message_counts {
+            simulator.schedule_task(node, Duration::ZERO, Task::SendResponses(message_count));
         }
     }
 
@@ -235,10 +246,12 @@ impl Streams {
                     self.send_response(simulator, id, Vec::new())
                 }
                 Packet::Requests(requests) => {
+                    let (message_count, calls) = self.calls.entry(node).or_default();
+                    *message_count += 1;
                     for (tag, request) in requests {
                         let waiters = self.waiters.entry((node, request.get_id())).or_default();
                         waiters.push((id, tag));
-                        self.calls.entry(node).or_default().push(request);
+                        calls.push(request);
                     }
                 }
             }

@@ -156,7 +156,11 @@ pub fn run_load(options: LoadOptions) -> Result<LoadReport> {
             to_duration(bounds[0])..to_duration(bounds[1]),
         )
     };
-    let promised_from = find_promise_start(&options, &terms.changes);
+    // A term that ends after the last request has started exempts no request.
+    let change_count = terms
+        .changes
+        .partition_point(|change| change.time < duration);
+    let promised_from = find_promise_start(&options, &terms.changes[..change_count]);
     Ok(LoadReport {
         windows: bounds.windows(2).map(build_window).collect(),
         total: build_window(&[0, options.duration_s]),

@@ -17,6 +17,7 @@ We compared the code with the error handling of RFC 4271, 4760 and 7606, and wit
 
 - **A full disk stopped an importing gateway,** and its export with it. Passing only withdrawals would keep every route recorded, but would leave dead next hops in the table.
   It now imports everything and rewrites its log later, as other writers do ([432](432-writes-on-a-full-disk-or-table.md)). A restart before that can orphan a route.
+- **A log on a full disk ended the archiver and the gateway** without a message: the logging library reports a failed write on standard error, and panics if that fails too. That report is now off for all services.
 - **FRR gives eBGP routes the distance 20,** which beats OSPF whatever the LOCAL_PREF. The manual's route map sets 200, which zebra then showed.
 - **`revert --since 1m` counted from the newest view,** so after a stall it reached back by the stall's length too. It now uses the writer's clock ([430](430-the-time-of-a-write.md)).
 

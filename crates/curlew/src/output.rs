@@ -160,6 +160,8 @@ pub fn start_logging(json: bool) {
         .from_env_lossy();
     let builder = tracing_subscriber::fmt()
         .with_env_filter(filter)
+        // Reporting a failed write on standard error would panic.
+        .log_internal_errors(false)
         .with_writer(io::stderr);
     if json {
         builder.json().init();

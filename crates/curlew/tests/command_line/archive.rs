@@ -81,3 +81,20 @@ fn replace_expired_segment_on_full_disk() {
     ]);
     wait_until_archiving(&cluster, command.current_dir(cluster.get_path("")));
 }
+
+#[test]
+fn keep_archiving_while_log_cannot_be_written() {
+    let cluster = TestCluster::start("--nodes 4");
+    let address = cluster.get_free_address(0);
+    let mut command = cluster.build_command(&format!(
+        "archive --data-directory archive --http-listen {address}"
+    ));
+    command
+        .env("CURLEW_LOG", "debug")
+        .stderr(File::create("/dev/full").unwrap());
+    let mut archiver = ChildGuard(command.spawn().unwrap());
+    wait_until("readiness", || {
+        assert_eq!(archiver.0.try_wait().unwrap(), None);
+        fetch_http(&address, "/ready").filter(|(code, _)| *code == 200)
+    });
+}

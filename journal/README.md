@@ -34,6 +34,8 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [260](260-progress-design.md) Progress from batches, announcements and one delay bound
 - [261](261-peak-on-one-machine.md) What Peak load on real processes found
 - [262](262-peak-on-separate-machines.md) The new protocol collapsed on 24 machines
+- [411](411-own-complaints-and-overload.md) Own complaints, a decaying deadline, and overload
+- [412](412-peak-under-attack-at-120-nodes.md) The new progress rules at 120 nodes
 - [441](441-placement-and-nodes-that-cannot-propose.md) Placement and nodes that cannot propose
 
 ## Overload and admission
@@ -42,6 +44,7 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [105](105-retry-storms.md) 20,000 signatures per second on separate machines
 - [330](330-fair-server-limits.md) Fair limits instead of fixed ones
 - [350](350-admission-window.md) One admission window, and credit that reserves nothing
+- [410](410-fixed-streams-and-hedges.md) Fixed streams and hedged requests
 - [440](440-rate-limits-across-restarts.md) Rate limits across restarts
 
 ## The table

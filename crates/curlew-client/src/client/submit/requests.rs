@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use super::Tag;
 use super::stream_set::BASE_STREAM_COUNT;
-use super::timeouts::{HEDGE_TIMEOUT, PROMISED_LATENCY, compute_size_delay};
+use super::timeouts::{HEDGE_TIMEOUT, PROMISED_LATENCY, SUBMIT_TIMEOUT, compute_size_delay};
 use crate::client::failure::{FailureKind, FailureTally, NodeFailure};
 use crate::{Connector, Error};
 
@@ -179,8 +179,8 @@ impl PendingRequests {
         })
     }
 
-    /// Returns the oldest queued request of `operator` that can still commit within the promised
-    /// latency, or else the newest. So a backlog does not make new requests miss the promise too.
+    /// Returns the oldest queued request of `operator`, which gives the shortest tail latency. But the
+    /// backlog of an outage waits for recent requests, and one that would expire before its receipt waits for all.
     pub fn get_next_queued(
         &self,
         operator: Author,
@@ -188,10 +188,14 @@ impl PendingRequests {
     ) -> Option<(Tag, &PendingRequest)> {
         let queue = self.queues.get(&operator)?;
         let &(newest_version, newest) = queue.last()?;
-        let min_version = newest_version.saturating_sub(PROMISED_LATENCY.as_micros() as u64 / 2);
-        let &(_, oldest) = queue.range((min_version, 0)..).next()?;
-        let is_in_time = now < self.requests[&oldest].submitted_at + PROMISED_LATENCY;
-        let tag = if is_in_time { oldest } else { newest };
+        let find_within = |age: Duration| {
+            let min_version = newest_version.saturating_sub(age.as_micros() as u64);
+            queue.range((min_version, 0)..).next()
+        };
+        let &(_, oldest) = (find_within(SUBMIT_TIMEOUT).filter(|key| Some(*key) == queue.first()))
+            .or_else(|| find_within(PROMISED_LATENCY / 2))?;
+        let can_finish = now + 2 * HEDGE_TIMEOUT < self.requests[&oldest].deadline;
+        let tag = if can_finish { oldest } else { newest };
         Some((tag, &self.requests[&tag]))
     }
 

@@ -53,6 +53,11 @@ fn keep_latency_promise_under_each_attack() -> Result<()> {
 }
 
 #[test]
+fn keep_latency_promise_under_each_attack_by_successor_of_paused_proposer() -> Result<()> {
+    check_each_attack("successor-")
+}
+
+#[test]
 fn keep_latency_promise_under_each_attack_by_two_proposers_in_a_row() -> Result<()> {
     check_each_attack("two-proposers-")
 }

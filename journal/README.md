@@ -202,6 +202,8 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [341](341-views-behind-a-one-way-cut.md) New views behind a one-way cut
 - [360](360-costs-in-the-simulator.md) Costs in the simulator
 - [362](362-what-the-simulator-found.md) What the simulator found in the new protocol
+- [450](450-the-real-dispatcher-in-the-simulator.md) The real dispatcher in the simulator
+- [451](451-faulty-successors-and-new-attackers.md) Faulty successors, and attackers for hedges and deadlines
 
 ## Audits and reviews of tests
 

@@ -103,7 +103,7 @@ pub const VERIFICATION_INTERVAL: Duration = multiply_delta(0.01);
 pub const PEAK_REQUEST_RATE: usize = 20_000;
 /// The requests per second that each operator gets even while the cluster decides more than the peak.
 pub const GUARANTEED_REQUEST_RATE: usize = PEAK_REQUEST_RATE / 10;
-/// After repeated failed terms, the windows' minimums follow the decided rate for this long.
+/// After repeated failed terms, the windows have their lowest minimums for this long.
 pub const BACKOFF_INTERVAL: Duration = multiply_delta(150.0);
 /// A window holds what was decided in this time. It exceeds the latency of a busy host, or of a
 /// cluster with `f` silent nodes, which would otherwise shrink the windows without any queue.

@@ -233,9 +233,11 @@ fn serve_metrics_and_lookups_over_http() {
     let rules = include_str!("../../../packaging/prometheus/alerts.yml");
     let words =
         rules.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
-    for name in
-        words.filter(|word| word.starts_with("curlew_") && !word.starts_with("curlew_edge_"))
-    {
+    // `command_line/monitoring.rs` checks the metrics of the other programs.
+    let other_prefixes = ["curlew_edge_", "curlew_bgp_", "curlew_archive_"];
+    for name in words.filter(|word| {
+        word.starts_with("curlew_") && !other_prefixes.iter().any(|prefix| word.starts_with(prefix))
+    }) {
         assert!(
             metrics
                 .lines()

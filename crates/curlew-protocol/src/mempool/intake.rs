@@ -35,23 +35,22 @@ pub(crate) struct Intake {
 }
 
 impl Intake {
-    /// Returns the last class of batches that may be verified now.
+    /// Returns the classes of batches that may be verified now.
     ///
     /// The window holds what was decided within `LAG_TIMEOUT`, so that is the longest queue at the
-    /// voters. It never stops announced batches, whose rate is bounded, nor nacked ones that the
-    /// next certificate may depend on.
-    pub(super) fn get_last_open_class(&self, context: &Context, load_meter: &LoadMeter) -> Class {
-        if self.tracker.get_cost()
-            < self
-                .decided_cost
-                .max(load_meter.compute_min_proposer_window())
-            && !self.is_proposal_full()
-        {
-            Class::Forwarded
-        } else if self.is_stalled(context) {
-            Class::Nacked
-        } else {
-            Class::Announced
+    /// voters. Announced batches, whose rate is bounded, pass it while certificates form. Otherwise they
+    /// would only add to what the next certificate needs, and nacked ones pass, which it may depend on.
+    pub(super) fn get_open_classes(
+        &self,
+        context: &Context,
+        load_meter: &LoadMeter,
+    ) -> &'static [Class] {
+        let window = (self.decided_cost).max(load_meter.compute_min_proposer_window());
+        match (self.tracker.get_cost() < window, self.is_stalled(context)) {
+            (true, _) if !self.is_proposal_full() => Class::ALL,
+            (true, true) => &[Class::Announced, Class::Nacked],
+            (false, true) => &[Class::Nacked],
+            (_, false) => &[Class::Announced],
         }
     }
 

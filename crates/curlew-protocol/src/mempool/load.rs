@@ -4,11 +4,12 @@
 //! is idle, however the proposer times its bursts. Slow links leave it idle too, but they end one
 //! term after another.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::tuning::{
-    BACKOFF_INTERVAL, DELTA, FAILED_TERMS_PER_DOUBLING, HOLD_INTERVAL, PEAK_REQUEST_RATE,
-    RETRY_TIMEOUT, TARGET_LATENCY,
+    BACKOFF_INTERVAL, DELTA, FAILED_TERMS_PER_DOUBLING, FORWARD_TIMEOUT, HOLD_INTERVAL,
+    PEAK_REQUEST_RATE, RETRY_TIMEOUT, TARGET_LATENCY,
 };
 
 /// A request of one update costs 11.
@@ -37,11 +38,12 @@ impl Load {
         let idle_ratio = (1.0 - self.utilization) / (1.0 - SATURATED_UTILIZATION);
         let rate_ratio = (PEAK_COST_RATE / self.cost_rate).clamp(0.5, 1.0);
         let full_window = PEAK_COST_RATE * ADMITTED_PEAK_DURATION.as_secs_f64();
-        let mut window = full_window * idle_ratio.min(rate_ratio).powi(2);
-        if self.is_backing_off {
-            window = window.min(self.cost_rate * TARGET_LATENCY.as_secs_f64());
-        }
-        window.max(full_window / 16.0)
+        let factor = if self.is_backing_off {
+            0.0
+        } else {
+            idle_ratio.min(rate_ratio).powi(2)
+        };
+        full_window * factor.max(1.0 / 16.0)
     }
 }
 
@@ -52,6 +54,9 @@ pub(crate) struct LoadMeter {
     max_utilization: f64,
     cost_rate: f64,
     max_cost_rate: f64,
+    /// The time and cost of the proposals built within `FORWARD_TIMEOUT`, and their sum.
+    proposals: VecDeque<(Duration, usize)>,
+    proposed_cost: usize,
     sampled_at: Duration,
     is_busy: bool,
     /// The ends of the last terms that left undecided requests, the oldest first.
@@ -69,29 +74,33 @@ impl LoadMeter {
         }
     }
 
-    /// Stays true for a moment, until the requests that the saturation has delayed are decided.
-    pub(super) fn is_saturated(&self) -> bool {
+    /// Whether this node is busy, or gets more than the peak load. That stays true for a moment, until
+    /// the requests that it has delayed are decided.
+    pub fn is_saturated(&self) -> bool {
         self.max_utilization > SATURATED_UTILIZATION
+            || self.proposed_cost as f64 > 1.1 * PEAK_COST_RATE * FORWARD_TIMEOUT.as_secs_f64()
     }
 
-    pub(super) fn is_mostly_idle(&self) -> bool {
-        self.utilization < SATURATED_UTILIZATION / 2.0
+    /// A proposer with a backlog fills its window at least once per `FORWARD_TIMEOUT`.
+    pub(super) fn is_proposer_idle(&self) -> bool {
+        (self.proposed_cost as f64) < 0.75 * self.compute_lowest_proposer_window()
+    }
+
+    fn compute_lowest_proposer_window(&self) -> f64 {
+        let is_reduced = self.sampled_at < self.backoff_end.max(self.congestion_end);
+        PEAK_COST_RATE * RETRY_TIMEOUT.as_secs_f64() / if is_reduced { 4.0 } else { 1.0 }
     }
 
     /// Returns the minimum of the proposer's window. Voters keep what it proposes until that is
     /// decided, so it must not far exceed what the cluster has shown that it can carry.
     pub(super) fn compute_min_proposer_window(&self) -> usize {
-        let round_trip_cost = PEAK_COST_RATE * RETRY_TIMEOUT.as_secs_f64();
-        let min_cost = round_trip_cost
-            / if self.sampled_at < self.backoff_end.max(self.congestion_end) {
-                4.0
-            } else {
-                1.0
-            };
-        if self.sampled_at < self.congestion_end {
-            return min_cost as usize;
-        }
-        (self.max_cost_rate.min(PEAK_COST_RATE) * TARGET_LATENCY.as_secs_f64()).max(min_cost)
+        let is_congested = self.sampled_at < self.congestion_end;
+        let cost_rate = if is_congested {
+            0.0
+        } else {
+            self.max_cost_rate.min(PEAK_COST_RATE)
+        };
+        (cost_rate * TARGET_LATENCY.as_secs_f64()).max(self.compute_lowest_proposer_window())
             as usize
     }
 
@@ -105,6 +114,16 @@ impl LoadMeter {
         self.cost_rate *= weight;
         self.max_utilization = self.utilization.max(max_weight * self.max_utilization);
         self.max_cost_rate = self.cost_rate.max(max_weight * self.max_cost_rate);
+        while let Some((_, cost)) =
+            (self.proposals).pop_front_if(|(time, _)| now >= *time + FORWARD_TIMEOUT)
+        {
+            self.proposed_cost -= cost;
+        }
+    }
+
+    pub(super) fn record_proposal(&mut self, cost: usize, now: Duration) {
+        self.proposals.push_back((now, cost));
+        self.proposed_cost += cost;
     }
 
     pub(super) fn record_decision(&mut self, cost: usize) {
@@ -128,6 +147,28 @@ impl LoadMeter {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn judge_proposer_by_its_proposals_of_last_half_second() {
+        let mut meter = LoadMeter::default();
+        for (time_ms, request_count, expected_idle, expected_saturated) in [
+            (0, 1000, true, false),
+            (100, 4000, false, false),
+            (400, 7000, false, true),
+            (600, 0, false, false),
+            (900, 0, true, false),
+        ] {
+            let now = Duration::from_millis(time_ms);
+            meter.record_proposal(11 * request_count, now);
+            meter.record_state(false, now);
+            assert_eq!(meter.is_proposer_idle(), expected_idle, "time_ms {time_ms}");
+            assert_eq!(
+                meter.is_saturated(),
+                expected_saturated,
+                "time_ms {time_ms}"
+            );
+        }
+    }
 
     #[test]
     fn shrink_windows_only_while_cluster_decides_more_than_peak() {

@@ -133,7 +133,7 @@ impl Mempool {
         proposed_height: Option<Height>,
     ) -> bool {
         let is_idle =
-            self.load_meter.is_mostly_idle() && proposed_height <= Some(chain.get_tip_height());
+            self.load_meter.is_proposer_idle() && proposed_height <= Some(chain.get_tip_height());
         let is_throttled = build_throttle_filter(&self.rate_limits, &self.shares, context.now);
         self.ingress
             .has_overdue_request(context, is_idle, is_throttled)
@@ -181,7 +181,13 @@ impl Mempool {
         self.is_proposing = context.get_proposer() == Some(context.node);
         self.intake = Intake::default();
         if self.is_proposing {
-            let announced = previous.tracker.iter().map(|entry| &entry.request);
+            let mut window = self.load_meter.compute_min_proposer_window() / 2;
+            let announced =
+                (previous.tracker.iter().map(|entry| &entry.request)).take_while(|request| {
+                    let is_open = window > 0;
+                    window = window.saturating_sub(request.get_cost());
+                    is_open
+                });
             (self.intake).add_requests(announced, Some(&self.rate_limits), context.now);
         }
         self.retrieval = Retrieval::new(&context.cluster);
@@ -195,7 +201,9 @@ impl Mempool {
     }
 
     /// Records that the chain's new tip, at `height`, holds `batches`.
-    pub fn record_proposal(&mut self, batches: &[Batch], height: Height) {
+    pub fn record_proposal(&mut self, batches: &[Batch], height: Height, now: Duration) {
+        self.load_meter
+            .record_proposal(batches.iter().map(Batch::compute_cost).sum(), now);
         for request in batches.iter().flat_map(Batch::get_requests) {
             self.proposed_heights.insert(request.get_id(), height, 1);
         }
@@ -267,7 +275,7 @@ impl Mempool {
         let may_start = self.queue_job_count < MAX_JOB_COUNT
             && self
                 .queue
-                .has_batch(self.intake.get_last_open_class(context, &self.load_meter));
+                .has_batch(self.intake.get_open_classes(context, &self.load_meter));
         let is_efficient = self.queue.get_byte_count() >= EFFICIENT_BATCH_BYTES;
         may_start.then_some(self.next_queue_job_at * u32::from(!is_efficient))
     }
@@ -301,10 +309,10 @@ impl Mempool {
             .is_some_and(|deadline| now >= deadline)
         {
             self.next_queue_job_at = now + VERIFICATION_INTERVAL;
-            let last_class = self.intake.get_last_open_class(context, &self.load_meter);
+            let classes = self.intake.get_open_classes(context, &self.load_meter);
             let has_started = self.start_job(context, chain, |mempool| {
                 // The ingress has already refused the requests of an older batch.
-                std::iter::from_fn(|| mempool.queue.pop(last_class))
+                std::iter::from_fn(|| mempool.queue.pop(classes))
                     .find(|queued| now < queued.queued_at + REQUEST_LIFETIME)
                     .map(|queued| (queued.origin, queued.body))
             });

@@ -10,12 +10,16 @@ use crate::message::BatchBody;
 
 const MAX_QUEUED_BYTES: usize = 32 << 20;
 
-/// The proposer stops serving classes from the last one on, as its window closes.
+/// In order of priority within one peer's share.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Class {
     Announced,
     Nacked,
     Forwarded,
+}
+
+impl Class {
+    pub const ALL: &[Self] = &[Self::Announced, Self::Nacked, Self::Forwarded];
 }
 
 pub(super) struct QueuedBatch {
@@ -40,8 +44,8 @@ struct Flow {
 }
 
 impl Flow {
-    fn find_class(&self, last_class: Class) -> Option<usize> {
-        (0..=last_class as usize).find(|class| !self.batches[*class].is_empty())
+    fn find_class(&self, classes: &[Class]) -> Option<usize> {
+        (classes.iter().map(|class| *class as usize)).find(|class| !self.batches[*class].is_empty())
     }
 }
 
@@ -71,10 +75,10 @@ impl VerificationQueue {
         }
     }
 
-    /// Removes the next batch of the classes up to `last_class`.
-    pub fn pop(&mut self, last_class: Class) -> Option<QueuedBatch> {
+    /// Removes the next batch of `classes`, which ascend.
+    pub fn pop(&mut self, classes: &[Class]) -> Option<QueuedBatch> {
         let (class, flow) = (self.flows.values_mut())
-            .filter_map(|flow| Some((flow.find_class(last_class)?, flow)))
+            .filter_map(|flow| Some((flow.find_class(classes)?, flow)))
             .min_by_key(|(_, flow)| flow.start_time)?;
         let batch = flow.batches[class].pop_front()?;
         self.virtual_time = self.virtual_time.max(flow.start_time);
@@ -84,9 +88,8 @@ impl VerificationQueue {
         Some(batch)
     }
 
-    pub fn has_batch(&self, last_class: Class) -> bool {
-        self.byte_count > 0
-            && (self.flows.values()).any(|flow| flow.find_class(last_class).is_some())
+    pub fn has_batch(&self, classes: &[Class]) -> bool {
+        self.byte_count > 0 && (self.flows.values()).any(|flow| flow.find_class(classes).is_some())
     }
 
     pub fn get_byte_count(&self) -> usize {
@@ -126,7 +129,7 @@ mod tests {
             };
             queue.push(class, peer, batch);
         }
-        let indexes = flows.map(|_| queue.pop(Class::Forwarded).unwrap().queued_at.as_secs());
+        let indexes = flows.map(|_| queue.pop(Class::ALL).unwrap().queued_at.as_secs());
         assert_eq!(indexes, [2, 3, 1, 0]);
     }
 
@@ -144,8 +147,8 @@ mod tests {
             queue.push(Class::Forwarded, peer, batch);
         }
         assert!(queue.get_byte_count() <= MAX_QUEUED_BYTES);
-        assert!(queue.pop(Class::Nacked).is_none());
-        let origins = [(); 2].map(|()| queue.pop(Class::Forwarded).unwrap().origin);
+        assert!(queue.pop(&[Class::Announced, Class::Nacked]).is_none());
+        let origins = [(); 2].map(|()| queue.pop(Class::ALL).unwrap().origin);
         assert!(matches!(
             origins,
             [Origin::Forwarded(1), Origin::Forwarded(2)]

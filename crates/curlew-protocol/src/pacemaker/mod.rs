@@ -27,6 +27,8 @@ use crate::tuning::{
 pub(crate) struct Observations {
     pub heard_at: Option<Duration>,
     pub has_overdue_request: bool,
+    /// Moving the proposer would interrupt the drain of a backlog.
+    pub is_saturated: bool,
     pub is_voting: bool,
     /// A sealed node votes for no proposer, and an election would compete with the handover.
     pub is_sealed: bool,
@@ -111,8 +113,13 @@ impl Pacemaker {
 
     pub fn poll(&mut self, context: &mut Context, links: &Links, observations: &Observations) {
         context.delay_bound = self.delay_bound.get_duration();
+        let settled_at = if observations.is_saturated {
+            context.now
+        } else {
+            self.entered_at
+        };
         self.placement
-            .poll(context, links, observations.is_voting, self.entered_at);
+            .poll(context, links, observations.is_voting, settled_at);
         if let Some(term) = self.placement.get_preferred_term() {
             self.handle_preference(context, context.node, term);
         }

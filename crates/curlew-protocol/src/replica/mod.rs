@@ -220,6 +220,7 @@ impl Replica {
         let observations = Observations {
             heard_at: self.dissemination.proposer_heard_at,
             has_overdue_request: has_overdue_request(self),
+            is_saturated: self.mempool.load_meter.is_saturated(),
             is_voting: self.safety.get_role() == Role::Voting,
             is_sealed: self.safety.is_sealed(),
             newest_height: self.dissemination.certificates.get_newest_height(),

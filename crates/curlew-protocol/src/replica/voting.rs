@@ -149,7 +149,8 @@ impl Replica {
     fn handle_built_proposal(&mut self, signed: &SignedProposal, batches: &[Batch]) {
         let height = signed.header.height;
         self.builder.built_at = self.context.now;
-        self.mempool.record_proposal(batches, height);
+        self.mempool
+            .record_proposal(batches, height, self.context.now);
         self.update_backlog();
         if height <= self.dissemination.certificates.get_newest_height() {
             return self.adopt_from_chain();

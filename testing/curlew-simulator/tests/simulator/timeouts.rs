@@ -8,9 +8,9 @@ use anyhow::{Result, ensure};
 use curlew_protocol::message::Message;
 use curlew_protocol::tuning::OVERDUE_TIMEOUT;
 use curlew_simulator::adversary::build_attack_factory;
-use curlew_simulator::byzantine::{AttackConfig, Behavior};
+use curlew_simulator::byzantine::{AttackConfig, Behavior, predict_successor};
 use curlew_simulator::{Config, Fault, Simulator, build_update};
-use curlew_types::NodeSet;
+use curlew_types::{NodeSet, TermVote};
 
 use crate::{
     COMMIT_TIMEOUT, SECOND, build_large_updates, find_failover_term, get_counters, get_term,
@@ -76,10 +76,25 @@ fn keep_term_and_rarely_announce_with_long_round_trips() -> Result<()> {
     Ok(())
 }
 
-/// Starts 16 nodes, of which the proposer and four others have `behavior`.
+/// Starts 16 nodes, of which the proposer and four others have `behavior`. Its successor is honest;
+/// `latency_promise.rs` covers faulty ones.
 fn start_with_faulty_proposer(behavior: Behavior, seed: u64) -> Result<Simulator> {
-    let (_, proposer) = start_cluster(Config::new(16, seed))?;
-    let faulty_nodes: NodeSet = (proposer..).take(5).map(|node| node % 16).collect();
+    let (healthy, proposer) = start_cluster(Config::new(16, seed))?;
+    let keys = healthy.get_keys();
+    let (_, successor) = predict_successor(
+        &keys.cluster,
+        (get_term(&healthy), proposer),
+        |term, node| {
+            Ok(TermVote::sign(
+                &keys.cluster,
+                term,
+                node,
+                &*keys.get_signer(node),
+            ))
+        },
+    )?;
+    let nodes = (proposer..).map(|node| node % 16);
+    let faulty_nodes: NodeSet = nodes.filter(|&node| node != successor).take(5).collect();
     let factory = build_attack_factory(AttackConfig {
         behavior,
         faulty_nodes,

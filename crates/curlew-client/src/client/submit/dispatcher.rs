@@ -138,7 +138,8 @@ impl Dispatcher {
     fn record_receipt(&mut self, index: usize, attempt: &Attempt, now: Instant) -> Option<()> {
         let stream = &mut self.set.streams[index];
         let connection = stream.connection.as_mut()?;
-        connection.grow_window(&attempt.request, now < self.slow_until);
+        let is_late = now >= connection.compute_timeout(attempt);
+        connection.grow_window(&attempt.request, is_late);
         stream.receipt_at = Some(now);
         if connection.is_draining {
             return None;
@@ -146,10 +147,7 @@ impl Dispatcher {
         stream.failure = None;
         stream.health = match stream.health {
             health if health < Health::Late => Health::Healthy,
-            _ if attempt.is_first
-                && attempt.sent_at >= stream.demoted_until
-                && now < connection.compute_timeout(attempt) =>
-            {
+            _ if attempt.is_first && attempt.sent_at >= stream.demoted_until && !is_late => {
                 // Requests that have ended elsewhere no longer count against the stream.
                 loop {
                     match connection

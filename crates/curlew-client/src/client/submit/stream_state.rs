@@ -96,11 +96,11 @@ impl StreamState {
         self.windows.insert(operator, window);
     }
 
-    /// A window doubles per round trip. In a slow cluster it grows by a quarter, since the node
+    /// A window doubles per round trip. While receipts are late it grows by a quarter, since the node
     /// refuses most of what exceeds it.
-    pub fn grow_window(&mut self, committed: &WireRequest, is_cluster_slow: bool) {
+    pub fn grow_window(&mut self, committed: &WireRequest, is_late: bool) {
         if let Some(window) = self.windows.get_mut(&committed.get_author()) {
-            let cost = committed.get_cost() / if is_cluster_slow { 4 } else { 1 };
+            let cost = committed.get_cost() / if is_late { 4 } else { 1 };
             window.max_cost = window.max_cost.saturating_add(cost);
         }
     }

@@ -31,7 +31,8 @@ once per second. We made those three changes together. The test for them first h
 | Newest first, once the oldest has waited 2 s | 2,421 ms. A resubmitted request looked new. |
 | The same, by the request's version | 2,540 ms. A request that was refused once stayed under all newer ones. |
 | In order among those within 1 s of the newest | 1,507 ms. But under `collude` a backlog of under 2 s starved: window 7,770 ms, and 79 updates failed. |
-| **The same, only once the queue spans 3.3 s** | See entry 413 |
+| The same, only once the queue spans 3.3 s | Not run. After `cut-region` the backlog is just under 3.3 s, and new requests waited for it: 2,533 and 2,558 ms. |
+| **The same from 2.5 s** | See entry 413 |
 
 ## Rejected
 

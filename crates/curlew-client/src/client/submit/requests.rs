@@ -179,8 +179,8 @@ impl PendingRequests {
         })
     }
 
-    /// Returns the oldest queued request of `operator`, which gives the shortest tail latency. But the
-    /// backlog of an outage waits for recent requests, and one that would expire before its receipt waits for all.
+    /// Returns the oldest queued request of `operator`, which gives the shortest tail latency. But a
+    /// backlog that is too old to commit before its timeout waits for the recent requests.
     pub fn get_next_queued(
         &self,
         operator: Author,
@@ -188,14 +188,15 @@ impl PendingRequests {
     ) -> Option<(Tag, &PendingRequest)> {
         let queue = self.queues.get(&operator)?;
         let &(newest_version, newest) = queue.last()?;
-        let find_within = |age: Duration| {
-            let min_version = newest_version.saturating_sub(age.as_micros() as u64);
-            queue.range((min_version, 0)..).next()
+        let find_oldest = |max_age: Duration| {
+            let min_version = newest_version.saturating_sub(max_age.as_micros() as u64);
+            (queue.range((min_version, 0)..).next())
+                .filter(|(_, tag)| now + 2 * HEDGE_TIMEOUT < self.requests[tag].deadline)
         };
-        let &(_, oldest) = (find_within(SUBMIT_TIMEOUT).filter(|key| Some(*key) == queue.first()))
-            .or_else(|| find_within(PROMISED_LATENCY / 2))?;
-        let can_finish = now + 2 * HEDGE_TIMEOUT < self.requests[&oldest].deadline;
-        let tag = if can_finish { oldest } else { newest };
+        let tag = find_oldest(SUBMIT_TIMEOUT - 2 * HEDGE_TIMEOUT)
+            .filter(|key| Some(*key) == queue.first())
+            .or_else(|| find_oldest(PROMISED_LATENCY / 2))
+            .map_or(newest, |&(_, tag)| tag);
         Some((tag, &self.requests[&tag]))
     }
 

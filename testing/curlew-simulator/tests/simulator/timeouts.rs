@@ -8,9 +8,9 @@ use anyhow::{Result, ensure};
 use curlew_protocol::message::Message;
 use curlew_protocol::tuning::OVERDUE_TIMEOUT;
 use curlew_simulator::adversary::build_attack_factory;
-use curlew_simulator::byzantine::{AttackConfig, Behavior, predict_successor};
+use curlew_simulator::byzantine::{AttackConfig, Behavior};
 use curlew_simulator::{Config, Fault, Simulator, build_update};
-use curlew_types::{NodeSet, TermVote};
+use curlew_types::NodeSet;
 
 use crate::{
     COMMIT_TIMEOUT, SECOND, build_large_updates, find_failover_term, get_counters, get_term,
@@ -76,52 +76,26 @@ fn keep_term_and_rarely_announce_with_long_round_trips() -> Result<()> {
     Ok(())
 }
 
-/// Starts 16 nodes, of which the proposer and four others have `behavior`. Its successor is honest;
-/// `latency_promise.rs` covers faulty ones.
-fn start_with_faulty_proposer(behavior: Behavior, seed: u64) -> Result<Simulator> {
-    let (healthy, proposer) = start_cluster(Config::new(16, seed))?;
-    let keys = healthy.get_keys();
-    let (_, successor) = predict_successor(
-        &keys.cluster,
-        (get_term(&healthy), proposer),
-        |term, node| {
-            Ok(TermVote::sign(
-                &keys.cluster,
-                term,
-                node,
-                &*keys.get_signer(node),
-            ))
-        },
-    )?;
-    let nodes = (proposer..).map(|node| node % 16);
-    let faulty_nodes: NodeSet = nodes.filter(|&node| node != successor).take(5).collect();
-    let factory = build_attack_factory(AttackConfig {
-        behavior,
-        faulty_nodes,
-    });
-    let (simulator, proposer) = start_cluster(Config {
-        behaviors: faulty_nodes
-            .iter()
-            .map(|node| (node, factory.clone()))
-            .collect(),
-        ..Config::new(16, seed)
-    })?;
-    assert!(faulty_nodes.contains(proposer));
-    Ok(simulator)
-}
-
+/// With announcements alone, the complaints would only begin after 1.2 s.
 #[test]
-fn replace_proposer_that_delays_all_nodes() -> Result<()> {
+fn replace_proposer_that_delays_all_nodes_by_own_complaints() -> Result<()> {
     for seed in 0..3 {
-        let mut simulator = start_with_faulty_proposer(Behavior::Slow, seed)?;
-        let term = get_term(&simulator);
-        let latencies = measure_latencies(&mut simulator, 800)?;
-        assert!(get_term(&simulator) > term);
+        let (mut simulator, proposer) = start_cluster(Config::new(16, seed))?;
+        let next_term = find_failover_term(&simulator);
+        simulator.mark_faulty(proposer)?;
+        simulator.set_message_filter(move |_, to, message| {
+            let has_requests = matches!(
+                message,
+                Message::Forward { .. } | Message::Announcement { .. } | Message::Offer(_)
+            );
+            (to != proposer || !has_requests).then_some(Duration::ZERO)
+        });
+        let max_latency = measure_latencies(&mut simulator, 200)?[199];
         assert!(
-            latencies[400] < OVERDUE_TIMEOUT / 2,
-            "seed {seed}: median {:?}",
-            latencies[400]
+            max_latency <= SECOND * 12 / 10,
+            "seed {seed}: max_latency {max_latency:?}"
         );
+        assert_eq!(get_term(&simulator), next_term);
     }
     Ok(())
 }
@@ -129,7 +103,20 @@ fn replace_proposer_that_delays_all_nodes() -> Result<()> {
 #[test]
 fn commit_in_time_under_slow_proposer_that_keeps_its_term() -> Result<()> {
     for seed in 0..3 {
-        let mut simulator = start_with_faulty_proposer(Behavior::Selective, seed)?;
+        let (_, proposer) = start_cluster(Config::new(16, seed))?;
+        let faulty_nodes: NodeSet = (proposer..).take(5).map(|node| node % 16).collect();
+        let factory = build_attack_factory(AttackConfig {
+            behavior: Behavior::Selective,
+            faulty_nodes,
+        });
+        let (mut simulator, proposer) = start_cluster(Config {
+            behaviors: faulty_nodes
+                .iter()
+                .map(|node| (node, factory.clone()))
+                .collect(),
+            ..Config::new(16, seed)
+        })?;
+        assert!(faulty_nodes.contains(proposer));
         let term = get_term(&simulator);
         let latencies = measure_latencies(&mut simulator, 800)?;
         println!(

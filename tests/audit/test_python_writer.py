@@ -67,6 +67,18 @@ async def test_version_follows_clocks_of_nodes(config, monkeypatch, offset_us):
     assert abs(request.updates[0].version - issued_us) < HOUR_US / 60
 
 
+@run_in_event_loop
+async def test_version_skips_tags_of_gateways(config):
+    prefix, base = next(PREFIXES), time.time_ns() // 10**6 * 1000 + HOUR_US
+    async with Client(config) as client:
+        for current, expected in ((996, 997), (1997, 2000), (2998, 3000)):
+            updates = [Update(prefix, base + current, None)]
+            request = config.operator_key.sign_request(client.config.cluster, updates)
+            await deliver_request(client, request)
+            request = await lose_write(config, {prefix: ROUTE})
+            assert request.updates[0].version == base + expected
+
+
 @pytest.mark.parametrize("canceller", ["python", "command_line"])
 @run_in_event_loop
 async def test_later_process_cancels_undecided_write(deployment, canceller):
@@ -148,3 +160,43 @@ async def test_refused_change_fails_alone(config):
         results = await asyncio.gather(*calls, return_exceptions=True)
     expected = ["applied"] * free_count + [RequestError] * 2 + [TypeError] * 2 + ["applied"]
     assert [getattr(result, "outcome", type(result)) for result in results] == expected
+
+
+@run_in_event_loop
+async def test_full_table_proves_absence_of_withdrawn_prefix(config):
+    absent, undecided = itertools.islice(PREFIXES, 2)
+    async with Client(config, TIMEOUT_S) as client:
+        entries = dict((await client.read_table(fresh=True)).value.iter_entries())
+        new_prefixes = list(itertools.islice(PREFIXES, MAX_ENTRY_COUNT - len(entries)))
+        existing = [*entries, *new_prefixes][0]
+        await write_routes(client, dict.fromkeys([existing, *new_prefixes], ROUTE))
+
+        result = await client.submit_change(absent, None)
+        assert (result.outcome, result.commit.receipt) == ("applied", None)
+        commit = await client.submit_changes({absent: None, existing: None})
+        assert commit.outcomes == ["applied"] * 2
+        assert [update.prefix for update in commit.receipt.request.updates] == [existing]
+        with pytest.raises(RequestError):
+            await client.submit_changes({absent: None, existing: ROUTE})
+
+        await lose_write(config, {undecided: ROUTE})
+        changes = [(absent, ROUTE), (absent, None), (undecided, None), (existing, ROUTE)]
+        calls = itertools.starmap(client.submit_change, changes)
+        results = await asyncio.gather(*calls, return_exceptions=True)
+        outcomes = [getattr(result, "outcome", type(result)) for result in results]
+        assert outcomes == [RequestError, "applied", RequestError, "applied"]
+
+        submit_request, is_refused = client.submit_request, asyncio.Event()
+
+        async def submit_withdrawal_first(request):
+            if request.updates[0].route:
+                await is_refused.wait()
+            try:
+                return await submit_request(request)
+            finally:
+                is_refused.set()
+
+        client.submit_request = submit_withdrawal_first
+        calls = (client.submit_changes({absent: route}) for route in (ROUTE, None))
+        error, commit = await asyncio.gather(*calls, return_exceptions=True)
+        assert (type(error), commit.outcomes) == (RequestError, ["applied"])

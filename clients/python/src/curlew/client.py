@@ -56,7 +56,9 @@ class Client(Session):
 
     def __init__(self, config: ClientConfig, timeout_s: float = 5.0) -> None:
         super().__init__(config, timeout_s)
-        self._writer = Writer(self, self._read_entries_for_write, self._submit_own_request)
+        self._writer = Writer(
+            self, self._read_entries_for_write, self._read_fresh_entries, self._submit_own_request
+        )
         self._batcher = Batcher(self._writer.sign_changes, self._writer.commit_separately)
         self._followers: set[Follower] = set()
 
@@ -76,7 +78,8 @@ class Client(Session):
         """Commits `changes` atomically, with versions above the entries that it reads first."""
         issued_at_us, writer = get_monotonic_us(), self._writer
         issued = [writer.build_change(*change, issued_at_us) for change in changes.items()]
-        return await writer.commit_request((await writer.sign_changes(issued)).request)
+        with writer.pending.track_changes(issued):
+            return await writer.commit_atomically(await writer.sign_changes(issued))
 
     async def submit_change(self, prefix: Prefix, route: Route | None) -> ChangeResult:
         """Commits one change, in one signed request with those of concurrent calls.
@@ -90,7 +93,8 @@ class Client(Session):
             await self._read_entries_for_write([change.prefix])
             if reason := self._writer.find_violation(change):
                 raise ValueError(reason)
-        results, index = await self._batcher.submit_item(change)
+        with self._writer.pending.track_changes([change]):
+            results, index = await self._batcher.submit_item(change)
         if isinstance(result := results[index], Exception):
             raise result
         return result
@@ -171,6 +175,15 @@ class Client(Session):
         with warn_of_storage_error("the write continues without the height file"):
             height = await self.find_minimum_height(fresh=False)
         return (await self._fetch_entries(prefixes, height)).value
+
+    async def _read_fresh_entries(
+        self, prefixes: Sequence[Prefix]
+    ) -> tuple[list[Entry | None], Certificate]:
+        # The call raises `minimum_height` before it writes the file.
+        with warn_of_storage_error("the write continues without the height file"):
+            await self.read_fresh_certificate()
+        read = await self._fetch_entries(prefixes, self.minimum_height)
+        return read.value, read.certificate
 
     async def _fetch_entries(
         self, prefixes: Sequence[Prefix], minimum_height: Height

@@ -34,10 +34,10 @@ class RequestError(Exception):
         super().__init__("; ".join(text[:MAX_ERROR_LENGTH] for text in (reason, *messages) if text))
         self.errors_by_node = errors_by_node
 
-    def count_refusals(self) -> int:
+    def count_refusals(self, statuses: Collection[Status] = REFUSALS) -> int:
         """Returns the number of nodes that refused the request for its contents."""
         errors = self.errors_by_node.values()
-        return sum(isinstance(error, GRPCError) and error.status in REFUSALS for error in errors)
+        return sum(isinstance(error, GRPCError) and error.status in statuses for error in errors)
 
 
 async def cancel_tasks(tasks: Iterable[asyncio.Task[Any]]) -> None:

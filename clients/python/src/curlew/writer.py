@@ -2,10 +2,13 @@
 
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
+
+from grpclib.const import Status
 
 from curlew.certificate import Certificate
 from curlew.clock import MAX_OFFSET_US, Clock, get_monotonic_us
+from curlew.pending import Change, PendingChanges
 from curlew.pool import RequestError
 from curlew.receipt import Outcome, Receipt
 from curlew.request import OperatorKey, Request, Update
@@ -19,12 +22,17 @@ VERSION_TAGS = (998, 999)
 # An epoch that is learned within this time after a change was issued counts as its epoch.
 MAX_EPOCH_DELAY_US = 1_500_000
 
+FreshRead = Callable[[Sequence[Prefix]], Awaitable[tuple[list[Entry | None], Certificate]]]
+
 
 @dataclass(frozen=True)
 class Commit:
-    """`receipt` covers all changes, and `later_receipts` those that were signed again."""
+    """`receipt` covers the changes, and `later_receipts` those that were signed again.
 
-    receipt: Receipt
+    No receipt covers the withdrawal of a prefix that a full table is proven to lack.
+    """
+
+    receipt: Receipt | None
     outcomes: list[Outcome]
     certificate: Certificate
     later_receipts: tuple[Receipt, ...] = ()
@@ -39,18 +47,11 @@ class ChangeResult:
 
 
 @dataclass(frozen=True)
-class Change:
-    prefix: Prefix
-    route: Route | None
-    # The monotonic time at which the caller asked for it.
-    issued_at_us: int
-
-
-@dataclass(frozen=True)
 class Write:
     """A recorded request, and the entries that were read for it."""
 
     request: Request
+    changes: Sequence[Change] = field(repr=False)
     current_entries: dict[Prefix, Entry] = field(repr=False)
 
 
@@ -59,11 +60,14 @@ class Writer:
         self,
         session: Session,
         read_entries: Callable[[Sequence[Prefix]], Awaitable[list[Entry | None]]],
+        read_fresh_entries: FreshRead,
         submit_request: Callable[[Request], Awaitable[Commit]],
     ) -> None:
         self._session = session
         self._read_entries = read_entries
+        self._read_fresh_entries = read_fresh_entries
         self._submit_request = submit_request
+        self.pending = PendingChanges()
         self._clock = Clock(session)
         name = f"{session.config.cluster.cluster_id.hex()}.undecided"
         self._undecided = UndecidedRequests(session.config.state_directory / name)
@@ -85,9 +89,11 @@ class Writer:
         key, prefixes = self._get_key(), dict.fromkeys(change.prefix for change in changes).keys()
         # These may be decided, and removed, before the read below returns without them.
         undecided = self._undecided.find_entries(prefixes)
-        pairs = zip(prefixes, await self._read_entries(list(prefixes)), strict=True)
+        # A batch is signed even if its callers have been cancelled.
+        with self.pending.track_changes(changes):
+            pairs = zip(prefixes, await self._read_entries(list(prefixes)), strict=True)
+            await self._clock.synchronize()
         current_entries = {prefix: entry for prefix, entry in pairs if entry}
-        await self._clock.synchronize()
         cluster, now_us = self._session.config.cluster, self._get_time_us()
         self._check_expiry(changes)
         self._undecided.remove_dominated(current_entries, cluster.minimum_request_epoch)
@@ -112,7 +118,24 @@ class Writer:
             updates.append(Update(change.prefix, min(version, MAX_VERSION), change.route))
         request = key.sign_request(cluster.select_epoch(epoch), updates)
         await self._undecided.add_request(request)
-        return Write(request, current_entries)
+        return Write(request, changes, current_entries)
+
+    async def commit_atomically(self, write: Write) -> Commit:
+        try:
+            return await self.commit_request(write.request)
+        except RequestError as error:
+            if not all(self._is_blocked_withdrawal(change, error) for change in write.changes):
+                raise
+        indexes = list(range(len(write.changes)))
+        absent_indexes, certificate = await self._prove_absence(write, indexes)
+        indexes = [index for index in indexes if index not in absent_indexes]
+        commit = Commit(None, [], certificate)
+        if updates := [write.request.updates[index] for index in indexes]:
+            commit = await self._commit_updates(updates, write.request.epoch)
+        outcomes: list[Outcome] = ["applied"] * len(write.changes)
+        for index, outcome in zip(indexes, commit.outcomes, strict=True):
+            outcomes[index] = outcome
+        return replace(commit, outcomes=outcomes)
 
     async def commit_request(self, request: Request) -> Commit:
         """Submits a recorded request. After an epoch change, signs its updates again."""
@@ -132,17 +155,20 @@ class Writer:
         outcomes = dict(enumerate(commit.outcomes)) | dict(
             zip(indexes, later.outcomes, strict=True)
         )
-        receipts = (later.receipt, *later.later_receipts)
+        receipts = tuple(filter(None, (later.receipt, *later.later_receipts)))
         return Commit(commit.receipt, list(outcomes.values()), later.certificate, receipts)
 
     async def commit_separately(self, write: Write) -> list[ChangeResult | Exception]:
         """Like `commit_request`, but after a refusal commits the updates that did not cause it."""
         updates = write.request.updates
+        if len(updates) == 1:
+            commit = await self.commit_atomically(write)
+            return [ChangeResult(commit.outcomes[0], commit)]
         try:
             commit = await self.commit_request(write.request)
             return [ChangeResult(outcome, commit) for outcome in commit.outcomes]
         except RequestError as error:
-            if len(updates) == 1 or not self._is_refusal(error):
+            if not self._is_refusal(error):
                 raise
             results: list[ChangeResult | Exception] = [error] * len(updates)
 
@@ -178,7 +204,46 @@ class Writer:
             else:
                 del inserting_indexes[index_count - 1 :]
             index_count = (len(inserting_indexes) + 1) // 2
+
+        blocked_indexes = [
+            index
+            for index, change in enumerate(write.changes)
+            if self._is_blocked_withdrawal(change, results[index])
+        ]
+        if not blocked_indexes:
+            return results
+        try:
+            absent_indexes, certificate = await self._prove_absence(write, blocked_indexes)
+        except RequestError:
+            return results
+        for index in absent_indexes:
+            results[index] = ChangeResult("applied", Commit(None, ["applied"], certificate))
+        if remaining_indexes := [i for i in blocked_indexes if i not in absent_indexes]:
+            await commit_indexes(remaining_indexes)
         return results
+
+    def _is_blocked_withdrawal(self, change: Change, result: ChangeResult | Exception) -> bool:
+        """Whether a full table may be the only reason that `change` has failed with `result`."""
+        return (
+            change.route is None
+            and isinstance(result, RequestError)
+            and result.count_refusals([Status.FAILED_PRECONDITION])
+            > self._session.config.cluster.max_faulty_count
+            and not self.find_violation(change)
+        )
+
+    async def _prove_absence(
+        self, write: Write, indexes: list[int]
+    ) -> tuple[set[int], Certificate]:
+        """Returns those `indexes` whose prefix has no entry and no undecided announcement."""
+        withdrawals = [write.changes[index] for index in indexes]
+        await self.pending.wait_for_announcements(withdrawals, write.changes)
+        prefixes = list({change.prefix for change in withdrawals})
+        undecided = self._undecided.find_entries(prefixes)
+        entries, certificate = await self._read_fresh_entries(prefixes)
+        absent = {prefix for prefix, entry in zip(prefixes, entries, strict=True) if not entry}
+        absent -= {prefix for prefix, entry in undecided if entry.route is not None}
+        return {index for index in indexes if write.changes[index].prefix in absent}, certificate
 
     async def _commit_updates(self, updates: list[Update], epoch: int | None = None) -> Commit:
         cluster = self._session.config.cluster
@@ -190,6 +255,7 @@ class Writer:
 
     def _find_outdated_updates(self, commit: Commit) -> list[int]:
         """Returns the indexes of updates that an earlier write can outrank only by its epoch."""
+        assert commit.receipt is not None
         request, now_us = commit.receipt.request, self._get_time_us()
         if request.epoch == commit.certificate.height.epoch:
             return []

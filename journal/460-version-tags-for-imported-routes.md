@@ -24,6 +24,20 @@ We considered leaving imported routes out of a drain. That avoids a short gap, b
 A route that a gateway holds back behind another writer's is in no view, so no rule over the table finds it. The second read after 2 s stays for that case,
 and misses it while that gateway is stopped.
 
+## After a tombstone collection
+
+A gateway drops its claim when a prefix has no entry, so a route that `revert` restored after that stayed for good.
+
+| Option | Objection |
+| --- | --- |
+| Keep claims forever | A collection would no longer free the gateway's memory and log after a route leak. Any limit brings the fault back. |
+| Withdraw every restored route that the router lacks | It may be another gateway's. |
+| Leave the prefix as it is | The route to undo may be an attacker's. |
+| Let `revert` withdraw the prefix (chosen) | A prefix that the router announces has no route until its gateway writes again. |
+
+The archiver can miss the view without the entry, so every prefix that differs between the two views around a collection counts as removed.
+An older writer's route can look tagged, so `revert` lists these routes for `route import` and exits with 8.
+
 ## The lowest version was not the lowest rank
 
 A gateway that was cut off during an epoch change learned the new epoch when it signed, and its version 0 then outranked a discard route that it had never seen.

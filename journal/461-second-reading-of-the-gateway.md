@@ -30,4 +30,4 @@ eight times the largest planned one. We left both, and the manual states the lim
 ## Changed fault tests
 
 `keep_routers_equal_after_reset_kill_and_partition` had replaced its session reset by a kill, and ended at a Cease, so nothing tested the recovery from a reset.
-It does again. The gateway's other tests changed only with their rules. The admission test had stopped measuring the decided rate, and a test of the load meter now does.
+It does again. The version tags had removed the only test of a drain's second read, and the untagged entries of the ownership table. Both are back. The admission test had stopped measuring the decided rate, and a test of the load meter now does.

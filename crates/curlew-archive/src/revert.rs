@@ -53,6 +53,9 @@ pub struct RevertPlan {
     pub routes: Vec<RouteChange>,
     /// The prefixes whose earlier route came from a BGP gateway.
     pub imported_prefixes: BTreeSet<Prefix>,
+    /// Imported routes that their gateway may have forgotten in a tombstone collection, and would
+    /// never withdraw. `routes` withdraws their prefixes, so the gateway writes its router's route.
+    pub unclaimed_routes: BTreeMap<Prefix, Route>,
     /// The prefixes that stay as they are, because an unselected change followed the selected ones.
     pub overwritten_count: usize,
     /// Routes whose withdrawal may be the selected operator's: its tombstone was collected before
@@ -76,7 +79,10 @@ impl Archive {
             .segments
             .iter()
             .rposition(|segment| segment.start < since);
-        let (mut planner, mut coverage) = (Planner::new(selection), Coverage::default());
+        let collection_epochs = (self.cluster.iter_epochs())
+            .filter_map(|cluster| cluster.get_file().get_raised_minimum_request_epoch());
+        let mut planner = Planner::new(selection, collection_epochs.collect());
+        let mut coverage = Coverage::default();
         for segment in &self.segments[first_index.unwrap_or(0)..] {
             let mut steps = self.read_steps(segment)?;
             steps.retain(|step| step.certificate.header.height <= current.get_height());
@@ -98,11 +104,13 @@ impl Archive {
         }
         let is_difference =
             |(prefix, route): &RouteChange| get_route(current.get_table(), prefix) != *route;
+        let unclaimed_routes = planner.withdraw_unclaimed_routes(current.get_table());
         (planner.imported_prefixes).retain(|prefix| planner.routes.contains_key(prefix));
         coverage.gaps.retain(|gap| gap.end >= since);
         Ok(RevertPlan {
             routes: planner.routes.into_iter().filter(is_difference).collect(),
             imported_prefixes: planner.imported_prefixes,
+            unclaimed_routes,
             overwritten_count: planner.overwritten_prefixes.len(),
             unattributed_routes: planner.unattributed_routes,
             gaps: coverage.gaps,
@@ -112,10 +120,14 @@ impl Archive {
 
 struct Planner {
     selection: Selection,
+    /// The epochs that began with a tombstone collection.
+    collection_epochs: Vec<u64>,
     previous: Option<(WireCertificate, Table)>,
     /// The route to restore, for each prefix whose newest change is selected.
     routes: BTreeMap<Prefix, Option<Route>>,
     imported_prefixes: BTreeSet<Prefix>,
+    /// The prefixes that may have had no entry at some time since their route in `routes`.
+    collected_prefixes: BTreeSet<Prefix>,
     overwritten_prefixes: BTreeSet<Prefix>,
     unattributed_routes: BTreeMap<Prefix, Route>,
     /// The unverified certificates of the views before and after each change of `routes`.
@@ -123,12 +135,14 @@ struct Planner {
 }
 
 impl Planner {
-    fn new(selection: Selection) -> Self {
+    fn new(selection: Selection, collection_epochs: Vec<u64>) -> Self {
         Self {
             selection,
+            collection_epochs,
             previous: None,
             routes: BTreeMap::new(),
             imported_prefixes: BTreeSet::new(),
+            collected_prefixes: BTreeSet::new(),
             overwritten_prefixes: BTreeSet::new(),
             unattributed_routes: BTreeMap::new(),
             used_certificates: Vec::new(),
@@ -152,8 +166,13 @@ impl Planner {
         let is_in_period = self.selection.until.is_none_or(|until| time <= until);
         let may_be_in_period =
             is_in_period || gap.is_some_and(|gap| Some(gap.start) < self.selection.until);
+        let new_epochs =
+            previous_certificate.header.height.epoch + 1..=certificate.header.height.epoch;
+        let has_collection =
+            (self.collection_epochs.iter()).any(|epoch| new_epochs.contains(epoch));
+        let changed_prefixes = table.list_changed_prefixes(&previous_table);
         let mut is_used = false;
-        for prefix in table.list_changed_prefixes(&previous_table) {
+        for &prefix in &changed_prefixes {
             let (entry, previous_route) = (
                 table.get_entry(&prefix),
                 get_route(&previous_table, &prefix),
@@ -177,6 +196,7 @@ impl Planner {
                     } else {
                         self.imported_prefixes.remove(&prefix);
                     }
+                    self.collected_prefixes.remove(&prefix);
                     previous_route
                 });
                 self.overwritten_prefixes.remove(&prefix);
@@ -194,6 +214,10 @@ impl Planner {
                 }
             }
         }
+        if has_collection {
+            // A view between these two may have lacked any of them.
+            self.collected_prefixes.extend(changed_prefixes);
+        }
         if is_used {
             if self.used_certificates.last() != Some(&previous_certificate) {
                 self.used_certificates.push(previous_certificate);
@@ -201,6 +225,20 @@ impl Planner {
             self.used_certificates.push(certificate.clone());
         }
         Ok(())
+    }
+
+    /// Plans a withdrawal for each of [`RevertPlan::unclaimed_routes`], and returns them.
+    fn withdraw_unclaimed_routes(&mut self, current: &Table) -> BTreeMap<Prefix, Route> {
+        let mut unclaimed_routes = BTreeMap::new();
+        for (prefix, route) in &mut self.routes {
+            if self.collected_prefixes.contains(prefix)
+                && get_route(current, prefix) != *route
+                && self.imported_prefixes.remove(prefix)
+            {
+                unclaimed_routes.extend(route.take().map(|route| (*prefix, route)));
+            }
+        }
+        unclaimed_routes
     }
 
     /// A period may begin before the first view only if no entry of that view can be selected.

@@ -9,6 +9,7 @@ use curlew_archive::{
     Archive, ArchiveWriter, Error, Gap, ReceivedView, Result, RevertPlan, Selection, Time,
     TimeExpression, parse_duration,
 };
+use curlew_client::VersionTag;
 use curlew_table::{Entry, Prefix, Record, Route, Table};
 use curlew_types::frame::Framing;
 use curlew_types::genesis::{Generated, Spec, generate_cluster};
@@ -293,6 +294,35 @@ fn revert_withdrawal_after_tombstone_collection() {
     let newest = Cluster::from_toml(&fixture.cluster.to_toml()).unwrap();
     let archive = Archive::open(fixture.directory.path(), newest).unwrap();
     assert_eq!(archive.verify_views().unwrap().view_count, 3);
+}
+
+#[test]
+fn restore_no_imported_route_whose_prefix_may_have_been_collected() {
+    for is_collection_archived in [false, true] {
+        let mut fixture = Fixture::new();
+        fixture.sequence = VersionTag::Imported as u64 - 1;
+        fixture.archive_view(1, &[0, 1, 2, 3, 4].map(|index| (1, index, Some(10))));
+        fixture.archive_view(
+            2,
+            &[(2, 0, None), (2, 1, None), (2, 2, None), (2, 3, Some(23))],
+        );
+        fixture.collect_tombstones();
+        if is_collection_archived {
+            fixture.archive_view(3, &[]);
+        }
+        let current = fixture.archive_view(4, &[(2, 1, Some(41)), (1, 2, Some(10)), (2, 4, None)]);
+        let plan = fixture.plan_revert((2, None), None, &current).unwrap();
+        // Only a view after the collection shows that it has not removed prefix 4.
+        let (routes, unclaimed): (&[_], &[_]) = match is_collection_archived {
+            true => (&[(1, None), (3, Some(10)), (4, Some(10))], &[0, 1]),
+            false => (&[(1, None), (3, Some(10))], &[0, 1, 4]),
+        };
+        assert_eq!(list_metrics(&plan), routes);
+        assert_eq!(
+            Vec::from_iter(plan.unclaimed_routes.into_keys()),
+            Vec::from_iter(unclaimed.iter().copied().map(build_prefix))
+        );
+    }
 }
 
 #[test]

@@ -47,12 +47,16 @@ fn change_foreign_route_only_for_lower_metric() {
     for (index, (announcement, claim, operator_id, route, expected)) in
         cases.into_iter().enumerate()
     {
-        let entry = build_entry(operator_id, Imported as u64, route);
-        assert_eq!(
-            select_action(announcement, claim, Some(&entry), 1),
-            expected,
-            "case {index}"
-        );
+        let select_for_version = |version| {
+            let entry = build_entry(operator_id, version, route.clone());
+            select_action(announcement.clone(), claim, Some(&entry), 1)
+        };
+        assert_eq!(select_for_version(Imported as u64), expected, "case {index}");
+        let expected_without_tag = match expected {
+            Adopt(route) => Submit(Some(route)),
+            action => action,
+        };
+        assert_eq!(select_for_version(1), expected_without_tag, "case {index} without a tag");
     }
 }
 

@@ -11,7 +11,7 @@ use curlew_types::{Hash, Outcome, WireRequest, sign_request};
 use serde_json::{Value, json};
 
 use crate::archive::start_archiver;
-use crate::support::{TIMEOUT, TestCluster};
+use crate::support::{TIMEOUT, TestCluster, wait_until};
 
 pub fn change_epoch(cluster: &TestCluster, collects_tombstones: bool) {
     change_cluster_file(cluster, |plan| {
@@ -146,6 +146,37 @@ async fn revert_only_undecided_routes_of_selected_operator() {
     assert_eq!(
         cluster.run_text("route export", 0),
         "prefix,next_hop,metric\n10.1.0.0/16,192.0.2.1,0\n"
+    );
+}
+
+#[test]
+fn count_age_of_revert_from_present_during_stall() {
+    let cluster = TestCluster::start("--nodes 4");
+    let _archiver = start_archiver(&cluster, "");
+    let mut config = cluster.create_client("direct");
+    config.node_addresses = Default::default();
+    cluster.write_file("direct.toml", toml::to_string(&config).unwrap());
+    let run_revert = |age| {
+        let arguments =
+            format!("route revert --archive archive --since {age} --dry-run --config direct.toml");
+        cluster.build_command(&arguments).output().unwrap()
+    };
+    // A fresh read succeeds in a stall only if the partition has interrupted no proposal.
+    wait_until("a fresh read of a stale certificate", || {
+        cluster.run_testnet("heal");
+        cluster.retry_json("route add 10.1.0.0/16 --next-hop 192.0.2.1");
+        for region in 0..3 {
+            cluster.run_testnet(&format!("partition {region}"));
+        }
+        std::thread::sleep(Duration::from_secs(2));
+        run_revert("1h").status.success().then_some(())
+    });
+    // This period starts after the newest view.
+    let output = run_revert("1s");
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.status.code() == Some(2) && message.contains("expected at most"),
+        "{output:?}"
     );
 }
 

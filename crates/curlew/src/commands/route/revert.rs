@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use clap::Args;
 use curlew_archive::{Archive, Selection, Time, TimeExpression};
+use curlew_table::{Prefix, Route};
 use curlew_types::{Cluster, OperatorId};
 use serde_json::json;
 
@@ -64,12 +65,19 @@ pub async fn revert_changes(
             format_prefixes(&Vec::from_iter(plan.unattributed_routes.keys().copied()))
         ));
     }
-    let unattributed_routes = (plan.unattributed_routes.iter())
-        .map(|(prefix, route)| describe_route(Some(*prefix), Some(route)));
+    if !plan.unclaimed_routes.is_empty() {
+        output::print_notice(format!(
+            "warning: the earlier routes of {} came from a BGP gateway before a tombstone collection, \
+             so these prefixes get a route only if a router announces one; `unclaimed_routes` of the \
+             --json output lists the earlier routes",
+            format_prefixes(&Vec::from_iter(plan.unclaimed_routes.keys().copied()))
+        ));
+    }
     let mut fields = json!({
         "overwritten_count": overwritten_count,
         "gaps": describe_gaps(&plan.gaps),
-        "unattributed_routes": Vec::from_iter(unattributed_routes),
+        "unattributed_routes": describe_routes(&plan.unattributed_routes),
+        "unclaimed_routes": describe_routes(&plan.unclaimed_routes),
     });
     let before = rewrite.get_view().get_table().clone();
     let mut routes = BTreeMap::from_iter(plan.routes);
@@ -81,8 +89,10 @@ pub async fn revert_changes(
     }
     let is_in_scope = rewrite.build_scope_filter()?;
     let out_of_scope_count = routes.keys().filter(|prefix| !is_in_scope(prefix)).count();
-    let completeness = match out_of_scope_count + plan.unattributed_routes.len() {
-        unrestored_count @ 1.. if !arguments.dry_run => {
+    let unrestored_count =
+        out_of_scope_count + plan.unattributed_routes.len() + plan.unclaimed_routes.len();
+    let completeness = match unrestored_count {
+        1.. if !arguments.dry_run => {
             fields["outcome"] = json!("superseded");
             Err(Failure::Superseded.with_message(format!(
                 "{unrestored_count} prefixes are not restored; the warnings name them"
@@ -110,4 +120,10 @@ pub async fn revert_changes(
         )
         .await?;
     completeness
+}
+
+fn describe_routes(routes: &BTreeMap<Prefix, Route>) -> serde_json::Value {
+    (routes.iter())
+        .map(|(prefix, route)| describe_route(Some(*prefix), Some(route)))
+        .collect()
 }

@@ -47,3 +47,11 @@ With links of 5.4 Mbit/s, a load just above their capacity stopped all commits f
 A fresh reader broke the first version on paper in six ways. Fixed: the private proposals above; an excess that ended before the ingress noticed the drop; repeated requests that counted toward
 the total; forged bodies that saturated a node. Documented instead: two selective proposers in a row exceed `REQUEST_LIFETIME`, and withholding aggregators in two regions can end a term once
 per hold interval. The repair for the first announces a whole backlog at a term's entry, which caused entry 262's collapse.
+
+A second reader reproduced two more. Repeated batches counted as load above the peak, which switched own complaints off: `successor-slow` rose from 1,366 to 2,486 ms in the simulator.
+And after a stall had demoted all of a client's streams, a lone request was not hedged for 2.5 s. Both are fixed.
+
+## Utilization is a weak signal
+
+The idle rule first meant a utilization under 35%. A node that verifies on several cores stays below that while it drains 30,000 requests/s, so three honest proposers lost their terms after
+`cut-region` healed. Idleness now means that the proposals of the last 5 Δ would not fill the smallest window. The same sum, above 1.1 times the peak, counts as saturation. One change remained.

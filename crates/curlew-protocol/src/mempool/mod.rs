@@ -28,6 +28,7 @@ use curlew_types::{Author, Change, Cluster, Height, NodeIndex, NodeSet, Request}
 
 pub use self::admission::{Admission, AdmissionPermit};
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 
 pub(crate) use self::batch::Batch;
 use self::boot_requests::BootRequests;
@@ -201,12 +202,28 @@ impl Mempool {
     }
 
     /// Records that the chain's new tip, at `height`, holds `batches`.
-    pub fn record_proposal(&mut self, batches: &[Batch], height: Height, now: Duration) {
-        self.load_meter
-            .record_proposal(batches.iter().map(Batch::compute_cost).sum(), now);
-        for request in batches.iter().flat_map(Batch::get_requests) {
-            self.proposed_heights.insert(request.get_id(), height, 1);
+    ///
+    /// A faulty proposer can repeat requests to imitate load. Recent ones are found by their ids, and
+    /// older ones by a random sample of each batch in the `decided` table.
+    pub fn record_proposal(
+        &mut self,
+        context: &mut Context,
+        decided: &Table,
+        batches: &[Batch],
+        height: Height,
+    ) {
+        let mut new_cost = 0;
+        for requests in batches.iter().map(Batch::get_requests) {
+            let is_undecided = (requests.choose(&mut context.rng))
+                .is_some_and(|sample| !sample.is_dominated_by(decided));
+            for request in requests {
+                if is_undecided && self.proposed_heights.get(&request.get_id()).is_none() {
+                    new_cost += request.get_cost();
+                }
+                self.proposed_heights.insert(request.get_id(), height, 1);
+            }
         }
+        self.load_meter.record_proposal(new_cost, context.now);
         self.ingress.tracker.record_proposal(batches, height);
         self.censorship.tracker.record_proposal(batches, height);
         self.intake.tracker.record_proposal(batches, height);
@@ -404,5 +421,28 @@ impl Mempool {
             }
         }
         sources
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_requests::{build_context, sign_withdrawal};
+
+    #[test]
+    fn count_only_new_requests_as_load() {
+        let requests: Vec<_> = (1..=12_000).map(sign_withdrawal).collect();
+        let full_table = Table::default().join_records(requests[11_999].iter_records());
+        let batches: Vec<_> = Batch::iter_sealed(requests).collect();
+        for (batches, decided, expected) in [
+            (batches.clone(), Table::default(), true),
+            (vec![batches[0].clone(); 1000], Table::default(), false),
+            (batches, full_table, false),
+        ] {
+            let mut context = build_context(0);
+            let mut mempool = Mempool::new(&context.cluster);
+            mempool.record_proposal(&mut context, &decided, &batches, Height::default());
+            assert_eq!(mempool.load_meter.is_saturated(), expected);
+        }
     }
 }

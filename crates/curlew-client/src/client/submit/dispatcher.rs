@@ -405,6 +405,9 @@ impl Dispatcher {
         };
         let answer_times = (self.set.streams.iter())
             .filter_map(|stream| stream.receipt_at.max(stream.overloaded_at));
+        let answered_at = answer_times.fold(oldest.submitted_at, Instant::max);
+        // A stream that is already demoted reports no new fault.
+        let is_stuck = now >= oldest.hedge_at && now >= answered_at + HEDGE_TIMEOUT;
         if oldest.is_denied_by_majority()
             && now
                 >= self
@@ -413,7 +416,7 @@ impl Dispatcher {
         {
             self.next_broadcast_at = now + PROMISED_LATENCY;
             self.confirm_denial(tag, now);
-        } else if now >= answer_times.fold(oldest.submitted_at, Instant::max) + PROMISED_LATENCY {
+        } else if now >= answered_at + PROMISED_LATENCY {
             // The nodes of all streams may be faulty. The other regions count as failed until they commit.
             let previous_count = self.set.streams.len();
             self.set.add_all_regions(now);
@@ -422,7 +425,9 @@ impl Dispatcher {
                 self.set.demote_stream(index, Health::Failed, now);
             }
         }
-        if has_new_fault && (now >= self.next_broadcast_at || now >= self.slow_until) {
+        if (has_new_fault && now >= self.slow_until)
+            || ((has_new_fault || is_stuck) && now >= self.next_broadcast_at)
+        {
             self.next_broadcast_at = now + PROMISED_LATENCY;
             self.broadcast_request(tag, BASE_STREAM_COUNT, now);
         }

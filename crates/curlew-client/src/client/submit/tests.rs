@@ -400,6 +400,23 @@ fn return_home_after_each_stall_of_the_cluster() {
 }
 
 #[test]
+fn hedge_rare_requests_although_a_stall_has_demoted_all_streams() {
+    let react = |sent: Transmission| match sent.time_ms {
+        ..FAULT_MS => Commit(0),
+        FAULT_MS..5000 => Commit(5000 - sent.time_ms),
+        _ if sent.is_home() => Ignore,
+        _ => Commit(0),
+    };
+    for seed in 0..240 {
+        Run::simulate(seed as usize % 2, seed, 1, 12_000, react).check_latency(
+            0..12_000,
+            100,
+            2000,
+        );
+    }
+}
+
+#[test]
 fn stop_failing_over_while_all_regions_are_slow() {
     for (run, rate) in simulate_fault(20_000, |_| Commit(900)) {
         run.check_latency(10_000..20_000, 100, 1400);

@@ -55,3 +55,9 @@ And after a stall had demoted all of a client's streams, a lone request was not 
 
 The idle rule first meant a utilization under 35%. A node that verifies on several cores stays below that while it drains 30,000 requests/s, so three honest proposers lost their terms after
 `cut-region` healed. Idleness now means that the proposals of the last 5 Δ would not fill the smallest window. The same sum, above 1.1 times the peak, counts as saturation. One change remained.
+
+## Seed 53,699
+
+An honest ingress's clock stepped back by 1 s, and it signed a slot that overlapped one of its own. The faulty proposer broadcast the conflict, and then censored that ingress for the rest of the
+term. The release had the same fault: it tolerated steps of only 500 ms. A node now remembers the spans of its slots, and waits while its clock repeats one. It forgets them at a restart, so a
+restart within the long slot of a large request can still cause a conflict.

@@ -7,10 +7,10 @@ use curlew_types::Request;
 
 use super::Batch;
 use super::deadline::Deadline;
+use super::slots::SignedSlots;
 use super::tracker::RequestTracker;
 use crate::context::Context;
 use crate::message::{Announcement, BatchBody, Message};
-use crate::safety::MAX_CLOCK_OFFSET_US;
 use crate::tuning::{LATE_TIMEOUT, MAX_BATCH_BYTES};
 
 #[derive(Default)]
@@ -21,8 +21,9 @@ pub(super) struct Announcer {
     proposed_late: VecDeque<u64>,
     /// A large request takes a long slot, so it waits until no small one is late.
     large_late: VecDeque<Request>,
-    /// The end of the last announcement's slot, by the monotonic clock and by the wall clock.
-    slot_end: (Duration, u64),
+    /// The end of the last announcement's slot, by the monotonic clock.
+    slot_end: Duration,
+    slots: SignedSlots,
 }
 
 pub(super) fn get_late_timeout(context: &Context) -> Duration {
@@ -37,9 +38,10 @@ impl Announcer {
         tracker: &RequestTracker<()>,
         deadline: &Deadline,
     ) {
-        if context.now >= self.slot_end.0
+        if context.now >= self.slot_end
             && context.term.is_some()
             && tracker.get_request_count() > 0
+            && let Some(start_us) = self.slots.find_start_us(context.unix_us)
         {
             let mut requests = Vec::new();
             self.add_late_requests(
@@ -58,7 +60,7 @@ impl Announcer {
             if requests.is_empty() {
                 requests.extend(self.large_late.pop_front());
             }
-            self.announce_requests(context, requests);
+            self.announce_requests(context, start_us, requests);
         }
     }
 
@@ -105,16 +107,11 @@ impl Announcer {
         }
     }
 
-    fn announce_requests(&mut self, context: &mut Context, requests: Vec<Request>) {
+    fn announce_requests(&mut self, context: &mut Context, start_us: u64, requests: Vec<Request>) {
         if requests.is_empty() {
             return;
         }
         context.counters.announced_request_count += requests.len() as u64;
-        // The wall clock may run a little slower than the monotonic one, or have been stepped back.
-        let start_us = (self.slot_end.1).clamp(
-            context.unix_us,
-            context.unix_us.saturating_add(MAX_CLOCK_OFFSET_US),
-        );
         let batch = Batch::seal(requests).get_body().clone();
         let (cluster, term) = (&context.cluster, context.get_term());
         let announcement = Announcement::sign(
@@ -125,11 +122,9 @@ impl Announcer {
             &batch,
             &*context.signer,
         );
-        let end_us = announcement.slot_us.end;
-        self.slot_end = (
-            context.now + Duration::from_micros(end_us - context.unix_us),
-            end_us,
-        );
+        self.slot_end =
+            context.now + Duration::from_micros(announcement.slot_us.end - context.unix_us);
+        self.slots.insert(announcement.slot_us.clone());
         let message = Message::Announcement {
             announcement,
             batch,

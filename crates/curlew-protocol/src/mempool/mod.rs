@@ -17,6 +17,7 @@ mod queue;
 mod rate_limits;
 mod retrieval;
 mod shares;
+mod slots;
 mod store;
 mod tracker;
 mod verification;

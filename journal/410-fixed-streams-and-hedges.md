@@ -41,4 +41,4 @@ once per second. We made those three changes together. The test for them first h
 - Trying every node in an outage, as the release did. `report_unavailable_after_trying_all_regions` now expects nine nodes in eight regions and at most 14 probes. A second reader called that
   weaker: a client that can reach just one node of a region may have its stream at another, and moves there only after a break or 10 s.
 
-**Cost.** The code did not shrink as the prototype's did, because that omitted credit, overload, denials and gateways.
+**Cost.** Without tests, the client's submission code went from 2,004 to 1,909 lines, and the mempool from 2,412 to about 2,900. The prototype was far smaller, because it omitted credit, overload, denials and gateways.

@@ -36,6 +36,7 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [262](262-peak-on-separate-machines.md) The new protocol collapsed on 24 machines
 - [411](411-own-complaints-and-overload.md) Own complaints, a decaying deadline, and overload
 - [412](412-peak-under-attack-at-120-nodes.md) The new progress rules at 120 nodes
+- [413](413-runs-at-16-nodes.md) Every run of the new progress rules at 16 nodes
 - [441](441-placement-and-nodes-that-cannot-propose.md) Placement and nodes that cannot propose
 
 ## Overload and admission

@@ -222,3 +222,4 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [402](402-restoring-the-weakened-tests.md) Restoring the weakened tests
 - [403](403-resubmitting-after-an-ingress-restart.md) Resubmitting after an ingress restart
 - [461](461-second-reading-of-the-gateway.md) A second reading of the gateway and the writers
+- [470](470-elections-while-nodes-restart.md) Elections while nodes restart

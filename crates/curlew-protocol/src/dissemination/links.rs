@@ -154,9 +154,14 @@ impl Links {
         self.peers & self.lost_nodes
     }
 
+    /// Returns the connected peers that say that they have not passed the restart fence.
+    pub fn get_restarting_peers(&self) -> NodeSet {
+        self.peers & (self.fenced_nodes | self.lost_nodes)
+    }
+
     /// Returns the connected peers that say that they vote, and are not about to exit.
     pub fn get_voting_peers(&self) -> NodeSet {
-        self.peers - self.fenced_nodes - self.lost_nodes - self.sealed_nodes - self.stopping_peers
+        self.peers - self.get_restarting_peers() - self.sealed_nodes - self.stopping_peers
     }
 
     /// Returns the latest time since which `q - 1` peers have each built a heartbeat for this node.

@@ -30,6 +30,10 @@ pub(crate) struct Observations {
     /// Moving the proposer would interrupt the drain of a backlog.
     pub is_saturated: bool,
     pub is_voting: bool,
+    /// The nodes, this one included, whose disks are lost. They need another node's certificates to vote again.
+    pub lost_nodes: NodeSet,
+    /// Whether enough nodes are reachable and voting that another proposer could succeed.
+    pub has_quorum: bool,
     /// A sealed node votes for no proposer, and an election would compete with the handover.
     pub is_sealed: bool,
     /// Height of the newest verified certificate.
@@ -40,7 +44,6 @@ pub(crate) struct Pacemaker {
     pub placement: Placement,
     elections: Elections,
     delay_bound: DelayBound,
-    entered_at: Duration,
     /// No timer has started before this: the term's entry, or the last time without a quorum.
     restarted_at: Duration,
     /// The arrival of the last new, fresh certificate of the current term.
@@ -71,7 +74,6 @@ impl Pacemaker {
             placement: Placement::new(context.cluster.clone(), context.node),
             elections: Elections::default(),
             delay_bound: DelayBound::default(),
-            entered_at: context.now,
             restarted_at: context.now,
             progress_at: None,
             complaint: None,
@@ -116,14 +118,14 @@ impl Pacemaker {
         let settled_at = if observations.is_saturated {
             context.now
         } else {
-            self.entered_at
+            self.restarted_at
         };
         self.placement
             .poll(context, links, observations.is_voting, settled_at);
         if let Some(term) = self.placement.get_preferred_term() {
             self.handle_preference(context, context.node, term);
         }
-        if observations.is_sealed || !links.has_quorum() {
+        if observations.is_sealed || !observations.has_quorum {
             (self.restarted_at, self.complaint) = (context.now, None);
             return;
         }
@@ -164,6 +166,8 @@ impl Pacemaker {
             Some("the proposer has sent conflicting or invalid messages")
         } else if links.get_stopping_peers().contains(proposer) {
             Some("the proposer is stopping")
+        } else if observations.lost_nodes.contains(proposer) {
+            Some("the proposer has lost its disk")
         } else if has_expired(observations.heard_at, SILENCE_TIMEOUT) {
             Some("the proposer is silent")
         } else if context.now
@@ -237,7 +241,7 @@ impl Pacemaker {
         self.delay_bound.record_term_entry(has_failed);
         self.placement
             .record_term_entry(context, term, self.progress_at.is_some());
-        (self.entered_at, self.restarted_at, self.next_complaint_at) = (now, now, now);
+        (self.restarted_at, self.next_complaint_at) = (now, now);
         (self.progress_at, self.complaint) = (None, None);
         self.elections.enter_term(term);
         set_term(context, certificate);

@@ -112,13 +112,13 @@ impl Placement {
         self.started_at.is_some_and(|time| now >= time)
     }
 
-    /// Updates the measurements and the preferred term. The node entered its term at `entered_at`.
+    /// Updates the measurements and the preferred term. The term has been undisturbed since `settled_at`.
     pub fn poll(
         &mut self,
         context: &Context,
         links: &Links,
         is_voting: bool,
-        entered_at: Duration,
+        settled_at: Duration,
     ) {
         let now = context.now;
         if now < self.next_evaluation_at {
@@ -135,7 +135,7 @@ impl Placement {
             failure.event_count > 0 && now < failure.last_event_at + EXCLUSION_INTERVAL
         });
         let may_move = !has_recent_failure
-            && now >= entered_at + HOLD_INTERVAL * (1 << self.moves.event_count);
+            && now >= settled_at + HOLD_INTERVAL * (1 << self.moves.event_count);
         if is_voting {
             self.started_at
                 .get_or_insert(now + links.get_report_lifetime());

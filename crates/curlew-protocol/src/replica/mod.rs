@@ -6,7 +6,7 @@ mod voting;
 
 use std::time::Duration;
 
-use curlew_types::{NodeSet, Request};
+use curlew_types::{Height, NodeSet, Request};
 use rand::RngExt;
 
 use crate::DurableState;
@@ -131,8 +131,7 @@ impl Replica {
         if self.pacemaker.is_progressing(&self.context) {
             return None;
         }
-        let own = (self.safety.get_role() == Role::Lost).then_some(self.context.node);
-        let lost = links.get_lost_peers() | NodeSet::from_iter(own);
+        let lost = self.get_lost_nodes();
         (cluster.get_node_count() - lost.len() < quorum).then(|| {
             format!(
                 "nodes {lost:?} have lost their disks, so fewer than the quorum of {quorum} can vote: put their current data directories back, or follow the runbook for disaster recovery"
@@ -180,9 +179,35 @@ impl Replica {
             awaited_since: certificates.iter_unadopted().next().map(|(_, time)| *time),
             transferred_bytes: transfer.map_or(0, |progress| progress.received_bytes),
         };
+        let previous_role = self.safety.get_role();
         if let Some(request) = self.safety.poll_startup(&mut self.context, &input) {
             self.mempool.submit_boot_request(&mut self.context, request);
         }
+        if self.safety.get_role() != previous_role {
+            self.send_heartbeats(self.context.get_other_nodes(), None);
+        }
+    }
+
+    fn get_lost_nodes(&self) -> NodeSet {
+        let own = (self.safety.get_role() == Role::Lost).then_some(self.context.node);
+        self.dissemination.links.get_lost_peers() | NodeSet::from_iter(own)
+    }
+
+    fn get_restarting_nodes(&self) -> NodeSet {
+        let own = (self.safety.get_role() != Role::Voting).then_some(self.context.node);
+        self.dissemination.links.get_restarting_peers() | NodeSet::from_iter(own)
+    }
+
+    /// Returns whether a certificate could form. Faulty nodes can vote while they claim to be
+    /// restarting, so such claims count only in a term without a certificate.
+    fn has_voting_quorum(&self) -> bool {
+        let (context, links) = (&self.context, &self.dissemination.links);
+        let term_start = Height::new(context.cluster.get_epoch(), context.get_term(), 0);
+        links.has_quorum()
+            && (context.get_proposer().is_none()
+                || self.dissemination.certificates.get_newest_height() > term_start
+                || (links.get_reachable() - self.get_restarting_nodes()).len()
+                    >= context.cluster.get_quorum())
     }
 
     fn poll_components(&mut self) {
@@ -201,7 +226,7 @@ impl Replica {
         {
             self.mempool.load_meter.record_congestion(self.context.now);
         }
-        let has_quorum = self.dissemination.links.has_quorum();
+        let has_quorum = self.has_voting_quorum();
         self.mempool
             .poll(&mut self.context, &self.safety, has_quorum);
 
@@ -222,6 +247,8 @@ impl Replica {
             has_overdue_request: has_overdue_request(self),
             is_saturated: self.mempool.load_meter.is_saturated(),
             is_voting: self.safety.get_role() == Role::Voting,
+            lost_nodes: self.get_lost_nodes(),
+            has_quorum,
             is_sealed: self.safety.is_sealed(),
             newest_height: self.dissemination.certificates.get_newest_height(),
         };
@@ -229,7 +256,7 @@ impl Replica {
         self.pacemaker.poll(&mut self.context, links, &observations);
         let is_steady = self.pacemaker.get_complaint().is_none()
             && self.pacemaker.placement.get_preferred_term().is_none()
-            && links.has_quorum();
+            && has_quorum;
         let due = links.poll(is_steady, self.context.now);
         self.send_heartbeats(due, None);
     }

@@ -83,7 +83,7 @@ impl Fence {
         self.role = Role::Lost;
     }
 
-    /// Restarts the cold start timeout: a new certificate came, or a newer view is arriving.
+    /// Restarts the cold start timeout, since a new certificate came.
     pub fn postpone_cold_start(&mut self, now: Duration) {
         self.cold_start_at = now + COLD_START_TIMEOUT;
     }

@@ -19,6 +19,8 @@ const READ_TIMEOUT: Duration = Duration::from_secs(2);
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
 /// A cold start waits this long for the table of a newer certificate to begin arriving.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(1);
+/// It then waits this long for each further chunk.
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What the other components have observed since the start.
 pub(crate) struct StartupInput {
@@ -40,6 +42,8 @@ pub(super) struct Startup {
     has_reported_misuse: bool,
     /// [`StartupInput::transferred_bytes`] at the previous poll.
     transferred_bytes: u64,
+    /// Until then the running transfer may still deliver a newer view.
+    transfer_deadline: Duration,
 }
 
 impl Startup {
@@ -49,6 +53,7 @@ impl Startup {
             has_published: false,
             has_reported_misuse: false,
             transferred_bytes: 0,
+            transfer_deadline: now,
         }
     }
 }
@@ -77,7 +82,8 @@ impl Safety {
         is_newest: bool,
     ) {
         if is_newest {
-            self.wait_for_newer_view(context.now);
+            self.fence.postpone_cold_start(context.now);
+            self.startup.newer_view_at = context.now;
         }
         if self.is_forgotten_vote(certificate.as_wire()) {
             tracing::warn!(
@@ -88,11 +94,6 @@ impl Safety {
             context.outbox.withdraw_view();
             context.outbox.persist_record(LogRecord::Lost(true));
         }
-    }
-
-    fn wait_for_newer_view(&mut self, now: Duration) {
-        self.fence.postpone_cold_start(now);
-        self.startup.newer_view_at = now;
     }
 
     /// Returns a boot request to submit in place of the previous one.
@@ -106,12 +107,15 @@ impl Safety {
         if std::mem::replace(&mut self.startup.transferred_bytes, input.transferred_bytes)
             < input.transferred_bytes
         {
-            self.wait_for_newer_view(now);
+            self.startup.newer_view_at = now;
+            self.startup.transfer_deadline = now + CHUNK_TIMEOUT;
         }
         // A node that is paused or cut off also sees no certificate, so its peers must confirm the stall.
         if (input.quorum_reported_since).is_some_and(|time| self.fence.is_cold_start_due(time))
             && self.has_epoch_table(context)
-            && (input.awaited_since).is_none_or(|time| now >= time + DELIVERY_TIMEOUT)
+            && (input.awaited_since).is_none_or(|time| {
+                now >= (time + DELIVERY_TIMEOUT).max(self.startup.transfer_deadline)
+            })
         {
             tracing::info!("cold start: a quorum reports no new certificate, voting from the disk");
             self.fence.start_cold();

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use curlew_types::{NodeSet, TermVote};
-use rand::seq::SliceRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use serde::Deserialize;
 
 use super::workload::Workload;
 use crate::byzantine::{Behavior, predict_successor};
 use crate::oracle::derive_thresholds;
-use crate::{Fault, LinkQuality, Simulator};
+use crate::{DiskFault, Fault, LinkQuality, Simulator};
 
 const FLAP_INTERVAL_MS: u128 = 2_000;
 const FLAP_DURATION_MS: u128 = 1_300;
@@ -24,6 +24,8 @@ pub enum Scenario {
     PauseProposer,
     KillRegion,
     KillBusyRegion,
+    /// f random nodes other than the proposer restart with empty disks.
+    EmptyDisks,
     /// Cuts the proposer's region from the busy one, or from another if they are the same.
     CutLink,
     /// 1% of the messages are retransmitted, and f nodes are silent.
@@ -144,6 +146,13 @@ impl Scenario {
             }
             Self::KillRegion => simulator.apply_fault(proposer_region, Fault::Kill),
             Self::KillBusyRegion => simulator.apply_fault(busy_nodes, Fault::Kill),
+            Self::EmptyDisks => {
+                let others = (all_nodes - NodeSet::from_node(proposer)).iter();
+                let lost =
+                    NodeSet::from_iter(others.sample(&mut simulator.rng, faulty_nodes.len()));
+                simulator.apply_fault(lost, Fault::DamageDisk(DiskFault::Empty))?;
+                simulator.apply_fault(lost, Fault::Start)
+            }
             Self::CutLink => {
                 let other = nodes
                     .into_iter()

@@ -31,12 +31,16 @@ fn certify_only_on_side_with_80_keys_when_39_run_twice() -> Result<()> {
         twins,
         ..Config::new(120, 1)
     })?;
-    // Split the cluster once both twins of the proposer are in its term.
+    // Split the cluster once every process votes in that proposer's term: the minority cannot cold start.
+    // Until then no proposal arrives, or the twins' equivocation would end the term.
+    simulator.set_message_filter(|_, _, message| {
+        (!matches!(message, Message::Proposal(_) | Message::Envelope(_))).then_some(Duration::ZERO)
+    });
     simulator.wait_until(TIMEOUT, |simulator| {
         (0..159).all(|process| {
-            simulator
-                .get_status(process)
-                .is_some_and(|status| status.proposer == Some(proposer))
+            simulator.get_status(process).is_some_and(|status| {
+                status.proposer == Some(proposer) && status.role == Role::Voting
+            })
         })
     })?;
     let honest: Vec<_> = simulator.get_honest_nodes().iter().collect();
@@ -44,6 +48,7 @@ fn certify_only_on_side_with_80_keys_when_39_run_twice() -> Result<()> {
         twins | honest[..41].iter().copied().collect(),
         Fault::Isolate,
     )?;
+    simulator.set_message_filter(|_, _, _| Some(Duration::ZERO));
 
     let minority_request = simulator.sign_updates(&[build_update(1, 1, Some(1))])?;
     simulator.submit_request(honest[80], &minority_request);

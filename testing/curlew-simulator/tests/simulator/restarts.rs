@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use anyhow::Result;
 use curlew_protocol::message::Message;
+use curlew_protocol::tuning::SILENCE_TIMEOUT;
 use curlew_protocol::{Refusal, Role};
 use curlew_simulator::{Config, DiskFault, Fault, Simulator, build_update};
 use curlew_types::{NodeIndex, NodeSet};
 
 use crate::{
-    SECOND, TIMEOUT, commit_update, find_failover_term, get_term, heal_and_converge, restart_nodes,
-    select_others, start_cluster,
+    COMMIT_TIMEOUT, SECOND, TIMEOUT, certify_term, commit_update, find_failover_term, get_term,
+    heal_and_converge, restart_nodes, select_others, start_cluster,
 };
 
 fn get_role(simulator: &Simulator, node: NodeIndex) -> Option<Role> {
@@ -28,12 +29,7 @@ fn refuse_cold_start_in_healthy_cluster() -> Result<()> {
         let (mut simulator, proposer) = start_cluster(Config::new(7, 1))?;
         let [node] = select_others(&simulator, proposer);
         let nodes = NodeSet::from_node(node);
-        simulator.set_message_filter(move |from, _, message| {
-            let may_hold_boot_record =
-                matches!(message, Message::BootRequests(_) | Message::Envelope(_));
-            (from != node || !may_hold_boot_record).then_some(Duration::ZERO)
-        });
-        restart_nodes(&mut simulator, nodes, Fault::Kill)?;
+        hold_at_fence(&mut simulator, nodes, Fault::Kill)?;
         // Every peer has answered before the fault.
         simulator.run_for(SECOND)?;
         simulator.apply_fault(nodes, fault)?;
@@ -121,6 +117,51 @@ fn resubmit_request_when_ingress_restarts_at_cold_start() -> Result<()> {
         simulator.run_for(SECOND)?;
         assert_eq!(get_role(&simulator, ingress), Some(Role::Fenced));
         commit_update(&mut simulator, ingress, TIMEOUT)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn keep_term_until_quorum_has_passed_fence() -> Result<()> {
+    for seed in 0..4 {
+        let (mut simulator, _) = start_cluster(Config::new(16, seed))?;
+        let (nodes, next_term) = (
+            simulator.get_all_processes(),
+            find_failover_term(&simulator),
+        );
+        restart_nodes(&mut simulator, nodes, Fault::PowerLoss)?;
+        simulator.wait_until(TIMEOUT, |simulator| {
+            (nodes.iter()).any(|node| get_role(simulator, node) == Some(Role::Voting))
+        })?;
+        assert_eq!(get_term(&simulator), next_term, "seed {seed}");
+        commit_update(&mut simulator, 0, COMMIT_TIMEOUT)?;
+    }
+    Ok(())
+}
+
+/// Restarts `nodes`, and drops their boot requests, so that they stay at the fence.
+fn hold_at_fence(simulator: &mut Simulator, nodes: NodeSet, fault: Fault) -> Result<()> {
+    simulator.set_message_filter(move |from, _, message| {
+        let may_hold_boot_record =
+            matches!(message, Message::BootRequests(_) | Message::Envelope(_));
+        (!nodes.contains(from) || !may_hold_boot_record).then_some(Duration::ZERO)
+    });
+    restart_nodes(simulator, nodes, fault)
+}
+
+#[test]
+fn replace_proposer_with_lost_disk_before_any_timeout() -> Result<()> {
+    for seed in 0..4 {
+        let (mut simulator, proposer) = start_cluster(Config::new(16, seed))?;
+        let next_term = find_failover_term(&simulator);
+        let successor =
+            certify_term(&simulator, next_term).get_proposer(&simulator.get_keys().cluster);
+        let fault = Fault::DamageDisk(DiskFault::Empty);
+        hold_at_fence(&mut simulator, NodeSet::from_node(successor), fault)?;
+        simulator.run_for(2 * SECOND)?;
+        simulator.apply_fault(NodeSet::from_node(proposer), Fault::Kill)?;
+        simulator.wait_until(TIMEOUT, |simulator| get_term(simulator) == next_term)?;
+        simulator.wait_until(SILENCE_TIMEOUT, |simulator| get_term(simulator) > next_term)?;
     }
     Ok(())
 }

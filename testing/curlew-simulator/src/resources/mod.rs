@@ -12,7 +12,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use curlew_node::Inbox;
 use curlew_protocol::{Action, Event, Priority};
-use curlew_types::NodeIndex;
+use curlew_types::{NodeIndex, NodeSet};
 
 use self::costs::{Cost, DATAGRAM_BYTES};
 use self::hosts::MAX_HOST_BACKLOG;
@@ -68,6 +68,7 @@ pub(super) struct Queues {
     was_timer_last: bool,
     next_status_at: Duration,
     granted_until: BTreeMap<NodeIndex, Duration>,
+    congested_peers: NodeSet,
     send_queues: BTreeMap<ProcessIndex, SendQueue>,
 }
 
@@ -81,6 +82,7 @@ impl Queues {
             was_timer_last: false,
             next_status_at: Duration::ZERO,
             granted_until: BTreeMap::new(),
+            congested_peers: NodeSet::default(),
             send_queues: BTreeMap::new(),
         }
     }
@@ -191,6 +193,12 @@ impl Simulator {
             let status = running.machine.get_status();
             queues.inbox.set_proposer(status.proposer);
             running.admission.set_load(status.load);
+            let peers = (queues.send_queues.iter())
+                .filter_map(|(peer, queue)| queue.is_congested(now).then_some(*peer))
+                .collect();
+            if std::mem::replace(&mut queues.congested_peers, peers) != peers {
+                queues.inbox.push_event(Event::Congested(peers));
+            }
         }
         let is_timer_due = running.machine.get_deadline() <= now - process.started_at;
         queues.was_timer_last = is_timer_due && (!queues.was_timer_last || queues.inbox.is_empty());
@@ -258,11 +266,12 @@ impl Simulator {
         priority: Priority,
         bytes: &Bytes,
     ) {
+        let now = self.now;
         let Some(queues) = self.get_queues(from) else {
             return self.transmit_bytes(from, to, priority, bytes, Duration::ZERO);
         };
         let queue = queues.send_queues.entry(to).or_default();
-        queue.push_message(priority, bytes);
+        queue.push_message(priority, bytes, now);
         if !queue.is_poll_scheduled {
             self.poll_send_queue(from, to);
         }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_protocol::Priority;
+use curlew_types::DELTA;
 
 /// In order of transmission, each with the backlog above which the mesh drops new messages.
 const CLASSES: [(Priority, usize); 3] = [
@@ -27,7 +28,8 @@ pub struct LinkLimits {
 
 #[derive(Default)]
 struct ClassQueue {
-    messages: VecDeque<Bytes>,
+    /// Each with the time at which it was queued.
+    messages: VecDeque<(Duration, Bytes)>,
     backlog_bytes: usize,
     /// Of the first message.
     sent_bytes: usize,
@@ -44,13 +46,20 @@ pub struct SendQueue {
 }
 
 impl SendQueue {
-    pub fn push_message(&mut self, priority: Priority, bytes: &Bytes) {
+    pub fn push_message(&mut self, priority: Priority, bytes: &Bytes, now: Duration) {
         for (queue, (class, max_backlog_bytes)) in self.classes.iter_mut().zip(CLASSES) {
             if class == priority && queue.backlog_bytes < max_backlog_bytes {
                 queue.backlog_bytes += bytes.len();
-                queue.messages.push_back(bytes.clone());
+                queue.messages.push_back((now, bytes.clone()));
             }
         }
+    }
+
+    /// Whether the bandwidth, and not the window, delays stream messages by more than Δ.
+    pub fn is_congested(&self, now: Duration) -> bool {
+        let [_, stream, _] = &self.classes;
+        self.busy_until >= now
+            && (stream.messages.front()).is_some_and(|(time, _)| now > *time + DELTA)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -69,15 +78,19 @@ impl SendQueue {
         while self.busy_until < now + POLL_INTERVAL && self.in_flight_bytes < limits.window_bytes {
             let (queue, (priority, _)) = (self.classes.iter_mut().zip(CLASSES))
                 .find(|(queue, _)| !queue.messages.is_empty())?;
-            let size = SEGMENT_BYTES.min(queue.messages[0].len() - queue.sent_bytes);
+            let size = SEGMENT_BYTES.min(queue.messages[0].1.len() - queue.sent_bytes);
             self.busy_until = self.busy_until.max(now)
                 + Duration::from_secs_f64(size as f64 * 8e-6 / limits.mbit_s);
             (self.segments).push_back((self.busy_until + limits.round_trip, size));
             self.in_flight_bytes += size;
             queue.sent_bytes += size;
-            if queue.sent_bytes == queue.messages[0].len() {
+            if queue.sent_bytes == queue.messages[0].1.len() {
                 queue.backlog_bytes -= std::mem::take(&mut queue.sent_bytes);
-                return Some((priority, queue.messages.pop_front()?, self.busy_until - now));
+                return Some((
+                    priority,
+                    queue.messages.pop_front()?.1,
+                    self.busy_until - now,
+                ));
             }
         }
         None
@@ -96,10 +109,10 @@ mod tests {
             round_trip: Duration::from_millis(100),
         };
         let (mut queue, mut sent) = (SendQueue::default(), Vec::new());
-        queue.push_message(Priority::Bulk, &vec![0; 1 << 20].into());
+        queue.push_message(Priority::Bulk, &vec![0; 1 << 20].into(), Duration::ZERO);
         for now in (0..1_000).map(|index| POLL_INTERVAL * index) {
             if now == Duration::from_millis(10) {
-                queue.push_message(Priority::Control, &Bytes::from_static(b"vote"));
+                queue.push_message(Priority::Control, &Bytes::from_static(b"vote"), now);
             }
             while let Some((priority, _, delay)) = queue.pop_message(limits, now) {
                 sent.push((priority, (now + delay).as_millis()));

@@ -1,8 +1,8 @@
 //! Estimates whether the cluster is overloaded, which sets the minimum of each window.
 //!
-//! Latency cannot tell overload from a slow proposer. Utilization can: behind a slow proposer a node
-//! is idle, however the proposer times its bursts. Slow links leave it idle too, but they end one
-//! term after another.
+//! Latency cannot tell overload from a slow proposer, behind which a node is idle. High utilization
+//! shows overload, but low utilization does not exclude it: the node may verify on several cores, or
+//! the links may be too slow. The proposed cost shows the first case, and repeated failed terms the second.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -223,3 +223,4 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [403](403-resubmitting-after-an-ingress-restart.md) Resubmitting after an ingress restart
 - [461](461-second-reading-of-the-gateway.md) A second reading of the gateway and the writers
 - [470](470-elections-while-nodes-restart.md) Elections while nodes restart
+- [472](472-slow-links-and-overload.md) Slow links in the simulator

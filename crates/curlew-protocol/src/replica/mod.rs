@@ -176,7 +176,7 @@ impl Replica {
             has_responder: !links.get_responders().is_empty(),
             quorum_reported_since: links.find_quorum_report_time(),
             newest_height: certificates.get_newest_height(),
-            awaited_since: certificates.iter_unadopted().next().map(|(_, time)| *time),
+            is_behind: certificates.iter_unadopted().next().is_some(),
             transferred_bytes: transfer.map_or(0, |progress| progress.received_bytes),
         };
         let previous_role = self.safety.get_role();

@@ -17,9 +17,7 @@ use crate::outbox::Effect;
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 /// The same timeout while it knows of a newer view.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
-/// A cold start waits this long for the table of a newer certificate to begin arriving.
-const DELIVERY_TIMEOUT: Duration = Duration::from_secs(1);
-/// It then waits this long for each further chunk.
+/// A cold start waits this long for each further chunk of a newer view.
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What the other components have observed since the start.
@@ -29,8 +27,8 @@ pub(crate) struct StartupInput {
     pub quorum_reported_since: Option<Duration>,
     /// Height of the newest verified certificate.
     pub newest_height: Height,
-    /// When that certificate was verified, if its table has not arrived.
-    pub awaited_since: Option<Duration>,
+    /// That certificate's table has not arrived.
+    pub is_behind: bool,
     /// The bytes that the running chunk transfer has received.
     pub transferred_bytes: u64,
 }
@@ -110,24 +108,26 @@ impl Safety {
             self.startup.newer_view_at = now;
             self.startup.transfer_deadline = now + CHUNK_TIMEOUT;
         }
-        // A node that is paused or cut off also sees no certificate, so its peers must confirm the stall.
-        if (input.quorum_reported_since).is_some_and(|time| self.fence.is_cold_start_due(time))
-            && self.has_epoch_table(context)
-            && (input.awaited_since).is_none_or(|time| {
-                now >= (time + DELIVERY_TIMEOUT).max(self.startup.transfer_deadline)
-            })
-        {
+        // A node that is paused or cut off also sees no certificate and no chunk, so its peers must
+        // confirm the stall after both timeouts.
+        let is_stalled = (input.quorum_reported_since).is_some_and(|time| {
+            self.fence.is_cold_start_due(time)
+                && (!input.is_behind || time >= self.startup.transfer_deadline)
+        });
+        if is_stalled && self.has_epoch_table(context) {
             tracing::info!("cold start: a quorum reports no new certificate, voting from the disk");
             self.fence.start_cold();
         }
 
-        let read_timeout = input
-            .awaited_since
-            .map_or(READ_TIMEOUT, |_| TRANSFER_TIMEOUT);
+        let read_timeout = if input.is_behind {
+            TRANSFER_TIMEOUT
+        } else {
+            READ_TIMEOUT
+        };
         let may_publish = match self.get_role() {
             Role::Lost => false,
             Role::Fenced => {
-                (input.quorum_reported_since.is_some() && input.awaited_since.is_none())
+                (input.quorum_reported_since.is_some() && !input.is_behind)
                     || now >= self.startup.newer_view_at + read_timeout
             }
             Role::Voting => true,
@@ -174,5 +174,44 @@ impl Safety {
             }
         }
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::DurableState;
+    use crate::test_requests::build_context;
+
+    #[test]
+    fn start_cold_only_on_reports_that_follow_last_chunk_timeout() {
+        // The last chunk arrives at second 3. The node may be paused after the reports.
+        for (is_behind, reported_at_s, expected) in [
+            (true, 3, Role::Fenced),
+            (true, 5, Role::Voting),
+            (false, 1, Role::Fenced),
+            (false, 3, Role::Voting),
+        ] {
+            let mut context = build_context(0);
+            let mut safety = Safety::new(&context, DurableState::new_genesis(&context.cluster));
+            let mut input = StartupInput {
+                has_responder: true,
+                quorum_reported_since: None,
+                newest_height: Height::default(),
+                is_behind: true,
+                transferred_bytes: 1,
+            };
+            context.now = Duration::from_secs(3);
+            safety.poll_startup(&mut context, &input);
+            context.now = Duration::from_secs(60);
+            input.is_behind = is_behind;
+            input.quorum_reported_since = Some(Duration::from_secs(reported_at_s));
+            safety.poll_startup(&mut context, &input);
+            assert_eq!(
+                safety.get_role(),
+                expected,
+                "is_behind {is_behind}, reported_at_s {reported_at_s}"
+            );
+        }
     }
 }

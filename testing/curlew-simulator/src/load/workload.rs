@@ -107,10 +107,12 @@ impl Workload {
     /// Starts the requests of one `STEP`, at `rate` updates per second.
     pub fn start_requests(&mut self, simulator: &mut Simulator, rate: u32) -> Result<()> {
         let mean_count = f64::from(rate) / f64::from(self.batch_size) * STEP.as_secs_f64();
+        // The dispatcher takes a version for the time of signing.
+        let version = simulator.now.as_micros() as u64;
         for _ in 0..self.rng.sample(Poisson::new(mean_count)?) as usize {
             let updates: Vec<_> = (self.samples.len() as u64 * u64::from(self.batch_size)..)
                 .take(self.batch_size as usize)
-                .map(|index| build_update((index % self.prefix_count) as u32, index + 1, Some(1)))
+                .map(|index| build_update((index % self.prefix_count) as u32, version, Some(1)))
                 .collect();
             let operator_id = self.rng.random_range(0..OPERATOR_COUNT);
             let (region, client_index) = self.operators[operator_id as usize];

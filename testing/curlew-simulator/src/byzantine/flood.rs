@@ -73,14 +73,14 @@ impl Flood {
                 .choose(&mut context.rng),
         );
         let targets = (NodeSet::from_iter(targets) | NodeSet::from_node(signed.proposer)) & honest;
-        Some((targets, self.build_valid_messages(context, proposal)))
+        Some((targets, self.build_valid_messages(context, proposal)?))
     }
 
     fn build_valid_messages(
         &mut self,
         context: &mut Context,
         proposal: &Proposal,
-    ) -> Vec<(&'static str, Message)> {
+    ) -> Option<Vec<(&'static str, Message)>> {
         let header = proposal.signed.header;
         let boot_record = sign_boot_record(
             context,
@@ -90,7 +90,7 @@ impl Flood {
                 ..header.height
             },
         );
-        let batch = BatchBody::encode([&boot_record]);
+        let batch = self.batches.last()?.clone();
         // Consecutive slots, which run ahead of the clock and never conflict.
         let start_us = self.slot_end_us.max(context.unix_us);
         let announcement = sign_announcement(context, header.height.term, start_us, &batch);
@@ -109,7 +109,7 @@ impl Flood {
             query,
             may_relay: true,
         };
-        vec![
+        Some(vec![
             (
                 "replayed_proposals",
                 Message::Proposal(Box::new(proposal.clone())),
@@ -121,7 +121,7 @@ impl Flood {
             ("replayed_batches", Message::Batches(self.batches.clone())),
             ("boot_records", Message::BootRequests(vec![boot_record])),
             (
-                "boot_records",
+                "forwards",
                 Message::Forward {
                     term_certificate: proposal.term_certificate.clone(),
                     batch: batch.clone(),
@@ -132,7 +132,7 @@ impl Flood {
                 Message::Offer(vec![announcement.clone(); REPLAYED_REQUEST_COUNT]),
             ),
             (
-                "boot_records",
+                "announcements",
                 Message::Announcement {
                     announcement,
                     batch,
@@ -169,7 +169,7 @@ impl Flood {
                     height: Height::default(),
                 },
             ),
-        ]
+        ])
     }
 
     /// Repeats the recorded requests up to just under the transport's limit.

@@ -199,15 +199,19 @@ impl Replica {
     }
 
     /// Returns whether a certificate could form. Faulty nodes can vote while they claim to be
-    /// restarting, so such claims count only in a term without a certificate.
+    /// restarting, so such claims count only in a term without a certificate, and the proposer's
+    /// only just after this node's own cold start.
     fn has_voting_quorum(&self) -> bool {
         let (context, links) = (&self.context, &self.dissemination.links);
         let term_start = Height::new(context.cluster.get_epoch(), context.get_term(), 0);
+        let restarting = self.get_restarting_nodes();
         links.has_quorum()
-            && (context.get_proposer().is_none()
-                || self.dissemination.certificates.get_newest_height() > term_start
-                || (links.get_reachable() - self.get_restarting_nodes()).len()
-                    >= context.cluster.get_quorum())
+            && context.get_proposer().is_none_or(|proposer| {
+                self.dissemination.certificates.get_newest_height() > term_start
+                    || ((links.get_reachable() - restarting).len() >= context.cluster.get_quorum()
+                        && !(restarting.contains(proposer)
+                            && self.safety.is_starting_cold(context.now)))
+            })
     }
 
     fn poll_components(&mut self) {

@@ -12,6 +12,7 @@ use super::fence::Step;
 use crate::context::Context;
 use crate::interface::{Action, Role};
 use crate::outbox::Effect;
+use crate::tuning::HEARTBEAT_INTERVAL;
 
 /// A node with an intact disk serves its own view after this long without catch-up progress.
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
@@ -42,6 +43,7 @@ pub(super) struct Startup {
     transferred_bytes: u64,
     /// Until then the running transfer may still deliver a newer view.
     transfer_deadline: Duration,
+    cold_started_at: Option<Duration>,
 }
 
 impl Startup {
@@ -52,6 +54,7 @@ impl Startup {
             has_reported_misuse: false,
             transferred_bytes: 0,
             transfer_deadline: now,
+            cold_started_at: None,
         }
     }
 }
@@ -59,6 +62,11 @@ impl Startup {
 impl Safety {
     pub fn is_publishing(&self) -> bool {
         self.startup.has_published
+    }
+
+    /// Returns whether honest peers may still be about to start cold, as this node has.
+    pub fn is_starting_cold(&self, now: Duration) -> bool {
+        (self.startup.cold_started_at).is_some_and(|time| now < time + HEARTBEAT_INTERVAL)
     }
 
     /// Returns whether only the peers' reports are missing for a cold start.
@@ -117,6 +125,7 @@ impl Safety {
         if is_stalled && self.has_epoch_table(context) {
             tracing::info!("cold start: a quorum reports no new certificate, voting from the disk");
             self.fence.start_cold();
+            self.startup.cold_started_at = Some(now);
         }
 
         let read_timeout = if input.is_behind {

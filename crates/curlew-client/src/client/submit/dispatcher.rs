@@ -5,6 +5,7 @@ use rand::Rng;
 use tokio::time::Instant;
 
 use super::Tag;
+use super::backlog::BacklogWindow;
 use super::requests::PendingRequests;
 use super::stream_set::{BASE_STREAM_COUNT, Health, Stream, StreamSet};
 use super::stream_state::{Attempt, INITIAL_CREDIT};
@@ -28,6 +29,7 @@ pub enum Command {
 
 pub struct Dispatcher {
     requests: PendingRequests,
+    backlog: BacklogWindow,
     set: StreamSet,
     /// A stream has been demoted since the last sweep.
     has_new_fault: bool,
@@ -50,6 +52,7 @@ impl Dispatcher {
     pub fn new(connector: Connector, rng: &mut impl Rng, now: Instant) -> Self {
         Self {
             requests: PendingRequests::default(),
+            backlog: BacklogWindow::new(now),
             set: StreamSet::new(connector, rng, now),
             has_new_fault: false,
             next_broadcast_at: now,
@@ -115,6 +118,9 @@ impl Dispatcher {
     /// Ends a request with a verified receipt. Unless `is_applied`, it may have needed no decision.
     pub fn handle_receipt(&mut self, node: NodeIndex, tag: Tag, is_applied: bool, now: Instant) {
         let pending = self.requests.remove(tag);
+        if let Some(pending) = &pending {
+            self.backlog.record_commit(pending.request.get_cost(), now);
+        }
         let Some((index, attempt)) = self.remove_attempt(node, tag) else {
             return;
         };
@@ -494,7 +500,11 @@ impl Dispatcher {
     }
 
     fn send_queued(&mut self, operator: Author, ranking: &mut Vec<usize>, now: Instant) {
-        while let Some((tag, pending)) = self.requests.get_next_queued(operator, now) {
+        while let Some((tag, pending, is_backlog)) = self.requests.get_next_queued(operator, now) {
+            let (cost, sent_cost) = (pending.request.get_cost(), self.requests.get_sent_cost());
+            if is_backlog && !self.backlog.may_send(cost, sent_cost, now) {
+                return;
+            }
             let first = &self.set.streams[ranking[0]];
             if self.set.streams.len() < self.count_needed_streams()
                 && (first.health < Health::Late || first.is_committing())
@@ -523,6 +533,9 @@ impl Dispatcher {
             };
             self.send_request(index, tag, now);
             self.requests.dequeue(tag);
+            if is_backlog {
+                self.backlog.record_transmission(cost);
+            }
             let stream = &mut self.set.streams[index];
             if stream.health < Health::Late {
                 stream.serving_since.get_or_insert(now);

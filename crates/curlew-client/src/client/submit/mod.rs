@@ -1,5 +1,6 @@
 //! Submission of requests over streams, with failover (`docs/api.md`).
 
+mod backlog;
 pub mod dispatcher;
 mod driver;
 mod requests;

@@ -91,11 +91,27 @@ fn find_request_error(request: &WireRequest, connector: &Connector) -> Option<Er
 }
 
 #[derive(Default)]
+struct Queue {
+    /// By version.
+    keys: BTreeSet<(u64, Tag)>,
+    /// Of all requests that the queue has held.
+    newest_version: u64,
+}
+
+impl Queue {
+    /// Returns the lowest version that is at most `max_age` older than the newest.
+    fn compute_min_version(&self, max_age: Duration) -> u64 {
+        (self.newest_version).saturating_sub(max_age.as_micros() as u64)
+    }
+}
+
+#[derive(Default)]
 pub struct PendingRequests {
     requests: BTreeMap<Tag, PendingRequest>,
     deadlines: BTreeSet<(Instant, Tag)>,
-    /// By version. No queue is empty.
-    queues: BTreeMap<Author, BTreeSet<(u64, Tag)>>,
+    /// No queue is empty.
+    queues: BTreeMap<Author, Queue>,
+    queued_cost: usize,
     /// The operators that may have gained a request or credit.
     pub ready_operators: BTreeSet<Author>,
     pub total_cost: usize,
@@ -148,7 +164,11 @@ impl PendingRequests {
 
     pub fn enqueue(&mut self, tag: Tag) {
         if let Some((operator, key)) = self.get_queue_key(tag) {
-            self.queues.entry(operator).or_default().insert(key);
+            let queue = self.queues.entry(operator).or_default();
+            queue.newest_version = queue.newest_version.max(key.0);
+            if queue.keys.insert(key) {
+                self.queued_cost += self.requests[&tag].request.get_cost();
+            }
             self.ready_operators.insert(operator);
         }
     }
@@ -156,10 +176,12 @@ impl PendingRequests {
     pub fn dequeue(&mut self, tag: Tag) {
         if let Some((operator, key)) = self.get_queue_key(tag)
             && let Some(queue) = self.queues.get_mut(&operator)
-            && queue.remove(&key)
-            && queue.is_empty()
+            && queue.keys.remove(&key)
         {
-            self.queues.remove(&operator);
+            self.queued_cost -= self.requests[&tag].request.get_cost();
+            if queue.keys.is_empty() {
+                self.queues.remove(&operator);
+            }
         }
     }
 
@@ -175,29 +197,37 @@ impl PendingRequests {
 
     pub fn is_queued(&self, tag: Tag) -> bool {
         self.get_queue_key(tag).is_some_and(|(operator, key)| {
-            (self.queues.get(&operator)).is_some_and(|queue| queue.contains(&key))
+            (self.queues.get(&operator)).is_some_and(|queue| queue.keys.contains(&key))
         })
     }
 
     /// Returns the oldest queued request of `operator`, which gives the shortest tail latency. But a
-    /// backlog that is too old to commit before its timeout waits for the recent requests.
+    /// backlog that is too old to commit before its timeout waits for the recent requests. Also
+    /// returns whether the request belongs to such a backlog.
     pub fn get_next_queued(
         &self,
         operator: Author,
         now: Instant,
-    ) -> Option<(Tag, &PendingRequest)> {
+    ) -> Option<(Tag, &PendingRequest, bool)> {
         let queue = self.queues.get(&operator)?;
-        let &(newest_version, newest) = queue.last()?;
-        let find_oldest = |max_age: Duration| {
-            let min_version = newest_version.saturating_sub(max_age.as_micros() as u64);
-            (queue.range((min_version, 0)..).next())
+        let has_backlog =
+            queue.keys.first()?.0 < queue.compute_min_version(SUBMIT_TIMEOUT - 2 * HEDGE_TIMEOUT);
+        let recent_version = queue.compute_min_version(PROMISED_LATENCY / 2);
+        let find_oldest = |min_version| {
+            (queue.keys.range((min_version, 0)..).next())
                 .filter(|(_, tag)| now + 2 * HEDGE_TIMEOUT < self.requests[tag].deadline)
         };
-        let tag = find_oldest(SUBMIT_TIMEOUT - 2 * HEDGE_TIMEOUT)
-            .filter(|key| Some(*key) == queue.first())
-            .or_else(|| find_oldest(PROMISED_LATENCY / 2))
-            .map_or(newest, |&(_, tag)| tag);
-        Some((tag, &self.requests[&tag]))
+        let &(version, tag) = find_oldest(0)
+            .filter(|_| !has_backlog)
+            .or_else(|| find_oldest(recent_version))
+            .or(queue.keys.last())?;
+        let is_backlog = has_backlog && version < recent_version;
+        Some((tag, &self.requests[&tag], is_backlog))
+    }
+
+    /// Returns the cost of the requests that are not queued.
+    pub fn get_sent_cost(&self) -> usize {
+        self.total_cost - self.queued_cost
     }
 
     pub fn get_count(&self) -> usize {

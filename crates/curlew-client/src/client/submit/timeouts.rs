@@ -14,6 +14,9 @@ pub const PROBE_INTERVAL: Duration = SWEEP_INTERVAL.saturating_mul(5);
 pub const OVERLOAD_PAUSE: Duration = DELTA.saturating_mul(6);
 /// Mean interval between the connections that no request waits for.
 pub const CONNECT_INTERVAL: Duration = DELTA.saturating_mul(3);
+/// A client's backlog yields while requests take longer. It is below the latency that a node's window
+/// aims for, so that window has capacity for new requests.
+pub const BACKLOG_LATENCY: Duration = DELTA.saturating_mul(5);
 /// The latency that the cluster promises.
 pub const PROMISED_LATENCY: Duration = DELTA.saturating_mul(20);
 /// Default limit on one submission: a node's own limit of 3 s, and a round trip.

@@ -164,10 +164,12 @@ impl Ingress {
     /// This node knows that it forwarded its requests, so it can complain without an announcement.
     /// A saturated node cannot tell who caused the delay, and leaves that to its announcements.
     /// A proposer that drains a backlog keeps the nodes busy, so a node that `is_idle` grants no delay for one.
+    /// While the chain `is_behind` a received proposal, that may hold the request, and the delay may be a supplier's.
     pub fn has_overdue_request(
         &self,
         context: &Context,
         is_idle: bool,
+        is_behind: bool,
         is_throttled: impl Fn(Author) -> bool,
     ) -> bool {
         if self.deadline.is_saturated {
@@ -190,7 +192,7 @@ impl Ingress {
             .take_while(|entry| {
                 context.has_expired(entry.added_at, min_age) && (is_idle || is_late(entry))
             })
-            .filter(|entry| !entry.is_proposed() || is_past_grace(entry))
+            .filter(|entry| !(entry.is_proposed() || is_behind) || is_past_grace(entry))
             .any(|entry| !is_throttled(entry.request.get_author()))
     }
 

@@ -134,11 +134,11 @@ impl Mempool {
         chain: &ProposalChain,
         proposed_height: Option<Height>,
     ) -> bool {
-        let is_idle =
-            self.load_meter.is_proposer_idle() && proposed_height <= Some(chain.get_tip_height());
+        let is_behind = proposed_height > Some(chain.get_tip_height());
+        let is_idle = self.load_meter.is_proposer_idle() && !is_behind;
         let is_throttled = build_throttle_filter(&self.rate_limits, &self.shares, context.now);
         self.ingress
-            .has_overdue_request(context, is_idle, is_throttled)
+            .has_overdue_request(context, is_idle, is_behind, is_throttled)
             || self.censorship.has_overdue_request(context)
             || self.boot_requests.has_overdue_request(context, chain)
     }

@@ -291,7 +291,10 @@ impl StreamSet {
             .enumerate()
             .filter(|(index, stream)| {
                 // The home region gets every second turn. Others are rarely tried while a stream works.
-                let is_urgent = have_all_failed || stream.max_round_trip.is_zero();
+                // So is a home region whose node has lied.
+                let has_lied = (stream.failure.as_ref())
+                    .is_some_and(|(_, failure)| failure.kind == FailureKind::InvalidResponse);
+                let is_urgent = have_all_failed || (stream.max_round_trip.is_zero() && !has_lied);
                 let interval = if is_urgent {
                     CONNECT_INTERVAL * 4 / 3
                 } else {

@@ -43,3 +43,38 @@ impl BacklogWindow {
         self.credit = self.credit.saturating_sub(MIN_SHARE_DIVISOR * cost);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+    use std::time::Duration;
+
+    use super::*;
+
+    /// Returns how much backlog is sent in the third second, beside one new request per millisecond.
+    fn count_backlog_requests(latency_ms: u64) -> usize {
+        let start = Instant::now();
+        let (mut window, mut sent_times_ms) = (BacklogWindow::new(start), VecDeque::new());
+        let mut backlog_count = 0;
+        for time_ms in 0..3000 {
+            let now = start + Duration::from_millis(time_ms);
+            while (sent_times_ms.pop_front_if(|sent_ms| *sent_ms + latency_ms <= time_ms)).is_some()
+            {
+                window.record_commit(1, now);
+            }
+            sent_times_ms.push_back(time_ms);
+            while window.may_send(1, sent_times_ms.len(), now) {
+                window.record_transmission(1);
+                sent_times_ms.push_back(time_ms);
+                backlog_count += usize::from(time_ms >= 2000);
+            }
+        }
+        backlog_count
+    }
+
+    #[test]
+    fn send_backlog_at_minimum_share_unless_latency_is_low() {
+        assert!(count_backlog_requests(250) > 10_000);
+        assert!((125..150).contains(&count_backlog_requests(700)));
+    }
+}

@@ -352,7 +352,8 @@ impl Dispatcher {
             self.requests.mark_all_ready();
         }
         if self.is_unavailable() {
-            self.set.add_all_regions(now);
+            let newest = self.requests.iter().next_back().map(|(tag, _)| tag);
+            self.try_all_regions(newest.expect("a request is pending"), now);
         }
         if now >= self.set.get_connect_deadline() {
             self.maintain_connections(now);
@@ -363,7 +364,7 @@ impl Dispatcher {
                 self.send_queued(operator, &mut ranking, now);
             }
         }
-        self.send_probe(now);
+        self.send_probe(None, now);
         std::mem::take(&mut self.commands)
     }
 
@@ -391,9 +392,14 @@ impl Dispatcher {
 
     fn maintain_connections(&mut self, now: Instant) {
         self.requests.enqueue_denied();
-        if let Some(node) = self.set.connect_next_stream(now) {
-            self.commands.push(Command::Open(node));
+        if let Some((index, previous_node)) = self.set.connect_next_stream(now) {
+            self.commands.extend(previous_node.map(Command::Close));
+            self.commands
+                .push(Command::Open(self.set.streams[index].node));
             self.next_probe_at = now;
+            if previous_node.is_some() {
+                self.send_probe(Some(index), now);
+            }
         }
         if let Some(node) = self.set.select_replaced_node(now) {
             self.close_stream(node, build_timeout_failure(), now);
@@ -423,19 +429,23 @@ impl Dispatcher {
             self.next_broadcast_at = now + PROMISED_LATENCY;
             self.confirm_denial(tag, now);
         } else if now >= answered_at + PROMISED_LATENCY {
-            // The nodes of all streams may be faulty. The other regions count as failed until they commit.
-            let previous_count = self.set.streams.len();
-            self.set.add_all_regions(now);
-            for index in previous_count..self.set.streams.len() {
-                self.send_request(index, tag, now);
-                self.set.demote_stream(index, Health::Failed, now);
-            }
+            self.try_all_regions(tag, now);
         }
         if (has_new_fault && now >= self.slow_until)
             || ((has_new_fault || is_stuck) && now >= self.next_broadcast_at)
         {
             self.next_broadcast_at = now + PROMISED_LATENCY;
             self.broadcast_request(tag, BASE_STREAM_COUNT, now);
+        }
+    }
+
+    /// The nodes of all streams may be faulty. The other regions count as failed until they commit.
+    fn try_all_regions(&mut self, tag: Tag, now: Instant) {
+        let previous_count = self.set.streams.len();
+        self.set.add_all_regions(now);
+        for index in previous_count..self.set.streams.len() {
+            self.send_request(index, tag, now);
+            self.set.demote_stream(index, Health::Failed, now);
         }
     }
 
@@ -544,12 +554,13 @@ impl Dispatcher {
     }
 
     /// Also sends the newest request to an unhealthy stream, which can thereby recover its rank.
-    fn send_probe(&mut self, now: Instant) -> Option<()> {
+    /// Without an `index`, that is the one whose probe is due first.
+    fn send_probe(&mut self, index: Option<usize>, now: Instant) -> Option<()> {
         let (tag, newest) = self.requests.iter().next_back()?;
         if now >= self.next_probe_at
             && (newest.first_sent_at.is_none_or(|time| time == now) || self.requests.is_queued(tag))
         {
-            let index = self.set.select_probe_stream(now)?;
+            let index = index.or_else(|| self.set.select_probe_stream(now))?;
             (self.set.streams[index].probed_at, self.next_probe_at) = (now, now + PROBE_INTERVAL);
             let (pending, node) = (self.requests.get_mut(tag)?, self.set.streams[index].node);
             if !(pending.holders | pending.denying_nodes).contains(node) {

@@ -109,8 +109,10 @@ fn measure_requests(cluster: &Cluster, operator_keys: &[OperatorKey]) -> Result<
     measure_cost("  iterate records", 500, || {
         request.iter_records().map(black_box).count()
     });
-    measure_cost("  verify", 500, || {
-        verify_request(request.clone(), cluster).unwrap()
+    let sign_updates = |key| sign_request(cluster, key, &updates).unwrap();
+    let requests = Vec::from_iter(operator_keys.iter().map(sign_updates));
+    measure_groups("  verify", &requests, 1, |group| {
+        verify_request(group[0].clone(), cluster).unwrap()
     });
     Ok(())
 }
@@ -154,7 +156,7 @@ fn verify_with_zebra(requests: &[WireRequest], cluster: &Cluster) {
     verifier.verify(rand::rng()).unwrap();
 }
 
-/// Operators follow Zipf's law. Prefixes are uniform over a table of 2 million, so caches miss.
+/// Operators are uniform, as in the Peak load. So are prefixes, over a table of 2 million, so caches miss.
 fn measure_small_requests(cluster: &Cluster, operator_keys: &[OperatorKey]) -> Result<()> {
     const ENTRY_COUNT: u32 = 2_000_000;
     let route = Some(Route::new(&[Ipv4Addr::new(192, 0, 2, 1).into()], 1)?);
@@ -170,14 +172,14 @@ fn measure_small_requests(cluster: &Cluster, operator_keys: &[OperatorKey]) -> R
         .map(|index| Record::Route(get_prefix(index), entry.clone()))
         .collect();
     let sign_update = |version| {
-        let rank = (operator_keys.len() as f64).powf(rand::random()) as usize;
+        let key = &operator_keys[rand::random_range(0..operator_keys.len())];
         let prefix = get_prefix(rand::random_range(0..ENTRY_COUNT));
         let update = Update {
             prefix,
             version,
             route: route.clone(),
         };
-        sign_request(cluster, &operator_keys[rank - 1], &[update]).unwrap()
+        sign_request(cluster, key, &[update]).unwrap()
     };
     let requests = Vec::from_iter((1..=40_000).map(|index| sign_update(entry.version + index)));
     println!(
@@ -192,15 +194,14 @@ fn measure_small_requests(cluster: &Cluster, operator_keys: &[OperatorKey]) -> R
                 .map(|request| WireRequest::decode(request.get_bytes())),
         )
     });
-    // Prepares every key.
-    for key in operator_keys {
-        let updates = Vec::from_iter(requests[0].iter_updates());
-        verify_request(sign_request(cluster, key, &updates)?, cluster)?;
-    }
     for group_size in [1, 2, 3, 4, 8, 16, 40, 100, 200, 600, 2000] {
-        measure_groups("  verify", &requests, group_size, |group| {
-            verify_requests(group.to_vec(), cluster).unwrap()
-        });
+        // A new cluster has an empty signature cache.
+        let cluster = &Cluster::new(cluster.get_file().clone())?;
+        for name in ["  verify", "    again"] {
+            measure_groups(name, &requests, group_size, |group| {
+                verify_requests(group.to_vec(), cluster).unwrap()
+            });
+        }
         measure_groups("    baseline: zebra", &requests, group_size, |group| {
             verify_with_zebra(group, cluster)
         });

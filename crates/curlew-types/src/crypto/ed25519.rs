@@ -7,8 +7,9 @@ use ed25519_zebra::{SigningKey, VerificationKey, batch};
 
 use super::{Domain, PublicKey, Signature};
 
-/// A batch uses at most one thread per this many signatures. Smaller parts cost more per signature.
-const MIN_THREAD_ITEM_COUNT: usize = 160;
+/// A batch uses at most one thread per this many signatures. Each part decompresses and multiplies
+/// its keys again, so the protocol's jobs, which already run in parallel, stay below twice this size.
+const MIN_THREAD_ITEM_COUNT: usize = 1024;
 
 static MAX_THREAD_COUNT: LazyLock<usize> =
     LazyLock::new(|| thread::available_parallelism().map_or(1, |count| count.get().min(4)));
@@ -46,8 +47,7 @@ pub(crate) fn verify_message(
         .is_ok()
 }
 
-/// Returns whether all `items` are valid. A large batch is split over threads, since both the
-/// proposer and the voters verify it on the path of a commit.
+/// Returns whether all `items` are valid. A large batch, as in a recovery, is split over threads.
 pub(crate) fn verify_items(items: &[batch::Item]) -> bool {
     let thread_count = MAX_THREAD_COUNT.min(items.len() / MIN_THREAD_ITEM_COUNT);
     if thread_count < 2 {

@@ -3,6 +3,7 @@
 pub(crate) mod bls;
 mod counts;
 pub(crate) mod ed25519;
+mod signature_cache;
 pub(crate) mod threshold;
 mod verifier;
 

@@ -4,6 +4,7 @@ use blst::MultiPoint;
 use blst::min_sig::{self, AggregatePublicKey};
 
 use super::counts::count_ed25519_verifications;
+use super::signature_cache::{CacheKey, SignatureCache};
 use super::{
     BlsPublicKey, BlsSignature, Domain, OperatorSignature, PublicKey, Signature, Verifier, bls,
     ed25519, threshold,
@@ -17,6 +18,7 @@ use crate::{
 pub(crate) struct ClusterVerifier {
     identity_keys: Vec<PublicKey>,
     operator_keys: HashMap<OperatorId, PublicKey>,
+    signature_cache: SignatureCache,
     all_nodes: NodeSet,
     vote_keys: Vec<min_sig::PublicKey>,
     vote_key_sum: AggregatePublicKey,
@@ -51,6 +53,7 @@ impl ClusterVerifier {
                 .iter()
                 .map(|operator| (operator.id, operator.public_key))
                 .collect(),
+            signature_cache: SignatureCache::default(),
             all_nodes: (0..file.nodes.len() as NodeIndex).collect(),
             vote_key_sum: vote_keys.add(),
             vote_keys,
@@ -108,17 +111,27 @@ impl Verifier for ClusterVerifier {
     }
 
     fn verify_operator_signatures(&self, signatures: &[OperatorSignature]) -> bool {
-        count_ed25519_verifications(signatures.len());
-        let build_item = |signed: &OperatorSignature| {
-            Some(ed25519::build_item(
-                *self.operator_keys.get(&signed.operator_id)?,
-                Domain::OperatorRequest,
-                &signed.message,
-                &signed.signature,
-            ))
-        };
-        let items: Option<Vec<_>> = signatures.iter().map(build_item).collect();
-        items.is_some_and(|items| ed25519::verify_items(&items))
+        let mut unverified = Vec::with_capacity(signatures.len());
+        for signed in signatures {
+            let Some(&key) = self.operator_keys.get(&signed.operator_id) else {
+                return false;
+            };
+            unverified.push((CacheKey::new(key, signed), (key, signed)));
+        }
+        self.signature_cache.remove_verified(&mut unverified);
+        if unverified.is_empty() {
+            return true;
+        }
+        count_ed25519_verifications(unverified.len());
+        let items = Vec::from_iter(unverified.iter().map(|&(_, (key, signed))| {
+            let domain = Domain::OperatorRequest;
+            ed25519::build_item(key, domain, &signed.message, &signed.signature)
+        }));
+        let is_valid = ed25519::verify_items(&items);
+        if is_valid {
+            (self.signature_cache).insert_verified(unverified.iter().map(|(key, _)| *key));
+        }
+        is_valid
     }
 
     fn aggregate_votes(&self, signatures: &[BlsSignature]) -> Option<BlsSignature> {
@@ -189,12 +202,41 @@ mod tests {
             Domain::OperatorRequest,
         );
         let signature = ed25519::sign_message(&secret_key, domain, b"signed");
-        let valid_items = vec![ed25519::build_item(key, domain, b"signed", &signature); 1001];
+        let valid_items = vec![ed25519::build_item(key, domain, b"signed", &signature); 4501];
         assert!(ed25519::verify_items(&valid_items));
-        for index in (0..valid_items.len()).step_by(100) {
+        for index in (0..valid_items.len()).step_by(450) {
             let mut items = valid_items.clone();
             items[index] = ed25519::build_item(key, domain, b"forged", &signature);
             assert!(!ed25519::verify_items(&items), "index {index}");
+        }
+    }
+
+    #[test]
+    fn cache_signature_only_if_valid_and_only_for_its_key_and_message() {
+        let generated = generate_cluster(&Spec::new(4), &mut rand::rng()).unwrap();
+        let mut verifier = ClusterVerifier::new(generated.cluster.get_file()).unwrap();
+        let secret_keys = [[1; 32], [2; 32]].map(ed25519_zebra::SigningKey::from);
+        let keys = secret_keys.each_ref().map(ed25519::get_public_key);
+        verifier.operator_keys = (0..).zip(keys).collect();
+        let valid = OperatorSignature {
+            operator_id: 0,
+            message: [3; 64],
+            signature: ed25519::sign_message(&secret_keys[0], Domain::OperatorRequest, &[3; 64]),
+        };
+        let mut forged = [valid; 4];
+        forged[0].operator_id = 1;
+        forged[1].operator_id = 2;
+        forged[2].message[63] ^= 1;
+        forged[3].signature.0[32] ^= 1;
+        for expected_miss_count in [1, 0] {
+            for signed in forged {
+                assert!(!verifier.verify_operator_signatures(&[valid, signed]));
+                assert!(!verifier.verify_operator_signatures(&[signed]));
+            }
+            let mut misses = vec![(CacheKey::new(keys[0], &valid), ())];
+            verifier.signature_cache.remove_verified(&mut misses);
+            assert_eq!(misses.len(), expected_miss_count);
+            assert!(verifier.verify_operator_signatures(&[valid]));
         }
     }
 
@@ -225,6 +267,7 @@ mod tests {
                         }
                     });
                     for signatures in [&batch[1..], &batch] {
+                        verifier.signature_cache = SignatureCache::default();
                         let result = verifier.verify_operator_signatures(signatures);
                         assert_eq!(result, *is_valid, "key {key}, signature {crafted}");
                     }

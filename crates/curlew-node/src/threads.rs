@@ -2,10 +2,13 @@
 
 use std::sync::Once;
 use std::thread::JoinHandle;
+use std::time::Duration;
 
 use tokio::runtime::{Builder, Runtime};
 
 use crate::Error;
+
+const MAX_BLOCKING_THREAD_COUNT: usize = 2;
 
 /// Logs `reason` and exits at once. A node is built to recover from a crash, whereas one that
 /// continues without its disk or one of its threads only appears to work.
@@ -51,23 +54,20 @@ pub(crate) fn lower_thread_priority(nice_increment: i32) {
     }
 }
 
-/// Builds a runtime with at most `max_thread_count` workers, and as many blocking threads.
+/// Builds a runtime with one worker. When it runs out of work it sleeps for `poll_interval`, so the
+/// events of that time share one wake-up. An event on an idle runtime is handled at once.
 pub(crate) fn build_runtime(
     name: &'static str,
-    max_thread_count: usize,
     nice_increment: i32,
+    poll_interval: Duration,
 ) -> Result<Runtime, Error> {
-    let build = || {
-        let thread_count = std::thread::available_parallelism()?
-            .get()
-            .min(max_thread_count);
-        Builder::new_multi_thread()
-            .thread_name(name)
-            .worker_threads(thread_count)
-            .max_blocking_threads(thread_count)
-            .on_thread_start(move || lower_thread_priority(nice_increment))
-            .enable_all()
-            .build()
-    };
-    build().map_err(|cause| Error::Thread { name, cause })
+    Builder::new_multi_thread()
+        .thread_name(name)
+        .worker_threads(1)
+        .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+        .on_thread_start(move || lower_thread_priority(nice_increment))
+        .on_thread_park(move || std::thread::sleep(poll_interval))
+        .enable_all()
+        .build()
+        .map_err(|cause| Error::Thread { name, cause })
 }

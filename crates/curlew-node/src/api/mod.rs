@@ -12,6 +12,7 @@ mod updates;
 
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_client::chain::ClusterChain;
@@ -35,8 +36,8 @@ use crate::http::{check_reads, check_writes};
 use crate::starting_table::StartingTableService;
 use crate::threads::build_runtime;
 
-/// Threads that serve writers' connections.
-const MAX_API_THREAD_COUNT: usize = 2;
+/// A wake-up costs more than a request, so busy writers' connections are polled at this interval.
+const POLL_INTERVAL: Duration = Duration::from_millis(4);
 
 /// The largest request with its protobuf framing.
 const MAX_SUBMIT_BYTES: usize = MAX_REQUEST_BYTES + 64;
@@ -59,7 +60,7 @@ impl ApiServer {
             (epochs.clone().into_routes()).add_service(ClusterFilesServer::new(chain.clone()));
         let participant = epochs.participant.clone();
         routes = add_health_service(routes, move |service| is_ready(&participant, service));
-        let runtime = build_runtime("api", MAX_API_THREAD_COUNT, 0)?;
+        let runtime = build_runtime("api", 0, POLL_INTERVAL)?;
         let _context = runtime.enter();
         let mut publisher = ViewPublisher::new();
         let mut ingress = None;

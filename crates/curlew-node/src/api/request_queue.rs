@@ -10,9 +10,9 @@ use parking_lot::{Condvar, Mutex};
 
 use super::responses::Responder;
 
-/// Requests accumulate this long between batches that are not full, which halves the cost of a
-/// signature. An idle queue starts at once.
-const BATCH_INTERVAL: Duration = Duration::from_millis(2);
+/// Requests accumulate this long between batches that are not full, since each batch wakes four
+/// threads on two nodes. An idle queue starts at once.
+const BATCH_INTERVAL: Duration = Duration::from_millis(10);
 /// Charged for each request in addition to its length: the bytes that cost as much as a signature.
 const REQUEST_OVERHEAD_BYTES: usize = 1 << 10;
 const FULL_BATCH_BYTES: usize = MAX_MESSAGE_REQUEST_COUNT * REQUEST_OVERHEAD_BYTES;
@@ -48,6 +48,8 @@ struct State {
     schedule: VecDeque<ConnectionId>,
     queued_bytes: usize,
     next_batch_at: Option<Instant>,
+    /// Whether a thread waits for `next_batch_at`, so that a submission need not wake one.
+    has_timer_thread: bool,
     is_closed: bool,
 }
 
@@ -89,8 +91,9 @@ impl RequestQueue {
             return Err(submission);
         }
         state.queued_bytes += byte_count;
-        // Otherwise a thread already waits for `next_batch_at`.
-        if state.schedule.is_empty() || state.queued_bytes >= FULL_BATCH_BYTES {
+        if (state.schedule.is_empty() && !state.has_timer_thread)
+            || state.queued_bytes >= FULL_BATCH_BYTES
+        {
             self.batch_ready.notify_one();
         }
         if own_bytes.is_none() {
@@ -106,13 +109,16 @@ impl RequestQueue {
     pub fn pop_batch(&self) -> Option<Vec<Submission>> {
         let mut state = self.state.lock();
         loop {
-            match state.next_batch_at {
+            match state.next_batch_at.filter(|&time| Instant::now() < time) {
                 _ if state.is_closed => return None,
-                _ if state.schedule.is_empty() => self.batch_ready.wait(&mut state),
-                Some(time) if state.queued_bytes < FULL_BATCH_BYTES && Instant::now() < time => {
+                _ if state.queued_bytes >= FULL_BATCH_BYTES => break,
+                None if !state.schedule.is_empty() => break,
+                Some(time) if !state.has_timer_thread => {
+                    state.has_timer_thread = true;
                     self.batch_ready.wait_until(&mut state, time);
+                    state.has_timer_thread = false;
                 }
-                _ => break,
+                _ => self.batch_ready.wait(&mut state),
             }
         }
         state.next_batch_at = Some(Instant::now() + BATCH_INTERVAL);
@@ -165,5 +171,34 @@ mod tests {
         assert_eq!(tags, [1, 2, 1]);
         queue.close();
         assert!(queue.pop_batch().is_none());
+    }
+
+    #[test]
+    fn deliver_submission_before_during_and_after_batch_interval() {
+        let (queue, (sender, batches)) = (RequestQueue::default(), std::sync::mpsc::channel());
+        let delivered_count = std::thread::scope(|scope| {
+            for _ in 0..3 {
+                scope.spawn(|| {
+                    while let Some(batch) = queue.pop_batch() {
+                        sender.send(batch).unwrap();
+                    }
+                });
+            }
+            let is_delivered = |&index: &u32| {
+                std::thread::sleep(BATCH_INTERVAL * (index % 5) / 2);
+                let request_count = [1, 1, MAX_MESSAGE_REQUEST_COUNT][index as usize % 3];
+                let submission = Submission {
+                    requests: vec![TaggedBytes::default(); request_count],
+                    responder: Responder::new().0,
+                    received_at: Instant::now(),
+                };
+                queue.push_submission(ConnectionId(1), submission).is_ok()
+                    && batches.recv_timeout(Duration::from_secs(10)).is_ok()
+            };
+            let delivered_count = (0..60).take_while(is_delivered).count();
+            queue.close();
+            delivered_count
+        });
+        assert_eq!(delivered_count, 60);
     }
 }

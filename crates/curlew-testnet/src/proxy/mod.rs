@@ -31,7 +31,7 @@ const MIN_ITERATION_INTERVAL: Duration = Duration::from_micros(400);
 /// (journal/140-harness-cost.md).
 const UDP_THREAD_COUNT: usize = 4;
 const MIN_TCP_THREAD_COUNT: usize = 2;
-const CORES_PER_TCP_THREAD: usize = 4;
+const CORES_PER_TCP_THREAD: usize = 8;
 /// Readiness events that one iteration handles.
 const MAX_EVENT_COUNT: usize = 256;
 

@@ -8,6 +8,8 @@ use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTime
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
 
+use super::MIN_ITERATION_INTERVAL;
+
 /// Token of the timer and the waker, whose events are not reported.
 const INTERNAL_TOKEN: u64 = u64::MAX;
 
@@ -48,6 +50,7 @@ impl Poller {
     }
 
     /// Blocks until an event, `wake` or `deadline`. Returns the number of `events` filled in.
+    /// Does not block for less than `MIN_ITERATION_INTERVAL`, which the caller sleeps anyway.
     pub fn wait_for_events(
         &self,
         events: &mut [EpollEvent],
@@ -55,7 +58,7 @@ impl Poller {
     ) -> nix::Result<usize> {
         let mut timeout = EpollTimeout::NONE;
         match deadline.map(|deadline| deadline.saturating_duration_since(Instant::now())) {
-            Some(remaining) if remaining.is_zero() => timeout = EpollTimeout::ZERO,
+            Some(remaining) if remaining < MIN_ITERATION_INTERVAL => timeout = EpollTimeout::ZERO,
             Some(remaining) => self.timer.set(
                 Expiration::OneShot(remaining.into()),
                 TimerSetTimeFlags::empty(),

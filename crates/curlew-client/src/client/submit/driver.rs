@@ -241,6 +241,7 @@ impl Driver {
         }
         self.streams
             .values_mut()
+            .filter(|stream| !stream.unsent.is_empty())
             .for_each(RequestStream::flush_requests);
         has_opened
     }

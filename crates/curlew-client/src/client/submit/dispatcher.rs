@@ -557,9 +557,9 @@ impl Dispatcher {
     /// Without an `index`, that is the one whose probe is due first.
     fn send_probe(&mut self, index: Option<usize>, now: Instant) -> Option<()> {
         let (tag, newest) = self.requests.iter().next_back()?;
-        if now >= self.next_probe_at
-            && (newest.first_sent_at.is_none_or(|time| time == now) || self.requests.is_queued(tag))
-        {
+        let is_new =
+            newest.first_sent_at.is_none_or(|time| time == now) || self.requests.is_queued(tag);
+        if index.is_some() || (is_new && now >= self.next_probe_at) {
             let index = index.or_else(|| self.set.select_probe_stream(now))?;
             (self.set.streams[index].probed_at, self.next_probe_at) = (now, now + PROBE_INTERVAL);
             let (pending, node) = (self.requests.get_mut(tag)?, self.set.streams[index].node);

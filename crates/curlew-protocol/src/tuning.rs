@@ -108,9 +108,6 @@ pub const BACKOFF_INTERVAL: Duration = multiply_delta(150.0);
 /// A window holds what was decided in this time. It exceeds the latency of a busy host, or of a
 /// cluster with `f` silent nodes, which would otherwise shrink the windows without any queue.
 pub const TARGET_LATENCY: Duration = multiply_delta(6.5);
-/// Replaces `TARGET_LATENCY` during a backoff. Requests near that latency are announced, which takes
-/// bandwidth from the proposals on slow links.
-pub const BACKOFF_LATENCY: Duration = multiply_delta(4.0);
 /// The cost that one proposal adds at most, so that its join delays no keep-alive.
 pub const MAX_PROPOSAL_COST: usize = 16_000;
 /// The bytes per second that all nodes together may announce, and also nack.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use curlew_types::{DELTA, OperatorId};
 
 use super::Load;
-use crate::tuning::{BACKOFF_LATENCY, TARGET_LATENCY};
+use crate::tuning::TARGET_LATENCY;
 
 /// 72,000 requests of one update.
 const MAX_WINDOW: usize = 792_000;
@@ -28,8 +28,7 @@ pub struct AdmissionPermit {
 pub struct Admission {
     node_count: usize,
     min_window: usize,
-    target_latency: Duration,
-    /// The time and cost of the decisions within `target_latency`, and their sum.
+    /// The time and cost of the decisions within [`TARGET_LATENCY`], and their sum.
     decisions: VecDeque<(Duration, usize)>,
     decided_cost: usize,
     /// The cost in the window by operator, and its sum.
@@ -59,11 +58,6 @@ impl Admission {
     }
 
     pub fn set_load(&mut self, load: Load) {
-        self.target_latency = if load.is_backing_off {
-            BACKOFF_LATENCY
-        } else {
-            TARGET_LATENCY
-        };
         self.min_window = load.compute_min_cluster_window() as usize / self.node_count;
     }
 
@@ -134,7 +128,7 @@ impl Admission {
     fn update_limits(&mut self, now: Duration) {
         while let Some((_, cost)) = self
             .decisions
-            .pop_front_if(|(time, _)| *time + self.target_latency <= now)
+            .pop_front_if(|(time, _)| *time + TARGET_LATENCY <= now)
         {
             self.decided_cost -= cost;
         }
@@ -259,22 +253,6 @@ mod tests {
                 model.latency
             );
         }
-    }
-
-    #[test]
-    fn keep_throughput_at_lower_latency_while_backing_off() {
-        let mut model = Model::new(16, 11_000, 250);
-        model.admission.set_load(Load {
-            is_backing_off: true,
-            ..Load::default()
-        });
-        model.run_loads(&[(SMALL_COST, UNLIMITED)], 5);
-        assert!(model.run_loads(&[(SMALL_COST, UNLIMITED)], 5)[0] > 900);
-        assert!(
-            model.latency <= BACKOFF_LATENCY + STEP,
-            "{:?}",
-            model.latency
-        );
     }
 
     #[test]

@@ -14,7 +14,7 @@ pub(super) struct Deadline {
     inherited_delay: Duration,
     /// This node's own processing is the bottleneck, so it sees proposals late.
     pub is_saturated: bool,
-    /// The windows are small, and hold the latency near `BACKOFF_LATENCY`.
+    /// The windows are small, and hold the latency near `TARGET_LATENCY`.
     pub is_backing_off: bool,
 }
 

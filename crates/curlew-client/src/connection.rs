@@ -27,33 +27,17 @@ use crate::{ClientConfig, Error, Result};
 
 /// Limit on the TCP and TLS handshakes together.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-const CALL_KEEPALIVE: Keepalive = Keepalive {
-    interval_s: 1,
-    timeout_s: 3,
-};
-/// Followers and request streams leave a silent node by themselves, so a short timeout would only
-/// close working connections under overload.
-const FOLLOWER_KEEPALIVE: Keepalive = Keepalive {
-    interval_s: 4,
-    timeout_s: 12,
-};
-/// Most request streams are idle, and a ping costs both ends nearly as much as a request.
-const REQUEST_STREAM_KEEPALIVE: Keepalive = Keepalive {
-    interval_s: 16,
-    ..FOLLOWER_KEEPALIVE
-};
+/// A connection with an open call is pinged after this long without incoming data.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+/// A connection is closed if a ping has no answer after this long.
+const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Multiplies both for followers and request streams. They leave a silent node by themselves, so a
+/// short timeout would only close working connections under overload.
+const SLOW_KEEPALIVE_FACTOR: u32 = 4;
 /// HTTP/2 receive window of one call: 186 Mbit/s at a round trip of 180 ms.
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 /// HTTP/2 receive window of one connection.
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
-
-#[derive(Clone, Copy, Debug)]
-struct Keepalive {
-    /// A connection with an open call is pinged after this long without incoming data.
-    interval_s: u64,
-    /// A connection is closed if a ping has no answer after this long.
-    timeout_s: u64,
-}
 
 /// Opens authenticated channels to the nodes of one epoch.
 #[derive(Clone, Debug)]
@@ -67,7 +51,7 @@ pub struct Connector {
     nodes: NodeSet,
     region: RegionIndex,
     is_low_priority: bool,
-    keepalive: Keepalive,
+    keepalive_factor: u32,
 }
 
 impl Connector {
@@ -96,7 +80,7 @@ impl Connector {
             chain: ClusterChain::new(Arc::clone(&cluster)),
             certificates: Arc::default(),
             is_low_priority: false,
-            keepalive: CALL_KEEPALIVE,
+            keepalive_factor: 1,
             cluster,
             credential,
             addresses: addresses.into(),
@@ -136,14 +120,13 @@ impl Connector {
     pub(crate) fn with_low_priority(self) -> Self {
         Self {
             is_low_priority: true,
-            keepalive: FOLLOWER_KEEPALIVE,
-            ..self
+            ..self.with_slow_keepalive()
         }
     }
 
-    pub(crate) fn with_request_stream_keepalive(self) -> Self {
+    pub(crate) fn with_slow_keepalive(self) -> Self {
         Self {
-            keepalive: REQUEST_STREAM_KEEPALIVE,
+            keepalive_factor: SLOW_KEEPALIVE_FACTOR,
             ..self
         }
     }
@@ -232,20 +215,20 @@ impl Connector {
     /// Returns a new channel that connects at its first call, and again after a failure.
     /// Panics if `node` is out of range.
     pub fn connect_node(&self, node: NodeIndex) -> Result<Channel> {
-        Ok(build_endpoint(self.keepalive)
+        Ok(build_endpoint(self.keepalive_factor)
             .connect_with_connector_lazy(self.build_node_dialer(node)?))
     }
 
     /// Like [`Self::connect_node`], for an edge relay at `address` (`HOST:PORT`) that serves other relays.
     pub fn connect_relay(&self, address: impl ToString) -> Result<Channel> {
         let dialer = self.build_dialer(address.to_string(), ServerIdentity::Relay)?;
-        Ok(build_endpoint(self.keepalive).connect_with_connector_lazy(dialer))
+        Ok(build_endpoint(self.keepalive_factor).connect_with_connector_lazy(dialer))
     }
 
     /// Like [`Self::connect_node`], for a node that this epoch need not list.
     pub fn connect_identity(&self, address: SocketAddr, identity_key: NodeKey) -> Result<Channel> {
         let dialer = self.build_dialer(address.to_string(), ServerIdentity::Node(identity_key))?;
-        Ok(build_endpoint(self.keepalive).connect_with_connector_lazy(dialer))
+        Ok(build_endpoint(self.keepalive_factor).connect_with_connector_lazy(dialer))
     }
 
     /// Like [`Self::connect_node`], but completes the handshakes first.
@@ -253,7 +236,7 @@ impl Connector {
         let dialer = self
             .build_node_dialer(node)
             .map_err(|error| tonic::Status::from_error(error.into()))?;
-        build_endpoint(self.keepalive)
+        build_endpoint(self.keepalive_factor)
             .connect_with_connector(dialer)
             .await
             .map_err(|error| tonic::Status::from_error(error.into()))
@@ -316,15 +299,15 @@ async fn open_stream(address: String, config: Arc<rustls::ClientConfig>) -> io::
         })
 }
 
-fn build_endpoint(keepalive: Keepalive) -> Endpoint {
+fn build_endpoint(keepalive_factor: u32) -> Endpoint {
     let (tasks, driver) = TaskGroup::new();
     tokio::spawn(Repoll::new(driver));
     // The dialer does TLS. An `https` URI here would make tonic add a second layer.
     Endpoint::from_static("http://curlew")
         .origin(Uri::from_static("https://curlew"))
         .executor(tasks)
-        .http2_keep_alive_interval(Duration::from_secs(keepalive.interval_s))
-        .keep_alive_timeout(Duration::from_secs(keepalive.timeout_s))
+        .http2_keep_alive_interval(KEEPALIVE_INTERVAL * keepalive_factor)
+        .keep_alive_timeout(KEEPALIVE_TIMEOUT * keepalive_factor)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
 }

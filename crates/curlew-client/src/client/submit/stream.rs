@@ -36,7 +36,7 @@ pub struct RequestStream {
 
 impl RequestStream {
     pub fn open(connector: &Connector, node: NodeIndex) -> (Self, BoxStream<'static, StreamEvent>) {
-        let connection = Connection::open(connector.clone().with_request_stream_keepalive(), node);
+        let connection = Connection::open(connector.clone().with_slow_keepalive(), node);
         let (messages, mut receiver) = mpsc::channel(MAX_UNSENT_MESSAGE_COUNT);
         let requests = stream::poll_fn(move |context| receiver.poll_recv(context));
         let handshakes = connection.wait_for_channel().map_ok(|_| None);

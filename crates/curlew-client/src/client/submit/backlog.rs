@@ -34,9 +34,17 @@ impl BacklogWindow {
         self.credit = (self.credit + cost).min(MIN_SHARE_DIVISOR * self.window as usize);
     }
 
-    /// `sent_cost` is that of all the client's requests in flight.
-    pub fn may_send(&self, cost: usize, sent_cost: usize, now: Instant) -> bool {
-        sent_cost as f64 <= self.compute_window(now) || self.credit >= MIN_SHARE_DIVISOR * cost
+    /// `sent_cost` is that of all the client's requests in flight. Unless a node `is_overloaded`, the
+    /// latency may be an attacker's or the distance's, and twice as much does no harm.
+    pub fn may_send(
+        &self,
+        cost: usize,
+        sent_cost: usize,
+        is_overloaded: bool,
+        now: Instant,
+    ) -> bool {
+        sent_cost as f64 <= self.compute_window(now) * if is_overloaded { 1.0 } else { 2.0 }
+            || self.credit >= MIN_SHARE_DIVISOR * cost
     }
 
     pub fn record_transmission(&mut self, cost: usize) {
@@ -52,7 +60,7 @@ mod tests {
     use super::*;
 
     /// Returns how much backlog is sent in the third second, beside one new request per millisecond.
-    fn count_backlog_requests(latency_ms: u64) -> usize {
+    fn count_backlog_requests(latency_ms: u64, is_overloaded: bool) -> usize {
         let start = Instant::now();
         let (mut window, mut sent_times_ms) = (BacklogWindow::new(start), VecDeque::new());
         let mut backlog_count = 0;
@@ -63,7 +71,7 @@ mod tests {
                 window.record_commit(1, now);
             }
             sent_times_ms.push_back(time_ms);
-            while window.may_send(1, sent_times_ms.len(), now) {
+            while window.may_send(1, sent_times_ms.len(), is_overloaded, now) {
                 window.record_transmission(1);
                 sent_times_ms.push_back(time_ms);
                 backlog_count += usize::from(time_ms >= 2000);
@@ -74,7 +82,8 @@ mod tests {
 
     #[test]
     fn send_backlog_at_minimum_share_unless_latency_is_low() {
-        assert!(count_backlog_requests(250) > 10_000);
-        assert!((125..150).contains(&count_backlog_requests(700)));
+        assert!(count_backlog_requests(250, true) > 10_000);
+        assert!(count_backlog_requests(500, false) > 1000);
+        assert!((125..150).contains(&count_backlog_requests(700, true)));
     }
 }

@@ -512,7 +512,8 @@ impl Dispatcher {
     fn send_queued(&mut self, operator: Author, ranking: &mut Vec<usize>, now: Instant) {
         while let Some((tag, pending, is_backlog)) = self.requests.get_next_queued(operator, now) {
             let (cost, sent_cost) = (pending.request.get_cost(), self.requests.get_sent_cost());
-            if is_backlog && !self.backlog.may_send(cost, sent_cost, now) {
+            let is_overloaded = self.set.streams[ranking[0]].is_overloaded(now);
+            if is_backlog && !self.backlog.may_send(cost, sent_cost, is_overloaded, now) {
                 return;
             }
             let first = &self.set.streams[ranking[0]];

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use crate::hold_timer::HoldTimer;
 use crate::tuning::{
     BACKOFF_INTERVAL, DELTA, FAILED_TERMS_PER_DOUBLING, FORWARD_TIMEOUT, HOLD_INTERVAL,
     PEAK_REQUEST_RATE, RETRY_TIMEOUT, TARGET_LATENCY,
@@ -27,7 +28,7 @@ pub struct Load {
     pub utilization: f64,
     /// The cost that the whole cluster decides per second.
     pub cost_rate: f64,
-    /// Several recent terms have ended with undecided requests.
+    /// This node's links are congested, or several recent terms have ended while it was saturated.
     pub is_backing_off: bool,
 }
 
@@ -59,10 +60,10 @@ pub(crate) struct LoadMeter {
     proposed_cost: usize,
     sampled_at: Duration,
     is_busy: bool,
-    /// The ends of the last terms that left undecided requests, the oldest first.
+    /// The ends of the last terms that left this node saturated, the oldest first.
     failure_times: [Option<Duration>; FAILED_TERMS_PER_DOUBLING as usize],
     backoff_end: Duration,
-    congestion_end: Duration,
+    congestion: HoldTimer,
 }
 
 impl LoadMeter {
@@ -70,14 +71,19 @@ impl LoadMeter {
         Load {
             utilization: self.utilization,
             cost_rate: self.cost_rate,
-            is_backing_off: self.sampled_at < self.backoff_end,
+            is_backing_off: self.sampled_at < self.backoff_end || self.is_congested(),
         }
     }
 
-    /// Whether this node is busy, or gets more than the peak load. That stays true for a moment, until
-    /// the requests that it has delayed are decided.
+    fn is_congested(&self) -> bool {
+        self.congestion.is_active(self.sampled_at)
+    }
+
+    /// Whether this node or its links are busy, or it gets more than the peak load. That stays true for
+    /// a moment, until the requests that it has delayed are decided.
     pub fn is_saturated(&self) -> bool {
         self.max_utilization > SATURATED_UTILIZATION
+            || self.is_congested()
             || self.proposed_cost as f64 > 1.1 * PEAK_COST_RATE * FORWARD_TIMEOUT.as_secs_f64()
     }
 
@@ -87,15 +93,14 @@ impl LoadMeter {
     }
 
     fn compute_lowest_proposer_window(&self) -> f64 {
-        let is_reduced = self.sampled_at < self.backoff_end.max(self.congestion_end);
+        let is_reduced = self.get_load().is_backing_off;
         PEAK_COST_RATE * RETRY_TIMEOUT.as_secs_f64() / if is_reduced { 4.0 } else { 1.0 }
     }
 
     /// Returns the minimum of the proposer's window. Voters keep what it proposes until that is
     /// decided, so it must not far exceed what the cluster has shown that it can carry.
     pub(super) fn compute_min_proposer_window(&self) -> usize {
-        let is_congested = self.sampled_at < self.congestion_end;
-        let cost_rate = if is_congested {
+        let cost_rate = if self.is_congested() {
             0.0
         } else {
             self.max_cost_rate.min(PEAK_COST_RATE)
@@ -130,12 +135,16 @@ impl LoadMeter {
         self.cost_rate += cost as f64 / RETRY_TIMEOUT.as_secs_f64();
     }
 
-    /// Records that the links cannot carry this node's proposals.
+    /// Records that the links cannot carry this node's proposals or announcements.
     pub fn record_congestion(&mut self, now: Duration) {
-        self.congestion_end = now + HOLD_INTERVAL;
+        self.congestion.restart(now);
     }
 
-    pub(super) fn record_failed_term(&mut self, now: Duration) {
+    /// A faulty proposer leaves this node idle, so its term is no sign of overload.
+    pub(super) fn record_term_change(&mut self, now: Duration) {
+        if !self.is_saturated() {
+            return;
+        }
         self.failure_times[0] = Some(now);
         self.failure_times.rotate_left(1);
         if self.failure_times[0].is_some_and(|time| now < time + 2 * BACKOFF_INTERVAL) {
@@ -200,22 +209,24 @@ mod tests {
     }
 
     #[test]
-    fn back_off_for_15_s_after_third_failed_term_within_30_s() {
+    fn back_off_for_15_s_after_third_saturated_term_within_30_s() {
         let mut meter = LoadMeter::default();
-        for (time_s, has_failed, expected) in [
-            (1, true, false),
-            (2, true, false),
-            (40, true, false),
-            (41, true, false),
-            (42, true, true),
-            (56, false, true),
-            (57, false, false),
+        for (time_s, has_new_term, is_saturated, expected) in [
+            (1, true, true, false),
+            (2, true, true, false),
+            (3, true, false, false),
+            (40, true, true, false),
+            (41, true, true, false),
+            (42, true, true, true),
+            (56, false, false, true),
+            (57, false, false, false),
         ] {
             let now = Duration::from_secs(time_s);
-            if has_failed {
-                meter.record_failed_term(now);
-            }
+            meter.record_proposal(usize::from(is_saturated) * PEAK_COST_RATE as usize, now);
             meter.record_state(false, now);
+            if has_new_term {
+                meter.record_term_change(now);
+            }
             assert_eq!(meter.get_load().is_backing_off, expected, "time_s {time_s}");
         }
     }

@@ -25,7 +25,7 @@ mod verification;
 use std::time::Duration;
 
 use curlew_table::Table;
-use curlew_types::{Author, Candidates, Change, Cluster, Height, NodeIndex, NodeSet, Request};
+use curlew_types::{Author, Change, Cluster, Height, NodeIndex, NodeSet, Request};
 
 pub use self::admission::{Admission, AdmissionPermit};
 use rand::RngExt;
@@ -195,11 +195,7 @@ impl Mempool {
         self.retrieval = Retrieval::new(&context.cluster);
         self.queue = VerificationQueue::default();
         self.store.enter_term();
-        // A placement move names one region, and is no failure.
-        let candidates = Candidates::from_term(&context.cluster, context.get_term());
-        if self.get_submitted_count() > 0 && matches!(candidates, Candidates::Outside(_)) {
-            self.load_meter.record_failed_term(context.now);
-        }
+        self.load_meter.record_term_change(context.now);
         self.ingress.enter_term(context);
         self.boot_requests.enter_term(context);
     }

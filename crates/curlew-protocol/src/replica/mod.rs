@@ -226,7 +226,10 @@ impl Replica {
                 &mut self.mempool.store,
             );
         }
-        if (self.dissemination.proposer.iter()).any(|proposer| proposer.is_congested(&self.context))
+        // Faulty peers can congest only their own links.
+        if self.context.congested_peers.len() > self.context.cluster.get_max_faulty_count()
+            || (self.dissemination.proposer.iter())
+                .any(|proposer| proposer.is_congested(&self.context))
         {
             self.mempool.load_meter.record_congestion(self.context.now);
         }

@@ -1,6 +1,6 @@
 # 480: A node's processor time at Peak
 
-**Problem.** At Peak each of 16 nodes needs over a core, so a backlog cannot drain on 32 vCPUs. The target is 0.5 core. **It is still missed:** a node now needs 1.09 cores instead of 1.18.
+**Problem.** At Peak each of 16 nodes needs over a core, so a backlog cannot drain on 32 vCPUs. The target is 0.5 core. **It is still missed:** a node now needs 1.05 cores instead of 1.17.
 On this processor the signatures alone take more than the target.
 
 **Method.** Peak with 16 nodes, 1,000 clients and 300,000 prefixes, on 32 vCPUs of an AMD EPYC without AVX-512. One binary had a switch per change. The figures are thousandths of a core
@@ -18,7 +18,21 @@ per node, from the scheduler's counters over 6 s, and the median of three runs. 
 The old `verify` column lacks the threads that one batch started. Snapshots take 26, the log 20, receipts 10 and readers 10 in every row. By calculation the longer intervals add 8 ms
 to a write at a busy ingress. These runs cannot resolve that.
 
-With one `api` thread a node's writers can use one core at most. The busiest ingress at Peak needs about a quarter of that, and a backlog makes each read and write carry more requests.
+With one `api` thread a node's writers can use one core at most. The mean at Peak is 0.07, and a backlog makes each read and write carry more requests.
+
+## The result, and compiler options
+
+Three alternating runs on another such machine, with the same method:
+
+| Build | Node | `verify` | p99 ms | Cores of all nodes in `kill-all-backlog` |
+| --- | --- | --- | --- | --- |
+| `9090a83` | 1,169 to 1,177 | 574 to 604 | 322 to 375 | 12.1 to 12.6 |
+| **These changes** | **1,037 to 1,061** | 573 to 580 | 300 to 306 | 11.0 to 11.1 |
+| With `lto = "fat"` and one codegen unit | 1,038 to 1,046 | 591 to 592 | 299 | |
+| With `-C target-cpu=x86-64-v3` | 999 to 1,008 | 545 to 549 | 296 to 298 | |
+
+The old build's healthy runs had 0.5 to 2.9% steal, and the others at most 0.6%. Fat LTO gains 1% and takes longer to build. The last row gains 5%, but the program would
+need AVX2 and BMI2. Neither is set. `kill-all-backlog` ended as `Failed` in all six runs, and we did not record which requirement it missed.
 
 ## Repeated requests
 
@@ -34,6 +48,8 @@ The protocol's own cache could not serve, since the ingress runs outside the sta
 | A copy | 1.7 | 0.8 | 0.5 | 0.5 | 0.7 | 0.4 | 0.4 |
 
 A copy also costs 0.4 µs to decode and 0.9 for its lookup, and 2.7 for its proof. The cache costs a new request at most 0.4 µs.
+
+We expected fewer verifications in `kill-all-backlog`, and saw no difference: 15,600 to 16,700 per node and second, against 15,000 to 16,900. So the cache's gain is shown only by the unit costs.
 
 ## What remains
 

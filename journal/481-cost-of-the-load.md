@@ -27,6 +27,7 @@ The signing key is already expanded once.
 ## Options
 
 Three runs each on 32 vCPUs. Medians, in cores; the host's steal varied from 0 to 20%, and raises every figure by up to a tenth.
+Each run tried one change to the clients and one to the proxy, and the rows give the cores of the changed threads.
 
 | Change | Before | After | Kept |
 | --- | --- | --- | --- |

@@ -2,7 +2,7 @@
 //!
 //! Latency cannot tell overload from a slow proposer, behind which a node is idle. High utilization
 //! shows overload, but low utilization does not exclude it: the node may verify on several cores, or
-//! the links may be too slow. The proposed cost shows the first case, and repeated failed terms the second.
+//! the links may be too slow. The proposed cost shows the first case, and congestion the second.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -64,6 +64,7 @@ pub(crate) struct LoadMeter {
     failure_times: [Option<Duration>; FAILED_TERMS_PER_DOUBLING as usize],
     backoff_end: Duration,
     congestion: HoldTimer,
+    supplier_congestion_end: Duration,
 }
 
 impl LoadMeter {
@@ -93,14 +94,15 @@ impl LoadMeter {
     }
 
     fn compute_lowest_proposer_window(&self) -> f64 {
-        let is_reduced = self.get_load().is_backing_off;
+        let is_reduced =
+            self.get_load().is_backing_off || self.sampled_at < self.supplier_congestion_end;
         PEAK_COST_RATE * RETRY_TIMEOUT.as_secs_f64() / if is_reduced { 4.0 } else { 1.0 }
     }
 
     /// Returns the minimum of the proposer's window. Voters keep what it proposes until that is
     /// decided, so it must not far exceed what the cluster has shown that it can carry.
     pub(super) fn compute_min_proposer_window(&self) -> usize {
-        let cost_rate = if self.is_congested() {
+        let cost_rate = if self.is_congested() || self.sampled_at < self.supplier_congestion_end {
             0.0
         } else {
             self.max_cost_rate.min(PEAK_COST_RATE)
@@ -135,7 +137,13 @@ impl LoadMeter {
         self.cost_rate += cost as f64 / RETRY_TIMEOUT.as_secs_f64();
     }
 
-    /// Records that the links cannot carry this node's proposals or announcements.
+    /// Records that the links to most suppliers are congested. Faulty nodes can cause that, so it
+    /// reduces only the proposer's window.
+    pub fn record_supplier_congestion(&mut self, now: Duration) {
+        self.supplier_congestion_end = now + HOLD_INTERVAL;
+    }
+
+    /// Records that the links to more than `f` peers are congested.
     pub fn record_congestion(&mut self, now: Duration) {
         self.congestion.restart(now);
     }
@@ -206,6 +214,19 @@ mod tests {
                 expected_window
             );
         }
+    }
+
+    #[test]
+    fn back_off_on_congestion_unless_only_suppliers_show_it() {
+        let mut meter = LoadMeter::default();
+        meter.record_supplier_congestion(Duration::ZERO);
+        assert_eq!(meter.compute_min_proposer_window(), 11_000);
+        assert!(!meter.is_saturated() && !meter.get_load().is_backing_off);
+        meter.record_congestion(Duration::ZERO);
+        assert!(meter.is_saturated() && meter.get_load().is_backing_off);
+        meter.record_state(false, HOLD_INTERVAL);
+        assert_eq!(meter.compute_min_proposer_window(), 44_000);
+        assert!(!meter.is_saturated() && !meter.get_load().is_backing_off);
     }
 
     #[test]

@@ -396,9 +396,10 @@ impl Dispatcher {
             self.commands.extend(previous_node.map(Command::Close));
             self.commands
                 .push(Command::Open(self.set.streams[index].node));
-            self.next_probe_at = now;
             if previous_node.is_some() {
                 self.send_probe(Some(index), now);
+            } else {
+                self.next_probe_at = now;
             }
         }
         if let Some(node) = self.set.select_replaced_node(now) {
@@ -562,7 +563,8 @@ impl Dispatcher {
             newest.first_sent_at.is_none_or(|time| time == now) || self.requests.is_queued(tag);
         if index.is_some() || (is_new && now >= self.next_probe_at) {
             let index = index.or_else(|| self.set.select_probe_stream(now))?;
-            (self.set.streams[index].probed_at, self.next_probe_at) = (now, now + PROBE_INTERVAL);
+            self.set.streams[index].probed_at = now;
+            self.next_probe_at = self.next_probe_at.max(now) + PROBE_INTERVAL;
             let (pending, node) = (self.requests.get_mut(tag)?, self.set.streams[index].node);
             if !(pending.holders | pending.denying_nodes).contains(node) {
                 pending.probed_nodes.insert(node);

@@ -12,6 +12,9 @@ use super::timeouts::{HEDGE_TIMEOUT, PROMISED_LATENCY, SUBMIT_TIMEOUT, compute_s
 use crate::client::failure::{FailureKind, FailureTally, NodeFailure};
 use crate::{Connector, Error};
 
+/// Requests up to this much older than the newest go before a backlog.
+const RECENT_AGE: Duration = PROMISED_LATENCY.checked_div(2).unwrap();
+
 pub struct PendingRequest {
     pub request: WireRequest,
     pub submitted_at: Instant,
@@ -94,14 +97,14 @@ fn find_request_error(request: &WireRequest, connector: &Connector) -> Option<Er
 struct Queue {
     /// By version.
     keys: BTreeSet<(u64, Tag)>,
-    /// Of all requests that the queue has held.
-    newest_version: u64,
+    /// The highest version of the recently submitted requests, also if it is sent, and its time.
+    newest: Option<(u64, Instant)>,
 }
 
 impl Queue {
-    /// Returns the lowest version that is at most `max_age` older than the newest.
-    fn compute_min_version(&self, max_age: Duration) -> u64 {
-        (self.newest_version).saturating_sub(max_age.as_micros() as u64)
+    /// A version can be far ahead of the clock, so it counts for only `RECENT_AGE`.
+    fn get_newest_version(&self, now: Instant) -> Option<u64> {
+        (self.newest).and_then(|(version, time)| (now < time + RECENT_AGE).then_some(version))
     }
 }
 
@@ -165,7 +168,10 @@ impl PendingRequests {
     pub fn enqueue(&mut self, tag: Tag) {
         if let Some((operator, key)) = self.get_queue_key(tag) {
             let queue = self.queues.entry(operator).or_default();
-            queue.newest_version = queue.newest_version.max(key.0);
+            let submitted_at = self.requests[&tag].submitted_at;
+            if queue.get_newest_version(submitted_at) < Some(key.0) {
+                queue.newest = Some((key.0, submitted_at));
+            }
             if queue.keys.insert(key) {
                 self.queued_cost += self.requests[&tag].request.get_cost();
             }
@@ -210,9 +216,10 @@ impl PendingRequests {
         now: Instant,
     ) -> Option<(Tag, &PendingRequest, bool)> {
         let queue = self.queues.get(&operator)?;
-        let has_backlog =
-            queue.keys.first()?.0 < queue.compute_min_version(SUBMIT_TIMEOUT - 2 * HEDGE_TIMEOUT);
-        let recent_version = queue.compute_min_version(PROMISED_LATENCY / 2);
+        let newest_version = (queue.keys.last()?.0).max(queue.get_newest_version(now).unwrap_or(0));
+        let [min_version, recent_version] = [SUBMIT_TIMEOUT - 2 * HEDGE_TIMEOUT, RECENT_AGE]
+            .map(|age| newest_version.saturating_sub(age.as_micros() as u64));
+        let has_backlog = queue.keys.first()?.0 < min_version;
         let find_oldest = |min_version| {
             (queue.keys.range((min_version, 0)..).next())
                 .filter(|(_, tag)| now + 2 * HEDGE_TIMEOUT < self.requests[tag].deadline)
@@ -257,5 +264,38 @@ impl PendingRequests {
             .first()
             .filter(|(deadline, _)| *deadline <= now)?;
         Some((tag, self.remove(tag)?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use curlew_table::Update;
+    use curlew_types::genesis::{Spec, generate_cluster};
+    use curlew_types::sign_request;
+
+    use super::*;
+
+    #[test]
+    fn count_older_requests_as_backlog_for_one_second_after_newer_one() {
+        let generated = generate_cluster(&Spec::new(4), &mut rand::rng()).unwrap();
+        let (mut requests, start) = (PendingRequests::default(), Instant::now());
+        for (tag, version) in [(0, 1), (1, 60_000_000)] {
+            let update = Update {
+                prefix: "192.0.2.0/24".parse().unwrap(),
+                version,
+                route: None,
+            };
+            let request = sign_request(&generated.cluster, &generated.operator_keys[0], &[update]);
+            requests.insert(tag, request.unwrap(), start + SUBMIT_TIMEOUT, start);
+        }
+        let get_next = |requests: &PendingRequests, now| {
+            let (tag, _, is_backlog) = requests.get_next_queued(Author::Operator(0), now).unwrap();
+            (tag, is_backlog)
+        };
+        assert_eq!(get_next(&requests, start), (1, false));
+        requests.dequeue(1);
+        assert_eq!(requests.get_sent_cost(), requests.total_cost / 2);
+        assert_eq!(get_next(&requests, start), (0, true));
+        assert_eq!(get_next(&requests, start + RECENT_AGE), (0, false));
     }
 }

@@ -73,14 +73,14 @@ impl Flood {
                 .choose(&mut context.rng),
         );
         let targets = (NodeSet::from_iter(targets) | NodeSet::from_node(signed.proposer)) & honest;
-        Some((targets, self.build_valid_messages(context, proposal)?))
+        Some((targets, self.build_valid_messages(context, proposal)))
     }
 
     fn build_valid_messages(
         &mut self,
         context: &mut Context,
         proposal: &Proposal,
-    ) -> Option<Vec<(&'static str, Message)>> {
+    ) -> Vec<(&'static str, Message)> {
         let header = proposal.signed.header;
         let boot_record = sign_boot_record(
             context,
@@ -90,11 +90,6 @@ impl Flood {
                 ..header.height
             },
         );
-        let batch = self.batches.last()?.clone();
-        // Consecutive slots, which run ahead of the clock and never conflict.
-        let start_us = self.slot_end_us.max(context.unix_us);
-        let announcement = sign_announcement(context, header.height.term, start_us, &batch);
-        self.slot_end_us = announcement.slot_us.end;
         let future_height = Height {
             sequence: header.height.sequence + 1000 + self.round_count,
             ..header.height
@@ -109,7 +104,7 @@ impl Flood {
             query,
             may_relay: true,
         };
-        Some(vec![
+        let mut messages = vec![
             (
                 "replayed_proposals",
                 Message::Proposal(Box::new(proposal.clone())),
@@ -120,24 +115,6 @@ impl Flood {
             ),
             ("replayed_batches", Message::Batches(self.batches.clone())),
             ("boot_records", Message::BootRequests(vec![boot_record])),
-            (
-                "forwards",
-                Message::Forward {
-                    term_certificate: proposal.term_certificate.clone(),
-                    batch: batch.clone(),
-                },
-            ),
-            (
-                "offers",
-                Message::Offer(vec![announcement.clone(); REPLAYED_REQUEST_COUNT]),
-            ),
-            (
-                "announcements",
-                Message::Announcement {
-                    announcement,
-                    batch,
-                },
-            ),
             (
                 "unsolicited_votes",
                 Message::Vote {
@@ -169,7 +146,34 @@ impl Flood {
                     height: Height::default(),
                 },
             ),
-        ])
+        ];
+        if let Some(batch) = self.batches.last().cloned() {
+            // Consecutive slots, which run ahead of the clock and never conflict.
+            let start_us = self.slot_end_us.max(context.unix_us);
+            let announcement = sign_announcement(context, header.height.term, start_us, &batch);
+            self.slot_end_us = announcement.slot_us.end;
+            messages.extend([
+                (
+                    "forwards",
+                    Message::Forward {
+                        term_certificate: proposal.term_certificate.clone(),
+                        batch: batch.clone(),
+                    },
+                ),
+                (
+                    "offers",
+                    Message::Offer(vec![announcement.clone(); REPLAYED_REQUEST_COUNT]),
+                ),
+                (
+                    "announcements",
+                    Message::Announcement {
+                        announcement,
+                        batch,
+                    },
+                ),
+            ]);
+        }
+        messages
     }
 
     /// Repeats the recorded requests up to just under the transport's limit.

@@ -1,5 +1,7 @@
 # 472: Slow links in the simulator, and a lower latency target during a backoff
 
+**Withdrawn.** On real processes the target of 400 ms did not help, and updates failed under attack (entry 483). It is commit `d771fed`.
+
 **Problem.** `slow-links` stays unhealthy after its overload (entry 413). **This entry does not show that it holds.** All figures are single simulator runs.
 
     curlew-harness simulate-load overload --rate 3000 --link-mbit-s 5.44 --fault-at-s 2 --fault-duration-s 10 --duration-s 26 --window-s 2

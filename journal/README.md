@@ -37,6 +37,10 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [411](411-own-complaints-and-overload.md) Own complaints, a decaying deadline, and overload
 - [412](412-peak-under-attack-at-120-nodes.md) The new progress rules at 120 nodes
 - [413](413-runs-at-16-nodes.md) Every run of the new progress rules at 16 nodes
+- [472](472-slow-links-and-overload.md) Slow links in the simulator (withdrawn)
+- [483](483-backoff-and-slow-links.md) When to back off, and why slow links still collapse
+- [484](484-a-flood-that-was-banned.md) A flood that was banned at once
+- [485](485-runs-with-the-backlog-window.md) Runs at 16 nodes with the backlog window
 - [441](441-placement-and-nodes-that-cannot-propose.md) Placement and nodes that cannot propose
 
 ## Overload and admission
@@ -46,6 +50,7 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [330](330-fair-server-limits.md) Fair limits instead of fixed ones
 - [350](350-admission-window.md) One admission window, and credit that reserves nothing
 - [410](410-fixed-streams-and-hedges.md) Fixed streams and hedged requests
+- [482](482-a-backlog-that-yields.md) A backlog that yields to new requests
 - [440](440-rate-limits-across-restarts.md) Rate limits across restarts
 
 ## The table
@@ -73,6 +78,8 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [114](114-operator-signatures.md) The cost of one signature per update
 - [210](210-cryptography-review.md) Review of the cryptographic assumptions
 - [371](371-prepared-keys.md) Decompress operators' keys once (withdrawn)
+- [480](480-node-cpu-at-peak.md) A node's processor time at Peak
+- [481](481-cost-of-the-load.md) What the load costs at Peak
 - [395](395-route-types-and-policy-encoding.md) Route types and policy without changing existing bytes
 
 ## Transport between nodes
@@ -223,4 +230,3 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [403](403-resubmitting-after-an-ingress-restart.md) Resubmitting after an ingress restart
 - [461](461-second-reading-of-the-gateway.md) A second reading of the gateway and the writers
 - [470](470-elections-while-nodes-restart.md) Elections while nodes restart
-- [472](472-slow-links-and-overload.md) Slow links in the simulator

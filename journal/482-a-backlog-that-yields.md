@@ -35,12 +35,19 @@ extra copies fell from 214,244 to 51,552 per second. Entry 485 has the runs with
 | In `empty-disks`, nodes whose aggregator had crashed complained about the honest proposer. | A node with an unbuilt proposal gets the grace. A faulty proposer can obtain it, as it already could with private proposals. |
 | In `equivocate-staggered`, clients opened 1,000 connections per second, alternating between two home nodes that forge receipts. | After an invalid receipt, a stream reconnects once per 3.3 s. The next run had 200 to 770 per second. |
 | A second reader found that a node paused during a transfer could start cold on old reports. | The reports must follow the last chunk's timeout. `DELIVERY_TIMEOUT` was redundant, and is gone. |
-| A client reported `Unavailable` after 9 of 16 nodes, where an earlier one tried all (entry 410). | While all streams have failed, they move to the untried nodes, at the fixed rate of connections. |
 
-A reviewer found that one version far ahead of the clock made all queued requests a backlog, so the newest version now counts for 1 s. The reviewer also judged the new test of all 16 nodes
-weaker than the old one: each node is tried once per outage, not once per request, and a silent node holds its stream. We left that, since every request to every node is the retry storm of entry 105.
+A reviewer found that one version far ahead of the clock made all queued requests a backlog, so the newest version now counts for 1 s.
 
 ## Rejected
 
 Of the hedges in a simulated drain, 119,312 were for "lost" requests and 558 for timeouts. We guessed that the first kind was waste, and delayed it while the cluster is slow. The p99 rose from 1,768 to
 2,312 ms, and two dispatcher tests exceeded their limits. The busy region's nodes really do lag, and those hedges leave them.
+
+We also moved streams to untried nodes while all had failed, so that a client tries all 16 nodes before it reports `Unavailable` (entry 410). That is commit `aa0bae5`, and it is withdrawn.
+In partitions it opened 3,000 connections per second, and the proxy counted up to 12,125 connection errors in a run. The reviewer also showed that it helped only the first request of an outage.
+
+## `Overloaded` without a quorum
+
+On a host with 40% steal, `partition-backlog` violated P4 102 times: requests that began without a quorum ended as `Overloaded`. The client took any recent receipt as proof of a quorum. But a node
+also answers a request that was decided before the cut, from its table, and a busy host delivers receipts late. A receipt now counts only if its certificate is newer than the request.
+That uses the client's clock. A clock that is ahead gives `Unavailable` for an overload, and one that is seconds behind leaves the old error.

@@ -352,8 +352,7 @@ impl Dispatcher {
             self.requests.mark_all_ready();
         }
         if self.is_unavailable() {
-            let newest = self.requests.iter().next_back().map(|(tag, _)| tag);
-            self.try_all_regions(newest.expect("a request is pending"), now);
+            self.set.add_all_regions(now);
         }
         if now >= self.set.get_connect_deadline() {
             self.maintain_connections(now);
@@ -364,7 +363,7 @@ impl Dispatcher {
                 self.send_queued(operator, &mut ranking, now);
             }
         }
-        self.send_probe(None, now);
+        self.send_probe(now);
         std::mem::take(&mut self.commands)
     }
 
@@ -392,15 +391,9 @@ impl Dispatcher {
 
     fn maintain_connections(&mut self, now: Instant) {
         self.requests.enqueue_denied();
-        if let Some((index, previous_node)) = self.set.connect_next_stream(now) {
-            self.commands.extend(previous_node.map(Command::Close));
-            self.commands
-                .push(Command::Open(self.set.streams[index].node));
-            if previous_node.is_some() {
-                self.send_probe(Some(index), now);
-            } else {
-                self.next_probe_at = now;
-            }
+        if let Some(node) = self.set.connect_next_stream(now) {
+            self.commands.push(Command::Open(node));
+            self.next_probe_at = now;
         }
         if let Some(node) = self.set.select_replaced_node(now) {
             self.close_stream(node, build_timeout_failure(), now);
@@ -430,23 +423,19 @@ impl Dispatcher {
             self.next_broadcast_at = now + PROMISED_LATENCY;
             self.confirm_denial(tag, now);
         } else if now >= answered_at + PROMISED_LATENCY {
-            self.try_all_regions(tag, now);
+            // The nodes of all streams may be faulty. The other regions count as failed until they commit.
+            let previous_count = self.set.streams.len();
+            self.set.add_all_regions(now);
+            for index in previous_count..self.set.streams.len() {
+                self.send_request(index, tag, now);
+                self.set.demote_stream(index, Health::Failed, now);
+            }
         }
         if (has_new_fault && now >= self.slow_until)
             || ((has_new_fault || is_stuck) && now >= self.next_broadcast_at)
         {
             self.next_broadcast_at = now + PROMISED_LATENCY;
             self.broadcast_request(tag, BASE_STREAM_COUNT, now);
-        }
-    }
-
-    /// The nodes of all streams may be faulty. The other regions count as failed until they commit.
-    fn try_all_regions(&mut self, tag: Tag, now: Instant) {
-        let previous_count = self.set.streams.len();
-        self.set.add_all_regions(now);
-        for index in previous_count..self.set.streams.len() {
-            self.send_request(index, tag, now);
-            self.set.demote_stream(index, Health::Failed, now);
         }
     }
 
@@ -556,15 +545,13 @@ impl Dispatcher {
     }
 
     /// Also sends the newest request to an unhealthy stream, which can thereby recover its rank.
-    /// Without an `index`, that is the one whose probe is due first.
-    fn send_probe(&mut self, index: Option<usize>, now: Instant) -> Option<()> {
+    fn send_probe(&mut self, now: Instant) -> Option<()> {
         let (tag, newest) = self.requests.iter().next_back()?;
-        let is_new =
-            newest.first_sent_at.is_none_or(|time| time == now) || self.requests.is_queued(tag);
-        if index.is_some() || (is_new && now >= self.next_probe_at) {
-            let index = index.or_else(|| self.set.select_probe_stream(now))?;
-            self.set.streams[index].probed_at = now;
-            self.next_probe_at = self.next_probe_at.max(now) + PROBE_INTERVAL;
+        if now >= self.next_probe_at
+            && (newest.first_sent_at.is_none_or(|time| time == now) || self.requests.is_queued(tag))
+        {
+            let index = self.set.select_probe_stream(now)?;
+            (self.set.streams[index].probed_at, self.next_probe_at) = (now, now + PROBE_INTERVAL);
             let (pending, node) = (self.requests.get_mut(tag)?, self.set.streams[index].node);
             if !(pending.holders | pending.denying_nodes).contains(node) {
                 pending.probed_nodes.insert(node);

@@ -117,8 +117,6 @@ pub struct StreamSet {
     regions: Vec<Region>,
     /// The region of each stream that the set can have.
     stream_regions: Vec<RegionIndex>,
-    /// The nodes that have had a stream since all streams failed.
-    tried_nodes: NodeSet,
     next_connect_at: Instant,
     next_replacement_at: Instant,
     rng: SmallRng,
@@ -152,7 +150,6 @@ impl StreamSet {
             streams: Vec::new(),
             regions,
             stream_regions,
-            tried_nodes: NodeSet::default(),
             next_connect_at: now + CONNECT_INTERVAL,
             next_replacement_at: now,
             rng: SmallRng::from_rng(rng),
@@ -283,17 +280,11 @@ impl StreamSet {
     }
 
     /// Connects one stream that is broken or is an unused base stream, if there is one. A broken
-    /// stream moves to another node of its region. While all have failed, so does a connected one, until
-    /// every node has been tried. Returns the stream's index, and the node that it was connected to.
-    pub fn connect_next_stream(&mut self, now: Instant) -> Option<(usize, Option<NodeIndex>)> {
+    /// stream moves to another node of its region. Returns the node.
+    pub fn connect_next_stream(&mut self, now: Instant) -> Option<NodeIndex> {
         // Random, so that the clients of a failed node do not reconnect together.
         self.next_connect_at = now + CONNECT_INTERVAL.mul_f64(self.rng.random_range(0.75..1.25));
         let have_all_failed = self.have_all_failed();
-        self.tried_nodes = if have_all_failed {
-            self.tried_nodes | self.collect_nodes(|_| true)
-        } else {
-            NodeSet::default()
-        };
         let candidates = self
             .streams
             .iter_mut()
@@ -309,15 +300,11 @@ impl StreamSet {
                 } else {
                     SUBMIT_TIMEOUT
                 };
-                let next_node = self.regions[stream.region].unused_nodes.front();
-                let may_move = have_all_failed
-                    && stream.get_timeout().is_none()
-                    && next_node.is_some_and(|node| !self.tried_nodes.contains(*node));
-                (stream.connection.is_none() || may_move)
+                stream.connection.is_none()
                     && (*index < BASE_STREAM_COUNT || stream.health == Health::Failed)
                     && !is_within(self.regions[stream.region].connected_at, interval, now)
             });
-        let (index, stream) = candidates.min_by_key(|(_, stream)| {
+        let (_, stream) = candidates.min_by_key(|(_, stream)| {
             (
                 stream.max_round_trip,
                 self.regions[stream.region].connected_at,
@@ -325,13 +312,12 @@ impl StreamSet {
         })?;
         let region = &mut self.regions[stream.region];
         region.connected_at = Some(now);
-        let previous_node = stream.connection.as_ref().map(|_| stream.node);
         if stream.health == Health::Failed {
             region.unused_nodes.push_back(stream.node);
             stream.node = region.unused_nodes.pop_front()?;
         }
         stream.connect(now);
-        Some((index, previous_node))
+        Some(stream.node)
     }
 
     pub fn get_connect_deadline(&self) -> Instant {

@@ -490,16 +490,6 @@ fn report_unavailable_without_quorum_and_commit_soon_after_heal() {
 }
 
 #[test]
-fn try_all_16_nodes_before_reporting_unavailable() {
-    for seed in 0..240 {
-        let run = Run::simulate(0, seed, 1, 1, |_| Refuse(FailureKind::Unavailable, 0));
-        assert!(matches!(run.results[&0].1, Err(Error::Unavailable(_))));
-        let nodes: HashSet<_> = run.transmissions.iter().map(|sent| sent.node).collect();
-        assert_eq!((nodes.len(), run.opened_count), (16, 16), "{}", run.name);
-    }
-}
-
-#[test]
 fn open_no_more_streams_and_commit_after_outage_despite_false_denial() {
     for kind in [FailureKind::Unavailable, FailureKind::Overloaded] {
         let react = |sent: Transmission| match sent.time_ms {

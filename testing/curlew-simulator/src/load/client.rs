@@ -146,7 +146,14 @@ impl Client {
         {
             return Err(NodeFailure::from_invalid_response("the receipt is invalid"));
         }
-        (self.dispatcher).handle_receipt(node, tag, true, self.origin + simulator.now);
+        // The simulated clients retry both errors, which are all that the age decides.
+        (self.dispatcher).handle_receipt(
+            node,
+            tag,
+            true,
+            Duration::ZERO,
+            self.origin + simulator.now,
+        );
         self.end_submission(tag, true);
         Ok(())
     }

@@ -1,5 +1,7 @@
 //! Assigns requests to streams, and hedges the late ones (`docs/api.md`). No I/O: time is an argument.
 
+use std::time::Duration;
+
 use curlew_types::{Author, NodeIndex, NodeSet, WireRequest};
 use rand::Rng;
 use tokio::time::Instant;
@@ -33,6 +35,8 @@ pub struct Dispatcher {
     set: StreamSet,
     /// A stream has been demoted since the last sweep.
     has_new_fault: bool,
+    /// When the newest certificate of any receipt was made.
+    certified_at: Option<Instant>,
     next_broadcast_at: Instant,
     /// A late request has committed on its first stream, so the cluster is slow and hedges would only
     /// add load. Until this time a request that is not lost waits twice as long for its hedge.
@@ -55,6 +59,7 @@ impl Dispatcher {
             backlog: BacklogWindow::new(now),
             set: StreamSet::new(connector, rng, now),
             has_new_fault: false,
+            certified_at: None,
             next_broadcast_at: now,
             slow_until: now,
             next_sweep_at: now,
@@ -116,7 +121,15 @@ impl Dispatcher {
     }
 
     /// Ends a request with a verified receipt. Unless `is_applied`, it may have needed no decision.
-    pub fn handle_receipt(&mut self, node: NodeIndex, tag: Tag, is_applied: bool, now: Instant) {
+    pub fn handle_receipt(
+        &mut self,
+        node: NodeIndex,
+        tag: Tag,
+        is_applied: bool,
+        certificate_age: Duration,
+        now: Instant,
+    ) {
+        self.certified_at = self.certified_at.max(now.checked_sub(certificate_age));
         let pending = self.requests.remove(tag);
         if let Some(pending) = &pending {
             self.backlog.record_commit(pending.request.get_cost(), now);
@@ -564,13 +577,15 @@ impl Dispatcher {
     fn expire_requests(&mut self, now: Instant) {
         let mut tallies = [None, None];
         while let Some((tag, pending)) = self.requests.pop_expired(now) {
-            // Only a recent receipt proves that a quorum exists.
-            let has_quorum = self.set.streams.iter().any(|stream| {
-                stream.health != Health::Failed
-                    && (stream.receipt_at).is_some_and(|time| {
-                        time > pending.submitted_at && now < time + HEDGE_TIMEOUT
-                    })
-            });
+            // Only a recent receipt proves that a quorum exists, and only with a new certificate:
+            // a node without a quorum still answers the requests that are already decided.
+            let has_quorum = self.certified_at > Some(pending.submitted_at)
+                && self.set.streams.iter().any(|stream| {
+                    stream.health != Health::Failed
+                        && (stream.receipt_at).is_some_and(|time| {
+                            time > pending.submitted_at && now < time + HEDGE_TIMEOUT
+                        })
+                });
             let was_queued = pending.holders.is_empty()
                 || (!pending.is_hedged && pending.sent_at > pending.submitted_at + HEDGE_TIMEOUT);
             let error = if has_quorum && was_queued {

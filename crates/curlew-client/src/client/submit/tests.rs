@@ -50,12 +50,14 @@ static CLUSTERS: LazyLock<[(Connector, WireRequest); 2]> = LazyLock::new(|| {
 enum Reaction {
     Commit(u64),
     CommitAndDrain,
+    /// Sends a receipt whose certificate is from time 0.
+    AnswerFromTable,
     RefuseAndDrain,
     Refuse(FailureKind, u64),
     Close(FailureKind, u64),
     Ignore,
 }
-use Reaction::{Close, Commit, CommitAndDrain, Ignore, Refuse, RefuseAndDrain};
+use Reaction::{AnswerFromTable, Close, Commit, CommitAndDrain, Ignore, Refuse, RefuseAndDrain};
 
 #[derive(Clone, Copy)]
 struct Transmission {
@@ -145,8 +147,9 @@ impl Run {
                         dispatcher.close_stream(node, NodeFailure::new(kind, "closed"), now);
                         events.retain(|key, _| key.1 != node);
                     }
-                    Some(_) => {
-                        dispatcher.handle_receipt(node, tag, true, now);
+                    Some(reaction) => {
+                        let age = (now - start) * u32::from(matches!(reaction, AnswerFromTable));
+                        dispatcher.handle_receipt(node, tag, true, age, now);
                         run.results.entry(tag).or_insert((time_ms, Ok(node)));
                     }
                 }
@@ -179,7 +182,7 @@ impl Run {
                         let delay_ms = match reaction {
                             Commit(delay_ms) => COMMIT_MS + delay_ms,
                             CommitAndDrain => COMMIT_MS,
-                            RefuseAndDrain => 0,
+                            RefuseAndDrain | AnswerFromTable => 0,
                             Refuse(_, delay_ms) | Close(_, delay_ms) => delay_ms,
                             Ignore => continue,
                         };
@@ -520,6 +523,24 @@ fn report_unavailable_although_most_streams_claim_overload() {
         for (_, result) in run.list_results(FAULT_MS..6000) {
             assert!(
                 matches!(result, Err(Error::Unavailable(_))),
+                "{}: {result:?}",
+                run.name
+            );
+        }
+    }
+}
+
+#[test]
+fn report_unavailable_although_decided_requests_get_receipts() {
+    let react = |sent: Transmission| match sent.tag % 2 {
+        0 if sent.is_home() => AnswerFromTable,
+        _ if sent.is_home() => Refuse(FailureKind::Overloaded, 0),
+        _ => Refuse(FailureKind::Unavailable, 0),
+    };
+    for (run, _) in simulate_fault(8000, react) {
+        for (_, result) in run.list_results(FAULT_MS + 500..8000) {
+            assert!(
+                matches!(result, Ok(_) | Err(Error::Unavailable(_))),
                 "{}: {result:?}",
                 run.name
             );

@@ -44,7 +44,8 @@ Of the hedges in a simulated drain, 119,312 were for "lost" requests and 558 for
 2,312 ms, and two dispatcher tests exceeded their limits. The busy region's nodes really do lag, and those hedges leave them.
 
 We also moved streams to untried nodes while all had failed, so that a client tries all 16 nodes before it reports `Unavailable` (entry 410). That is commit `aa0bae5`, and it is withdrawn.
-In partitions it opened 3,000 connections per second, and the proxy counted up to 12,125 connection errors in a run. The reviewer also showed that it helped only the first request of an outage.
+In a partition, clients opened up to 3,000 connections per second with it, and it delayed their return home in a dispatcher test. We also blamed it for 12,125 connection errors at the proxy,
+but `partition-three-way` has 11,961 without it, which is unexplained. The reviewer also showed that it helped only the first request of an outage.
 
 ## `Overloaded` without a quorum
 

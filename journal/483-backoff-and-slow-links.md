@@ -7,8 +7,7 @@ All runs have 16 nodes on 32 shared vCPUs, and no LTO.
 Nodes backed off after any three failed terms. With entry 472's target of 400 ms, three scenarios failed updates, and each had exactly three term changes. Under attack a request takes
 over 400 ms without any queue, so the windows shrank to their minimum. In `successor-collude` the cluster gave 15,000 receipts per second with 6 cores idle.
 
-A term now counts only if the node was saturated at its end, and the target is 650 ms again. A node whose links to more than f peers are congested backs off at once, which f nodes cannot cause. Our first version also did so
-for congested suppliers. A reviewer showed that faulty subscribers can be most of those.
+A term now counts only if the node was saturated or had a congested link at its end, and the target is 650 ms again.
 
 | Seed 303 | Before: failed updates; recovered p99 ms | Steal | After | Steal |
 | --- | --- | --- | --- | --- |
@@ -17,6 +16,9 @@ for congested suppliers. A reviewer showed that faulty subscribers can be most o
 | `equivocate-staggered` | 56; 2,626 | 9.3% | 0; window 1,203 | 0.2% |
 
 **This does not isolate the change.** The host was quieter afterwards, the backlog window had changed, and the elections differ between runs: two of the three drew fewer faulty proposers.
+
+The runs after the change also had a rule that is withdrawn, and is in commit `eb921e4`: a node backed off at once while its links to more than f peers were congested. It did not help on slow links.
+And a healed link looks congested: with seed 311, the first commit after `partition-flapping` took 2,360 and 1,638 ms with the rule, and 72 ms without it.
 
 ## Slow links: not fixed
 
@@ -32,7 +34,7 @@ or delayed updates at the end of the trace. Single runs:
 | B, and announcements of 2 KiB | 19 s | 29% |
 | The same, and nacks before other bodies | 11 s | 24% |
 
-None is kept. **Wrong guesses:** that clients' receipts compete for the links (the testnet limits only datagrams), and that announcements are the main load. They are for the first 3 s.
+All had the withdrawn rule, and none is kept. **Wrong guesses:** that clients' receipts compete for the links (the testnet limits only datagrams), and that announcements are the main load. They are for the first 3 s.
 
 We counted bytes by message only at the end, and should have begun there. That run used the fifth variant on 8 cores, with one client per region and 12,000 requests/s. Healthy, all nodes together
 offer about 3.5 MB/s to other regions, of which 3 are proposals and partial certificates. In the seconds after most term changes, **`Batches` alone are 8 to 11 MB/s**, although a proposer's seven links

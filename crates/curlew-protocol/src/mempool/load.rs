@@ -2,12 +2,11 @@
 //!
 //! Latency cannot tell overload from a slow proposer, behind which a node is idle. High utilization
 //! shows overload, but low utilization does not exclude it: the node may verify on several cores, or
-//! the links may be too slow. The proposed cost shows the first case, and congestion the second.
+//! the links may be too slow. The proposed cost shows the first case, and failed terms with congestion the second.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::hold_timer::HoldTimer;
 use crate::tuning::{
     BACKOFF_INTERVAL, DELTA, FAILED_TERMS_PER_DOUBLING, FORWARD_TIMEOUT, HOLD_INTERVAL,
     PEAK_REQUEST_RATE, RETRY_TIMEOUT, TARGET_LATENCY,
@@ -28,7 +27,7 @@ pub struct Load {
     pub utilization: f64,
     /// The cost that the whole cluster decides per second.
     pub cost_rate: f64,
-    /// This node's links are congested, or several recent terms have ended while it was saturated.
+    /// Several recent terms have ended while this node was saturated or had a congested link.
     pub is_backing_off: bool,
 }
 
@@ -60,11 +59,10 @@ pub(crate) struct LoadMeter {
     proposed_cost: usize,
     sampled_at: Duration,
     is_busy: bool,
-    /// The ends of the last terms that left this node saturated, the oldest first.
+    /// The ends of the last terms that showed overload, the oldest first.
     failure_times: [Option<Duration>; FAILED_TERMS_PER_DOUBLING as usize],
     backoff_end: Duration,
-    congestion: HoldTimer,
-    supplier_congestion_end: Duration,
+    congestion_end: Duration,
 }
 
 impl LoadMeter {
@@ -72,19 +70,14 @@ impl LoadMeter {
         Load {
             utilization: self.utilization,
             cost_rate: self.cost_rate,
-            is_backing_off: self.sampled_at < self.backoff_end || self.is_congested(),
+            is_backing_off: self.sampled_at < self.backoff_end,
         }
     }
 
-    fn is_congested(&self) -> bool {
-        self.congestion.is_active(self.sampled_at)
-    }
-
-    /// Whether this node or its links are busy, or it gets more than the peak load. That stays true for
-    /// a moment, until the requests that it has delayed are decided.
+    /// Whether this node is busy, or gets more than the peak load. That stays true for a moment, until
+    /// the requests that it has delayed are decided.
     pub fn is_saturated(&self) -> bool {
         self.max_utilization > SATURATED_UTILIZATION
-            || self.is_congested()
             || self.proposed_cost as f64 > 1.1 * PEAK_COST_RATE * FORWARD_TIMEOUT.as_secs_f64()
     }
 
@@ -94,15 +87,15 @@ impl LoadMeter {
     }
 
     fn compute_lowest_proposer_window(&self) -> f64 {
-        let is_reduced =
-            self.get_load().is_backing_off || self.sampled_at < self.supplier_congestion_end;
+        let is_reduced = self.sampled_at < self.backoff_end.max(self.congestion_end);
         PEAK_COST_RATE * RETRY_TIMEOUT.as_secs_f64() / if is_reduced { 4.0 } else { 1.0 }
     }
 
     /// Returns the minimum of the proposer's window. Voters keep what it proposes until that is
     /// decided, so it must not far exceed what the cluster has shown that it can carry.
     pub(super) fn compute_min_proposer_window(&self) -> usize {
-        let cost_rate = if self.is_congested() || self.sampled_at < self.supplier_congestion_end {
+        let is_congested = self.sampled_at < self.congestion_end;
+        let cost_rate = if is_congested {
             0.0
         } else {
             self.max_cost_rate.min(PEAK_COST_RATE)
@@ -137,20 +130,14 @@ impl LoadMeter {
         self.cost_rate += cost as f64 / RETRY_TIMEOUT.as_secs_f64();
     }
 
-    /// Records that the links to most suppliers are congested. Faulty nodes can cause that, so it
-    /// reduces only the proposer's window.
-    pub fn record_supplier_congestion(&mut self, now: Duration) {
-        self.supplier_congestion_end = now + HOLD_INTERVAL;
-    }
-
-    /// Records that the links to more than `f` peers are congested.
+    /// Records that the links cannot carry this node's proposals.
     pub fn record_congestion(&mut self, now: Duration) {
-        self.congestion.restart(now);
+        self.congestion_end = now + HOLD_INTERVAL;
     }
 
-    /// A faulty proposer leaves this node idle, so its term is no sign of overload.
-    pub(super) fn record_term_change(&mut self, now: Duration) {
-        if !self.is_saturated() {
+    /// A term that leaves this node and its links idle is no sign of overload.
+    pub(super) fn record_term_change(&mut self, has_congested_link: bool, now: Duration) {
+        if !self.is_saturated() && !has_congested_link {
             return;
         }
         self.failure_times[0] = Some(now);
@@ -217,19 +204,6 @@ mod tests {
     }
 
     #[test]
-    fn back_off_on_congestion_unless_only_suppliers_show_it() {
-        let mut meter = LoadMeter::default();
-        meter.record_supplier_congestion(Duration::ZERO);
-        assert_eq!(meter.compute_min_proposer_window(), 11_000);
-        assert!(!meter.is_saturated() && !meter.get_load().is_backing_off);
-        meter.record_congestion(Duration::ZERO);
-        assert!(meter.is_saturated() && meter.get_load().is_backing_off);
-        meter.record_state(false, HOLD_INTERVAL);
-        assert_eq!(meter.compute_min_proposer_window(), 44_000);
-        assert!(!meter.is_saturated() && !meter.get_load().is_backing_off);
-    }
-
-    #[test]
     fn back_off_for_15_s_after_third_saturated_term_within_30_s() {
         let mut meter = LoadMeter::default();
         for (time_s, has_new_term, is_saturated, expected) in [
@@ -246,7 +220,7 @@ mod tests {
             meter.record_proposal(usize::from(is_saturated) * PEAK_COST_RATE as usize, now);
             meter.record_state(false, now);
             if has_new_term {
-                meter.record_term_change(now);
+                meter.record_term_change(false, now);
             }
             assert_eq!(meter.get_load().is_backing_off, expected, "time_s {time_s}");
         }

@@ -195,7 +195,7 @@ impl Mempool {
         self.retrieval = Retrieval::new(&context.cluster);
         self.queue = VerificationQueue::default();
         self.store.enter_term();
-        self.load_meter.record_term_change(context.now);
+        (self.load_meter).record_term_change(!context.congested_peers.is_empty(), context.now);
         self.ingress.enter_term(context);
         self.boot_requests.enter_term(context);
     }

@@ -226,12 +226,9 @@ impl Replica {
                 &mut self.mempool.store,
             );
         }
-        let (context, load_meter) = (&self.context, &mut self.mempool.load_meter);
-        if context.congested_peers.len() > context.cluster.get_max_faulty_count() {
-            load_meter.record_congestion(context.now);
-        }
-        if (self.dissemination.proposer.iter()).any(|proposer| proposer.is_congested(context)) {
-            load_meter.record_supplier_congestion(context.now);
+        if (self.dissemination.proposer.iter()).any(|proposer| proposer.is_congested(&self.context))
+        {
+            self.mempool.load_meter.record_congestion(self.context.now);
         }
         let has_quorum = self.has_voting_quorum();
         self.mempool

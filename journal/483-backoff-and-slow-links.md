@@ -33,6 +33,7 @@ or delayed updates at the end of the trace. Single runs:
 | B: A, no announcement over a congested link, a target of 400 ms, and a backoff that renews itself | 3 s, then about 1,000/s for 10 s | 28% |
 | B, and announcements of 2 KiB | 19 s | 29% |
 | The same, and nacks before other bodies | 11 s | 24% |
+| B, announcements of 2 KiB and none while congested, and a backoff after one term without a certificate | 10 s | 24% |
 
 All had the withdrawn rule, and none is kept. **Wrong guesses:** that clients' receipts compete for the links (the testnet limits only datagrams), and that announcements are the main load. They are for the first 3 s.
 

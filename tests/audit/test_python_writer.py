@@ -10,10 +10,11 @@ from ipaddress import ip_address, ip_network
 import pytest
 
 from audit.deployment import Deployment, run_successfully
-from audit.processes import TIMEOUT_S
+from audit.processes import TIMEOUT_S, wait_until
 from audit.test_api import ROUTE, retry_write
 from audit.test_python_client import run_in_event_loop, write_routes
 from curlew import Client, ClientConfig, RequestError, Route
+from curlew.clock import Clock, get_monotonic_us
 from curlew.request import Request, Update
 
 pytestmark = pytest.mark.xdist_group("second_worker")
@@ -132,6 +133,52 @@ async def test_delayed_write_keeps_its_order_across_epochs(deployment, config, d
         assert await deliver_request(later_client, earlier) == ["superseded"]
 
 
+def delay_first_call(client):
+    """Returns the events that show its start and let it continue."""
+    is_waiting, may_continue = asyncio.Event(), asyncio.Event()
+    call_with_failover = client.call_with_failover
+
+    async def delay_call(call):
+        client.call_with_failover = call_with_failover
+        is_waiting.set()
+        await may_continue.wait()
+        return await call_with_failover(call)
+
+    client.call_with_failover = delay_call
+    return is_waiting, may_continue
+
+
+@pytest.mark.parametrize("lead_us", [-HOUR_US, HOUR_US])
+@run_in_event_loop
+async def test_later_call_wins_over_slow_read(config, lead_us):
+    prefix = next(PREFIXES)
+    async with Client(config, TIMEOUT_S) as client:
+        updates = [Update(prefix, time.time_ns() // 1000 + lead_us, None)]
+        await deliver_request(
+            client, config.operator_key.sign_request(client.config.cluster, updates)
+        )
+        is_waiting, may_continue = delay_first_call(client)
+        earlier = asyncio.create_task(client.submit_change(prefix, ROUTE))
+        await is_waiting.wait()
+        await write_routes(client, {prefix: None})
+        may_continue.set()
+        assert (await earlier).outcome == "superseded"
+
+
+@pytest.mark.parametrize("offset_us", [450_000, -450_000])
+@run_in_event_loop
+async def test_clock_error_below_500_ms_is_corrected(config, monkeypatch, offset_us):
+    get_time_ns = time.time_ns
+    monkeypatch.setattr(time, "time_ns", lambda: get_time_ns() + offset_us * 1000)
+    monkeypatch.setattr("curlew.clock.CORRECTION_TIMEOUT_S", TIMEOUT_S, raising=False)
+    async with Client(config, TIMEOUT_S) as client:
+        await retry_write(client.read_fresh_certificate)
+        clock, started_us, expected_us = Clock(client), get_monotonic_us(), get_time_ns() // 1000
+        await clock.synchronize()
+        max_error_us = get_monotonic_us() - started_us + 10_000
+        assert abs(clock.get_time_us(started_us) - expected_us) <= max_error_us
+
+
 @run_in_event_loop
 async def test_withdrawal_needs_no_disk_space(config, monkeypatch, caplog):
     def refuse_file(**_):
@@ -200,3 +247,27 @@ async def test_full_table_proves_absence_of_withdrawn_prefix(config):
         calls = (client.submit_changes({absent: route}) for route in (ROUTE, None))
         error, commit = await asyncio.gather(*calls, return_exceptions=True)
         assert (type(error), commit.outcomes) == (RequestError, ["applied"])
+
+
+@run_in_event_loop
+async def test_only_change_from_before_collection_expires(deployment, config):
+    async with Client(config, TIMEOUT_S) as client:
+        prefix = next(PREFIXES)
+        await write_routes(client, {prefix: None})
+        is_waiting, may_continue = delay_first_call(client)
+        calls = [asyncio.create_task(client.submit_change(prefix, None))]
+        await is_waiting.wait()
+        calls.append(asyncio.create_task(client.submit_change(prefix, None)))
+        await asyncio.sleep(2)
+        await deployment.change_epoch(f"{deployment.cluster.epoch:064}", collects_tombstones=True)
+
+        # These share a batch with the second call, and no running read would show the epoch.
+        def has_new_epoch():
+            calls.append(asyncio.create_task(client.submit_change(prefix, None)))
+            return client.config.cluster.epoch == deployment.cluster.epoch
+
+        await wait_until("the client to learn the epoch", has_new_epoch)
+        may_continue.set()
+        results = await asyncio.gather(*calls, return_exceptions=True)
+    assert [type(result) for result in results[:2]] == [RequestError] * 2
+    assert results[-1].outcome == "applied"

@@ -29,6 +29,6 @@ pub use error::{Error, Result};
 pub use storage_warning::STORAGE_LOG_TARGET;
 pub use version_tag::VersionTag;
 pub use writer::{
-    BatchCommit, BatchResult, BatchWriter, Pipeline, PlannedChange, VersionPolicy, Write,
-    WriteCommit, Writer,
+    BatchCommit, BatchResult, BatchWriter, EarlierWrites, Pipeline, PlannedChange, QueueLock,
+    VersionPolicy, Write, WriteCommit, Writer,
 };

@@ -3,6 +3,8 @@
 use curlew_table::Entry;
 
 const MODULUS: u64 = 1_000;
+/// The increment that 100 undecided requests of a gateway reach, each above the previous one.
+pub const MAX_GATEWAY_INCREMENT: u64 = 100 * MODULUS;
 
 /// A gateway keeps a tagged entry equal to its router's route (`docs/bgp.md`).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

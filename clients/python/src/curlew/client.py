@@ -59,7 +59,7 @@ class Client(Session):
         self._writer = Writer(
             self, self._read_entries_for_write, self._read_fresh_entries, self._submit_own_request
         )
-        self._batcher = Batcher(self._writer.sign_changes, self._writer.commit_separately)
+        self._batcher = Batcher(self._writer.sign_batch, self._writer.commit_batch)
         self._followers: set[Follower] = set()
 
     async def __aenter__(self) -> Self:
@@ -70,15 +70,16 @@ class Client(Session):
 
     async def close(self) -> None:
         await self._batcher.close()
+        await self._writer.close()
         for follower in list(self._followers):
             await follower.close()
         await super().close()
 
     async def submit_changes(self, changes: Mapping[Prefix, Route | None]) -> Commit:
-        """Commits `changes` atomically, with versions above the entries that it reads first."""
+        """Commits `changes` atomically, above earlier writes and below later ones."""
         issued_at_us, writer = get_monotonic_us(), self._writer
         issued = [writer.build_change(*change, issued_at_us) for change in changes.items()]
-        with writer.pending.track_changes(issued):
+        with writer.track_call(issued):
             return await writer.commit_atomically(await writer.sign_changes(issued))
 
     async def submit_change(self, prefix: Prefix, route: Route | None) -> ChangeResult:
@@ -88,12 +89,12 @@ class Client(Session):
         change fails alone.
         """
         change = self._writer.build_change(prefix, route, get_monotonic_us())
-        if self._writer.find_violation(change):
-            # A later epoch may allow it.
-            await self._read_entries_for_write([change.prefix])
-            if reason := self._writer.find_violation(change):
-                raise ValueError(reason)
-        with self._writer.pending.track_changes([change]):
+        with self._writer.track_call([change]):
+            if self._writer.find_violation(change):
+                # A later epoch may allow it.
+                await self._read_entries_for_write([change.prefix])
+                if reason := self._writer.find_violation(change):
+                    raise ValueError(reason)
             results, index = await self._batcher.submit_item(change)
         if isinstance(result := results[index], Exception):
             raise result

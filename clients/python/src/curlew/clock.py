@@ -11,6 +11,11 @@ from curlew.v1.views_pb2 import GetCertificateRequest
 
 # Two clocks agree within this offset, which the nodes also allow between their own.
 MAX_OFFSET_US = 500_000
+# A larger error is corrected. It must stay below the latency of a commit, or a completed write
+# could have a higher version than the next one.
+MAX_ERROR_US = 10_000
+# Limit on asking a quorum about a clock that is usable without its answer.
+CORRECTION_TIMEOUT_S = 1.0
 # Bounds the drift of the local clock between two comparisons with the nodes'.
 MAX_CLOCK_AGE_US = 60_000_000
 
@@ -29,18 +34,26 @@ class _Sample(NamedTuple):
     min_offset_us: int
     max_offset_us: int
 
-    def confirms(self, offset_us: int) -> bool:
-        return self.min_offset_us - MAX_OFFSET_US <= offset_us <= self.max_offset_us + MAX_OFFSET_US
+    def confirms(self, offset_us: int, tolerance_us: int) -> bool:
+        return self.min_offset_us - tolerance_us <= offset_us <= self.max_offset_us + tolerance_us
+
+    def estimate_offset_us(self) -> int:
+        return (self.min_offset_us + self.max_offset_us) // 2
 
 
 async def _fetch_sample(connection: Connection) -> _Sample | None:
-    sent_at_us = get_monotonic_us()
-    time_us = (await connection.get_certificate(GetCertificateRequest())).unix_time_us
-    return _Sample(time_us - get_monotonic_us(), time_us - sent_at_us) if time_us else None
+    """Repeats a slow call once, since it may have included the connection's handshake."""
+    for _ in range(2):
+        sent_at_us = get_monotonic_us()
+        time_us = (await connection.get_certificate(GetCertificateRequest())).unix_time_us
+        received_at_us = get_monotonic_us()
+        if received_at_us - sent_at_us <= MAX_ERROR_US:
+            break
+    return _Sample(time_us - received_at_us, time_us - sent_at_us) if time_us else None
 
 
 class Clock:
-    """The local clock if one node's agrees with it, and otherwise the median of a quorum's."""
+    """The local clock if one node's shows no error in it, or else the median of a quorum's."""
 
     def __init__(self, session: Session) -> None:
         self._session = session
@@ -57,12 +70,24 @@ class Clock:
             if get_monotonic_us() < self._expires_at_us and not has_stepped:
                 return
             sample = await self._session.call_with_failover(_fetch_sample)
-            if not (sample and sample.confirms(local_offset_us)):
-                sample = await self._fetch_median(_Sample(local_offset_us, local_offset_us))
-            is_correct = sample.confirms(local_offset_us)
-            self._offset_us = local_offset_us if is_correct else sample.min_offset_us
+            self._offset_us = await self._correct_offset(local_offset_us, sample)
             self._local_offset_us = local_offset_us
             self._expires_at_us = get_monotonic_us() + MAX_CLOCK_AGE_US
+
+    async def _correct_offset(self, offset_us: int, sample: _Sample | None) -> int:
+        if sample and sample.confirms(offset_us, MAX_ERROR_US):
+            return offset_us
+        is_usable = sample and sample.confirms(offset_us, MAX_OFFSET_US)
+        try:
+            async with asyncio.timeout(CORRECTION_TIMEOUT_S if is_usable else None):
+                median = await self._fetch_median(_Sample(offset_us, offset_us))
+        except (RequestError, TimeoutError):
+            if is_usable:
+                return offset_us
+            raise
+        return (
+            offset_us if median.confirms(offset_us, MAX_ERROR_US) else median.estimate_offset_us()
+        )
 
     async def _fetch_median(self, local: _Sample) -> _Sample:
         """At most f of a quorum's clocks are faulty, so their median is between two honest ones."""

@@ -85,7 +85,7 @@ class Session:
                 return (await pool.call_with_failover(call, self.timeout_s, excluded_nodes))[1]
             except RequestError:
                 if self.pool is pool:
-                    await self._poll_epoch()
+                    await self.poll_epoch()
                 if self.pool is pool and (pool is first_pool or time.monotonic() > deadline_s):
                     raise
             excluded_nodes = ()
@@ -119,7 +119,7 @@ class Session:
                 break
             except RequestError:
                 if self.pool is pool:
-                    await self._poll_epoch()
+                    await self.poll_epoch()
                 if self.pool is pool:
                     raise
         height = certificate.height
@@ -169,7 +169,7 @@ class Session:
             return certificate
         raise RequestError(errors)
 
-    async def _poll_epoch(self) -> None:
+    async def poll_epoch(self) -> None:
         """Nodes that have left the cluster serve no view, but hold the next cluster file."""
         cluster = self.config.cluster
         with suppress(RequestError, TimeoutError):

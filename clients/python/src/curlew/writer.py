@@ -1,26 +1,30 @@
 """The one path of all writes, on which a later call outranks an earlier one."""
 
+import asyncio
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 
 from grpclib.const import Status
 
 from curlew.certificate import Certificate
-from curlew.clock import MAX_OFFSET_US, Clock, get_monotonic_us
+from curlew.clock import Clock, get_monotonic_us
 from curlew.pending import Change, PendingChanges
-from curlew.pool import RequestError
+from curlew.pool import RequestError, cancel_tasks
+from curlew.queue_lock import LockDirectory
 from curlew.receipt import Outcome, Receipt
 from curlew.request import OperatorKey, Request, Update
 from curlew.session import Session
 from curlew.table import Entry, Prefix, Proof, Route, normalize_prefix
 from curlew.undecided import UndecidedRequests
 
-MAX_VERSION = 2**64 - 1
-# A version that ends in these three digits marks a route of a BGP gateway.
-VERSION_TAGS = (998, 999)
+# The version of a request that was just recorded may be this far ahead of another writer's clock.
+MAX_RECORD_LEAD_US = 100_000
 # An epoch that is learned within this time after a change was issued counts as its epoch.
 MAX_EPOCH_DELAY_US = 1_500_000
+# If no read has shown the epoch this long after a call, all nodes are asked for it.
+EPOCH_POLL_DELAY_S = 0.3
 
 FreshRead = Callable[[Sequence[Prefix]], Awaitable[tuple[list[Entry | None], Certificate]]]
 
@@ -55,6 +59,14 @@ class Write:
     current_entries: dict[Prefix, Entry] = field(repr=False)
 
 
+@dataclass(frozen=True)
+class Batch:
+    """`write` holds the changes whose item in `errors` is None, if there are any."""
+
+    write: Write | None
+    errors: list[RequestError | None]
+
+
 class Writer:
     def __init__(
         self,
@@ -67,10 +79,24 @@ class Writer:
         self._read_entries = read_entries
         self._read_fresh_entries = read_fresh_entries
         self._submit_request = submit_request
-        self.pending = PendingChanges()
         self._clock = Clock(session)
-        name = f"{session.config.cluster.cluster_id.hex()}.undecided"
-        self._undecided = UndecidedRequests(session.config.state_directory / name)
+        path = session.config.state_directory / session.config.cluster.cluster_id.hex()
+        self._pending = PendingChanges(LockDirectory(path.with_suffix(".queued")))
+        self._undecided = UndecidedRequests(path.with_suffix(".undecided"))
+        self._epoch_polls: list[asyncio.Task[None]] = []
+        self._called_at_us = self._epoch_confirmed_at_us = 0
+
+    async def close(self) -> None:
+        await cancel_tasks(self._epoch_polls)
+
+    @contextmanager
+    def track_call(self, changes: Sequence[Change]) -> Iterator[None]:
+        """Encloses a call, from before its first suspension."""
+        self._called_at_us = get_monotonic_us()
+        if all(task.done() for task in self._epoch_polls):
+            self._epoch_polls = [asyncio.create_task(self._poll_epochs())]
+        with self._pending.track_changes(changes):
+            yield
 
     def build_change(self, prefix: Prefix, route: Route | None, issued_at_us: int) -> Change:
         """Raises for a value that would make a whole request invalid."""
@@ -85,40 +111,54 @@ class Writer:
         return self._session.config.cluster.find_violation(operator_id, change.prefix, change.route)
 
     async def sign_changes(self, changes: Sequence[Change]) -> Write:
+        write = (await self.sign_batch(changes, is_atomic=True)).write
+        assert write is not None
+        return write
+
+    async def sign_batch(self, changes: Sequence[Change], *, is_atomic: bool = False) -> Batch:
         """Ranks each change by the time of its issue, and above each entry that is not later."""
         key, prefixes = self._get_key(), dict.fromkeys(change.prefix for change in changes).keys()
         # These may be decided, and removed, before the read below returns without them.
         undecided = self._undecided.find_entries(prefixes)
         # A batch is signed even if its callers have been cancelled.
-        with self.pending.track_changes(changes):
+        with self._pending.track_changes(changes):
+            started_at_us = get_monotonic_us()
             pairs = zip(prefixes, await self._read_entries(list(prefixes)), strict=True)
+            read_at_us = get_monotonic_us()
+            self._epoch_confirmed_at_us = max(self._epoch_confirmed_at_us, started_at_us)
             await self._clock.synchronize()
-        current_entries = {prefix: entry for prefix, entry in pairs if entry}
-        cluster, now_us = self._session.config.cluster, self._get_time_us()
-        self._check_expiry(changes)
-        self._undecided.remove_dominated(current_entries, cluster.minimum_request_epoch)
-        undecided += self._undecided.find_entries(prefixes)
-        known_entries = defaultdict(list)
-        for prefix, entry in (*current_entries.items(), *undecided):
-            known_entries[prefix].append(entry)
+            current_entries = {prefix: entry for prefix, entry in pairs if entry}
+            cluster = self._session.config.cluster
+            self._undecided.remove_dominated(current_entries, cluster.minimum_request_epoch)
+            undecided += self._undecided.find_entries(prefixes)
+            known_entries = defaultdict(list)
+            for prefix, entry in current_entries.items():
+                known_entries[prefix].append((entry, self._clock.get_time_us(read_at_us)))
+            for prefix, entry in undecided:
+                known_entries[prefix].append((entry, self._get_time_us() + MAX_RECORD_LEAD_US))
 
-        epoch, updates, versions = cluster.epoch, [], dict[Prefix, int]()
-        for change in changes:
-            issued_us = self._clock.get_time_us(change.issued_at_us)
-            version = max(issued_us, versions.get(change.prefix, 0) + 1)
-            for entry in known_entries.get(change.prefix, ()):
-                if issued_us + 2 * MAX_OFFSET_US < entry.version <= now_us:
-                    # It is later, but any version of a later epoch would outrank it.
-                    epoch = min(epoch, entry.epoch)
-                elif entry.epoch >= cluster.epoch:
-                    version = max(version, entry.version + 1)
-            while version % 1000 in VERSION_TAGS:
-                version += 1
-            versions[change.prefix] = version
-            updates.append(Update(change.prefix, min(version, MAX_VERSION), change.route))
-        request = key.sign_request(cluster.select_epoch(epoch), updates)
-        await self._undecided.add_request(request)
-        return Write(request, changes, current_entries)
+            request_epoch, updates, errors = cluster.epoch, [], list[RequestError | None]()
+            for change in changes:
+                try:
+                    epoch, version = self._rank_change(change, known_entries.get(change.prefix, ()))
+                except RequestError as error:
+                    if is_atomic:
+                        raise
+                    errors.append(error)
+                    continue
+                errors.append(None)
+                request_epoch = min(request_epoch, epoch)
+                updates.append(Update(change.prefix, version, change.route))
+            if errors and not updates:
+                return Batch(None, errors)
+            request = key.sign_request(cluster.select_epoch(request_epoch), updates)
+            await self._undecided.add_request(request)
+        signed = [change for change, error in zip(changes, errors, strict=True) if not error]
+        return Batch(Write(request, signed, current_entries), errors)
+
+    async def commit_batch(self, batch: Batch) -> list[ChangeResult | Exception]:
+        results = iter(await self._commit_separately(batch.write) if batch.write else ())
+        return [error or next(results) for error in batch.errors]
 
     async def commit_atomically(self, write: Write) -> Commit:
         try:
@@ -158,7 +198,7 @@ class Writer:
         receipts = tuple(filter(None, (later.receipt, *later.later_receipts)))
         return Commit(commit.receipt, list(outcomes.values()), later.certificate, receipts)
 
-    async def commit_separately(self, write: Write) -> list[ChangeResult | Exception]:
+    async def _commit_separately(self, write: Write) -> list[ChangeResult | Exception]:
         """Like `commit_request`, but after a refusal commits the updates that did not cause it."""
         updates = write.request.updates
         if len(updates) == 1:
@@ -237,7 +277,7 @@ class Writer:
     ) -> tuple[set[int], Certificate]:
         """Returns those `indexes` whose prefix has no entry and no undecided announcement."""
         withdrawals = [write.changes[index] for index in indexes]
-        await self.pending.wait_for_announcements(withdrawals, write.changes)
+        await self._pending.wait_for_announcements(withdrawals, write.changes)
         prefixes = list({change.prefix for change in withdrawals})
         undecided = self._undecided.find_entries(prefixes)
         entries, certificate = await self._read_fresh_entries(prefixes)
@@ -264,17 +304,38 @@ class Writer:
             index
             for index, update in enumerate(request.updates)
             if (entry := proof.get_entry(update.prefix))
-            and entry.version <= update.version <= now_us
+            and entry.version <= update.version
+            and (update.version <= now_us or entry.epoch > request.epoch)
         ]
 
-    def _check_expiry(self, changes: Sequence[Change]) -> None:
-        """A tombstone collection may have removed a withdrawal that was issued after a change."""
-        epoch = self._session.config.cluster.minimum_request_epoch
-        learned_at_us = self._session.epoch_learned_at_ns.get(epoch, 0) // 1000
-        for change in changes:
-            if change.issued_at_us + MAX_EPOCH_DELAY_US < learned_at_us:
-                reason = f"the change of {change.prefix} may predate minimum_request_epoch {epoch}"
-                raise RequestError({}, f"nothing was signed: {reason}")
+    def _rank_change(self, change: Change, entries: Sequence[tuple[Entry, int]]) -> tuple[int, int]:
+        """Returns the epoch and the version. Each of `entries` has the latest time of its issue."""
+        cluster = self._session.config.cluster
+        issued_us = self._clock.get_time_us(change.issued_at_us)
+        epoch, version = cluster.epoch, issued_us
+        for entry, seen_us in entries:
+            if issued_us < entry.version <= seen_us:
+                # It is later, but any version of a later epoch would outrank it.
+                epoch = min(epoch, entry.epoch)
+            elif entry.epoch >= cluster.epoch:
+                version = max(version, entry.version + 1)
+        epoch, version = self._pending.order_rank(change, epoch, version)
+        # A tombstone collection may have removed a withdrawal that was issued after the change.
+        minimum_epoch = cluster.minimum_request_epoch
+        learned_at_us = self._session.epoch_learned_at_ns.get(minimum_epoch, 0) // 1000
+        if epoch < minimum_epoch or change.issued_at_us + MAX_EPOCH_DELAY_US < learned_at_us:
+            reason = f"{change.prefix} may predate minimum_request_epoch {minimum_epoch}"
+            raise RequestError({}, f"nothing was signed: the change of {reason}")
+        return epoch, version
+
+    async def _poll_epochs(self) -> None:
+        """A call must learn its epoch in time, also while it waits behind a slow one."""
+        while (started_at_us := get_monotonic_us()) < self._called_at_us + MAX_EPOCH_DELAY_US:
+            await asyncio.sleep(EPOCH_POLL_DELAY_S)
+            if self._pending and self._epoch_confirmed_at_us < min(
+                self._called_at_us, started_at_us
+            ):
+                await self._session.poll_epoch()
 
     def _get_key(self) -> OperatorKey:
         if self._session.config.operator_key is None:

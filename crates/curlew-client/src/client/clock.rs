@@ -1,7 +1,7 @@
 //! The nodes' time, which versions follow.
 //!
 //! No certificate sets it, since an old certificate looks the same as a fast local clock. The local
-//! clock is used if one node's agrees with it. Otherwise the median of a quorum's clocks is.
+//! clock is used if one node's shows no error in it. Otherwise the median of a quorum's clocks is.
 
 use std::time::Duration;
 
@@ -18,12 +18,21 @@ use crate::{Error, Result};
 
 /// Two clocks agree within this offset, which the nodes also allow between their own.
 const MAX_OFFSET: Duration = Duration::from_millis(500);
+/// A larger error is corrected. It must stay below the latency of a commit, or a completed write
+/// could have a higher version than the next one.
+const MAX_ERROR: Duration = Duration::from_millis(10);
+/// Limit on asking a quorum about a clock that is usable without its answer.
+const CORRECTION_TIMEOUT: Duration = Duration::from_secs(1);
+/// Bounds the drift of the local clock between two comparisons with the nodes'.
+pub const MAX_CLOCK_AGE: Duration = Duration::from_secs(60);
 
 /// A Unix time that advances with the monotonic clock, so a step of the wall clock does not move it.
 #[derive(Clone, Copy, Debug)]
 pub struct Clock {
     pub instant: Instant,
     pub unix_time_us: u64,
+    /// When a quorum was asked about it.
+    pub compared_at: Option<Instant>,
 }
 
 impl Clock {
@@ -31,6 +40,7 @@ impl Clock {
         Self {
             instant: Instant::now(),
             unix_time_us: get_unix_time_us(),
+            compared_at: None,
         }
     }
 
@@ -42,11 +52,11 @@ impl Clock {
     }
 
     pub fn agrees_with(&self, other: &Self) -> bool {
-        !self.is_ahead_of(other) && !other.is_ahead_of(self)
+        !self.is_ahead_of(other, MAX_OFFSET) && !other.is_ahead_of(self, MAX_OFFSET)
     }
 
-    fn is_ahead_of(&self, other: &Self) -> bool {
-        self.unix_time_us > other.get_time_us(self.instant + MAX_OFFSET)
+    fn is_ahead_of(&self, other: &Self, tolerance: Duration) -> bool {
+        self.unix_time_us > other.get_time_us(self.instant + tolerance)
     }
 }
 
@@ -59,13 +69,21 @@ pub struct ClockSample {
 }
 
 impl ClockSample {
-    fn confirms(&self, local: &Clock) -> bool {
+    fn confirms(&self, local: &Clock, tolerance: Duration) -> bool {
         self.clock.is_some_and(|slowest| {
             let fastest = Clock {
                 instant: self.sent_at,
                 ..slowest
             };
-            !local.is_ahead_of(&fastest) && !slowest.is_ahead_of(local)
+            !local.is_ahead_of(&fastest, tolerance) && !slowest.is_ahead_of(local, tolerance)
+        })
+    }
+
+    /// Assumes that the node read its clock in the middle of the round trip.
+    fn estimate_clock(&self) -> Option<Clock> {
+        self.clock.map(|clock| Clock {
+            instant: self.sent_at + (clock.instant - self.sent_at) / 2,
+            ..clock
         })
     }
 }
@@ -76,15 +94,27 @@ impl Client {
     pub(crate) async fn read_clock(&self, previous: Option<Clock>) -> Result<Clock> {
         let read = self.search_nodes(self.0.floor.get_height()?, Self::fetch_certificate);
         let (sample, local) = (read.await?.value, Clock::read_local());
-        let mut candidates = std::iter::once(local).chain(previous);
-        match candidates.find(|clock| sample.confirms(clock)) {
-            Some(clock) => Ok(clock),
-            None => self.get_newest().read_median_clock(local).await,
+        let mut candidates = previous.into_iter().chain([local]);
+        let is_confirmed = |clock: &Clock| {
+            // A quorum's answer counts for more than one node's, whose own clock may be wrong.
+            let is_compared =
+                (clock.compared_at).is_some_and(|time| time.elapsed() < MAX_CLOCK_AGE);
+            sample.confirms(clock, if is_compared { MAX_OFFSET } else { MAX_ERROR })
+        };
+        if let Some(clock) = candidates.clone().find(is_confirmed) {
+            return Ok(clock);
         }
+        let usable = candidates.find(|clock| sample.confirms(clock, MAX_OFFSET));
+        let timeout = usable.map_or(READ_TIMEOUT, |_| CORRECTION_TIMEOUT);
+        let median = self.get_newest().read_median_clock(local, timeout).await;
+        Ok(Clock {
+            compared_at: Some(local.instant),
+            ..median.or_else(|error| usable.ok_or(error))?
+        })
     }
 
     /// At most f of a quorum's clocks are faulty, so their median is between two honest ones.
-    async fn read_median_clock(&self, local: Clock) -> Result<Clock> {
+    async fn read_median_clock(&self, local: Clock, timeout: Duration) -> Result<Clock> {
         let cluster = self.0.connector.get_cluster();
         let quorum = cluster.get_quorum();
         let calls: FuturesUnordered<_> = (cluster.get_all_nodes().iter())
@@ -93,7 +123,7 @@ impl Client {
         let mut samples: Vec<_> = calls
             .filter_map(|result| std::future::ready(result.ok().map(|(sample, _)| sample)))
             .take(quorum)
-            .take_until(sleep(READ_TIMEOUT))
+            .take_until(sleep(timeout))
             .collect()
             .await;
         if samples.len() < quorum {
@@ -103,9 +133,13 @@ impl Client {
                 samples.len()
             )));
         }
-        samples.sort_by_key(|sample| sample.clock.unwrap_or(local).get_time_us(local.instant));
+        let estimate_clock = |sample: &ClockSample| sample.estimate_clock().unwrap_or(local);
+        samples.sort_by_key(|sample| estimate_clock(sample).get_time_us(local.instant));
         let median = samples[quorum / 2];
-        Ok((median.clock.filter(|_| !median.confirms(&local))).unwrap_or(local))
+        Ok(match median.confirms(&local, MAX_ERROR) {
+            true => local,
+            false => estimate_clock(&median),
+        })
     }
 
     pub(super) async fn fetch_certificate(
@@ -139,6 +173,7 @@ impl Client {
         let clock = (response.unix_time_us > 0).then(|| Clock {
             instant: Instant::now(),
             unix_time_us: response.unix_time_us,
+            compared_at: None,
         });
         Ok((ClockSample { sent_at, clock }, response.certificate))
     }

@@ -7,9 +7,9 @@ use curlew_types::{DELTA, MAX_REQUEST_UPDATE_COUNT, OperatorKey};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
-use super::Writer;
 use super::change::{BatchResult, PlannedChange, VersionPolicy};
 use super::write::Write;
+use super::{QueueLock, Writer};
 use crate::{Client, Error, RouteChange, SUBMIT_TIMEOUT};
 
 /// Changes accumulate this long after a request that was not full. An idle writer signs at once.
@@ -17,21 +17,24 @@ const BATCH_INTERVAL: Duration = DELTA.checked_div(20).unwrap();
 /// Calls share a request up to this many updates. A larger request would have longer timeouts.
 const MAX_BATCH_UPDATE_COUNT: usize = 1000;
 
-type Call = (Vec<PlannedChange>, oneshot::Sender<BatchResult>);
+type Call = (
+    Vec<PlannedChange>,
+    (oneshot::Sender<BatchResult>, QueueLock),
+);
 
 /// Signs and submits the changes of one operator. Clones share their requests.
 #[derive(Clone)]
-pub struct BatchWriter(Result<mpsc::Sender<Call>, Arc<Error>>);
+pub struct BatchWriter(Result<(Arc<Writer>, mpsc::Sender<Call>), Arc<Error>>);
 
 impl Client {
     /// Starts a task on the current runtime. It ends when the last clone of the writer is dropped.
     /// If [`Writer::open`] fails, each call returns its error.
     pub fn open_batch_writer(&self, key: OperatorKey) -> BatchWriter {
         let writer = Writer::open(self.clone(), key).map_err(Arc::new);
-        BatchWriter(writer.map(|writer| {
+        BatchWriter(writer.map(Arc::new).map(|writer| {
             let (sender, calls) = mpsc::channel(MAX_BATCH_UPDATE_COUNT);
-            tokio::spawn(gather_calls(Arc::new(writer), calls));
-            sender
+            tokio::spawn(gather_calls(Arc::clone(&writer), calls));
+            (writer, sender)
         }))
     }
 }
@@ -51,11 +54,13 @@ impl BatchWriter {
             prefix,
             route,
             current: None,
+            read_at: issued_at,
             issued_at,
             version_tag: None,
         });
         let (caller, result) = oneshot::channel();
-        let sender = self.0.as_ref().map_err(Arc::clone)?;
+        let (writer, sender) = self.0.as_ref().map_err(Arc::clone)?;
+        let caller = (caller, writer.lock_queue());
         sender.send((changes.collect(), caller)).await.ok();
         result
             .await
@@ -96,7 +101,7 @@ async fn start_batch(writer: Arc<Writer>, calls: Vec<Call>) {
             Err(error) => Err(error),
         };
         let results = writer.split_result(write, result, change_counts).await;
-        for (caller, result) in callers.into_iter().zip(results) {
+        for ((caller, _queue_lock), result) in callers.into_iter().zip(results) {
             caller.send(result).ok();
         }
     });

@@ -7,6 +7,7 @@ use curlew_table::{Entry, Prefix, Route};
 use curlew_types::{Certificate, NodeIndex, Outcome, Receipt};
 use tokio::time::Instant;
 
+use crate::version_tag::{MAX_GATEWAY_INCREMENT, round_up_version};
 use crate::{Error, VersionTag};
 
 /// An update without its version.
@@ -15,8 +16,11 @@ pub struct PlannedChange {
     pub prefix: Prefix,
     /// `None` withdraws the prefix.
     pub route: Option<Route>,
-    /// The entry that was read, which the update will outrank.
+    /// The entry that was read, which the update will outrank unless it is a later write.
     pub current: Option<Entry>,
+    /// When the read of `current` had ended. A version between `issued_at` and this instant is that
+    /// of a later write.
+    pub read_at: Instant,
     /// When the user asked for the change. Its epoch and version are those of this instant,
     /// however long it waits for a request.
     pub issued_at: Instant,
@@ -27,11 +31,13 @@ pub struct PlannedChange {
 impl PlannedChange {
     /// Returns a change that is issued now.
     pub fn new(prefix: Prefix, route: Option<Route>, current: Option<Entry>) -> Self {
+        let issued_at = Instant::now();
         Self {
             prefix,
             route,
             current,
-            issued_at: Instant::now(),
+            read_at: issued_at,
+            issued_at,
             version_tag: None,
         }
     }
@@ -43,6 +49,31 @@ impl PlannedChange {
     pub fn is_difference(&self) -> bool {
         self.get_current_route() != self.route.as_ref()
     }
+
+    /// Returns the version of [`VersionPolicy::Lowest`] if this change derives from `base`. That of
+    /// a command also outranks what a gateway derives from `base`, and would not write over it.
+    pub fn compute_derived_version(&self, base: Option<&Entry>) -> u64 {
+        let successor = base.map_or(0, |entry| entry.version.saturating_add(1));
+        let base_route = base.and_then(|entry| entry.route.as_ref());
+        let lowers_metric = (self.route.as_ref()).is_some_and(|route| {
+            base_route.is_none_or(|base| route.get_metric() < base.get_metric())
+        });
+        let minimum = if self.is_imported() {
+            successor
+        } else if base.and_then(VersionTag::from_entry).is_some() {
+            successor.saturating_add(MAX_GATEWAY_INCREMENT)
+        } else if lowers_metric {
+            // A larger increment could outrank the next change of the writer of `base`.
+            round_up_version(successor, Some(VersionTag::Imported)).saturating_add(1)
+        } else {
+            successor
+        };
+        round_up_version(minimum, self.version_tag)
+    }
+
+    pub(super) fn is_imported(&self) -> bool {
+        self.version_tag == Some(VersionTag::Imported)
+    }
 }
 
 /// How an update ranks against a change that someone else made after `current` was read.
@@ -50,7 +81,7 @@ impl PlannedChange {
 pub enum VersionPolicy {
     /// The version is the time of `issued_at`, so the later of the two wins.
     Timestamp,
-    /// The version is the lowest that outranks `current`, so the other change wins. `epoch` is that
+    /// The version is just above that of `current`, so the other change wins. `epoch` is that
     /// of the view that was read, since an update of a later epoch would win with any version.
     Lowest { epoch: u64 },
 }

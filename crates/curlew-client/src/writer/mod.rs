@@ -8,6 +8,7 @@ mod batch_writer;
 mod change;
 mod isolation;
 mod pipeline;
+mod queue_lock;
 mod ranks;
 mod undecided;
 mod write;
@@ -23,17 +24,20 @@ use tokio::time::{Instant, timeout_at};
 pub use self::batch_writer::BatchWriter;
 pub use self::change::{BatchCommit, BatchResult, PlannedChange, VersionPolicy, WriteCommit};
 pub use self::pipeline::Pipeline;
+use self::queue_lock::LockDirectory;
+pub use self::queue_lock::{EarlierWrites, QueueLock};
 use self::ranks::{RankAssigner, Synchronization};
 use self::undecided::{RecordDirectory, UndecidedRequests, iter_entries};
 pub use self::write::Write;
 use crate::client::clock::Clock;
-use crate::{Client, Commit, Error, Result};
+use crate::{Client, Commit, Error, Result, SUBMIT_TIMEOUT};
 
 /// Signs and submits for one operator key.
 pub struct Writer {
     client: Client,
     key: OperatorKey,
     records: RecordDirectory,
+    locks: LockDirectory,
     undecided: Mutex<UndecidedRequests>,
     /// Set by the first synchronization.
     assigner: OnceLock<Arc<Mutex<RankAssigner>>>,
@@ -50,6 +54,7 @@ impl Writer {
             undecided.add_request(request);
         }
         Ok(Self {
+            locks: LockDirectory::new(client.get_state_directory(), client.get_cluster()),
             client,
             key,
             records,
@@ -90,6 +95,39 @@ impl Writer {
                 .and_then(|policy| policy.check_change(prefix, route))
                 .map_err(Error::from_invalid_request)
         })
+    }
+
+    /// Makes later commands of the `state_directory` wait. A caller holds the result for changes
+    /// that it has issued and not yet submitted.
+    pub fn lock_queue(&self) -> QueueLock {
+        self.locks.acquire_lock()
+    }
+
+    /// Returns the unfinished changes of all writers of the `state_directory`, this one included.
+    pub fn find_earlier_writes(&self) -> EarlierWrites {
+        self.locks.find_earlier_writes()
+    }
+
+    /// Waits until each of `writes`, which were found just before `issued_at`, is in the next fresh
+    /// read or in [`Self::find_undecided_entries`], or will never be sent.
+    pub async fn wait_for_writes(&self, writes: EarlierWrites, issued_at: Instant) -> Result<()> {
+        writes.wait_for_results().await?;
+        let (requests, now) = (self.records.read_new_requests()?, Instant::now());
+        for request in requests {
+            let assigner = self.get_assigner(issued_at).await?.lock();
+            let is_later = |(_, entry)| assigner.is_later_record(&entry, issued_at, now);
+            if !iter_entries(&request).all(is_later) {
+                self.undecided.lock().add_request(request);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a request that has failed, here or before [`Self::open`], can still change `prefix`.
+    pub fn has_undecided_update(&self, prefix: &Prefix) -> bool {
+        let minimum_epoch = self.client.get_cluster().get_file().minimum_request_epoch;
+        (self.undecided.lock().get_highest_entries().get(prefix))
+            .is_some_and(|entry| entry.epoch >= minimum_epoch)
     }
 
     /// Returns the updates of earlier commands that can still change the certified `table`, sorted
@@ -145,6 +183,7 @@ impl Writer {
         write: &mut Write,
         mut deadline: Option<Instant>,
     ) -> Result<WriteCommit> {
+        let _queue_lock = self.lock_queue_for(write);
         let assigner = self.rank_write(write, deadline).await?;
         loop {
             let signed_at = write.attempt.request.is_none().then(Instant::now);
@@ -162,6 +201,11 @@ impl Writer {
                 return Ok(commit);
             }
         }
+    }
+
+    /// No command waits for a gateway, whose changes it outranks.
+    fn lock_queue_for(&self, write: &Write) -> Option<QueueLock> {
+        (!write.changes.iter().all(PlannedChange::is_imported)).then(|| self.lock_queue())
     }
 
     async fn get_assigner(&self, issued_at: Instant) -> Result<&Arc<Mutex<RankAssigner>>> {
@@ -206,7 +250,11 @@ impl Writer {
             })??,
             None => synchronization.await?,
         };
-        let recorded_requests = self.records.poll_new_requests();
+        // For a write that has waited, a new record may be that of a later command.
+        let recorded_requests = match issued_at {
+            Some(issued_at) if issued_at.elapsed() > SUBMIT_TIMEOUT => Vec::new(),
+            _ => self.records.poll_new_requests(),
+        };
         let (mut assigner, now) = (shared.lock(), Instant::now());
         assigner.observe_epoch(self.client.get_cluster().get_epoch(), now);
         for (prefix, entry) in recorded_requests.iter().flat_map(iter_entries) {
@@ -309,7 +357,7 @@ fn correct_ranks(assigner: &mut RankAssigner, write: &mut Write, commit: &Commit
     let (receipt_epoch, now) = (commit.certificate.get_height().epoch, Instant::now());
     let is_final = receipt_epoch == commit.receipt.request.get_epoch()
         && !commit.outcomes.contains(&Outcome::Superseded);
-    if is_final || write.policy != VersionPolicy::Timestamp {
+    if is_final {
         return Vec::new();
     }
     let proven = commit.receipt.verify_proof();
@@ -320,7 +368,8 @@ fn correct_ranks(assigner: &mut RankAssigner, write: &mut Write, commit: &Commit
     indexes.retain(|&index| {
         let (change, rank) = (&write.changes[index], &mut write.ranks[index]);
         let superseding = superseding_entries.get(&change.prefix);
-        let corrected = assigner.correct_rank(change, *rank, receipt_epoch, superseding, now);
+        let corrected =
+            assigner.correct_rank(change, write.policy, *rank, receipt_epoch, superseding, now);
         *rank = corrected.unwrap_or(*rank);
         corrected.is_some()
     });

@@ -7,9 +7,9 @@ use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use super::Writer;
 use super::change::{PlannedChange, VersionPolicy, WriteCommit};
 use super::write::Write;
+use super::{QueueLock, Writer};
 use crate::{Error, Result};
 
 /// Most updates per request.
@@ -61,6 +61,7 @@ struct Submission<T> {
     write: Write,
     tag: T,
     pushed_at: Instant,
+    _queue_lock: Option<QueueLock>,
 }
 
 /// Submits requests concurrently, and repeats those that the nodes refuse for the moment.
@@ -114,8 +115,10 @@ impl<T: Send + 'static> Pipeline<T> {
 
     /// Adds `batch`, which [`Self::receive_result`] will sign and send.
     pub fn push_batch(&mut self, batch: &[PlannedChange], policy: VersionPolicy, tag: T) {
+        let write = Write::new(batch.to_vec(), policy);
         self.unranked.push_back(Submission {
-            write: Write::new(batch.to_vec(), policy),
+            _queue_lock: self.writer.lock_queue_for(&write),
+            write,
             tag,
             pushed_at: Instant::now(),
         });

@@ -8,16 +8,18 @@ use tokio::time::Instant;
 
 use super::change::{PlannedChange, VersionPolicy};
 use crate::SUBMIT_TIMEOUT;
-use crate::client::clock::Clock;
+use crate::client::clock::{Clock, MAX_CLOCK_AGE};
 use crate::client::versions::VersionTracker;
-use crate::version_tag::round_up_version;
+use crate::version_tag::{VersionTag, round_up_version};
 
 /// A change needs evidence of the epoch from at most this long before it was issued.
 const MAX_EPOCH_AGE: Duration = Duration::from_secs(1);
 /// An epoch that is learned within this time after a change was issued counts as its epoch.
 const MAX_EPOCH_DELAY: Duration = Duration::from_millis(1500);
-/// Bounds the drift of the local clock between two comparisons with the nodes'.
-const MAX_CLOCK_AGE: Duration = Duration::from_secs(60);
+/// The version of a request that was just recorded may be this far ahead of another writer's clock.
+const MAX_RECORD_LEAD: Duration = Duration::from_millis(100);
+/// A version that is further ahead of the clock says nothing about the time of its write.
+const MAX_VERSION_LEAD: Duration = Duration::from_secs(1);
 /// Changes within this period get the same version, which a request stores only once.
 const TIME_RESOLUTION: Duration = Duration::from_millis(1);
 /// Largest increment over a version that is ahead of the clock.
@@ -35,16 +37,25 @@ pub struct RankAssigner {
     clock: Clock,
     /// The wall clock when `clock` was read. A difference from it shows a step or a suspension.
     local_clock: Clock,
-    /// Each epoch with the time at which it was learned, oldest first. Not empty.
-    epochs: Vec<(u64, Instant)>,
+    /// Oldest first. Not empty.
+    epochs: Vec<KnownEpoch>,
     /// The newest of `epochs` was current at this time or later.
     epoch_confirmed_at: Instant,
+    /// The latest issue that `versions` has seen.
+    newest_issued_at: Option<Instant>,
     versions: VersionTracker,
     /// The newest change of each prefix, until its write is dropped.
     newest_change_ids: HashMap<Prefix, u64>,
     /// The first change of each write that has not been dropped.
     first_change_ids: BTreeSet<u64>,
     change_count: u64,
+}
+
+struct KnownEpoch {
+    epoch: u64,
+    learned_at: Instant,
+    /// The previous epoch was current at this time or later.
+    absent_at: Instant,
 }
 
 /// The result of asking the nodes for the epoch and the time.
@@ -61,7 +72,12 @@ impl RankAssigner {
         Self {
             clock: first.clock,
             local_clock: first.local_clock,
-            epochs: vec![(first.epoch, first.local_clock.instant)],
+            epochs: vec![KnownEpoch {
+                epoch: first.epoch,
+                learned_at: first.local_clock.instant,
+                absent_at: first.started_at,
+            }],
+            newest_issued_at: None,
             epoch_confirmed_at: first.started_at,
             versions: VersionTracker::default(),
             newest_change_ids: HashMap::new(),
@@ -88,14 +104,18 @@ impl RankAssigner {
 
     /// Records the answer to a call that began at `asked_at`.
     pub fn confirm_epoch(&mut self, epoch: u64, asked_at: Instant, now: Instant) {
-        self.epoch_confirmed_at = self.epoch_confirmed_at.max(asked_at);
         self.observe_epoch(epoch, now);
+        self.epoch_confirmed_at = self.epoch_confirmed_at.max(asked_at);
     }
 
     /// Records that `epoch` has begun.
     pub fn observe_epoch(&mut self, epoch: u64, now: Instant) {
-        if self.epochs.iter().all(|(known, _)| *known < epoch) {
-            self.epochs.push((epoch, now));
+        if self.epochs.iter().all(|known| known.epoch < epoch) {
+            self.epochs.push(KnownEpoch {
+                epoch,
+                learned_at: now,
+                absent_at: self.epoch_confirmed_at,
+            });
             // Rank starts with the epoch, so any version outranks those of an earlier one.
             self.versions.clear_versions();
         }
@@ -104,13 +124,24 @@ impl RankAssigner {
     /// Makes later changes outrank `entry` if its version is ahead of the clock. Any other version
     /// is a time, and that orders it.
     pub fn observe_entry(&mut self, prefix: Prefix, entry: &Entry, now: Instant) {
-        if entry.version > self.clock.get_time_us(now) && entry.epoch >= self.get_epoch(now) {
+        if entry.version > self.clock.get_time_us(now + MAX_RECORD_LEAD)
+            && entry.epoch >= self.get_epoch(now)
+        {
             self.versions.observe_version(prefix, entry.version, 0);
         }
     }
 
-    /// Ranks `changes` above their `current` entries, the `undecided` ones, and with
-    /// [`VersionPolicy::Timestamp`] all changes that were ranked before them.
+    /// Whether `entry`, of a request that was recorded by `now`, was issued after `issued_at`.
+    pub fn is_later_record(&self, entry: &Entry, issued_at: Instant, now: Instant) -> bool {
+        self.is_issued_between(entry, issued_at, now + MAX_RECORD_LEAD)
+    }
+
+    fn is_issued_between(&self, entry: &Entry, start: Instant, end: Instant) -> bool {
+        self.clock.get_time_us(start) < entry.version
+            && entry.version <= self.clock.get_time_us(end)
+    }
+
+    /// Ranks `changes`. `undecided` holds the highest update of earlier writes for each prefix.
     pub fn assign_ranks(
         &mut self,
         changes: &[PlannedChange],
@@ -123,37 +154,36 @@ impl RankAssigner {
             let end = (remaining.iter()).position(|change| !period.contains(&change.issued_at));
             let (changes, issued_at) = (&remaining[..end.unwrap_or(remaining.len())], *issued_at);
             let time_us = self.clock.get_time_us(issued_at);
-            let minimum_epoch = match policy {
-                VersionPolicy::Timestamp => self.get_epoch(issued_at),
-                VersionPolicy::Lowest { epoch } => epoch,
-            };
-            let epoch = (changes.iter())
-                .filter_map(|change| Some(change.current.as_ref()?.epoch))
-                .fold(minimum_epoch, u64::max);
-            let get_version = |entry: Option<&Entry>| {
-                (entry.filter(|entry| entry.epoch >= epoch)).map(|entry| entry.version)
-            };
-            let mut updates = Vec::from_iter(changes.iter().map(|change| {
-                let above_current =
-                    get_version(change.current.as_ref()).map(|version| match policy {
-                        VersionPolicy::Timestamp => compute_successor(version, time_us),
-                        VersionPolicy::Lowest { .. } => version.saturating_add(1),
-                    });
-                let above_undecided = get_version(undecided.get(&change.prefix))
-                    .map(|version| version.saturating_add(1));
-                let minimum = above_current.max(above_undecided).unwrap_or(0);
-                Update {
+            let rank_change = |change: &PlannedChange| {
+                let undecided = undecided.get(&change.prefix);
+                let (epoch, version) = match policy {
+                    VersionPolicy::Timestamp => self.compute_minimum_rank(change, undecided),
+                    VersionPolicy::Lowest { epoch } => {
+                        self.compute_derived_rank(change, epoch, undecided)
+                    }
+                };
+                let update = Update {
                     prefix: change.prefix,
-                    version: round_up_version(minimum, change.version_tag),
+                    version,
                     route: None,
-                }
-            }));
-            if policy == VersionPolicy::Timestamp {
+                };
+                (epoch, update)
+            };
+            let (epochs, mut updates): (Vec<_>, Vec<_>) = changes.iter().map(rank_change).unzip();
+            let is_overtaken =
+                policy == VersionPolicy::Timestamp && Some(issued_at) < self.newest_issued_at;
+            if is_overtaken {
+                // `versions` would raise these changes above those that were issued after them.
+                VersionTracker::default().raise_versions(&mut updates, time_us);
+            } else if policy == VersionPolicy::Timestamp {
+                self.newest_issued_at = Some(issued_at);
                 self.versions.raise_versions(&mut updates, time_us);
             }
-            for update in updates {
+            for (epoch, update) in epochs.into_iter().zip(updates) {
                 self.change_count += 1;
-                (self.newest_change_ids).insert(update.prefix, self.change_count);
+                if !(is_overtaken && self.newest_change_ids.contains_key(&update.prefix)) {
+                    (self.newest_change_ids).insert(update.prefix, self.change_count);
+                }
                 ranks.push(Rank {
                     epoch,
                     version: update.version,
@@ -165,11 +195,55 @@ impl RankAssigner {
         ranks
     }
 
-    /// Returns a higher rank for a [`VersionPolicy::Timestamp`] change if its receipt, of
-    /// `receipt_epoch`, shows that an earlier write outranks it or still could.
+    /// Returns the epoch of an ordinary change, and the version that outranks the earlier writes.
+    fn compute_minimum_rank(
+        &self,
+        change: &PlannedChange,
+        undecided: Option<&Entry>,
+    ) -> (u64, u64) {
+        let epoch = self.get_epoch(change.issued_at);
+        let (epoch, above_current) = match &change.current {
+            // Any version of a later epoch would outrank that later write.
+            Some(entry) if self.is_issued_between(entry, change.issued_at, change.read_at) => {
+                return (epoch.min(entry.epoch), 0);
+            }
+            Some(entry) if entry.epoch >= epoch => {
+                let issued_us = self.clock.get_time_us(change.issued_at);
+                (entry.epoch, compute_successor(entry.version, issued_us))
+            }
+            _ => (epoch, 0),
+        };
+        let above_undecided = (undecided.filter(|entry| entry.epoch >= epoch))
+            .map_or(0, |entry| entry.version.saturating_add(1));
+        (epoch, above_current.max(above_undecided))
+    }
+
+    /// Returns the epoch and version of a change that derives from `current`, in a view of `epoch`.
+    fn compute_derived_rank(
+        &self,
+        change: &PlannedChange,
+        epoch: u64,
+        undecided: Option<&Entry>,
+    ) -> (u64, u64) {
+        let epoch = (change.current.iter()).fold(epoch, |epoch, entry| epoch.max(entry.epoch));
+        // A gateway's change replaces its own undecided ones. It has seen no other.
+        let undecided = undecided.filter(|entry| {
+            change.is_imported() && VersionTag::from_entry(entry) == Some(VersionTag::Imported)
+        });
+        // A time orders writes in the next epoch too. Any other version ends with its epoch.
+        let max_time_us = self.clock.get_time_us(change.read_at + MAX_VERSION_LEAD);
+        let base = (change.current.iter().chain(undecided))
+            .filter(|entry| entry.epoch >= epoch || entry.version <= max_time_us)
+            .max_by_key(|entry| entry.version);
+        (epoch, change.compute_derived_version(base))
+    }
+
+    /// Returns a higher rank for a command's change if its receipt, of `receipt_epoch`, shows that
+    /// an earlier write outranks it or still could.
     pub fn correct_rank(
         &mut self,
         change: &PlannedChange,
+        policy: VersionPolicy,
         rank: Rank,
         receipt_epoch: u64,
         superseding: Option<&Entry>,
@@ -179,6 +253,16 @@ impl RankAssigner {
             return None;
         }
         let [issued_us, now_us] = [change.issued_at, now].map(|time| self.clock.get_time_us(time));
+        if policy != VersionPolicy::Timestamp {
+            let is_outdated = !change.is_imported()
+                && rank.epoch < receipt_epoch
+                && rank.version <= now_us
+                && superseding.is_none_or(|entry| entry.version < rank.version);
+            return is_outdated.then_some(Rank {
+                epoch: receipt_epoch,
+                ..rank
+            });
+        }
         let mut version = if rank.version > now_us {
             issued_us
         } else {
@@ -187,6 +271,12 @@ impl RankAssigner {
         match superseding {
             None if rank.epoch < receipt_epoch => {}
             Some(entry) if entry.version < version => {}
+            // Only the earlier epoch of another change in the request has kept it below that entry.
+            Some(entry)
+                if change.current.as_ref() == Some(entry) && entry.version < rank.version =>
+            {
+                version = rank.version;
+            }
             // Its time is unknown. Unless this change has waited, it cannot be a later command's.
             Some(entry) if entry.version > now_us && now <= change.issued_at + SUBMIT_TIMEOUT => {
                 if entry.epoch == receipt_epoch {
@@ -224,8 +314,10 @@ impl RankAssigner {
 
     fn get_epoch(&self, issued_at: Instant) -> u64 {
         let mut epochs = self.epochs.iter();
-        let newest = epochs.rfind(|(_, learned_at)| *learned_at <= issued_at + MAX_EPOCH_DELAY);
-        newest.unwrap_or(&self.epochs[0]).0
+        let newest = epochs.rfind(|known| {
+            known.absent_at <= issued_at && known.learned_at <= issued_at + MAX_EPOCH_DELAY
+        });
+        newest.unwrap_or(&self.epochs[0]).epoch
     }
 }
 
@@ -268,6 +360,7 @@ mod tests {
             let clock = Clock {
                 instant: Instant::now(),
                 unix_time_us: START_US,
+                compared_at: None,
             };
             Self {
                 assigner: RankAssigner::new(&Synchronization {
@@ -310,6 +403,34 @@ mod tests {
     }
 
     #[test]
+    fn keep_epoch_that_was_confirmed_after_issue() {
+        let mut fixture = Fixture::new();
+        let confirmed_at = fixture.get_instant(6);
+        for epoch in [1, 2] {
+            (fixture.assigner).confirm_epoch(epoch, confirmed_at, confirmed_at);
+        }
+        assert_eq!(fixture.issue_change(5).1.epoch, 1);
+    }
+
+    #[test]
+    fn move_derived_change_of_command_but_not_of_gateway_to_next_epoch() {
+        let policy = VersionPolicy::Lowest { epoch: 1 };
+        for (version_tag, expected) in [(None, Some((2, 6))), (Some(VersionTag::Imported), None)] {
+            let Fixture {
+                mut assigner,
+                start,
+            } = Fixture::new();
+            let changes = [PlannedChange {
+                version_tag,
+                ..PlannedChange::new("10.0.0.0/8".parse().unwrap(), None, Some(build_entry(1, 5)))
+            }];
+            let rank = assigner.assign_ranks(&changes, policy, &HashMap::new())[0];
+            let corrected = assigner.correct_rank(&changes[0], policy, rank, 2, None, start);
+            assert_eq!(corrected.map(|rank| (rank.epoch, rank.version)), expected);
+        }
+    }
+
+    #[test]
     fn synchronize_after_idle_period_clock_step_and_each_minute() {
         let mut fixture = Fixture::new();
         for (confirmed_second, second, step_us, expected) in [
@@ -325,6 +446,7 @@ mod tests {
             let clock = Clock {
                 instant: fixture.get_instant(second),
                 unix_time_us: get_version(second).saturating_add_signed(step_us),
+                compared_at: None,
             };
             let actual = fixture.assigner.is_synchronized(clock.instant, &clock);
             assert_eq!(actual, expected, "second {second}, step_us {step_us}");
@@ -353,7 +475,14 @@ mod tests {
             let now = fixture.get_instant(receipt_second);
             let correct_rank = |fixture: &mut Fixture| {
                 (fixture.assigner)
-                    .correct_rank(&change, rank, receipt_epoch, entry.as_ref(), now)
+                    .correct_rank(
+                        &change,
+                        VersionPolicy::Timestamp,
+                        rank,
+                        receipt_epoch,
+                        entry.as_ref(),
+                        now,
+                    )
                     .map(|rank| (rank.epoch, rank.version))
             };
             assert_eq!(correct_rank(&mut fixture), expected, "{superseding:?}");

@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
-use curlew_client::{Error, PlannedChange, Result, VersionPolicy, Write, Writer, get_unix_time_us};
-use curlew_table::Entry;
+use curlew_client::{
+    Error, PlannedChange, Result, VersionPolicy, VersionTag, Write, Writer, get_unix_time_us,
+};
+use curlew_table::{Entry, Route};
 
 use crate::mock::{Behavior, MockCluster};
 use crate::{FAULTY_NODES, get_prefix};
 
 const HOUR_US: i64 = 3_600_000_000;
+const LOWEST: VersionPolicy = VersionPolicy::Lowest { epoch: 1 };
 
 fn open_writer(mock: &MockCluster) -> Writer {
     Writer::open(mock.open_client(), mock.generated.operator_keys[0].clone()).unwrap()
@@ -18,9 +21,26 @@ fn build_withdrawal() -> PlannedChange {
     PlannedChange::new(get_prefix(), None, None)
 }
 
+fn build_tombstone(epoch: u64, version: u64) -> Option<Entry> {
+    Some(Entry {
+        epoch,
+        version,
+        operator_id: 0,
+        route: None,
+    })
+}
+
 /// Returns the version that `change` is committed with.
 async fn submit_change(writer: &Writer, change: PlannedChange) -> Result<u64> {
-    let mut write = Write::new(vec![change], VersionPolicy::Timestamp);
+    submit_with_policy(writer, change, VersionPolicy::Timestamp).await
+}
+
+async fn submit_with_policy(
+    writer: &Writer,
+    change: PlannedChange,
+    policy: VersionPolicy,
+) -> Result<u64> {
+    let mut write = Write::new(vec![change], policy);
     let receipts = writer.submit_write(&mut write, None).await?.receipts;
     let mut updates = receipts.last().unwrap().request.iter_updates();
     Ok(updates.next().unwrap().version)
@@ -110,16 +130,97 @@ async fn outrank_request_that_another_process_records_after_start() {
     let mock = MockCluster::start().await;
     let (running, other) = (open_writer(&mock), open_writer(&mock));
     let mut change = build_withdrawal();
-    change.current = Some(Entry {
-        epoch: 1,
-        version: get_unix_time_us() + HOUR_US as u64,
-        operator_id: 0,
-        route: None,
-    });
+    change.current = build_tombstone(1, get_unix_time_us() + HOUR_US as u64);
     other.synchronize(change.issued_at).await.unwrap();
     mock.set_behavior(0..16, Behavior::Refuse(tonic::Code::Unavailable));
     submit_change(&other, change).await.unwrap_err();
     mock.set_behavior(0..16, Behavior::Honest);
     let (_, undecided) = other.find_undecided_entries(&Default::default()).remove(0);
     assert!(submit_change(&running, build_withdrawal()).await.unwrap() > undecided.version);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn outrank_no_later_write_that_a_slow_read_returns() {
+    let mock = MockCluster::start().await;
+    let later_version = get_unix_time_us() - 60_000_000;
+    let mut change = PlannedChange::new(get_prefix(), None, build_tombstone(1, later_version));
+    change.issued_at -= Duration::from_secs(120);
+    assert!(submit_change(&open_writer(&mock), change).await.unwrap() < later_version);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn order_writes_by_issue_instead_of_submission() {
+    let mock = MockCluster::start().await;
+    let (writer, mut earlier) = (open_writer(&mock), build_withdrawal());
+    earlier.issued_at -= Duration::from_secs(5);
+    let later_version = submit_change(&writer, build_withdrawal()).await.unwrap();
+    assert!(submit_change(&writer, earlier).await.unwrap() < later_version);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn correct_clock_error_below_500_ms() {
+    let mock = MockCluster::start().await;
+    for offset_us in [-450_000, 450_000] {
+        mock.set_clock_offset(0..16, offset_us);
+        let (writer, change) = (open_writer(&mock), build_withdrawal());
+        let started_us = get_unix_time_us().saturating_add_signed(offset_us);
+        let time_us = writer.read_time_us(change.issued_at).await.unwrap();
+        let max_error = change.issued_at.elapsed() + Duration::from_millis(10);
+        let error = Duration::from_micros(time_us.abs_diff(started_us));
+        assert!(error <= max_error, "{error:?}, expected {max_error:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn derive_no_version_from_record_of_concurrent_write() {
+    let mock = MockCluster::start().await;
+    let (other, change) = (open_writer(&mock), build_withdrawal());
+    other.synchronize(change.issued_at).await.unwrap();
+    mock.set_behavior(0..16, Behavior::Refuse(tonic::Code::Unavailable));
+    submit_change(&other, change).await.unwrap_err();
+    mock.set_behavior(0..16, Behavior::Honest);
+    for (version_tag, expected) in [(None, 6), (Some(VersionTag::Imported), 999)] {
+        let change = PlannedChange {
+            version_tag,
+            ..PlannedChange::new(get_prefix(), None, build_tombstone(1, 5))
+        };
+        let version = submit_with_policy(&open_writer(&mock), change, LOWEST).await;
+        assert_eq!(version.unwrap(), expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rank_derived_command_above_concurrent_change_of_gateway() {
+    let mock = MockCluster::start().await;
+    let writer = open_writer(&mock);
+    let route = Route::new(&["192.0.2.1".parse().unwrap()], 0).ok();
+    let derive_version = async |version, version_tag| {
+        let change = PlannedChange {
+            version_tag,
+            ..PlannedChange::new(get_prefix(), route.clone(), build_tombstone(1, version))
+        };
+        submit_with_policy(&writer, change, LOWEST).await.unwrap()
+    };
+    for (base_version, gateway_request_count) in [(5, 1), (999, 3)] {
+        let mut gateway_version = base_version;
+        for _ in 0..gateway_request_count {
+            gateway_version = derive_version(gateway_version, Some(VersionTag::Imported)).await;
+        }
+        for tag in [None, Some(VersionTag::Restored)] {
+            assert!(derive_version(base_version, tag).await > gateway_version);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn continue_version_of_earlier_epoch_unless_it_is_in_future() {
+    let mock = MockCluster::start().await;
+    let (writer, past) = (open_writer(&mock), get_unix_time_us() / 1_000 * 1_000);
+    for (version, expected) in [(past, past + 1), (past + HOUR_US as u64, 0), (u64::MAX, 0)] {
+        let change = PlannedChange::new(get_prefix(), None, build_tombstone(0, version));
+        assert_eq!(
+            submit_with_policy(&writer, change, LOWEST).await.unwrap(),
+            expected
+        );
+    }
 }

@@ -1,17 +1,18 @@
 //! Commands that meet undecided writes, or a `state_directory` that cannot be written.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use curlew_client::{PlannedChange, VersionPolicy, Write, Writer};
+use curlew_client::{Pipeline, PlannedChange, VersionPolicy, Write, Writer};
 use curlew_table::{Route, Update};
 use curlew_types::{Hash, Outcome, WireRequest, sign_request};
 use serde_json::{Value, json};
 
 use crate::archive::start_archiver;
-use crate::support::{TIMEOUT, TestCluster, wait_until};
+use crate::support::{ChildGuard, TIMEOUT, TestCluster, wait_until};
 
 pub fn change_epoch(cluster: &TestCluster, collects_tombstones: bool) {
     change_cluster_file(cluster, |plan| {
@@ -109,20 +110,58 @@ async fn drain_undecided_routes_and_remove_decided_records() {
         record_route(&cluster, 3, "192.0.2.9,192.0.2.3"),
         record_route(&cluster, 4, "192.0.2.4"),
     ];
-    // This higher one never arrives.
-    record_route(&cluster, 2, "192.0.2.2");
+    let concurrent = record_route(&cluster, 2, "192.0.2.2");
     assert_eq!(
         cluster.retry_json("route drain 192.0.2.9")["certified_count"],
         3
     );
-    assert_eq!(count_records(&cluster), 1);
+    // The records of a prefix stay until its highest is decided.
+    assert_eq!(count_records(&cluster), 3);
     deliver_requests(&cluster, requests).await;
     assert_eq!(
         json!([1, 2, 3, 4].map(|octet| get_next_hops(&cluster, octet))),
         json!([["192.0.2.1"], [], ["192.0.2.3"], ["192.0.2.4"]])
     );
+    deliver_requests(&cluster, [concurrent]).await;
+    assert_eq!(get_next_hops(&cluster, 2), json!(["192.0.2.2"]));
     cluster.retry_json("route drain 192.0.2.9");
     assert_eq!(count_records(&cluster), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wait_for_queued_changes_of_earlier_command() {
+    let cluster = TestCluster::start("--nodes 4");
+    cluster.retry_json("route add 10.1.0.0/16 --next-hop 192.0.2.1");
+    cluster.write_file(
+        "export.json",
+        cluster.retry_json("route export").to_string(),
+    );
+    let key = cluster.load_config().load_operator_key().unwrap();
+    let mut pipeline = Pipeline::new(Writer::open(cluster.open_client(), key).unwrap());
+    let route = Route::new(&["192.0.2.9".parse().unwrap()], 0).ok();
+    let changes = ["10.1.0.0/16", "10.2.0.0/16"]
+        .map(|prefix| PlannedChange::new(prefix.parse().unwrap(), route.clone(), None));
+    pipeline.push_batch(&changes, VersionPolicy::Timestamp, ());
+
+    let exit_code = wait_until("a drain with a quorum", || {
+        let output = cluster.run_command("route drain 192.0.2.9");
+        output.status.code().filter(|code| *code != 4)
+    });
+    assert_eq!(exit_code, 8);
+    let mut command = cluster.build_command("route import export.json --replace");
+    let mut replacement = ChildGuard(command.stderr(Stdio::piped()).spawn().unwrap());
+    let mut notices = BufReader::new(replacement.0.stderr.take().unwrap()).lines();
+    let notice = notices.next().unwrap().unwrap();
+    assert!(
+        notice.contains("waiting for the earlier writes"),
+        "{notice}"
+    );
+    pipeline.receive_result().await.unwrap().1.unwrap();
+    assert!(replacement.0.wait().unwrap().success());
+    assert_eq!(
+        json!([1, 2].map(|octet| get_next_hops(&cluster, octet))),
+        json!([["192.0.2.1"], []])
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

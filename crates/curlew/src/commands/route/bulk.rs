@@ -31,6 +31,7 @@ impl Progress {
         let records = self.requests.iter().flat_map(WireRequest::iter_records);
         let mut prefixes: Vec<_> = records.filter_map(find_tie).collect();
         prefixes.sort_unstable();
+        prefixes.dedup();
         prefixes
     }
 

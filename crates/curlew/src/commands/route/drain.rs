@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use clap::Args;
-use curlew_table::{NextHop, Route, Table, check_next_hop};
+use curlew_table::{Entry, NextHop, Route, Table, check_next_hop};
 use serde_json::json;
 
 use super::has_next_hop;
@@ -79,22 +79,17 @@ pub async fn drain_next_hop(
             .filter(|(_, route)| has_next_hop(route, arguments.next_hop))
             .collect()
     };
-    let rewrite = Rewrite::read_table(options).await?;
+    let mut rewrite = Rewrite::read_table(options).await?;
     let table = rewrite.get_view().get_table();
     let mut routes: BTreeMap<_, _> = (find_routes(table).iter())
         .map(|(prefix, route)| Ok((*prefix, arguments.drain_route(route)?)))
         .collect::<anyhow::Result<_>>()?;
-    // An undecided route is drained too. If no next hop remains, the certified route cancels it.
-    for (prefix, entry) in rewrite.find_undecided_entries() {
-        if let Some(undecided) = entry
-            .route
-            .filter(|route| has_next_hop(route, arguments.next_hop))
-        {
-            let certified = table.get_entry(&prefix).and_then(|entry| entry.route);
-            let planned = routes.entry(prefix).or_insert(certified);
-            *planned = arguments.drain_route(&undecided)?.or(planned.take());
-        }
-    }
+    let is_drained = |entry: &Entry| {
+        (entry.route.as_ref()).is_some_and(|route| has_next_hop(route, arguments.next_hop))
+    };
+    rewrite.plan_undecided_routes(&mut routes, is_drained, |route| {
+        arguments.drain_route(route)
+    })?;
     let list_remaining = |table: &Table| {
         find_routes(table)
             .into_iter()

@@ -58,6 +58,9 @@ pub async fn import_routes(
     let started_at = Instant::now();
     let writer = open_writer(options)?;
     let file = arguments.source.read_file()?;
+    let earlier_writes =
+        (arguments.replace && !arguments.dry_run).then(|| writer.find_earlier_writes());
+    let _queue_lock = (!arguments.dry_run).then(|| writer.lock_queue());
     // All requests share this time, so a command that starts during a long import outranks it.
     let issued_at = Instant::now();
     let announcement_count = file
@@ -74,9 +77,30 @@ pub async fn import_routes(
         )));
     }
 
+    let client = writer.get_client();
+    let (read, synchronization) = tokio::join!(
+        client.read_fresh_certificate(),
+        writer.synchronize(issued_at)
+    );
+    read?;
+    if synchronization.is_err() {
+        // The fresh read has a longer timeout, so it may have outlasted an outage.
+        writer.synchronize(issued_at).await?;
+    }
+    // A row is unchanged only if no earlier write can still change it.
+    if let Some(writes) = earlier_writes {
+        let is_waiting = !writes.is_empty();
+        if is_waiting {
+            output::print_notice(
+                "waiting for the earlier writes of this state_directory; stop their command to go on at once",
+            );
+        }
+        writer.wait_for_writes(writes, issued_at).await?;
+        if is_waiting {
+            client.read_fresh_certificate().await?;
+        }
+    }
     let progress_bar = output::start_progress_bar("{spinner} reading the certified table");
-    writer.get_client().read_fresh_certificate().await?;
-    writer.synchronize(issued_at).await?;
     let (mut plan, undecided_prefixes) = if arguments.replace {
         let max_withdrawals =
             (arguments.max_withdrawals).or((announcement_count == 0).then_some(usize::MAX));

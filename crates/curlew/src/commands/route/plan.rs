@@ -105,21 +105,23 @@ impl Plan {
         let mut read = client
             .read_prefixes(batches.next().unwrap_or_default())
             .await?;
+        let mut read_times = vec![Instant::now(); read.value.len()];
         for batch in batches {
             let next = client.read_prefixes(batch).await?;
             read.value.extend(next.value);
+            read_times.resize(read.value.len(), Instant::now());
             read.certificate = next.certificate;
         }
-        let changes =
-            (file.routes.into_iter().zip(read.value)).map(|((prefix, route), current)| {
-                PlannedChange {
-                    prefix,
-                    route,
-                    current,
-                    issued_at,
-                    version_tag: None,
-                }
-            });
+        let changes = (file.routes.into_iter().zip(read.value).zip(read_times)).map(
+            |(((prefix, route), current), read_at)| PlannedChange {
+                prefix,
+                route,
+                current,
+                read_at,
+                issued_at,
+                version_tag: None,
+            },
+        );
         Ok(Self {
             changes: changes.collect(),
             certificate: read.certificate,
@@ -156,10 +158,12 @@ impl Plan {
         routes: Vec<(Prefix, Option<Route>)>,
         issued_at: Instant,
     ) -> Self {
+        let read_at = Instant::now();
         let changes = routes.into_iter().map(|(prefix, route)| PlannedChange {
             prefix,
             route,
             current: view.get_table().get_entry(&prefix),
+            read_at,
             issued_at,
             version_tag: None,
         });

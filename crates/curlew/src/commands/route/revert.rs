@@ -38,7 +38,7 @@ pub async fn revert_changes(
     arguments: RevertArguments,
     options: &GlobalOptions,
 ) -> anyhow::Result<()> {
-    let rewrite = Rewrite::read_table(options).await?;
+    let mut rewrite = Rewrite::read_table(options).await?;
     let now = Time(rewrite.get_read_time_us());
     let selection = Selection {
         since: arguments.since.resolve_time(now),
@@ -81,12 +81,8 @@ pub async fn revert_changes(
     });
     let before = rewrite.get_view().get_table().clone();
     let mut routes = BTreeMap::from_iter(plan.routes);
-    for (prefix, entry) in rewrite.find_undecided_entries() {
-        if selection.matches_undecided(&entry) {
-            let certified = before.get_entry(&prefix).and_then(|entry| entry.route);
-            routes.entry(prefix).or_insert(certified);
-        }
-    }
+    let is_selected = |entry: &_| selection.matches_undecided(entry);
+    rewrite.plan_undecided_routes(&mut routes, is_selected, |_| Ok(None))?;
     let is_in_scope = rewrite.build_scope_filter()?;
     let out_of_scope_count = routes.keys().filter(|prefix| !is_in_scope(prefix)).count();
     let unrestored_count =

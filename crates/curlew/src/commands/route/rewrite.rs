@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use curlew_client::{
-    Client, Error, PlannedChange, SUBMIT_TIMEOUT, VersionPolicy, VersionTag, ViewWatch, Writer,
+    Client, Error, PlannedChange, QueueLock, SUBMIT_TIMEOUT, VersionPolicy, VersionTag, ViewWatch,
+    Writer,
 };
 use curlew_table::{Entry, Prefix, Route, Table};
 use curlew_types::{Cluster, View};
@@ -27,6 +28,13 @@ pub struct Rewrite {
     watch: ViewWatch,
     read_at: Instant,
     read_time_us: u64,
+    /// The updates of earlier commands that may still enter the table, in the order of their ranks.
+    undecided_entries: BTreeMap<Prefix, Vec<Entry>>,
+    /// The highest of `undecided_entries` that the command replaces.
+    selected_entries: BTreeMap<Prefix, Entry>,
+    /// Whether an earlier command of the `state_directory` was still writing at the read.
+    has_earlier_writes: bool,
+    _queue_lock: QueueLock,
     json: bool,
 }
 
@@ -34,11 +42,24 @@ impl Rewrite {
     pub async fn read_table(options: &GlobalOptions) -> anyhow::Result<Self> {
         let writer = open_writer(options)?;
         let client = writer.get_client().clone();
+        let (earlier_writes, queue_lock) = (writer.find_earlier_writes(), writer.lock_queue());
+        // The change is urgent, so it does not wait for the end of a long import.
+        let wait = writer.wait_for_writes(earlier_writes, Instant::now());
+        let result = tokio::time::timeout(SUBMIT_TIMEOUT, wait).await;
+        let has_earlier_writes = result.ok().transpose()?.is_none();
         client.read_fresh_certificate().await?;
         let watch = (client.watch_views().await).map_err(Error::report_lag_as_unavailable)?;
         let read_at = Instant::now();
         let read_time_us = writer.read_time_us(read_at).await?;
+        let mut undecided_entries = BTreeMap::<_, Vec<_>>::new();
+        for (prefix, entry) in writer.find_undecided_entries(watch.get_view().get_table()) {
+            undecided_entries.entry(prefix).or_default().push(entry);
+        }
         Ok(Self {
+            undecided_entries,
+            selected_entries: BTreeMap::new(),
+            has_earlier_writes,
+            _queue_lock: queue_lock,
             client,
             writer,
             watch,
@@ -48,11 +69,49 @@ impl Rewrite {
         })
     }
 
-    /// Returns the updates of earlier commands that may still enter the table, sorted by prefix
-    /// and rank. Each route of [`Self::write_routes`] outranks those of its prefix.
-    pub fn find_undecided_entries(&self) -> Vec<(Prefix, Entry)> {
-        self.writer
-            .find_undecided_entries(self.get_view().get_table())
+    /// Adds to `routes` what replaces the undecided updates for which `is_selected` holds: the
+    /// result of `derive_route`, or without one the route that such an update would replace.
+    /// An update above the last selected one is a concurrent write, and wins if it is decided.
+    pub fn plan_undecided_routes(
+        &mut self,
+        routes: &mut BTreeMap<Prefix, Option<Route>>,
+        is_selected: impl Fn(&Entry) -> bool,
+        derive_route: impl Fn(&Route) -> anyhow::Result<Option<Route>>,
+    ) -> anyhow::Result<()> {
+        let table = self.watch.get_view().get_table();
+        for (prefix, entries) in &self.undecided_entries {
+            let Some(last_index) = entries.iter().rposition(&is_selected) else {
+                continue;
+            };
+            let route = (routes.entry(*prefix)).or_insert_with(|| table.get_entry(prefix)?.route);
+            for entry in &entries[..=last_index] {
+                if is_selected(entry) {
+                    let derived = entry.route.as_ref().map_or(Ok(None), &derive_route)?;
+                    *route = derived.or(route.take());
+                } else if VersionTag::from_entry(entry).is_none() {
+                    route.clone_from(&entry.route);
+                }
+            }
+            (self.selected_entries).insert(*prefix, entries[last_index].clone());
+        }
+        Ok(())
+    }
+
+    /// Returns the entry that `change` must outrank. That includes the undecided update of an
+    /// earlier run, which derives from the same entry and would tie with it.
+    fn select_base_entry(&self, change: &PlannedChange) -> Option<Entry> {
+        let mut base = (self.selected_entries.get(&change.prefix)).or(change.current.as_ref());
+        for entry in self
+            .undecided_entries
+            .get(&change.prefix)
+            .into_iter()
+            .flatten()
+        {
+            if Some(entry) > base && entry.version <= change.compute_derived_version(base) {
+                base = Some(entry);
+            }
+        }
+        base.cloned()
     }
 
     /// The time of the fresh read. During a stall, the view's own timestamp is much earlier.
@@ -143,6 +202,9 @@ impl Rewrite {
             return admission;
         }
 
+        for change in &mut plan.changes {
+            change.current = self.select_base_entry(change);
+        }
         let epoch = self.get_view().get_height().epoch;
         let progress = submit_changes(
             self.writer,
@@ -175,7 +237,10 @@ impl Rewrite {
         let (tied_prefixes, remaining_count) = (progress.find_ties(table), remaining.len());
         let (certified_count, superseded_count) =
             (progress.certified_count, progress.superseded_count);
-        let is_complete = tied_prefixes.is_empty() && remaining_count == 0 && imported_count == 0;
+        let is_complete = tied_prefixes.is_empty()
+            && remaining_count == 0
+            && imported_count == 0
+            && !self.has_earlier_writes;
         let mut result = json!({
             "outcome": if is_complete { "applied" } else { "superseded" },
             "certified_count": certified_count,
@@ -197,6 +262,12 @@ impl Rewrite {
                 "superseded: a BGP gateway undoes {imported_count} of these changes as soon as it runs; \
                  make them on its router"
             )));
+        }
+        if self.has_earlier_writes {
+            return Err(Failure::Superseded.with_message(
+                "superseded: an earlier command of this state_directory was still writing; \
+                 stop it or let it finish, and run this command again",
+            ));
         }
         if !is_complete {
             let restored_prefixes =

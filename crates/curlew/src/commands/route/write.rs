@@ -22,8 +22,14 @@ pub async fn write_route(
 ) -> anyhow::Result<()> {
     receipt_path.map(check_receipt_path).transpose()?;
     let (writer, issued_at) = (open_writer(options)?, Instant::now());
-    let read = writer.get_client().read_prefix(prefix);
-    let (read, ()) = tokio::try_join!(read, writer.synchronize(issued_at))
+    let _queue_lock = writer.lock_queue();
+    let read = async {
+        Ok((
+            writer.get_client().read_prefix(prefix).await?,
+            Instant::now(),
+        ))
+    };
+    let ((read, read_at), ()) = tokio::try_join!(read, writer.synchronize(issued_at))
         .map_err(Error::report_lag_as_unavailable)?;
     let is_imported = (read.value.as_ref())
         .is_some_and(|entry| entry.route.is_some() && VersionTag::from_entry(entry).is_some());
@@ -36,6 +42,7 @@ pub async fn write_route(
         prefix,
         route: route.clone(),
         current: read.value,
+        read_at,
         issued_at,
         version_tag: None,
     };

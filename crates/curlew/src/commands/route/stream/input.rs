@@ -3,7 +3,7 @@
 use std::io::{self, BufRead, Read};
 
 use anyhow::anyhow;
-use curlew_client::PlannedChange;
+use curlew_client::{PlannedChange, QueueLock, Writer};
 use tokio::sync::mpsc;
 
 use crate::exit::Failure;
@@ -14,7 +14,10 @@ const MAX_LINE_BYTES: usize = 64 << 10;
 pub type Line<T> = (u64, anyhow::Result<T>);
 
 /// Sends each line of standard input that is not blank, until its end.
-pub fn read_lines(sender: &mpsc::Sender<Line<PlannedChange>>) -> io::Result<()> {
+pub fn read_lines(
+    writer: &Writer,
+    sender: &mpsc::Sender<(Line<PlannedChange>, QueueLock)>,
+) -> io::Result<()> {
     let (mut input, mut bytes) = (io::stdin().lock(), Vec::new());
     for number in 1.. {
         bytes.clear();
@@ -37,7 +40,10 @@ pub fn read_lines(sender: &mpsc::Sender<Line<PlannedChange>>) -> io::Result<()> 
             Ok((prefix, route)) => Ok(PlannedChange::new(prefix, route, None)),
             Err(error) => Err(Failure::InvalidInput.with_message(error)),
         };
-        if sender.blocking_send((number, change)).is_err() {
+        if sender
+            .blocking_send(((number, change), writer.lock_queue()))
+            .is_err()
+        {
             break;
         }
     }

@@ -30,7 +30,10 @@ pub async fn stream_routes(options: &GlobalOptions) -> anyhow::Result<()> {
     let mut pipeline = Pipeline::new(open_writer(options)?);
     let writer = Arc::clone(pipeline.get_writer());
     let (sender, mut receiver) = mpsc::channel(MAX_QUEUED_LINE_COUNT);
-    let reader = tokio::task::spawn_blocking(move || input::read_lines(&sender));
+    let reader = tokio::task::spawn_blocking({
+        let writer = Arc::clone(&writer);
+        move || input::read_lines(&writer, &sender)
+    });
     // A controller learns of a missing quorum or an unknown key before its first line.
     writer.get_client().read_fresh_certificate().await?;
     writer.build_policy_check().map(drop)?;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::Write;
 
-use curlew_client::{BatchResult, PlannedChange};
+use curlew_client::{BatchResult, PlannedChange, QueueLock};
 use curlew_table::Prefix;
 use serde_json::json;
 
@@ -14,6 +14,7 @@ struct Batch {
     lines: Vec<Line<Prefix>>,
     /// One per valid line.
     results: Option<Vec<BatchResult>>,
+    _queue_locks: Vec<QueueLock>,
 }
 
 #[derive(Default)]
@@ -32,8 +33,9 @@ impl ResultQueue {
     /// Returns the batch's key and its valid changes, if it has any.
     pub fn add_batch(
         &mut self,
-        lines: Vec<Line<PlannedChange>>,
+        lines: Vec<(Line<PlannedChange>, QueueLock)>,
     ) -> Option<(u64, Vec<PlannedChange>)> {
+        let (lines, queue_locks): (Vec<_>, _) = lines.into_iter().unzip();
         let (first_number, mut changes) = (lines.first()?.0, Vec::with_capacity(lines.len()));
         let mut keep_change = |change: PlannedChange| changes.push_mut(change).prefix;
         let lines =
@@ -41,6 +43,7 @@ impl ResultQueue {
         let batch = Batch {
             lines: lines.collect(),
             results: changes.is_empty().then(Vec::new),
+            _queue_locks: queue_locks,
         };
         self.batches.insert(first_number, batch);
         (!changes.is_empty()).then_some((first_number, changes))

@@ -12,62 +12,78 @@ use std::time::Instant;
 use curlew_client::VersionTag;
 use curlew_storage::files;
 use curlew_table::{Entry, Prefix, Route};
-use curlew_types::encode_borsh;
 use curlew_types::frame::{FileFormat, Framing, Tail};
+use curlew_types::{View, encode_borsh};
 
 use crate::retry::STORE_RETRY_INTERVAL;
 
 const FORMAT: FileFormat = FileFormat {
     name: "BGP import log",
     magic: *b"CURLEWBG",
-    version: 2,
-};
-const FORMAT_VERSION_1: FileFormat = FileFormat {
-    version: 1,
-    ..FORMAT
+    version: 3,
 };
 /// The log is rewritten when it has this many records more than four for each claim.
 const COMPACTION_RECORD_COUNT: usize = 100_000;
-/// Most routes in [`Claim::earlier`] before the last certified one.
-const MAX_EARLIER_ROUTE_COUNT: usize = 8;
+/// Most routes in [`Claim::earlier`].
+const MAX_EARLIER_ROUTE_COUNT: usize = 9;
 
 /// The routes that the gateway has written for one prefix, since the table last had no entry for it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct Claim {
-    /// The peer's last route that was certified, or found in the table.
+    /// The peer's last route that was certified, or found in the table, until it is replaced.
     pub certified: Option<Route>,
     /// The routes and withdrawals that were submitted since, and may have been decided.
     pub submitted: Vec<Option<Route>>,
-    /// The routes that were certified before, oldest first.
+    /// The routes that were or may have been certified before, oldest first.
     pub earlier: Vec<Route>,
     /// The operator that wrote `certified`. It is unknown in a log of version 1, where `certified`
     /// can also be another writer's equal route.
     pub operator_id: Option<u32>,
+    /// A Bloom filter of the routes that have left `earlier`.
+    pub oldest_routes: [u64; 4],
+    /// The highest epoch and version that the prefix had at a change of this claim. Only a forced
+    /// recovery brings back a lower entry.
+    pub highest_rank: (u64, u64),
 }
 
 impl Claim {
     /// Returns the claim once `route` is certified.
     pub fn with_certified(&self, route: Route, operator_id: u32) -> Self {
-        let mut earlier = Vec::from_iter(self.earlier.iter().chain(&self.certified).cloned());
-        earlier.retain(|other| *other != route);
-        earlier.drain(..earlier.len().saturating_sub(MAX_EARLIER_ROUTE_COUNT));
-        earlier.shrink_to_fit();
         let is_unchanged = self.certified.as_ref() == Some(&route) && self.submitted.is_empty();
+        let mut claim = self.with_retired_routes(|other| *other != route);
+        claim.earlier.retain(|other| *other != route);
         Self {
             certified: Some(route),
             submitted: Vec::new(),
-            earlier,
             operator_id: (self.operator_id.filter(|_| is_unchanged)).or(Some(operator_id)),
+            ..claim
         }
     }
 
     /// Returns the claim once the table has no route. A revert can still restore an `earlier` one.
     pub fn with_withdrawal(&self) -> Self {
-        let routes = self.earlier.iter().chain(&self.certified).cloned();
         Self {
-            earlier: routes.collect(),
-            ..Self::default()
+            submitted: Vec::new(),
+            operator_id: None,
+            ..self.with_retired_routes(|_| true)
         }
+    }
+
+    /// Returns the claim while the table holds another writer's route in `entry`. It ends for the
+    /// routes other than the `announced` one, unless their request can still replace `entry`.
+    pub fn with_override(&self, announced: Option<&Route>, entry: &Entry) -> Self {
+        let may_replace_entry = |route: &Route| {
+            VersionTag::from_entry(entry).is_some()
+                || (entry.route.iter()).any(|other| route.get_metric() < other.get_metric())
+        };
+        let mut claim = self.with_retired_routes(|route| {
+            let is_submitted = self.submitted.iter().flatten().any(|other| other == route);
+            Some(route) != announced && !(is_submitted && may_replace_entry(route))
+        });
+        if claim.iter_routes().next().is_none() {
+            claim = claim.with_withdrawal();
+        }
+        claim
     }
 
     /// Returns the claim once `written` has a receipt, and the table holds `entry`. If another writer
@@ -78,38 +94,87 @@ impl Claim {
         entry: Option<Entry>,
         operator_id: u32,
     ) -> Self {
-        let is_owned = (entry.as_ref()).is_some_and(|entry| self.owns_entry(entry, operator_id));
+        // After a withdrawal, an equal route is that of another gateway or a command.
+        let claim = self.with_retired_routes(|route| {
+            written.is_none() && Some(route) == self.certified.as_ref()
+        });
+        let is_owned = (entry.as_ref()).is_some_and(|entry| claim.owns_entry(entry, operator_id));
         let route = match entry.and_then(|entry| entry.route) {
             current if is_owned => current,
-            current if current == written => self.certified.clone(),
-            _ => written.or(self.certified.clone()),
+            current if current == written => claim.certified.clone(),
+            _ => written,
         };
         route.map_or_else(
-            || self.with_withdrawal(),
-            |route| self.with_certified(route, operator_id),
+            || claim.with_withdrawal(),
+            |route| claim.with_certified(route, operator_id),
         )
     }
 
-    pub fn contains(&self, route: &Route) -> bool {
-        (self.submitted.iter().flatten().chain(&self.certified)).any(|claimed| claimed == route)
+    /// Moves the certified and submitted routes for which `is_retired` holds to `earlier`.
+    fn with_retired_routes(&self, is_retired: impl Fn(&Route) -> bool) -> Self {
+        let mut claim = self.clone();
+        for route in self.iter_routes().filter(|route| is_retired(route)) {
+            claim.certified.take_if(|other| other == route);
+            claim
+                .submitted
+                .retain(|other| other.as_ref() != Some(route));
+            claim.earlier.retain(|other| other != route);
+            claim.earlier.push(route.clone());
+        }
+        let excess_count = claim.earlier.len().saturating_sub(MAX_EARLIER_ROUTE_COUNT);
+        for route in claim.earlier.drain(..excess_count) {
+            for (word, bit) in claim
+                .oldest_routes
+                .iter_mut()
+                .zip(compute_filter_bits(&route))
+            {
+                *word |= bit;
+            }
+        }
+        claim.earlier.shrink_to_fit();
+        claim
     }
 
-    /// Whether `entry` holds a route of this gateway, which now signs as `operator_id`. The route
-    /// decides, not its signer, because a revert restores it under another key. An `earlier` route
-    /// counts only if a revert has restored it, or the gateway's key has been replaced since.
+    fn iter_routes(&self) -> impl Iterator<Item = &Route> {
+        self.certified.iter().chain(self.submitted.iter().flatten())
+    }
+
+    pub fn contains(&self, route: &Route) -> bool {
+        self.iter_routes().any(|claimed| claimed == route)
+    }
+
+    fn has_written(&self, route: &Route) -> bool {
+        self.contains(route)
+            || self.earlier.contains(route)
+            || (self.oldest_routes.iter().zip(compute_filter_bits(route)))
+                .all(|(word, bit)| word & bit != 0)
+    }
+
+    /// Whether `entry` holds a route of this gateway, which now signs as `operator_id`.
     pub fn owns_entry(&self, entry: &Entry, operator_id: u32) -> bool {
+        let Some(route) = &entry.route else {
+            return false;
+        };
         let is_own_signer =
             entry.operator_id == operator_id || Some(entry.operator_id) == self.operator_id;
-        let is_restored = VersionTag::from_entry(entry) == Some(VersionTag::Restored);
-        (entry.route.as_ref()).is_some_and(|route| {
-            is_own_signer && self.contains(route)
-                || is_restored && self.earlier.contains(route)
-                || self.operator_id.is_some_and(|writer_id| {
+        is_own_signer && self.contains(route)
+            || match VersionTag::from_entry(entry) {
+                Some(VersionTag::Restored) => self.has_written(route),
+                Some(VersionTag::Imported) => {
+                    (entry.epoch, entry.version) < self.highest_rank && self.has_written(route)
+                }
+                // A command has put back the peer's route, or undone the writes of a replaced key.
+                None => self.operator_id.is_some_and(|writer_id| {
                     self.certified.as_ref() == Some(route)
                         || writer_id != operator_id && self.earlier.contains(route)
-                })
-        })
+                }),
+            }
     }
+}
+
+/// Returns the bit of `route` in each word of [`Claim::oldest_routes`].
+fn compute_filter_bits(route: &Route) -> [u64; 4] {
+    (crc32fast::hash(&encode_borsh(route)).to_le_bytes()).map(|byte| 1 << (byte % 64))
 }
 
 /// The importer writes the claims, and the exporter reads them.
@@ -128,6 +193,8 @@ impl Claims {
             submitted: Vec::new(),
             earlier: Vec::new(),
             operator_id: None,
+            oldest_routes: [0; 4],
+            highest_rank: (0, 0),
         };
         self.by_prefix.get(prefix).unwrap_or(&EMPTY)
     }
@@ -143,6 +210,19 @@ impl Claims {
             if let Some(prefixes) = &mut self.changed_prefixes {
                 prefixes.insert(prefix);
             }
+        }
+    }
+
+    /// Sets a claim that follows from `view`, with the rank of the prefix in it.
+    pub fn update_claim(&mut self, prefix: Prefix, mut claim: Claim, view: &View) {
+        let lacks_rank = claim.highest_rank == (0, 0) && claim != Claim::default();
+        if lacks_rank || claim != *self.get_claim(&prefix) {
+            let rank = (view.get_table().get_entry(&prefix))
+                .map_or((view.get_height().epoch, 0), |entry| {
+                    (entry.epoch, entry.version)
+                });
+            claim.highest_rank = claim.highest_rank.max(rank);
+            self.set_claim(prefix, claim);
         }
     }
 
@@ -220,12 +300,9 @@ fn read_claims(path: &Path) -> io::Result<Claims> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(claims),
         result => result?,
     };
-    let is_version_1 = FORMAT_VERSION_1.strip_header(&bytes).is_ok();
-    let format = if is_version_1 {
-        FORMAT_VERSION_1
-    } else {
-        FORMAT
-    };
+    let format = ((1..FORMAT.version).map(|version| FileFormat { version, ..FORMAT }))
+        .find(|format| format.strip_header(&bytes).is_ok())
+        .unwrap_or(FORMAT);
     let scan = Framing::PACKED.scan(format.strip_header(&bytes).map_err(io::Error::other)?);
     // Only the last append can be torn: the first frame was written atomically.
     if scan.tail == Tail::LaterFrame || scan.payloads.is_empty() {
@@ -234,10 +311,10 @@ fn read_claims(path: &Path) -> io::Result<Claims> {
         ));
     }
     for payload in scan.payloads {
-        let records = if is_version_1 {
-            decode_version_1(payload)?
-        } else {
-            borsh::from_slice(payload)?
+        let records = match format.version {
+            1 => decode_version_1(payload)?,
+            2 => decode_version_2(payload)?,
+            _ => borsh::from_slice(payload)?,
         };
         for (prefix, claim) in records {
             claims.set_claim(prefix, claim);
@@ -252,6 +329,21 @@ fn decode_version_1(payload: &[u8]) -> io::Result<Vec<(Prefix, Claim)>> {
         let claim = Claim {
             certified,
             submitted,
+            ..Claim::default()
+        };
+        (prefix, claim)
+    };
+    let records: Vec<_> = borsh::from_slice(payload)?;
+    Ok(records.into_iter().map(build_record).collect())
+}
+
+fn decode_version_2(payload: &[u8]) -> io::Result<Vec<(Prefix, Claim)>> {
+    let build_record = |(prefix, certified, submitted, earlier, operator_id)| {
+        let claim = Claim {
+            certified,
+            submitted,
+            earlier,
+            operator_id,
             ..Claim::default()
         };
         (prefix, claim)

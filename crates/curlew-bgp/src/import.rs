@@ -62,6 +62,8 @@ pub struct Importer {
     refused_prefixes: BTreeSet<Prefix>,
     /// The prefixes whose route the operator cannot write in this epoch.
     rejected_prefixes: BTreeSet<Prefix>,
+    /// The prefixes that the table has refused, and the peer has withdrawn since.
+    abandoned_prefixes: BTreeSet<Prefix>,
     /// The prefixes whose route yields to another writer's.
     overridden_prefixes: BTreeSet<Prefix>,
 }
@@ -83,6 +85,7 @@ impl Importer {
             receipts: Vec::new(),
             refused_prefixes: BTreeSet::new(),
             rejected_prefixes: BTreeSet::new(),
+            abandoned_prefixes: BTreeSet::new(),
             overridden_prefixes: BTreeSet::new(),
         }
     }
@@ -129,6 +132,7 @@ impl Importer {
         let view = self.state.views.borrow_and_update().clone();
         if view.get_height().epoch != self.view.get_height().epoch {
             self.changed_prefixes.append(&mut self.rejected_prefixes);
+            self.changed_prefixes.append(&mut self.abandoned_prefixes);
         }
         let mut prefixes = view
             .get_table()
@@ -146,7 +150,7 @@ impl Importer {
             let claim = claims.get_claim(&change.prefix);
             let entry = view.get_table().get_entry(&change.prefix);
             let claim = claim.with_receipt(change.route, entry, operator_id);
-            claims.set_claim(change.prefix, claim);
+            claims.update_claim(change.prefix, claim, &view);
             self.in_flight_prefixes.remove(&change.prefix);
             self.changed_prefixes.insert(change.prefix);
         }
@@ -211,16 +215,41 @@ impl Importer {
             announcement = None;
         }
         let (claim, operator_id) = (claims.get_claim(&prefix), self.get_operator_id());
-        match select_action(announcement, claim, current.as_ref(), operator_id) {
-            Action::Yield => _ = self.overridden_prefixes.insert(prefix),
-            Action::Keep => {}
+        let (view, writer) = (&self.view, self.pipeline.get_writer());
+        match select_action(announcement.clone(), claim, current.as_ref(), operator_id) {
+            Action::Keep | Action::Yield => {
+                let announced = match &announcement {
+                    Some(Announcement::Stale { .. }) => return None,
+                    Some(Announcement::Current(route)) => Some(route),
+                    None => None,
+                };
+                self.overridden_prefixes.extend(announced.map(|_| prefix));
+                claims.update_claim(prefix, claim.with_override(announced, &current?), view);
+            }
             Action::Adopt(route) => {
-                claims.set_claim(prefix, claim.with_certified(route, operator_id))
+                claims.update_claim(prefix, claim.with_certified(route, operator_id), view)
             }
             Action::Release if current.is_some() => {
-                claims.set_claim(prefix, claim.with_withdrawal())
+                claims.update_claim(prefix, claim.with_withdrawal(), view)
             }
             Action::Release => claims.set_claim(prefix, Claim::default()),
+            // A tombstone would take an entry, and cancel no recorded request. Until the refused
+            // requests expire, the claim covers one that a node has admitted nevertheless.
+            Action::Submit(None) if current.is_none() && !writer.has_undecided_update(&prefix) => {
+                let minimum_epoch = writer
+                    .get_client()
+                    .get_cluster()
+                    .get_file()
+                    .minimum_request_epoch;
+                if (1..minimum_epoch).contains(&claim.highest_rank.0)
+                    && minimum_epoch <= view.get_height().epoch
+                {
+                    claims.set_claim(prefix, Claim::default());
+                } else {
+                    claims.update_claim(prefix, claim.clone(), view);
+                    self.abandoned_prefixes.insert(prefix);
+                }
+            }
             Action::Submit(route) => {
                 let highest_rank = (self.view.get_height().epoch, u64::MAX);
                 if is_permitted(prefix, route.as_ref())
@@ -239,7 +268,13 @@ impl Importer {
     }
 
     fn push_batch(&mut self, batch: &[PlannedChange], claims: &mut Claims) {
-        for PlannedChange { prefix, route, .. } in batch {
+        for PlannedChange {
+            prefix,
+            route,
+            current,
+            ..
+        } in batch
+        {
             self.in_flight_prefixes.insert(*prefix);
             let mut claim = claims.get_claim(prefix).clone();
             if !claim.submitted.contains(route) {
@@ -247,8 +282,12 @@ impl Importer {
                 if claim.certified.is_none() {
                     claim.operator_id.get_or_insert(self.get_operator_id());
                 }
-                claims.set_claim(*prefix, claim);
             }
+            if current.is_none() {
+                // The request may be a retry in a later epoch, and so expire later.
+                claim.highest_rank = claim.highest_rank.max((self.view.get_height().epoch, 0));
+            }
+            claims.update_claim(*prefix, claim, &self.view);
         }
         // The change was decided for the entry in `view`, so it must lose to any later one.
         let tag = (Instant::now(), batch.to_vec());

@@ -52,7 +52,6 @@ pub fn select_action(
                 Action::Submit(Some(route))
             }
         }
-        // The claim stays, since a revert of the other writer would restore the gateway's route.
         None if foreign_route.is_some() => Action::Keep,
         None if is_undecided || is_owned => Action::Submit(None),
         None => Action::Release,

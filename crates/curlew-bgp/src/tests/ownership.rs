@@ -51,7 +51,13 @@ fn change_foreign_route_only_for_lower_metric() {
             let entry = build_entry(operator_id, version, route.clone());
             select_action(announcement.clone(), claim, Some(&entry), 1)
         };
-        assert_eq!(select_for_version(Imported as u64), expected, "case {index}");
+        // Operator 2 is no key of this gateway, so its tagged route is another gateway's.
+        let expected_with_tag = match (operator_id, &route, &expected) {
+            (2, Some(route), Adopt(_) | Submit(Some(_))) if route.get_metric() <= 10 => &Yield,
+            (2, Some(_), Submit(None)) => &Keep,
+            _ => &expected,
+        };
+        assert_eq!(select_for_version(Imported as u64), *expected_with_tag, "case {index}");
         let expected_without_tag = match expected {
             Adopt(route) => Submit(Some(route)),
             action => action,
@@ -108,23 +114,100 @@ fn claim_no_equal_route_of_concurrent_gateway() {
 }
 
 #[test]
-fn read_claims_of_version_1() {
+fn end_claim_at_receipt_of_withdrawal() {
+    let route = build_route("10.0.0.1");
+    let restored = build_entry(1, 2_999, Some(route.clone()));
+    let claim = Claim::default().with_certified(route, 1);
+    let claim = claim.with_receipt(None, Some(restored.clone()), 1);
+    assert_eq!(select_action(None, &claim, Some(&restored), 1), Keep);
+}
+
+#[test]
+fn own_restored_route_without_receipt_or_after_many_changes() {
+    let build_version = |metric| build_route("10.0.0.1").with_metric(metric);
+    let mut claim = Claim {
+        submitted: vec![Some(build_version(0))],
+        ..Claim::default()
+    };
+    for metric in 1..=20 {
+        let is_owned = |metric: &u32| {
+            claim.owns_entry(
+                &build_entry(2, Restored as u64, Some(build_version(*metric))),
+                1,
+            )
+        };
+        assert_eq!(
+            Vec::from_iter((0..30).filter(is_owned)),
+            Vec::from_iter(0..metric)
+        );
+        claim = claim.with_certified(build_version(metric), 1);
+    }
+}
+
+#[test]
+fn own_earlier_import_only_if_recovery_has_restored_it() {
+    let route = build_route("10.0.0.1");
+    let claim = Claim {
+        highest_rank: (0, 1_999),
+        ..Claim::default()
+            .with_certified(route.clone(), 1)
+            .with_withdrawal()
+    };
+    for (version, expected) in [(999, Submit(None)), (2_999, Keep)] {
+        let entry = build_entry(1, version, Some(route.clone()));
+        assert_eq!(select_action(None, &claim, Some(&entry), 1), expected);
+    }
+}
+
+/// Returns a directory with a log of the format `version` that holds `record`.
+fn write_log(version: u32, record: impl borsh::BorshSerialize) -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
+    let format = FileFormat {
+        name: "",
+        magic: *b"CURLEWBG",
+        version,
+    };
+    let frame = Framing::PACKED.encode(&encode_borsh(&vec![record]));
+    let bytes = [format.encode_header(), frame].concat();
+    std::fs::write(directory.path().join("imported"), bytes).unwrap();
+    directory
+}
+
+#[test]
+fn read_claims_of_version_2() {
+    let prefix = parse_prefix("10.1.0.0/16");
+    let claim = Claim {
+        certified: Some(build_route("10.0.0.1")),
+        submitted: vec![None],
+        earlier: vec![build_route("10.0.0.2")],
+        operator_id: Some(1),
+        ..Claim::default()
+    };
+    let directory = write_log(
+        2,
+        (
+            prefix,
+            &claim.certified,
+            &claim.submitted,
+            &claim.earlier,
+            claim.operator_id,
+        ),
+    );
+    // The first iteration rewrites the file.
+    for _ in 0..2 {
+        let (mut log, mut claims) = ClaimLog::open(directory.path()).unwrap();
+        log.save_changes(&mut claims).unwrap();
+        assert_eq!(*claims.get_claim(&prefix), claim);
+    }
+}
+
+#[test]
+fn read_claims_of_version_1() {
     let (prefix, routes) = (
         parse_prefix("10.1.0.0/16"),
         ["10.0.0.1", "10.0.0.2"].map(|text| Some(build_route(text))),
     );
-    let format = FileFormat {
-        name: "",
-        magic: *b"CURLEWBG",
-        version: 1,
-    };
-    let frame = Framing::PACKED.encode(&encode_borsh(&vec![(prefix, &routes[0], &routes[1..])]));
-    std::fs::write(
-        directory.path().join("imported"),
-        [format.encode_header(), frame].concat(),
-    )
-    .unwrap();
+    let directory = write_log(1, (prefix, &routes[0], &routes[1..]));
     // The first iteration rewrites the file.
     for _ in 0..2 {
         let (mut log, mut claims) = ClaimLog::open(directory.path()).unwrap();

@@ -1,5 +1,6 @@
 //! A follower's task: selects a source, follows it until it fails, and backs off.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use super::Context;
 use super::backoff::{Backoff, STABLE_PERIOD};
 use super::monitor::{Monitor, Replacement};
 use super::replica::Replica;
-use super::sources::{Candidate, Sources, build_error};
+use super::sources::{Candidate, Source, Sources, build_error};
 use super::subscription::Subscription;
 use crate::client::failure::{FailureKind, NodeFailure};
 use crate::{Error, Result};
@@ -27,6 +28,8 @@ const MAX_GRACE_PERIOD: Duration = Duration::from_secs(30);
 pub(super) struct Driver<R: Replica> {
     context: Context,
     sources: Arc<Sources>,
+    /// The sources that searches have asked since the last successful one.
+    asked_sources: HashSet<Source>,
     replica: R,
     outputs: mpsc::Sender<Result<R::Output>>,
     backoff: Backoff,
@@ -39,6 +42,7 @@ impl<R: Replica> Driver<R> {
     pub fn new(context: Context, replica: R, outputs: mpsc::Sender<Result<R::Output>>) -> Self {
         Self {
             sources: Sources::new(context.config.clone()),
+            asked_sources: HashSet::new(),
             context,
             replica,
             outputs,
@@ -55,9 +59,9 @@ impl<R: Replica> Driver<R> {
             if config.connector.is_outdated() {
                 (config.connector, config.first_node) = (config.connector.to_newest_epoch(), None);
                 (self.sources, self.backoff) = (Sources::new(config.clone()), Backoff::default());
+                self.asked_sources.clear();
             }
-            let mut sources = self.sources.list_sources();
-            sources.truncate(MAX_SEARCH_SOURCE_COUNT);
+            let sources = self.select_search_sources();
             let minimum_height = self
                 .replica
                 .get_height()
@@ -69,6 +73,9 @@ impl<R: Replica> Driver<R> {
                     .find_candidate(sources, minimum_height, Duration::MAX)
                     .await
             };
+            if search_result.is_ok() {
+                self.asked_sources.clear();
+            }
             let ((error, needs_backoff), is_reported) = match search_result {
                 Ok(candidate) => (
                     self.follow_until_failure(candidate).await,
@@ -86,6 +93,18 @@ impl<R: Replica> Driver<R> {
             self.failure_count = self.failure_count.saturating_add(1);
             sleep(self.backoff.record_failure()).await;
         }
+    }
+
+    /// Consecutive failed searches ask every source in turn, whatever its penalty.
+    fn select_search_sources(&mut self) -> Vec<Source> {
+        let mut sources = self.sources.list_sources();
+        if (sources.iter()).all(|source| self.asked_sources.contains(source)) {
+            self.asked_sources.clear();
+        }
+        sources.sort_by_key(|source| self.asked_sources.contains(source));
+        sources.truncate(MAX_SEARCH_SOURCE_COUNT);
+        self.asked_sources.extend(sources.iter().cloned());
+        sources
     }
 
     /// Follows `candidate` and then its replacements. Also returns whether to back off: the first

@@ -18,15 +18,18 @@ use std::sync::Arc;
 
 use curlew_types::{Adoption, Certificate, Height, NodeIndex, RegionIndex, View, WireCertificate};
 use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
+use tonic::transport::Channel;
 
 use self::driver::Driver;
 pub use self::freshness::Freshness;
 use self::replica::{CertificateReplica, Replica, TableReplica};
 pub use self::source_addresses::{SourceAddresses, list_covering_prefixes, watch_source_addresses};
+use self::sources::PROBE_TIMEOUT;
 pub use self::sources::Source;
 pub use self::subscription::{Subscription, UnverifiedUpdate};
-use crate::client::failure::NodeFailure;
+use crate::client::failure::{FailureKind, NodeFailure};
 use crate::{Connector, Error, Result};
 
 /// Most concurrent searches for a source by the followers of one configuration.
@@ -72,6 +75,41 @@ impl FollowerConfig {
 
     pub fn get_connector(&self) -> &Connector {
         &self.connector
+    }
+
+    /// Fetches the cluster files up to `epoch`, of which the server at `channel` has shown a certificate.
+    async fn fetch_epoch(&self, epoch: u64, channel: &Channel) -> Result<(), NodeFailure> {
+        let chain = self.connector.get_chain();
+        if epoch <= chain.get_newest().get_epoch() {
+            return Ok(());
+        }
+        let result = timeout(PROBE_TIMEOUT, chain.fetch_files(channel.clone())).await;
+        result.map_err(|_| {
+            let message = format!("no cluster file within {PROBE_TIMEOUT:?}");
+            NodeFailure::new(FailureKind::Unreachable, message)
+        })??;
+        if epoch > chain.get_newest().get_epoch() {
+            return Err(NodeFailure::from_invalid_response(format!(
+                "it has no cluster file for its certificate of epoch {epoch}"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Verifies a certificate of a subscription on `channel`. One of a later epoch ends the
+    /// subscription, since that epoch's file decides whether the held table is still a valid base.
+    async fn verify_subscribed_certificate(
+        &self,
+        wire: WireCertificate,
+        channel: &Channel,
+    ) -> Result<Certificate, NodeFailure> {
+        let epoch = wire.header.height.epoch;
+        if epoch > self.connector.get_cluster().get_epoch() {
+            self.fetch_epoch(epoch, channel).await?;
+            let message = format!("it has entered epoch {epoch}");
+            return Err(NodeFailure::new(FailureKind::Unavailable, message));
+        }
+        self.verify_certificate(wire).await
     }
 
     async fn verify_certificate(&self, wire: WireCertificate) -> Result<Certificate, NodeFailure> {

@@ -60,7 +60,9 @@ impl Replica for CertificateReplica {
         context: &Context,
     ) -> Result<(Certificate, Certificate), NodeFailure> {
         let batch = Batch::collect_updates(update, subscription, context)?;
-        let certificate = context.config.verify_certificate(batch.certificate).await?;
+        let certificate = (context.config)
+            .verify_subscribed_certificate(batch.certificate, &subscription.channel)
+            .await?;
         self.height = Some(certificate.get_height());
         Ok((certificate.clone(), certificate))
     }
@@ -135,7 +137,9 @@ impl Replica for TableReplica {
                 .await?;
             base = None;
         }
-        let certificate = context.config.verify_certificate(batch.certificate).await?;
+        let certificate = (context.config)
+            .verify_subscribed_certificate(batch.certificate, &subscription.channel)
+            .await?;
         let old_table = table.clone();
         let result = run_computation(move || join_deltas(table, &batch.deltas)).await;
         let table = result.map_err(|error| match error {

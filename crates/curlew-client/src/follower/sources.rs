@@ -20,7 +20,7 @@ use crate::client::failure::{FailureKind, NodeFailure};
 use crate::{Error, Result, get_unix_time_us};
 
 /// Limit on connecting to one candidate and getting its certificate.
-const PROBE_TIMEOUT: Duration = Duration::from_millis(2500);
+pub(super) const PROBE_TIMEOUT: Duration = Duration::from_millis(2500);
 /// A search doubles the number of candidates that it has asked at this interval.
 const SEARCH_STEP: Duration = Duration::from_millis(250);
 /// How long a source that failed or fell behind is tried last.
@@ -223,18 +223,14 @@ impl Sources {
             borsh::from_slice::<WireCertificate>(&response.get_ref().certificate)
                 .map_err(NodeFailure::from_invalid_response)
         });
-        let chain = self.config.connector.get_chain();
-        let may_hold_later_epoch = match &wire {
-            Ok(wire) => wire.header.height.epoch > chain.get_newest().get_epoch(),
-            // A removed node serves no view.
-            Err(failure) => failure.kind == FailureKind::Unavailable,
-        };
-        if may_hold_later_epoch {
-            timeout(PROBE_TIMEOUT, chain.fetch_files(channel.clone()))
-                .await
-                .ok();
+        // A removed node serves no view.
+        if (wire.as_ref()).is_err_and(|failure| failure.kind == FailureKind::Unavailable) {
+            let next_epoch = self.config.connector.get_cluster().get_epoch() + 1;
+            self.config.fetch_epoch(next_epoch, &channel).await.ok();
         }
-        let certificate = self.config.verify_certificate(wire?).await?;
+        let wire = wire?;
+        (self.config.fetch_epoch(wire.header.height.epoch, &channel)).await?;
+        let certificate = self.config.verify_certificate(wire).await?;
         Ok(Candidate {
             source: source.clone(),
             channel,

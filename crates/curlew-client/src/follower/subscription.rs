@@ -30,6 +30,7 @@ pub struct UnverifiedUpdate {
 
 /// A subscription to one server, without verification or failover.
 pub struct Subscription {
+    pub(super) channel: Channel,
     pub(super) client: ViewsClient<Channel>,
     messages: Streaming<ViewUpdate>,
     height: Option<Height>,
@@ -44,13 +45,15 @@ impl Subscription {
         height: Option<Height>,
         skip_transfer: bool,
     ) -> Result<Self, Status> {
-        let mut client = ViewsClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
+        let mut client =
+            ViewsClient::new(channel.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES);
         let request = SubscribeRequest {
             height: height.map(Into::into),
             skip_transfer,
         };
         let messages = finish_call(client.subscribe(request)).await?;
         Ok(Self {
+            channel,
             client,
             messages,
             height,

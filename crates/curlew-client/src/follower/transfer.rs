@@ -82,6 +82,7 @@ impl Transfer {
         let stall = wait_for_stall(progress, self.progress_timeout);
         let fetcher = ChunkFetcher {
             record_count,
+            channel: subscription.channel.clone(),
             client: client.clone(),
             transfer_id,
             table: self.table.clone(),
@@ -175,6 +176,7 @@ async fn extend_batch(
 }
 
 struct ChunkFetcher<'a> {
+    channel: Channel,
     client: ViewsClient<Channel>,
     transfer_id: u64,
     minimum_epoch: u64,
@@ -239,7 +241,9 @@ impl ChunkFetcher<'_> {
         let wire =
             borsh::from_slice(&response.certificate).map_err(NodeFailure::from_invalid_response)?;
         let _permit = self.verification_permits.acquire().await;
-        let certificate = self.context.config.verify_certificate(wire).await?;
+        let certificate = (self.context.config)
+            .verify_subscribed_certificate(wire, &self.channel)
+            .await?;
         let header = *certificate.get_header();
         if header.height.epoch < self.minimum_epoch {
             return Err(NodeFailure::from_invalid_response(format!(

@@ -4,6 +4,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 
 use curlew_client::{Connector, get_unix_time_us};
+use curlew_rpc::proto::cluster_files_server::ClusterFilesServer;
 use curlew_rpc::tls::{self, ClientAuthority, Credential};
 use curlew_server::{GrpcServer, ServerOptions, ViewPublisher, add_health_service};
 use curlew_table::{Delta, Table};
@@ -29,8 +30,8 @@ pub struct Fixture {
     node_keys: Vec<NodeKeys>,
     /// Bound and not listening: each holds a node's port, and refuses connections while it is stopped.
     ports: Vec<Socket>,
-    table: Table,
-    sequence: u64,
+    pub table: Table,
+    height: Height,
 }
 
 pub struct Server {
@@ -79,19 +80,19 @@ impl Fixture {
             node_keys: generated.node_keys,
             ports,
             table: Table::default(),
-            sequence: 0,
+            height: Height::new(1, 0, 0),
         }
     }
 
     /// Certifies the previous table joined with `delta`.
     pub fn certify_view(&mut self, delta: Delta) -> Adoption {
         let cluster = self.connector.get_cluster();
-        let base = Height::new(1, 0, self.sequence);
-        self.sequence += 1;
+        let base = self.height;
+        self.height = Height::new(cluster.get_epoch(), 0, base.sequence + 1);
         self.table = self.table.join_delta(&delta);
         let header = Header {
             cluster_hash: cluster.get_hash(),
-            height: Height::new(1, 0, self.sequence),
+            height: self.height,
             timestamp_us: get_unix_time_us().saturating_sub_signed(self.view_age_us),
             root: self.table.get_root(),
         };
@@ -122,7 +123,8 @@ impl Fixture {
     pub fn start_server(&self, node: usize, options: ServerOptions) -> Server {
         let (listener, tls_config) = self.listen_as_node(node);
         let publisher = ViewPublisher::new();
-        let routes = add_health_service(Routes::default(), |_| Some(true));
+        let routes = Routes::new(ClusterFilesServer::new(self.connector.get_chain().clone()));
+        let routes = add_health_service(routes, |_| Some(true));
         let server = GrpcServer::start(listener, tls_config, &publisher, routes, options);
         Server {
             publisher,

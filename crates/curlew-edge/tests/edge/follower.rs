@@ -7,7 +7,7 @@ use curlew_table::Delta;
 use futures::FutureExt;
 
 use crate::faulty_server::{Fault, serve_faulty_view, start_faulty_server};
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, bind_port, get_address};
 use crate::support::*;
 
 fn get_status<T: Send + 'static>(follower: &Follower<T>) -> FollowerStatus {
@@ -311,4 +311,22 @@ async fn pass_over_many_forging_sources_without_backoff() {
         Vec::from_iter((5..65).map(|width| format!("127.0.0.1:{port:0width$}")));
     let follower = Follower::start(config, None);
     wait_until(async || get_status(&follower).invalid_source_count >= 60).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retry_penalized_source_behind_many_unreachable_sources() {
+    let mut fixture = Fixture::new();
+    let view = fixture.publish_view(&[], generate_routes(1, 0..10));
+    let faulty_server = start_faulty_server(&fixture, &view, Fault::ForgedCertificate);
+    let closed_ports = Vec::from_iter((0..20).map(|_| bind_port(([127, 0, 0, 1], 0).into())));
+    let mut config = FollowerConfig::new(fixture.connector.clone());
+    config.upstream_relays =
+        Vec::from_iter((closed_ports.iter()).map(|port| get_address(port).to_string()));
+    let mut follower = Follower::start(config, None);
+    wait_until(async || get_status(&follower).invalid_source_count > 0).await;
+
+    drop(faulty_server);
+    let server = fixture.start_server(0, build_options());
+    let view = fixture.publish_view(&[&server], Delta::default());
+    follow_to_view(&mut follower, &view).await;
 }

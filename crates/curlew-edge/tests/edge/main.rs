@@ -1,5 +1,6 @@
 //! Servers, followers and relays on loopback sockets, with views certified by real keys.
 
+mod epochs;
 mod faulty_server;
 mod fixture;
 mod follower;
@@ -7,6 +8,7 @@ mod gateways;
 mod kernel;
 mod limits;
 mod namespace;
+mod nexthop_ids;
 mod relay;
 mod resolver;
 mod route_types;

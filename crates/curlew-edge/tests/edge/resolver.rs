@@ -81,7 +81,7 @@ pub fn run_commands(commands: &[&str]) {
 }
 
 /// Returns the gateway or `discard`, or `none` without a route or with the default gateway 10.0.1.99.
-fn get_kernel_gateway(address: &str) -> String {
+pub fn get_kernel_gateway(address: &str) -> String {
     match try_ip(&format!("route get {address}")) {
         Ok(routes) if routes[0]["gateway"] != "10.0.1.99" => get_gateway(&routes[0]),
         Err(error) if error.contains("Invalid argument") => "discard".into(),
@@ -365,10 +365,8 @@ async fn keep_path_to_nodes_of_next_epoch_in_policy_table() {
     assert_eq!(get_kernel_gateway("198.51.100.1"), "10.0.0.1");
 
     let connector = router.config.follower.get_connector();
-    let mut file = connector.get_cluster().get_file().clone();
-    (file.epoch, file.previous_hash) = (2, Some(connector.get_cluster().get_hash()));
-    file.nodes[1].api_address = "203.0.113.1:1".parse().unwrap();
-    (router.fixture.administrator_keys.iter()).for_each(|key| file.add_signature(key));
+    let address = "203.0.113.1:1".parse().unwrap();
+    let file = (router.fixture).sign_next_file(|file| file.nodes[1].api_address = address);
     connector.get_chain().add_file(file).await.unwrap();
     wait_for_kernel("203.0.113.1", "10.0.0.1").await;
     wait_for_kernel("198.51.100.1", "10.0.1.9").await;

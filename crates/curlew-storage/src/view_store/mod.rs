@@ -222,6 +222,8 @@ impl ViewStore {
     }
 
     fn start_snapshot_thread(&mut self, view: &View) -> io::Result<()> {
+        // Two threads would write the same file.
+        self.join_snapshot_thread()?;
         let (directory, view, next_segment) =
             (self.directory.clone(), view.clone(), self.next_segment);
         (self.segments, self.open_segment, self.log_bytes) = (Vec::new(), None, 0);
@@ -374,6 +376,7 @@ impl Directory {
         }
         let certificate =
             certificate.ok_or_else(|| LoadError::from_damage("the snapshot is incomplete"))?;
+        let cluster = cluster.select_epoch(certificate.header.cluster_hash);
         let view = verify_certificate(certificate, cluster)
             .and_then(|certificate| View::new(certificate, table));
         view.map(Some).map_err(LoadError::from_damage)

@@ -147,6 +147,11 @@ pub(super) struct Groups {
     groups: HashMap<u32, Vec<u32>>,
     /// Other programs' ids in the relay's range.
     foreign_ids: HashSet<u32>,
+    /// The objects of a stopped relay that has the same protocol and range. They are foreign too.
+    other_relay_ids: HashSet<u32>,
+    /// Groups that the kernel or another program has deleted. Lists and recorded routes may still
+    /// name them, and would take a new group with such an id for their own.
+    lost_ids: HashSet<u32>,
     /// Ids are assigned in rotation, so that a new group differs from the one that it replaces.
     last_id: u32,
     /// A kernel without resilient groups is asked once per [`Self::load_objects`].
@@ -162,6 +167,8 @@ impl Groups {
             member_ids: HashMap::new(),
             groups: HashMap::new(),
             foreign_ids: HashSet::new(),
+            other_relay_ids: HashSet::new(),
+            lost_ids: HashSet::new(),
             last_id: *config.get_nexthop_id_range().end(),
             is_rejecting_groups: false,
         };
@@ -176,10 +183,12 @@ impl Groups {
             SuspendedCompatibilityMode::restore_abandoned(&self.netlink);
         }
         let mut previous = std::mem::take(&mut self.members);
-        (self.groups, self.foreign_ids, self.is_rejecting_groups) = Default::default();
+        let previous_groups = std::mem::take(&mut self.groups);
+        (self.foreign_ids, self.is_rejecting_groups) = Default::default();
         let mut weights = Vec::new();
         for (id, protocol, object) in objects.into_iter().filter(|(id, ..)| ids.contains(id)) {
-            match object.filter(|_| protocol == self.config.protocol) {
+            let is_own = protocol == self.config.protocol && !self.other_relay_ids.contains(&id);
+            match object.filter(|_| is_own) {
                 Some(Nexthop::Path(path)) => {
                     let member = previous.remove(&id).unwrap_or(Member::new_tail(path));
                     self.members.insert(id, Member { path, ..member });
@@ -199,7 +208,24 @@ impl Groups {
                 .and_modify(|member| member.weight = Some(weight));
         }
         (self.member_ids).retain(|member, id| self.members.get(id) == Some(member));
+        (self.other_relay_ids).retain(|id| self.foreign_ids.contains(id));
+        (self.lost_ids).extend((previous_groups.keys()).filter(|id| !self.groups.contains_key(id)));
         Ok(())
+    }
+
+    /// Leaves the groups `ids` and their members to the relay whose routes use them.
+    pub fn exclude_groups(&mut self, ids: &HashSet<u32>) {
+        for (id, member_ids) in self.groups.extract_if(|id, _| ids.contains(id)) {
+            self.other_relay_ids
+                .extend(member_ids.into_iter().chain([id]));
+        }
+        (self.members).retain(|id, _| !self.other_relay_ids.contains(id));
+        self.foreign_ids.extend(&self.other_relay_ids);
+    }
+
+    /// Call it once no list and no recorded route names a deleted group.
+    pub fn release_lost_ids(&mut self) {
+        self.lost_ids.clear();
     }
 
     /// Moves the traffic of all groups to the next hops that `resolver` selects, as far as deleting
@@ -263,7 +289,8 @@ impl Groups {
 
     /// Returns `None` without enough free ids, or if the kernel has no such groups.
     pub fn create_group(&mut self, members: &[Member]) -> io::Result<Option<u32>> {
-        let used_count = self.members.len() + self.groups.len() + self.foreign_ids.len();
+        let used_count =
+            self.members.len() + self.groups.len() + self.foreign_ids.len() + self.lost_ids.len();
         let id_count = self.config.get_nexthop_id_range().count();
         let is_resilient = members[0].weight.is_none();
         if self.is_rejecting_groups && is_resilient || used_count + members.len() >= id_count {
@@ -359,7 +386,8 @@ impl Groups {
         let is_free = |id: &u32| {
             !(self.members.contains_key(id)
                 || self.groups.contains_key(id)
-                || self.foreign_ids.contains(id))
+                || self.foreign_ids.contains(id)
+                || self.lost_ids.contains(id))
         };
         let id = (self.last_id..=*ids.end()).skip(1).chain(ids).find(is_free);
         self.last_id = id.ok_or(io::ErrorKind::QuotaExceeded)?;

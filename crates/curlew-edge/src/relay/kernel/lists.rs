@@ -276,6 +276,7 @@ impl Lists {
             .extract_if(|_, list| list.route_count == 0)
             .count()
             > 0;
+        self.groups.release_lost_ids();
         let used_ids = self.lists.values().filter_map(List::get_group_id);
         let unused_ids = self.groups.list_unused_ids(used_ids.collect());
         let result = (unused_ids.iter().rev().take(MAX_DELETED_OBJECT_COUNT))

@@ -31,18 +31,32 @@ pub(super) struct Routes {
     errors: ErrorReporter,
 }
 
-pub(super) fn list_routes(config: KernelConfig) -> io::Result<RouteMap> {
+/// The result of a dump of the routes that have the relay's protocol.
+#[derive(Default)]
+pub(super) struct RouteListing {
+    routes: RouteMap,
+    /// The nexthop objects of the routes that have another table or priority.
+    pub other_object_ids: HashSet<u32>,
+}
+
+/// A `table_id` of 0 matches all tables.
+pub(super) fn list_routes(config: KernelConfig, table_id: u32) -> io::Result<RouteListing> {
     // Routes with equal paths share one allocation.
-    let mut actions = HashSet::<Action>::new();
-    let routes = dump_routes(config.table_id, config.protocol, |message| {
-        let route = parse_route(message).filter(|route| {
-            route.priority == config.priority && has_protocol(message, config.protocol)
-        })?;
+    let (mut actions, mut listing) = (HashSet::<Action>::new(), RouteListing::default());
+    let routes = dump_routes(table_id, config.protocol, |message| {
+        let route = parse_route(message).filter(|_| has_protocol(message, config.protocol))?;
         let action = route.merge_actions();
+        if (route.table_id, route.priority) != (config.table_id, config.priority) {
+            if let Action::Object(id) = action {
+                listing.other_object_ids.insert(id);
+            }
+            return None;
+        }
         actions.insert(action.clone());
         Some((route.prefix, actions.get(&action)?.clone()))
     })?;
-    Ok(routes.into_iter().collect())
+    listing.routes = routes.into_iter().collect();
+    Ok(listing)
 }
 
 /// Succeeds if the relay has no route to `prefix`.
@@ -60,19 +74,20 @@ fn is_missing(error: &io::Error) -> bool {
 }
 
 impl Routes {
-    pub fn load(
+    pub fn new(
         netlink: Arc<Netlink>,
         config: KernelConfig,
+        listing: RouteListing,
         errors: ErrorReporter,
-    ) -> io::Result<Self> {
-        Ok(Self {
+    ) -> Self {
+        Self {
             netlink,
             config,
-            installed: list_routes(config)?,
+            installed: listing.routes,
             unlisted: RouteMap::new(),
             changed_during_audit: None,
             errors,
-        })
+        }
     }
 
     pub fn get_installed(&self) -> &RouteMap {
@@ -89,7 +104,8 @@ impl Routes {
         self.changed_during_audit = Some(Vec::new());
     }
 
-    pub fn finish_audit(&mut self, mut listed: RouteMap) {
+    pub fn finish_audit(&mut self, listing: RouteListing) {
+        let mut listed = listing.routes;
         for prefix in self.changed_during_audit.take().unwrap_or_default() {
             set_action(&mut listed, prefix, self.installed.get(&prefix).cloned());
         }

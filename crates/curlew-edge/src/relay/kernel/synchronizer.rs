@@ -17,7 +17,7 @@ use super::KernelConfig;
 use super::groups::Groups;
 use super::lists::Lists;
 use super::pins::{PinInputs, Pins};
-use super::routes::{RouteMap, Routes, list_routes};
+use super::routes::{RouteListing, RouteMap, Routes, list_routes};
 use super::status::ErrorReporter;
 use crate::relay::netlink::Netlink;
 use crate::relay::resolver::{ForeignChange, Resolver, UsedGateways};
@@ -63,25 +63,25 @@ pub(super) struct Synchronizer {
     next_sweep: Option<usize>,
     has_swept: bool,
     is_stalled: bool,
-    audit: Option<oneshot::Receiver<io::Result<RouteMap>>>,
+    audit: Option<oneshot::Receiver<io::Result<RouteListing>>>,
     audit_at: Instant,
 }
 
 impl Synchronizer {
     pub fn load(config: KernelConfig, netlink: Netlink, state: Arc<State>) -> io::Result<Self> {
         let (netlink, errors) = (Arc::new(netlink), ErrorReporter(Arc::clone(&state)));
+        // The groups come first, so that no listed route names an id that counts as free.
+        let mut groups = Groups::load(Arc::clone(&netlink), config)?;
+        let listing = list_routes(config, 0)?;
+        groups.exclude_groups(&listing.other_object_ids);
         Ok(Self {
             config,
             state,
             table: None,
             resolver: Resolver::default(),
             sources: BTreeSet::new(),
-            routes: Routes::load(Arc::clone(&netlink), config, errors.clone())?,
-            lists: Lists::new(
-                Groups::load(netlink, config)?,
-                config.hide_backups,
-                errors.clone(),
-            ),
+            routes: Routes::new(netlink, config, listing, errors.clone()),
+            lists: Lists::new(groups, config.hide_backups, errors.clone()),
             errors,
             pins: Pins::new(config.table_id),
             pinned_routes: RouteMap::new(),
@@ -209,12 +209,12 @@ impl Synchronizer {
         self.audit_at = Instant::now() + AUDIT_INTERVAL;
         self.routes.start_audit();
         self.audit = Some(spawn_thread("kernel-audit", async move || {
-            list_routes(config)
+            list_routes(config, config.table_id)
         })?);
         Ok(())
     }
 
-    fn finish_audit(&mut self, result: io::Result<RouteMap>) {
+    fn finish_audit(&mut self, result: io::Result<RouteListing>) {
         (self.audit, self.state.kernel_status.lock().last_error) = (None, None);
         match self.errors.check_result("list the routes", result) {
             Some(listed) => self.routes.finish_audit(listed),

@@ -1,0 +1,72 @@
+//! Followers and relays during an epoch change.
+
+use curlew_client::Connector;
+use curlew_client::follower::{Follower, FollowerConfig};
+use curlew_storage::view_store::ViewStore;
+use curlew_table::Table;
+use tempfile::tempdir;
+
+use crate::fixture::Fixture;
+use crate::support::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn serve_stored_view_of_earlier_epoch_after_restart() {
+    let ((mut fixture, server), directory) = (start_cluster(), tempdir().unwrap());
+    let relay = fixture.start_relay(&directory).await;
+    let view = fixture.publish_view(&[&server], generate_routes(1, 0..10));
+    wait_for_install(&relay, &view).await;
+    drop(server);
+    fixture.change_epoch().await;
+    relay.stop().await;
+
+    let served = fixture.start_relay(&directory).await.get_view();
+    assert_eq!(served.unwrap().get_certificate(), view.get_certificate());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fetch_cluster_file_when_subscription_enters_next_epoch() {
+    let (mut fixture, server) = start_cluster();
+    let cluster = fixture.connector.get_cluster().clone();
+    // This connector has its own chain of cluster files.
+    let connector = Connector::new(cluster, fixture.connector.get_credential().clone(), None);
+    let mut follower = Follower::start(FollowerConfig::new(connector.unwrap()), None);
+    let view = fixture.publish_view(&[&server], generate_routes(1, 0..10));
+    follow_to_view(&mut follower, &view).await;
+
+    fixture.change_epoch().await;
+    let view = fixture.publish_view(&[&server], generate_routes(2, 0..10));
+    follow_to_view(&mut follower, &view).await;
+    assert_eq!(follower.watch_status().borrow().invalid_source_count, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn store_collected_table_during_compaction() {
+    let (mut fixture, directory) = (Fixture::new(), tempdir().unwrap());
+    let first = fixture.certify_view(generate_routes(1, 0..10));
+    // Its log record starts a compaction in the background.
+    let large = fixture.certify_view(generate_routes(2, 0..100_000));
+    fixture.change_epoch().await;
+    fixture.table = Table::default();
+    let collected = fixture.certify_view(generate_routes(3, 0..10));
+
+    let open_store = || ViewStore::open(directory.path(), fixture.connector.get_cluster()).unwrap();
+    let mut store = open_store();
+    for adoption in [&first, &large, &collected] {
+        store.write_view(adoption).unwrap();
+    }
+    drop(store);
+    let is_in_directory = |descriptor: std::fs::DirEntry| {
+        std::fs::read_link(descriptor.path()).is_ok_and(|path| path.starts_with(&directory))
+    };
+    let descriptors = std::fs::read_dir("/proc/self/fd").unwrap();
+    assert!(
+        !descriptors.flatten().any(is_in_directory),
+        "a thread still writes a snapshot"
+    );
+    let store = open_store();
+    assert_eq!(store.get_damage(), None);
+    assert_eq!(
+        store.get_view().unwrap().get_height(),
+        collected.view.get_height()
+    );
+}

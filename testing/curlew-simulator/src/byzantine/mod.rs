@@ -14,7 +14,6 @@ mod forwarded;
 mod machine;
 mod private_announcements;
 mod private_proposals;
-mod promise;
 mod selective;
 mod silent;
 mod slow;
@@ -33,7 +32,6 @@ use serde::{Deserialize, Serialize};
 use self::context::Context;
 pub use self::exceed_rate::EXCEEDED_OPERATOR_RATE;
 pub use self::machine::{AttackConfig, Control, FaultyNode, OperatorSigner};
-pub use self::promise::{PromisedPeriod, ProposerKind};
 pub use self::succession::predict_successor;
 
 #[derive(

@@ -15,20 +15,18 @@ use anyhow::Result;
 use curlew_testnet::Topology;
 use curlew_types::Height;
 
+use self::report::Totals;
 pub use self::report::{LoadReport, Window};
-use self::report::{Totals, find_worst_window_p99};
 pub use self::scenario::{Attackers, Scenario};
 pub use self::terms::TermChange;
 use self::terms::TermObserver;
 use self::workload::{OPERATOR_COUNT, Workload};
-use super::byzantine::{Behavior, EXCEEDED_OPERATOR_RATE, PromisedPeriod, ProposerKind};
+use super::byzantine::{Behavior, EXCEEDED_OPERATOR_RATE};
 use super::resources::parse_capacity;
 use super::{Config, Operators, Resources, Simulator, Usage};
 
 /// Allows for the cold start, and for the proposer's move to the best region.
 const STARTUP_DURATION: Duration = Duration::from_secs(10);
-/// The time that the cluster has for its recovery, once a fault beyond its limits has ended.
-const RECOVERY_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, clap::Parser)]
 pub struct LoadOptions {
@@ -51,7 +49,7 @@ pub struct LoadOptions {
     /// The start of the fault and of the second window
     #[arg(long, default_value_t = 2)]
     pub fault_at_s: u16,
-    /// The duration of the partitions, kill-all, half-cores and overload
+    /// The duration of the partitions, lagging-quorum, kill-all, half-cores and overload
     #[arg(long, default_value_t = 5)]
     pub fault_duration_s: u16,
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u16).range(1..))]
@@ -156,43 +154,18 @@ pub fn run_load(options: LoadOptions) -> Result<LoadReport> {
             to_duration(bounds[0])..to_duration(bounds[1]),
         )
     };
-    // A term that ends after the last request has started exempts no request.
-    let change_count = terms
-        .changes
-        .partition_point(|change| change.time < duration);
-    let promised_from = find_promise_start(&options, &terms.changes[..change_count]);
     Ok(LoadReport {
         windows: bounds.windows(2).map(build_window).collect(),
         total: build_window(&[0, options.duration_s]),
-        window_p99: find_worst_window_p99(&workload.samples, Duration::ZERO..duration),
-        promised_from,
-        promised_window_p99: find_worst_window_p99(&workload.samples, promised_from..duration),
+        promised_from: match scenario.suspends_latency_promise() {
+            true => fault_at + fault_duration,
+            false => Duration::ZERO,
+        },
+        samples: workload.samples,
         term_changes: terms.changes,
         usage_duration: simulator.now - started_at,
         usages: (simulator.get_honest_nodes().iter())
             .map(|node| simulator.get_usage(node))
             .collect(),
     })
-}
-
-/// Returns the time from which the latency promise applies.
-fn find_promise_start(options: &LoadOptions, term_changes: &[TermChange]) -> Duration {
-    let [fault_at, fault_duration] =
-        [options.fault_at_s, options.fault_duration_s].map(to_duration);
-    match options.scenario {
-        Scenario::Attack(attackers, behavior) => {
-            let mut proposers = vec![match attackers {
-                Attackers::Successor => ProposerKind::Paused,
-                _ => ProposerKind::Faulty,
-            }];
-            proposers.extend(term_changes.iter().map(|change| match change.is_faulty {
-                true => ProposerKind::Faulty,
-                false => ProposerKind::Honest,
-            }));
-            let last_change = term_changes.last().map_or(fault_at, |change| change.time);
-            PromisedPeriod::select(behavior, &proposers).get_start(fault_at, last_change)
-        }
-        scenario if scenario.is_active(fault_duration, fault_duration) => Duration::ZERO,
-        _ => fault_at + fault_duration + RECOVERY_DURATION,
-    }
 }

@@ -14,6 +14,7 @@ use crate::{Simulator, Usage};
 /// The latency promise is judged in windows of this length.
 const PROMISE_WINDOW: Duration = Duration::from_secs(10);
 
+#[derive(Clone, Debug)]
 pub struct Sample {
     pub region: RegionIndex,
     /// Since the start of the load.
@@ -94,7 +95,7 @@ fn find_worst_region_p99(samples: &[Sample], period: &Range<Duration>) -> Option
 }
 
 /// Returns the highest p99 of a region in the windows that start at each second of `period`.
-pub fn find_worst_window_p99(samples: &[Sample], period: Range<Duration>) -> Option<Duration> {
+fn find_worst_window_p99(samples: &[Sample], period: Range<Duration>) -> Option<Duration> {
     let last_offset = period.end.saturating_sub(period.start + PROMISE_WINDOW);
     let starts = (0..=last_offset.as_secs_f64().ceil() as u64)
         .map(|offset_s| period.start + last_offset.min(Duration::from_secs(offset_s)));
@@ -147,17 +148,21 @@ fn find_percentile(latencies: &mut [Duration], percent: usize) -> Duration {
 pub struct LoadReport {
     pub windows: Vec<Window>,
     pub total: Window,
-    /// The highest p99 of any region in any 10 s. `None` without requests.
-    pub window_p99: Option<Duration>,
     /// The latency promise applies to the requests that start from this time on.
     pub promised_from: Duration,
-    /// Like `window_p99`, for those requests.
-    pub promised_window_p99: Option<Duration>,
+    pub(super) samples: Vec<Sample>,
     pub term_changes: Vec<TermChange>,
     /// Of each honest node.
     pub usages: Vec<Usage>,
     /// From the first request until the last one has ended.
     pub usage_duration: Duration,
+}
+
+impl LoadReport {
+    /// Returns the highest p99 of any region in any 10 s from `start` on, or `None` without requests.
+    pub fn find_window_p99(&self, start: Duration) -> Option<Duration> {
+        find_worst_window_p99(&self.samples, start..self.total.period.end)
+    }
 }
 
 impl fmt::Display for LoadReport {
@@ -216,9 +221,10 @@ impl fmt::Display for LoadReport {
             find_maximum(|usage| usage.operator_signature_count as f64) / request_count,
             find_maximum(|usage| usage.received_bytes as f64) / request_count,
             find_maximum(|usage| usage.host_datagram_count as f64) / duration.as_secs_f64(),
-            self.window_p99.map_or("none".to_owned(), format_ms),
+            self.find_window_p99(Duration::ZERO)
+                .map_or("none".to_owned(), format_ms),
             self.promised_from,
-            self.promised_window_p99
+            self.find_window_p99(self.promised_from)
                 .map_or("none".to_owned(), format_ms),
         )
     }

@@ -32,6 +32,8 @@ pub enum Scenario {
     Loss,
     PartitionHalf,
     PartitionFlapping,
+    /// The first f nodes are cut off. At the heal, so many others are killed that a quorum needs them.
+    LaggingQuorum,
     KillAll,
     HalfCores,
     /// Three times the rate.
@@ -49,6 +51,7 @@ pub enum Attackers {
     /// The proposer is paused, and counts as one of the f nodes.
     Successor,
     TwoProposers,
+    ThreeProposers,
 }
 
 impl FromStr for Scenario {
@@ -66,6 +69,7 @@ impl FromStr for Scenario {
             ("", Attackers::Proposer),
             ("successor-", Attackers::Successor),
             ("two-proposers-", Attackers::TwoProposers),
+            ("three-proposers-", Attackers::ThreeProposers),
         ];
         (serde_json::from_value(name.into()).ok())
             .or_else(|| prefixes.into_iter().find_map(parse_attack))
@@ -79,23 +83,31 @@ impl Scenario {
         if matches!(self, Self::Overload) { 3 } else { 1 }
     }
 
+    /// Whether some clients cannot reach a quorum while the fault is in effect.
     pub(super) fn removes_quorum(self) -> bool {
         matches!(
             self,
-            Self::PartitionHalf | Self::PartitionFlapping | Self::KillAll
+            Self::PartitionHalf | Self::PartitionFlapping | Self::LaggingQuorum | Self::KillAll
         )
     }
 
-    /// Returns whether the fault is in effect `elapsed` after its start. Only those that the cluster
-    /// cannot tolerate end after `duration`.
+    /// Whether clients lack a quorum, or the load exceeds the peak, while the fault is in effect.
+    pub(super) fn suspends_latency_promise(self) -> bool {
+        self.removes_quorum() || matches!(self, Self::Overload)
+    }
+
+    /// Returns whether the fault is in effect `elapsed` after its start. Those with a recovery
+    /// to measure end after `duration`.
     pub(super) fn is_active(self, elapsed: Duration, duration: Duration) -> bool {
         match self {
             Self::PartitionFlapping => {
                 elapsed < duration && elapsed.as_millis() % FLAP_INTERVAL_MS < FLAP_DURATION_MS
             }
-            Self::PartitionHalf | Self::KillAll | Self::HalfCores | Self::Overload => {
-                elapsed < duration
-            }
+            Self::PartitionHalf
+            | Self::LaggingQuorum
+            | Self::KillAll
+            | Self::HalfCores
+            | Self::Overload => elapsed < duration,
             _ => true,
         }
     }
@@ -115,9 +127,11 @@ impl Scenario {
                 &*simulator.keys.get_signer(node),
             ))
         };
-        let (_, successor) = predict_successor(&cluster, (term, proposer), sign_vote)?;
+        let (next_term, successor) = predict_successor(&cluster, (term, proposer), sign_vote)?;
+        let (_, second_successor) = predict_successor(&cluster, (next_term, successor), sign_vote)?;
         let is_successor_faulty =
             matches!(self, Self::Attack(attackers, _) if attackers != Attackers::Proposer);
+        let is_second_successor_faulty = matches!(self, Self::Attack(Attackers::ThreeProposers, _));
         let (all_nodes, busy_nodes) = (
             cluster.get_all_nodes(),
             cluster.get_region_nodes(workload.busy_region),
@@ -130,6 +144,7 @@ impl Scenario {
             (
                 *node != proposer,
                 is_successor_faulty != (*node == successor),
+                !(is_second_successor_faulty && *node == second_successor),
                 !busy_nodes.contains(*node),
                 !proposer_region.contains(*node),
             )
@@ -175,6 +190,13 @@ impl Scenario {
                     .filter(|node| cluster.get_region(*node).is_multiple_of(2));
                 simulator.apply_fault(side.collect(), Fault::Isolate)
             }
+            Self::LaggingQuorum => {
+                let (faulty_count, _) = derive_thresholds(nodes.len());
+                simulator.apply_fault(
+                    all_nodes.iter().take(faulty_count).collect(),
+                    Fault::Isolate,
+                )
+            }
             Self::KillAll => simulator.apply_fault(all_nodes, Fault::PowerLoss),
             Self::HalfCores => {
                 scale_cores(simulator, workload, 0.5);
@@ -198,7 +220,13 @@ impl Scenario {
         if matches!(self, Self::HalfCores) {
             scale_cores(simulator, workload, 2.0);
         }
-        simulator.clear_faults(simulator.get_all_processes())
+        simulator.clear_faults(simulator.get_all_processes())?;
+        if matches!(self, Self::LaggingQuorum) {
+            let nodes = simulator.keys.cluster.get_all_nodes();
+            let (_, quorum) = derive_thresholds(nodes.len());
+            simulator.apply_fault(nodes.iter().skip(quorum).collect(), Fault::Kill)?;
+        }
+        Ok(())
     }
 }
 

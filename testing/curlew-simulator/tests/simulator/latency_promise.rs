@@ -18,7 +18,9 @@ fn check_promise(scenario: &str) -> Result<LoadReport> {
         assert_eq!(report.total.failed_count, 0, "{scenario}");
         let needed_s = report.promised_from.as_secs() + 3;
         if needed_s <= duration_s {
-            let p99 = report.promised_window_p99.context("no request")?;
+            let p99 = report
+                .find_window_p99(report.promised_from)
+                .context("no request")?;
             assert!(p99 <= COMMIT_TIMEOUT, "{scenario}: p99 is {p99:?}");
             return Ok(report);
         }

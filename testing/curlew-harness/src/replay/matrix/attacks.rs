@@ -1,18 +1,15 @@
 //! The scenarios with faulty nodes.
 
-use std::time::Duration;
-
 use clap::ValueEnum;
-use curlew_simulator::byzantine::{Behavior, EXCEEDED_OPERATOR_RATE, PromisedPeriod, ProposerKind};
+use curlew_simulator::byzantine::{Behavior, EXCEEDED_OPERATOR_RATE};
 use curlew_testnet::Fault;
 use serde_json::json;
 
 use super::catalog::{Catalog, pause_nodes};
-use super::scenario::{END_S, PROMISED_P99_MS, Scenario};
+use super::scenario::{END_S, PROMISED_P99_MS, RECOVERY_S, Scenario};
 use super::table::Figure;
 use super::table::Target::{Any, AtMost};
 use crate::replay::actions::{Action, Attack};
-use crate::replay::report::Report;
 use crate::replay::selectors::NodeSelector::{
     self, Proposer, ProposerRegion, Random, Successor, Total,
 };
@@ -52,34 +49,19 @@ fn add_attack_targets(mut scenario: Scenario, attack: Attack, start_s: f64) -> S
     if behavior == Some(Behavior::ExceedRate) {
         (scenario.settings.cluster.operator_rate).get_or_insert(EXCEEDED_OPERATOR_RATE);
     }
-    let has_pause =
-        (scenario.actions.iter()).any(|scheduled| matches!(scheduled.action, Action::Testnet(_)));
-    let select_period = move |report: &Report| {
-        let get_kind = |(index, node): (usize, &_)| match index {
-            _ if report.is_faulty(*node) => ProposerKind::Faulty,
-            0 if has_pause => ProposerKind::Paused,
-            _ => ProposerKind::Honest,
-        };
-        let proposers = report.details.proposers.iter().enumerate();
-        PromisedPeriod::select(behavior, &proposers.map(get_kind).collect::<Vec<_>>())
-    };
     scenario
+        .with_window_limit(1200)
+        // Shows whether a run that has broken P5 recovers.
         .with_figure_builder(move |report| {
-            let window_ms = report.find_worst_window_p99_ms(0.0, |_| true);
-            match select_period(report) {
-                PromisedPeriod::Always => Figure::new("window_p99_ms", window_ms, AtMost(1200.0))
-                    .with_requirement(PROMISED_P99_MS),
-                _ => Figure::new("window_p99_ms", window_ms, PROMISED_P99_MS),
-            }
-        })
-        .with_figure_builder(move |report| {
-            let period =
-                Some(select_period(report)).filter(|period| *period != PromisedPeriod::Always)?;
-            let [attack_start, last_change] =
-                [start_s, report.find_last_term_change_s()].map(Duration::from_secs_f64);
-            let from_s = period.get_start(attack_start, last_change).as_secs_f64();
-            let p99_ms = report.find_worst_window_p99_ms(from_s, |_| true);
-            Some(Figure::new("recovered_p99_ms", p99_ms, Any).with_requirement(PROMISED_P99_MS))
+            let from_s = match behavior {
+                Some(Behavior::Collude) => start_s + 10.0,
+                _ => report.find_last_term_change_s() + RECOVERY_S,
+            };
+            let [window_ms, recovered_ms] =
+                [0.0, from_s].map(|from_s| report.find_worst_window_p99_ms(from_s, |_| true));
+            (!PROMISED_P99_MS.is_met_by(window_ms)).then(|| {
+                Figure::new("recovered_p99_ms", recovered_ms, Any).with_requirement(PROMISED_P99_MS)
+            })
         })
         .with_figure_builder(move |report| {
             let is_proposer_faulty = report.is_faulty(report.get_sample(END_S).proposer);

@@ -186,9 +186,7 @@ impl Catalog {
         let two_proposers = (self.base.build_variant("two-proposers", 12))
             .with_action(3, pause_nodes(Proposer))
             .with_action(3, pause_nodes(NextProposer))
-            .with_figure("window_p99_ms", PROMISED_P99_MS, |report| {
-                report.find_worst_window_p99_ms(0.0, |_| true)
-            })
+            .with_window_limit(2000)
             .with_figure("recovered_p99_ms", Any, |report| {
                 report
                     .find_worst_window_p99_ms(report.find_last_term_change_s() + RECOVERY_S, |_| {
@@ -254,9 +252,7 @@ impl Catalog {
                         nodes: vec![Previous],
                     },
                 )
-                .with_figure("window_p99_ms", PROMISED_P99_MS, |report| {
-                    report.find_worst_window_p99_ms(0.0, |_| true)
-                })
+                .with_window_limit(2000)
                 .with_figure("bare_quorum_p99_ms", Any, |report| {
                     report.find_worst_region_p99_ms(4.0..14.0, |_| true)
                 })
@@ -330,6 +326,7 @@ impl Catalog {
                     replaced_node_count: 3,
                 },
             )
+            .with_window_limit(2000)
             .with_gap_limit(3000)
     }
 

@@ -119,7 +119,7 @@ impl Scenario {
         .with_requirement(PROMISED_P99_MS)
     }
 
-    /// The quorum returns at `start_s`, and P5 must hold again after `RECOVERY_S`.
+    /// The quorum returns at `start_s`. Even a run that then breaks P5 must keep it after `RECOVERY_S`.
     pub fn with_promise_after_recovery(self, start_s: f64) -> Self {
         self.with_figure("recovered_p99_ms", Target::Any, move |report| {
             report.find_worst_window_p99_ms(start_s + RECOVERY_S, |_| true)
@@ -161,6 +161,7 @@ impl Scenario {
             move |report| Some(start_s + report.find_first_commit_ms(start_s)? / 1e3 + 2.0),
             |_| true,
         )
+        .with_window_limit(2000)
         .with_promise_after_recovery(start_s)
     }
 

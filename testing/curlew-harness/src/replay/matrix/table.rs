@@ -18,7 +18,7 @@ pub enum Target {
 }
 
 impl Target {
-    fn is_met_by(self, value: Option<f64>) -> bool {
+    pub fn is_met_by(self, value: Option<f64>) -> bool {
         match self {
             Self::AtMost(limit) => value.is_some_and(|value| value <= limit),
             Self::AtLeast(limit) => value.is_some_and(|value| value >= limit),

@@ -47,11 +47,14 @@ EXIT_CODES = {
     "expired": 1,
     "not_found": 3,
     "unavailable": 4,
+    "unconfirmed_expiry": 4,
     "overloaded": 5,
     "verification_failed": 7,
     "superseded": 8,
     "behind": 9,
 }
+# A write retries until less than one message delay of its timeout of 3.3 s is left.
+MIN_RETRY_DURATION_US = 3_000_000
 WRITE_COMMANDS = ("add", "withdraw", "import")
 MAX_LATENCY_US = 2_000_000
 BOOT_RECORD_PATH = "00000010"
@@ -393,11 +396,14 @@ class Checker:
 
     def _check_commands(self) -> None:
         history = self._history
+        has_collected_tombstones = history.clusters[-1].minimum_request_epoch > 1
         for command in history.commands:
             failure = f"{command.name} ended in {command.result} with code {command.exit_code}"
             has_cause = {
                 "verification_failed": any(attack.overlaps(command) for attack in history.attacks),
-                "expired": history.clusters[-1].minimum_request_epoch > 1,
+                "expired": has_collected_tombstones,
+                "unconfirmed_expiry": has_collected_tombstones
+                and command.end_us - command.start_us >= MIN_RETRY_DURATION_US,
             }.get(command.result, True)
             is_expected = has_cause and EXIT_CODES.get(command.result) == command.exit_code
             self._check("exit_code", is_expected, command, failure)

@@ -90,6 +90,15 @@ def fetch_lookup(port: int, address: Address) -> Output:
             return {"error": str(error)}
 
 
+def classify_output(output: Output) -> str:
+    """Returns the `Command.result` of a command's JSON output."""
+    if "request expired" in output.get("message", ""):
+        # A timeout quotes the refusal of fewer than f + 1 nodes, which may all be faulty.
+        return "unconfirmed_expiry" if output["error"] == "unavailable" else "expired"
+    read_result = "found" if output.get("found", True) else "not_found"
+    return str(output.get("error") or output.get("outcome") or read_result)
+
+
 class Sessions:
     def __init__(self, deployment: Deployment, workload: Workload) -> None:
         self._deployment = deployment
@@ -154,10 +163,7 @@ class Sessions:
         command = Command(name=name, node=region if node is None else node)
         command.exit_code, output = await run_curlew("route", name, *arguments)
         command.end_us = get_time_us()
-        read_result = "found" if output.get("found", True) else "not_found"
-        command.result = output.get("error") or output.get("outcome") or read_result
-        if "request expired" in output.get("message", ""):
-            command.result = "expired"
+        command.result = classify_output(output)
         self._history.commands.append(command)
 
         if name == "lookup":

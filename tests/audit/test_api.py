@@ -5,6 +5,8 @@ from dataclasses import replace
 from ipaddress import IPv6Network, ip_address, ip_network
 
 import pytest
+from curlew.v1.monitor_pb2 import GetStatusRequest
+from curlew.v1.updates_pb2 import SubmitRequest
 from grpclib.exceptions import GRPCError
 
 from audit.deployment import Deployment
@@ -14,8 +16,6 @@ from curlew.certificate import Height
 from curlew.connection import Connection
 from curlew.encoding import compute_hash
 from curlew.request import REQUEST_TAG, Update
-from curlew.v1.monitor_pb2 import GetStatusRequest
-from curlew.v1.updates_pb2 import SubmitRequest
 
 pytestmark = pytest.mark.xdist_group("second_worker")
 

@@ -20,6 +20,7 @@ from audit.history import (
     TimedWrite,
     Write,
 )
+from audit.sessions import classify_output
 from curlew import Entry, Route
 from curlew.certificate import HEADER, VOTE_TAG
 from curlew.cluster import Cluster, Node
@@ -190,6 +191,7 @@ VIOLATIONS = [
     ("exit_code", lambda history: add_command(history, 30, "unavailable", 0)),
     ("exit_code", lambda history: add_command(history, 30, "unauthorized", 6)),
     ("exit_code", lambda history: add_command(history, 30, "expired", 1)),
+    ("exit_code", lambda history: add_command(history, 30, "unconfirmed_expiry", 4)),
     ("latency", lambda history: setattr(history.timed_writes[0], "end_us", 2_000_001)),
 ]
 
@@ -199,6 +201,25 @@ def test_violation_is_detected(promise, modify_history):
     history = build_history()
     modify_history(history)
     assert promise in Checker(history).violations
+
+
+@pytest.mark.parametrize(
+    ("error", "exit_code", "duration_us", "is_valid"),
+    [
+        ("other", 1, 1000, True),
+        ("other", 4, 3_300_000, False),
+        ("unavailable", 4, 3_300_000, True),
+        ("unavailable", 1, 3_300_000, False),
+        ("unavailable", 4, 1000, False),
+    ],
+)
+def test_only_a_timeout_may_leave_an_expiry_unconfirmed(error, exit_code, duration_us, is_valid):
+    output = {"error": error, "message": "node 3: request expired: epoch is 1"}
+    history = build_history()
+    history.clusters[-1] = replace(history.clusters[-1], minimum_request_epoch=2)
+    add_command(history, 30, classify_output(output), exit_code)
+    history.commands[-1].end_us = history.commands[-1].start_us + duration_us
+    assert ("exit_code" not in Checker(history).violations) == is_valid
 
 
 def test_every_promise_has_a_violation_case():

@@ -41,7 +41,7 @@ pub(super) struct Driver<R: Replica> {
 impl<R: Replica> Driver<R> {
     pub fn new(context: Context, replica: R, outputs: mpsc::Sender<Result<R::Output>>) -> Self {
         Self {
-            sources: Sources::new(context.config.clone()),
+            sources: Sources::new(&context),
             asked_sources: HashSet::new(),
             context,
             replica,
@@ -58,7 +58,7 @@ impl<R: Replica> Driver<R> {
             let config = &mut self.context.config;
             if config.connector.is_outdated() {
                 (config.connector, config.first_node) = (config.connector.to_newest_epoch(), None);
-                (self.sources, self.backoff) = (Sources::new(config.clone()), Backoff::default());
+                (self.sources, self.backoff) = (Sources::new(&self.context), Backoff::default());
                 self.asked_sources.clear();
             }
             let sources = self.select_search_sources();
@@ -158,7 +158,7 @@ impl<R: Replica> Driver<R> {
             status.source = Some(source);
             status.subscription_count += 1;
         });
-        let stable_at = Instant::now() + STABLE_PERIOD;
+        let (stable_at, mut is_first) = (Instant::now() + STABLE_PERIOD, true);
         loop {
             // A source is not behind while its updates wait for this follower.
             let update = tokio::select! {
@@ -173,6 +173,10 @@ impl<R: Replica> Driver<R> {
                 .replica
                 .apply_update(update, &mut subscription, &self.context)
                 .await?;
+            if std::mem::take(&mut is_first) {
+                (self.context.status)
+                    .send_modify(|status| status.initial_height = certificate.get_height());
+            }
             monitor.record_certificate(&certificate);
             self.failure_count = 0;
             if Instant::now() >= stable_at {

@@ -17,7 +17,9 @@ const MAX_TIMESTAMP_LEAD_US: u64 = 500_000;
 const DECAY_DIVISOR: u64 = 1000;
 
 pub struct Freshness {
-    started_at_us: u64,
+    started_at: Instant,
+    /// Reads the system clock, in microseconds.
+    read_clock: fn() -> u64,
     state: Mutex<State>,
 }
 
@@ -35,8 +37,13 @@ struct State {
 impl Freshness {
     /// `stored_time_us` is the cluster's time as far as the data directory shows, or `None` if that is new.
     pub fn new(stored_time_us: Option<u64>) -> Self {
+        Self::with_clock(stored_time_us, get_unix_time_us)
+    }
+
+    fn with_clock(stored_time_us: Option<u64>, read_clock: fn() -> u64) -> Self {
         Self {
-            started_at_us: get_unix_time_us(),
+            started_at: Instant::now(),
+            read_clock,
             state: Mutex::new(State {
                 cluster_time_us: stored_time_us.unwrap_or(0),
                 observed_at: Instant::now(),
@@ -49,7 +56,13 @@ impl Freshness {
 
     /// A view that was proposed after this process started is above every view of an earlier run.
     pub fn is_after_start(&self, view: &View) -> bool {
-        get_timestamp_us(view) >= self.started_at_us
+        get_timestamp_us(view) >= self.compute_start_time_us()
+    }
+
+    /// The system clock may have been corrected since the start.
+    fn compute_start_time_us(&self) -> u64 {
+        let elapsed_us = self.started_at.elapsed().as_micros() as u64;
+        (self.read_clock)().saturating_sub(elapsed_us)
     }
 
     /// Call it once a view from a source is served.
@@ -63,14 +76,14 @@ impl Freshness {
             observed_at: Instant::now(),
             has_received_view: true,
             may_be_rolled_back: state.may_be_rolled_back && !self.is_after_start(view),
-            is_age_unknown: is_first && timestamp_us > get_unix_time_us() + MAX_TIMESTAMP_LEAD_US,
+            is_age_unknown: is_first && timestamp_us > (self.read_clock)() + MAX_TIMESTAMP_LEAD_US,
         };
     }
 
     pub fn get_age(&self, view: &View) -> Duration {
         let state = self.state.lock();
         let derived_us = state.cluster_time_us + state.observed_at.elapsed().as_micros() as u64;
-        (view.get_certificate()).get_age(derived_us.max(get_unix_time_us()))
+        (view.get_certificate()).get_age(derived_us.max((self.read_clock)()))
     }
 
     pub fn check_confirmed(&self) -> Result<(), &'static str> {
@@ -87,4 +100,23 @@ impl Freshness {
 
 fn get_timestamp_us(view: &View) -> u64 {
     view.get_certificate().get_header().timestamp_us
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU64, Ordering};
+
+    use super::*;
+
+    #[test]
+    fn correct_start_time_with_clock() {
+        const HOUR_US: u64 = 3_600_000_000;
+        static CLOCK_US: AtomicU64 = AtomicU64::new(10 * HOUR_US);
+        let freshness = Freshness::with_clock(Some(0), || CLOCK_US.load(Ordering::Relaxed));
+        for corrected_us in [5 * HOUR_US, 20 * HOUR_US] {
+            CLOCK_US.store(corrected_us, Ordering::Relaxed);
+            let expected = corrected_us - HOUR_US..=corrected_us;
+            assert!(expected.contains(&freshness.compute_start_time_us()));
+        }
+    }
 }

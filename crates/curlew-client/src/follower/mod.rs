@@ -13,6 +13,7 @@ mod sources;
 mod subscription;
 mod transfer;
 
+use std::collections::HashSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -127,6 +128,11 @@ impl FollowerConfig {
 pub struct FollowerStatus {
     /// `None` between subscriptions.
     pub source: Option<Source>,
+    /// The height of the first view of the last subscription that has delivered one. Its source may
+    /// have held that view for any time, and has received each higher one since.
+    pub initial_height: Height,
+    /// The sources that gave no answer when they were last asked.
+    pub unreachable_sources: HashSet<Source>,
     /// Subscriptions opened.
     pub subscription_count: u64,
     /// Subscriptions ended because their source sent invalid data.

@@ -10,7 +10,7 @@ use tokio::net::lookup_host;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::FollowerConfig;
+use super::{FollowerConfig, Source};
 use crate::Connector;
 
 /// Interval at which the names of upstream relays are resolved.
@@ -21,7 +21,7 @@ const NAME_SERVER_FILES: [&str; 2] = ["/etc/resolv.conf", "/run/systemd/resolve/
 #[derive(Clone, Default)]
 pub struct SourceAddresses {
     nodes: Vec<SocketAddr>,
-    /// By `HOST:PORT`.
+    /// By `HOST:PORT`. A name has no address until it has resolved.
     upstream_relays: BTreeMap<String, Vec<SocketAddr>>,
     /// Empty unless an upstream relay has a host name.
     name_servers: Vec<IpAddr>,
@@ -29,11 +29,38 @@ pub struct SourceAddresses {
 
 impl SourceAddresses {
     pub fn to_set(&self) -> BTreeSet<IpAddr> {
-        let servers = self.upstream_relays.values().flatten().chain(&self.nodes);
-        (servers.map(SocketAddr::ip))
+        (self.iter_servers().map(SocketAddr::ip))
             .chain(self.name_servers.iter().copied())
             .map(|address| address.to_canonical())
             .collect()
+    }
+
+    /// Yields the upstream relays, and then the nodes.
+    pub fn iter_servers(&self) -> impl Iterator<Item = &SocketAddr> {
+        self.upstream_relays.values().flatten().chain(&self.nodes)
+    }
+
+    pub fn get_name_servers(&self) -> &[IpAddr] {
+        &self.name_servers
+    }
+
+    /// Lists the addresses that a connection to `source` needs.
+    pub fn list_addresses(&self, source: &Source) -> Vec<IpAddr> {
+        let addresses = match source {
+            Source::Node(node) => {
+                Vec::from_iter(self.nodes.get(usize::from(*node)).map(SocketAddr::ip))
+            }
+            Source::Relay(name) => (self.upstream_relays.get(name).into_iter().flatten())
+                .map(SocketAddr::ip)
+                .chain(self.name_servers.iter().copied())
+                .collect(),
+        };
+        addresses.iter().map(IpAddr::to_canonical).collect()
+    }
+
+    /// Whether the name of an upstream relay has never resolved.
+    pub fn has_unresolved_name(&self) -> bool {
+        self.upstream_relays.values().any(Vec::is_empty)
     }
 }
 
@@ -50,10 +77,11 @@ pub fn watch_source_addresses(
         ..SourceAddresses::default()
     };
     for relay in config.upstream_relays.iter().cloned() {
-        match relay.parse() {
-            Ok(address) => drop(addresses.upstream_relays.insert(relay, vec![address])),
-            Err(_) => names.push(relay),
-        }
+        let address = relay.parse::<SocketAddr>().ok();
+        names.extend(address.is_none().then(|| relay.clone()));
+        addresses
+            .upstream_relays
+            .insert(relay, Vec::from_iter(address));
     }
     let (sender, receiver) = watch::channel(addresses);
     let task = async move {

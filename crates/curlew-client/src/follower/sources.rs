@@ -12,10 +12,11 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 use tonic::transport::Channel;
 
-use super::FollowerConfig;
+use super::{Context, FollowerConfig, FollowerStatus};
 use crate::client::failure::{FailureKind, NodeFailure};
 use crate::{Error, Result, get_unix_time_us};
 
@@ -55,14 +56,17 @@ pub(super) struct Candidate {
 
 pub(super) struct Sources {
     config: FollowerConfig,
+    status: watch::Sender<FollowerStatus>,
     /// The end of each failed source's penalty.
     penalties: Mutex<HashMap<Source, Instant>>,
 }
 
 impl Sources {
-    pub fn new(config: FollowerConfig) -> Arc<Self> {
+    pub fn new(context: &Context) -> Arc<Self> {
+        (context.status).send_modify(|status| status.unreachable_sources.clear());
         Arc::new(Self {
-            config,
+            config: context.config.clone(),
+            status: context.status.clone(),
             penalties: Mutex::default(),
         })
     }
@@ -79,6 +83,15 @@ impl Sources {
             .entry(source.clone())
             .and_modify(|current| *current = end.max(*current))
             .or_insert(end);
+    }
+
+    fn record_reachability(&self, source: &Source, result: &Result<Candidate, NodeFailure>) {
+        self.status.send_if_modified(|status| match result {
+            Err(failure) if failure.kind == FailureKind::Unreachable => {
+                status.unreachable_sources.insert(source.clone())
+            }
+            _ => status.unreachable_sources.remove(source),
+        });
     }
 
     /// Whether a follower should leave `current` for `other` if both are up to date.
@@ -166,6 +179,7 @@ impl Sources {
         while !probes.is_empty() {
             let start_count = tokio::select! {
                 Some((result, source)) = probes.next() => {
+                    self.record_reachability(&source, &result);
                     match result {
                         Ok(candidate) if candidate.height >= minimum_height && candidate.age <= max_age => return Ok(candidate),
                         Ok(candidate) => newest = [candidate].into_iter().chain(newest).max_by_key(|candidate| candidate.height),

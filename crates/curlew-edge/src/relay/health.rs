@@ -7,12 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use parking_lot::Mutex;
+use curlew_types::frame::FileFormat;
 use tokio::net::TcpStream;
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use super::resolver::Resolver;
+use super::state_file::{StateFile, StoredValue};
 use crate::{Error, Result};
 
 /// Most next hops that external checkers may hold down.
@@ -32,21 +33,30 @@ pub(super) enum Checker {
 
 pub(super) type DownReports = BTreeSet<(IpAddr, Checker)>;
 
+impl StoredValue for DownReports {
+    const FILE_NAME: &str = "down-next-hops";
+    const FORMAT: FileFormat = FileFormat {
+        name: "next-hop health file",
+        magic: *b"CURLEWNH",
+        version: 1,
+    };
+    const SUBJECT: &str = "the down next hops";
+}
+
 pub(super) struct Health {
-    down_reports: Mutex<DownReports>,
-    pub report_changes: Notify,
+    pub down_reports: Arc<StateFile<DownReports>>,
     resolver: watch::Sender<Resolver>,
 }
 
 impl Health {
-    /// Starts from the `reports` of an earlier run, except those of probes that no longer exist.
+    /// Starts from the `down_reports` of an earlier run, except those of probes that no longer exist.
     pub fn new(
-        reports: DownReports,
+        down_reports: Arc<StateFile<DownReports>>,
         probes: &[SocketAddr],
         resolver: watch::Sender<Resolver>,
     ) -> Self {
-        let mut reports: DownReports = (reports.into_iter())
-            .map(|(next_hop, checker)| (next_hop.to_canonical(), checker))
+        let mut reports: DownReports = (down_reports.value.lock().iter())
+            .map(|&(next_hop, checker)| (next_hop.to_canonical(), checker))
             .collect();
         reports.retain(|&(next_hop, checker)| match checker {
             Checker::External => true,
@@ -56,15 +66,11 @@ impl Health {
         });
         let next_hops = reports.iter().map(|(next_hop, _)| *next_hop).collect();
         resolver.send_modify(|resolver| resolver.down_next_hops = Arc::new(next_hops));
+        *down_reports.value.lock() = reports;
         Self {
-            down_reports: Mutex::new(reports),
-            report_changes: Notify::new(),
+            down_reports,
             resolver,
         }
-    }
-
-    pub fn get_down_reports(&self) -> DownReports {
-        self.down_reports.lock().clone()
     }
 
     pub fn report_next_hop(
@@ -73,7 +79,7 @@ impl Health {
         checker: Checker,
         is_healthy: bool,
     ) -> Result<()> {
-        let (next_hop, mut reports) = (next_hop.to_canonical(), self.down_reports.lock());
+        let (next_hop, mut reports) = (next_hop.to_canonical(), self.down_reports.value.lock());
         let report = (next_hop, checker);
         if reports.contains(&report) != is_healthy {
             return Ok(());
@@ -89,7 +95,7 @@ impl Health {
         } else {
             reports.insert(report);
         }
-        self.report_changes.notify_one();
+        self.down_reports.changes.notify_one();
         let is_down = reports
             .range((next_hop, Checker::External)..)
             .next()
@@ -113,7 +119,11 @@ impl Health {
         let mut ticks = interval(PROBE_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (next_hop, checker) = (target.ip().to_canonical(), Checker::Probe(target.port()));
-        let mut is_healthy = !self.down_reports.lock().contains(&(next_hop, checker));
+        let mut is_healthy = !self
+            .down_reports
+            .value
+            .lock()
+            .contains(&(next_hop, checker));
         let mut contrary_result_count = 0;
         loop {
             ticks.tick().await;

@@ -173,6 +173,14 @@ async fn report_next_hop(
         .health
         .report_next_hop(next_hop, Checker::External, report.healthy)
         .map_err(|error| build_error(StatusCode::TOO_MANY_REQUESTS, "overloaded", error))?;
+    if !state.health.down_reports.store_value(&state).await {
+        let message = "the report is in effect, but cannot be stored, so a restart may lose it";
+        return Err(build_error(
+            StatusCode::SERVICE_UNAVAILABLE,
+            "unavailable",
+            message,
+        ));
+    }
     let is_down = (state.resolver.borrow().down_next_hops).contains(&next_hop.to_canonical());
     Ok(Json(json!({ "next_hop": next_hop, "healthy": !is_down })))
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use curlew_client::follower::Follower;
 use curlew_server::build_initial_adoption;
 use curlew_storage::view_store::ViewStore;
-use curlew_types::Adoption;
+use curlew_types::{Adoption, View};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
@@ -95,8 +95,14 @@ impl Installer {
         Ok(task.await?)
     }
 
+    /// A slow clock makes an old view look new, but a source that is cut off sends no second view.
+    fn is_new(&self, view: &View) -> bool {
+        let initial_height = self.state.follower_status.borrow().initial_height;
+        view.get_height() > initial_height && self.state.freshness.is_after_start(view)
+    }
+
     fn install_view(&mut self, adoption: Adoption) {
-        if self.needs_new_view && !self.state.freshness.is_after_start(&adoption.view) {
+        if self.needs_new_view && !self.is_new(&adoption.view) {
             return;
         }
         self.needs_new_view = false;

@@ -3,13 +3,13 @@
 mod forwarding;
 mod grpc;
 mod health;
-mod health_file;
 mod http;
 mod installer;
 mod kernel;
 mod metrics;
 mod netlink;
 mod resolver;
+mod state_file;
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
@@ -39,6 +39,7 @@ use self::metrics::RelayMetrics;
 pub use self::netlink::route::ForwardingPath;
 pub use self::resolver::Resolution;
 use self::resolver::{HostMonitor, KernelWriter, Resolver};
+use self::state_file::{StateFile, StoredValue};
 use crate::{Error, Result};
 
 #[derive(Clone)]
@@ -153,12 +154,16 @@ impl Relay {
         let http_listener = bind_listener("HTTP", config.http_listen).await?;
         let grpc_listener = bind_listener("gRPC", config.grpc_listen).await?;
         let cluster = Arc::clone(connector.get_cluster());
-        let health_path = config.data_directory.join(health_file::FILE_NAME);
         let open_files = move || {
-            let store = ViewStore::open(&config.data_directory, &cluster)?;
-            Ok::<_, Error>((store, health_file::load_reports(&health_path), health_path))
+            let directory = &config.data_directory;
+            let store = ViewStore::open(directory, &cluster)?;
+            Ok::<_, Error>((
+                store,
+                StateFile::load(directory),
+                StateFile::load(directory),
+            ))
         };
-        let (store, reports, health_path) = spawn_blocking(open_files)
+        let (store, reports, pin_file) = spawn_blocking(open_files)
             .await
             .map_err(io::Error::from)??;
 
@@ -186,14 +191,16 @@ impl Relay {
             shutdown: CancellationToken::new(),
         };
 
-        relay.tasks.spawn(health_file::store_reports(
-            health_path,
-            reports,
-            Arc::clone(&state),
-            relay.shutdown.clone(),
-        ));
+        relay.store_changes(reports);
         if let Some(kernel) = config.kernel {
-            kernel::start_synchronizer(&mut relay, kernel, &config.follower).await?;
+            kernel::start_synchronizer(
+                &mut relay,
+                kernel,
+                &config.follower,
+                &config.probes,
+                pin_file,
+            )
+            .await?;
         } else if let Err(error) = relay.start_host_monitor(None).await {
             tracing::warn!(%error, "cannot follow the host's links; lookups ignore a carrier loss");
         }
@@ -268,6 +275,10 @@ impl Relay {
         let resolver = self.state.resolver.clone();
         let monitor = spawn_blocking(|| HostMonitor::open(resolver, writer)).await??;
         self.spawn_thread_task("resolver", async || monitor.follow_notifications().await)
+    }
+
+    fn store_changes(&mut self, file: Arc<StateFile<impl StoredValue + Send + 'static>>) {
+        (self.tasks).spawn(file.store_changes(Arc::clone(&self.state), self.shutdown.clone()));
     }
 
     fn spawn_thread_task(

@@ -13,7 +13,7 @@ pub fn enter_namespace() -> bool {
     }
     let test_name = std::thread::current().name().unwrap().to_owned();
     let output = Command::new("unshare")
-        .args(["--map-root-user", "--net"])
+        .args(["--map-root-user", "--net", "--mount"])
         .env(NAMESPACE_VARIABLE, "1")
         .arg(std::env::current_exe().unwrap())
         .args(["--exact", &test_name])

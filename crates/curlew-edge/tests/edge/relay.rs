@@ -279,3 +279,24 @@ async fn keep_next_hops_down_across_restart() {
     let relay = fixture.start_relay(&directory).await;
     assert_eq!(get_next_hop(&relay).await[0], "127.0.0.1");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn confirm_health_report_only_once_it_is_stored() {
+    let ((fixture, _server), directory) = (start_cluster(), tempdir().unwrap());
+    let relay = fixture.start_relay(&directory).await;
+    let send_report = async || {
+        let body = r#"{"healthy":false}"#;
+        send_request(&relay, "PUT /v1/next-hops/10.0.0.1", "", body)
+            .await
+            .0
+    };
+    let path = directory.path().join("down-next-hops");
+    std::fs::create_dir(&path).unwrap();
+    assert_eq!(send_report().await, 503);
+    let (_, status) = get_path(&relay, "/v1/status").await;
+    assert_eq!(status["down_next_hops"], json!(["10.0.0.1"]));
+
+    std::fs::remove_dir(&path).unwrap();
+    assert_eq!(send_report().await, 200);
+    assert!(path.is_file());
+}

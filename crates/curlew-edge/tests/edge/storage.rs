@@ -273,3 +273,39 @@ async fn remove_unfinished_snapshot_on_full_disk() {
     let view = fixture.publish_view(&[&server], generate_routes(1, 0..10));
     wait_for_install(&relay, &view).await;
 }
+
+/// Damages every record of the served height, so that only the views themselves can show that they
+/// are new. Then serves `view_count` older views to the relay, whose clock is one hour slow.
+async fn check_refusal_of_older_views_with_slow_clock(view_count: usize) {
+    let ((mut fixture, server), directory) = (start_cluster(), tempdir().unwrap());
+    fixture.view_age_us = -3_600_000_000;
+    let older = Vec::from_iter((0..view_count).map(|_| fixture.certify_view(Delta::default())));
+    let relay = fixture.start_relay(&directory).await;
+    wait_for_install(&relay, &fixture.publish_view(&[&server], Delta::default())).await;
+    relay.stop().await;
+    drop(server);
+    for name in ["snapshot", "served-height"] {
+        edit_file(&directory.path().join(name), |bytes| bytes.fill(0));
+    }
+
+    let server = fixture.start_server(1, build_options());
+    let relay = fixture.start_relay(&directory).await;
+    for adoption in older {
+        let delta_bytes = relay.get_follower_status().delta_bytes;
+        server.publisher.publish(adoption);
+        wait_until(async || relay.get_follower_status().delta_bytes > delta_bytes).await;
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    }
+    assert!(relay.get_view().is_none(), "the relay serves an older view");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_view_of_cut_off_source_after_damage_with_slow_clock() {
+    check_refusal_of_older_views_with_slow_clock(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the relay serves an older view")]
+async fn refuse_replayed_views_after_damage_with_slow_clock() {
+    check_refusal_of_older_views_with_slow_clock(3).await;
+}

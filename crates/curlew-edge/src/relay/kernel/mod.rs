@@ -3,6 +3,7 @@
 mod compatibility_mode;
 mod groups;
 mod lists;
+mod pin_paths;
 mod pins;
 mod routes;
 mod status;
@@ -19,12 +20,15 @@ use curlew_client::follower::{FollowerConfig, watch_source_addresses};
 use curlew_table::Prefix;
 use tokio::sync::{mpsc, watch};
 
+use self::pin_paths::PinPaths;
+use self::pins::Pins;
 use self::routes::delete_route;
 pub use self::status::KernelStatus;
 use self::synchronizer::Synchronizer;
 use super::Relay;
 use super::netlink::Netlink;
 use super::resolver::KernelWriter;
+use super::state_file::StateFile;
 use crate::{Error, Result};
 
 /// Lower protocol numbers mark the routes of the kernel and of administrators.
@@ -109,6 +113,8 @@ pub(super) async fn start_synchronizer(
     relay: &mut Relay,
     config: KernelConfig,
     follower: &FollowerConfig,
+    probes: &[std::net::SocketAddr],
+    pin_file: Arc<StateFile<PinPaths>>,
 ) -> Result<()> {
     config.check_values()?;
     let unroutable_prefix = Prefix::from(IpAddr::V4(Ipv4Addr::UNSPECIFIED));
@@ -129,11 +135,13 @@ pub(super) async fn start_synchronizer(
     relay.start_host_monitor(Some(writer)).await?;
     let (sources, source_task) = watch_source_addresses(follower);
     relay.spawn_task(source_task);
+    let pins = Pins::new(config.table_id, probes, Arc::clone(&pin_file));
+    relay.store_changes(pin_file);
     let state = Arc::clone(&relay.state);
     state.kernel_status.lock().is_loading = true;
     Ok(relay.spawn_thread_task("kernel", async move || {
         let _id_lock = id_lock;
-        let synchronizer = Synchronizer::load(config, netlink, state)?;
+        let synchronizer = Synchronizer::load(config, netlink, pins, state)?;
         synchronizer
             .synchronize_routes(foreign_changes, sources, gateway_sender)
             .await

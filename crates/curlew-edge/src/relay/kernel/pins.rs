@@ -1,29 +1,50 @@
 //! Keeps the relay's path to its sources. A wrong route that covered them would stop its own
 //! withdrawal from arriving, so each covered source gets a pin: a route for exactly its address.
+//! So does each probed next hop, whose probe must take the path by which the relay forwards to it.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::net::IpAddr;
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
-use curlew_client::follower::list_covering_prefixes;
+use curlew_client::follower::{SourceAddresses, list_covering_prefixes};
 use curlew_table::Table;
+use netlink_packet_route::IpProtocol;
 
+use super::pin_paths::{PinPath, PinPaths};
 use super::routes::RouteMap;
 use crate::relay::netlink::route::{Action, ForwardingPath, LOCAL_TABLE_ID};
-use crate::relay::resolver::{Resolution, Resolver};
+use crate::relay::netlink::rule::Flow;
+use crate::relay::resolver::{HostMatch, Resolver, is_link_local};
+use crate::relay::state_file::StateFile;
 
 /// Most paths remembered for one address.
 const MAX_PATH_COUNT: usize = 8;
+const NAME_SERVER_PORT: u16 = 53;
+
+/// A pin serves all flows to its address, so the first one decides.
+type Flows = BTreeMap<IpAddr, Flow>;
 
 pub(super) struct Pins {
     table_id: u32,
-    /// The paths that each pinned address has had, the current one first.
-    paths: BTreeMap<IpAddr, VecDeque<ForwardingPath>>,
+    probes: Vec<Flow>,
+    /// The pinned sources and their gateways.
+    flows: Flows,
+    paths: PinPaths,
+    file: Arc<StateFile<PinPaths>>,
+    /// Certified paths that replace a host path which looks healthy. Each lasts until the trial
+    /// ends, and then for as long as the relay is subscribed to its address.
+    trial_paths: BTreeMap<IpAddr, ForwardingPath>,
+    is_in_trial: bool,
+    trial_count: usize,
 }
 
 /// What the pins depend on.
 pub(super) struct PinInputs<'a> {
-    pub sources: &'a BTreeSet<IpAddr>,
+    pub sources: &'a SourceAddresses,
+    /// The addresses of the source to which the relay is subscribed.
+    pub subscribed_addresses: Vec<IpAddr>,
+    /// The addresses of the sources that do not answer.
+    pub unreachable_addresses: Vec<IpAddr>,
     /// `None` before the first view, when the routes of an earlier run may cover the sources.
     pub table: Option<&'a Table>,
     pub installed: &'a RouteMap,
@@ -33,79 +54,155 @@ pub(super) struct PinInputs<'a> {
 }
 
 impl Pins {
-    pub fn new(table_id: u32) -> Self {
-        let paths = BTreeMap::new();
-        Self { table_id, paths }
+    pub fn new(table_id: u32, probes: &[SocketAddr], file: Arc<StateFile<PinPaths>>) -> Self {
+        // The probe of a link-local address names its link.
+        let probes = (probes.iter().filter(|probe| !is_link_local(probe.ip())))
+            .map(|probe| Flow::new_tcp(probe.ip(), probe.port()));
+        let paths = file.value.lock().clone();
+        Self {
+            table_id,
+            probes: probes.collect(),
+            flows: Flows::new(),
+            paths,
+            file,
+            trial_paths: BTreeMap::new(),
+            is_in_trial: false,
+            trial_count: 0,
+        }
     }
 
-    /// Makes each address that the host has no route to try its next path.
+    /// Makes each address try its next path. One that the host has a route to does so until [`Self::end_trial`].
     pub fn rotate_paths(&mut self) {
         for paths in self.paths.values_mut() {
             paths.rotate_left(paths.len().min(1));
         }
+        self.is_in_trial = true;
+    }
+
+    pub fn is_in_trial(&self) -> bool {
+        self.is_in_trial
+    }
+
+    pub fn end_trial(&mut self) {
+        self.trial_count += usize::from(std::mem::take(&mut self.is_in_trial));
     }
 
     /// Lists the gateways that the pins have had, and all those of the host's routes to their addresses.
     pub fn list_gateways(&self, resolver: &Resolver) -> Vec<IpAddr> {
-        let mut gateways = Vec::new();
-        for (address, paths) in &self.paths {
-            gateways.extend(paths.iter().filter_map(|path| path.gateway));
-            resolver
-                .host
-                .find_source_route(*address, self.table_id, &mut |path| {
-                    gateways.extend(path.gateway);
-                    false
-                });
+        let paths = self.paths.values().flatten();
+        let mut gateways = Vec::from_iter(paths.filter_map(|known| known.path.gateway));
+        for flow in self.flows.values() {
+            (resolver.host).find_source_route(*flow, self.table_id, &mut |path| {
+                gateways.extend(path.gateway);
+                false
+            });
         }
         gateways
     }
 
     pub fn compute_routes(&mut self, inputs: &PinInputs) -> RouteMap {
-        let (resolver, pin_table_id) = (inputs.resolver, self.table_id);
-        let find_host_route = |address| {
-            resolver
-                .host
-                .find_source_route(address, pin_table_id, &mut |path| {
-                    !resolver.has_failed_gateway(path)
-                })
-        };
-        // Reverse-path filtering would drop the ARP requests of a gateway that is routed elsewhere.
-        let gateways =
-            (inputs.sources.iter()).filter_map(|source| match find_host_route(*source)? {
-                (_, Resolution::Forward(path)) => path.gateway.filter(IpAddr::is_ipv4),
-                _ => None,
-            });
-        let mut addresses = BTreeSet::from_iter(gateways.chain(inputs.sources.iter().copied()));
-        // Without a path of the host, a pin outlasts the withdrawal of the route that it came from.
-        addresses.retain(|&address| {
-            let current = self.paths.get(&address).and_then(VecDeque::front);
-            let has_host_path = match find_host_route(address) {
-                Some((_, Resolution::Forward(path))) if current == Some(&path) => {
+        self.trial_paths.retain(|address, path| {
+            (self.is_in_trial || inputs.subscribed_addresses.contains(address))
+                && inputs.is_working(path)
+        });
+        let mut routes = RouteMap::new();
+        for (address, flow) in self.add_gateways(self.probes.clone(), inputs.resolver) {
+            if inputs.is_covered(address)
+                && let Some(host_route) = self.find_host_route(flow, inputs.resolver)
+                && let Some(action) = self.repeat_host_route(address, host_route)
+            {
+                routes.insert(address.into(), action);
+            }
+        }
+        let mut flows = self.add_gateways(self.list_source_flows(inputs.sources), inputs.resolver);
+        flows.retain(|_, flow| self.needs_pin(*flow, inputs));
+        self.paths.retain(|address, _| flows.contains_key(address));
+        for (&address, &flow) in &flows {
+            routes
+                .extend((self.select_action(flow, inputs)).map(|action| (address.into(), action)));
+        }
+        self.flows = flows;
+        self.paths.retain(|_, paths| !paths.is_empty());
+        let mut stored = self.file.value.lock();
+        if *stored != self.paths {
+            stored.clone_from(&self.paths);
+            self.file.changes.notify_one();
+        }
+        routes
+    }
+
+    fn list_source_flows(&self, sources: &SourceAddresses) -> Vec<Flow> {
+        let servers =
+            (sources.iter_servers()).map(|server| Flow::new_tcp(server.ip(), server.port()));
+        let name_servers = sources.get_name_servers().iter().map(|address| Flow {
+            address: address.to_canonical(),
+            protocol: IpProtocol::Udp,
+            port: NAME_SERVER_PORT,
+        });
+        // Any address that an earlier run has pinned may be that of the name.
+        let earlier = (self.paths.keys().filter(|_| sources.has_unresolved_name()))
+            .map(|address| Flow::new_tcp(*address, 0));
+        servers.chain(name_servers).chain(earlier).collect()
+    }
+
+    /// Reverse-path filtering would drop the ARP requests of a gateway that is routed elsewhere.
+    fn add_gateways(&self, flows: Vec<Flow>, resolver: &Resolver) -> Flows {
+        let gateways = (flows.iter())
+            .filter_map(|flow| self.find_host_route(*flow, resolver)?.get_path()?.gateway)
+            .filter(IpAddr::is_ipv4)
+            .map(|gateway| Flow::new_tcp(gateway, 0));
+        let flows = flows.iter().copied().chain(gateways);
+        flows.rev().map(|flow| (flow.address, flow)).collect()
+    }
+
+    fn find_host_route<'a>(&self, flow: Flow, resolver: &'a Resolver) -> Option<HostMatch<'a>> {
+        (resolver.host).find_source_route(flow, self.table_id, &mut |path| {
+            !resolver.has_failed_gateway(path)
+        })
+    }
+
+    /// Without a path of the host, a pin outlasts the withdrawal of the route that it came from.
+    fn needs_pin(&self, flow: Flow, inputs: &PinInputs) -> bool {
+        let address = flow.address;
+        let current = self.paths.get(&address).and_then(|paths| paths.front());
+        let has_host_path = (self.find_host_route(flow, inputs.resolver)).is_some_and(|route| {
+            match route.get_path() {
+                Some(path) if current.is_some_and(|known| known.path == path) => {
                     inputs.is_usable(&path)
                 }
-                Some((_, Resolution::Forward(path))) => inputs.is_working(&path),
-                _ => false,
-            };
-            inputs.is_covered(address)
-                || !has_host_path && inputs.installed.contains_key(&address.into())
+                Some(path) => inputs.is_working(&path),
+                None => delivers_without_path(route),
+            }
         });
-        self.paths.retain(|address, _| addresses.contains(address));
-        let compute_route = |address: IpAddr| {
-            let action = match find_host_route(address) {
-                Some((LOCAL_TABLE_ID, _)) => return None,
-                Some((table_id, Resolution::Forward(host_path))) => {
-                    let path = self.select_path(address, Some(host_path), inputs)?;
-                    if path == host_path && table_id != self.table_id {
-                        Action::Throw
-                    } else {
-                        Action::Forward(Arc::new(path))
-                    }
-                }
-                _ => Action::Forward(Arc::new(self.select_path(address, None, inputs)?)),
-            };
-            Some((address.into(), action))
-        };
-        addresses.into_iter().filter_map(compute_route).collect()
+        inputs.is_covered(address)
+            || self.trial_paths.contains_key(&address)
+            || !has_host_path
+                && (current.is_some() || inputs.installed.contains_key(&address.into()))
+    }
+
+    fn select_action(&mut self, flow: Flow, inputs: &PinInputs) -> Option<Action> {
+        let host_route = self.find_host_route(flow, inputs.resolver);
+        if !host_route.is_some_and(delivers_without_path) {
+            let host_path = host_route.and_then(HostMatch::get_path);
+            let path = self.select_path(flow.address, host_path, inputs)?;
+            if Some(path) != host_path {
+                return Some(Action::Forward(Arc::new(path)));
+            }
+        }
+        self.repeat_host_route(flow.address, host_route?)
+    }
+
+    /// Returns `None` if no certified route can take precedence. Without policy rules, Linux merges
+    /// the IPv4 tables `local` and `main`, so a longer prefix also overrides a local route.
+    fn repeat_host_route(&self, address: IpAddr, route: HostMatch) -> Option<Action> {
+        if route.table_id == LOCAL_TABLE_ID && route.prefix == address.into() {
+            return None;
+        }
+        Some(match route.get_path() {
+            _ if ![self.table_id, LOCAL_TABLE_ID].contains(&route.table_id) => Action::Throw,
+            Some(path) => Action::Forward(Arc::new(path)),
+            None => route.action.clone(),
+        })
     }
 
     /// Prefers `host_path`. Without it the relay depends on certified routes, and keeps the current
@@ -117,35 +214,75 @@ impl Pins {
         host_path: Option<ForwardingPath>,
         inputs: &PinInputs,
     ) -> Option<ForwardingPath> {
-        let paths = self.paths.entry(address).or_default();
+        let (paths, host) = (
+            self.paths.entry(address).or_default(),
+            &inputs.resolver.host,
+        );
+        let certified = list_covering_prefixes(address).filter_map(|prefix| {
+            let route = inputs.table?.get_entry(&prefix)?.route?;
+            ((inputs.resolver).select_for_prefix(prefix, route.get_next_hops())?).get_path()
+        });
         if let Some(path) = host_path.filter(|path| inputs.is_working(path)) {
-            *paths = [path].into();
-            return host_path;
+            *paths = [PinPath::new(path, host)].into();
+            // A gateway may answer neighbor requests, and yet forward nothing.
+            if self.is_in_trial
+                && path.gateway.is_some()
+                && inputs.unreachable_addresses.contains(&address)
+            {
+                let others = certified
+                    .filter(|other| other.gateway != path.gateway && inputs.is_working(other));
+                let others = Vec::from_iter(others);
+                if let Some(index) = self.trial_count.checked_rem(others.len()) {
+                    self.trial_paths.entry(address).or_insert(others[index]);
+                }
+            }
+            return self.trial_paths.get(&address).copied().or(host_path);
         }
         let installed = match inputs.installed.get(&address.into()) {
             Some(Action::Forward(path)) => Some(**path),
             _ => None,
         };
-        let certified = list_covering_prefixes(address).filter_map(|prefix| {
-            let route = inputs.table?.get_entry(&prefix)?.route?;
-            ((inputs.resolver).select_for_prefix(prefix, route.get_next_hops())?).get_path()
-        });
-        for path in installed.into_iter().chain(host_path).chain(certified) {
-            if !paths.contains(&path) {
+        // The record of an installed route may be older than the deletion of its link.
+        let installed =
+            installed.filter(|path| host.interfaces.links.contains_key(&path.interface_index));
+        let (candidates, mut index) = (
+            installed.into_iter().chain(host_path).chain(certified),
+            paths.len().min(1),
+        );
+        for path in candidates.take(MAX_PATH_COUNT - 1) {
+            let new = PinPath::new(path, host);
+            let path = new.get_current_path(host);
+            if !paths
+                .iter()
+                .any(|known| known.get_current_path(host) == path)
+            {
                 paths.truncate(MAX_PATH_COUNT - 1);
-                paths.push_back(path);
+                paths.insert(index, new);
+                index += 1;
             }
         }
-        let working_index = paths
-            .iter()
-            .position(|path| inputs.is_stalled && inputs.is_working(path));
-        let Some(index) = working_index.or(paths.iter().position(|path| inputs.is_usable(path)))
-        else {
+        let find_index = |is_match: &dyn Fn(&ForwardingPath) -> bool| {
+            (paths.iter()).position(|known| is_match(&known.get_current_path(host)))
+        };
+        let index = find_index(&|path| inputs.is_stalled && inputs.is_working(path))
+            .or_else(|| find_index(&|path| inputs.is_usable(path)))
+            // A gateway that is reported as down may still reach the source.
+            .or_else(|| find_index(&|path| host_path.is_none() && host.can_forward(path)));
+        let Some(index) = index else {
             return host_path;
         };
         paths.rotate_left(index);
-        paths.front().copied()
+        Some(paths.front()?.get_current_path(host))
     }
+}
+
+/// Whether `route` delivers packets locally or through a tunnel.
+fn delivers_without_path(route: HostMatch) -> bool {
+    route.get_path().is_none()
+        && matches!(
+            route.action,
+            Action::Local | Action::Encapsulate(_) | Action::Object(_)
+        )
 }
 
 impl PinInputs<'_> {

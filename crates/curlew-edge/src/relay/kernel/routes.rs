@@ -1,6 +1,6 @@
 //! Writes the relay's own routes, those with its table, protocol and priority, and records which exist.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io;
 use std::sync::{Arc, mpsc};
 
@@ -35,6 +35,8 @@ pub(super) struct Routes {
 #[derive(Default)]
 pub(super) struct RouteListing {
     routes: RouteMap,
+    /// The routes that also have a dead path.
+    degraded_prefixes: BTreeSet<Prefix>,
     /// The nexthop objects of the routes that have another table or priority.
     pub other_object_ids: HashSet<u32>,
 }
@@ -52,6 +54,7 @@ pub(super) fn list_routes(config: KernelConfig, table_id: u32) -> io::Result<Rou
             }
             return None;
         }
+        (listing.degraded_prefixes).extend(route.has_dead_path().then_some(route.prefix));
         actions.insert(action.clone());
         Some((route.prefix, actions.get(&action)?.clone()))
     })?;
@@ -79,15 +82,17 @@ impl Routes {
         config: KernelConfig,
         listing: RouteListing,
         errors: ErrorReporter,
-    ) -> Self {
-        Self {
+    ) -> io::Result<Self> {
+        let mut routes = Self {
             netlink,
             config,
-            installed: listing.routes,
+            installed: RouteMap::new(),
             unlisted: RouteMap::new(),
             changed_during_audit: None,
             errors,
-        }
+        };
+        routes.finish_audit(listing)?;
+        Ok(routes)
     }
 
     pub fn get_installed(&self) -> &RouteMap {
@@ -104,7 +109,7 @@ impl Routes {
         self.changed_during_audit = Some(Vec::new());
     }
 
-    pub fn finish_audit(&mut self, listing: RouteListing) {
+    pub fn finish_audit(&mut self, listing: RouteListing) -> io::Result<()> {
         let mut listed = listing.routes;
         for prefix in self.changed_during_audit.take().unwrap_or_default() {
             set_action(&mut listed, prefix, self.installed.get(&prefix).cloned());
@@ -115,6 +120,18 @@ impl Routes {
             while listed.next_if(|other| *other < prefix).is_some() {}
             listed.peek() != Some(&prefix)
         });
+        self.remove_dead_paths(listing.degraded_prefixes)
+    }
+
+    /// Linux shares one list of paths among equal IPv4 routes, so a rewritten route gets a working
+    /// path only once no route has the dead one. The next sweep then restores it.
+    fn remove_dead_paths(&mut self, prefixes: BTreeSet<Prefix>) -> io::Result<()> {
+        let take_action = |prefix| {
+            let action = std::mem::replace(self.installed.get_mut(&prefix)?, Action::Unusable);
+            Some((prefix, Some(action)))
+        };
+        let routes = Vec::from_iter(prefixes.into_iter().filter_map(take_action));
+        self.write_routes(routes).map(drop)
     }
 
     /// Gives each prefix its action, or deletes its route. No prefix may occur twice.

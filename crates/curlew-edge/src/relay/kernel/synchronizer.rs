@@ -2,12 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::net::IpAddr;
 use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_client::follower::SourceAddresses;
+use curlew_client::follower::{FollowerStatus, Source, SourceAddresses};
 use curlew_table::{KeyRange, Prefix, Record, Route, Table};
 use futures::future::OptionFuture;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -32,6 +31,9 @@ const AUDIT_RETRY_DELAY: Duration = Duration::from_secs(1);
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Time without a view after which all pins try other paths. It exceeds the follower's longest backoff.
 const ROTATION_INTERVAL: Duration = Duration::from_secs(30);
+/// Time for which a rotation takes pins off a host path that looks healthy. It exceeds the follower's
+/// longest backoff plus one search.
+const TRIAL_DURATION: Duration = Duration::from_secs(10);
 
 /// A pass over the whole table, in key order, that writes each route that differs from the kernel's.
 struct Sweep {
@@ -49,7 +51,9 @@ pub(super) struct Synchronizer {
     /// Until the first view, the routes of the previous run keep forwarding.
     table: Option<Table>,
     resolver: Resolver,
-    sources: BTreeSet<IpAddr>,
+    sources: SourceAddresses,
+    /// As of the last computation of the pins.
+    subscribed_source: Option<Source>,
     lists: Lists,
     routes: Routes,
     pins: Pins,
@@ -68,7 +72,12 @@ pub(super) struct Synchronizer {
 }
 
 impl Synchronizer {
-    pub fn load(config: KernelConfig, netlink: Netlink, state: Arc<State>) -> io::Result<Self> {
+    pub fn load(
+        config: KernelConfig,
+        netlink: Netlink,
+        pins: Pins,
+        state: Arc<State>,
+    ) -> io::Result<Self> {
         let (netlink, errors) = (Arc::new(netlink), ErrorReporter(Arc::clone(&state)));
         // The groups come first, so that no listed route names an id that counts as free.
         let mut groups = Groups::load(Arc::clone(&netlink), config)?;
@@ -79,11 +88,12 @@ impl Synchronizer {
             state,
             table: None,
             resolver: Resolver::default(),
-            sources: BTreeSet::new(),
-            routes: Routes::new(netlink, config, listing, errors.clone()),
+            sources: SourceAddresses::default(),
+            subscribed_source: None,
+            routes: Routes::new(netlink, config, listing, errors.clone())?,
             lists: Lists::new(groups, config.hide_backups, errors.clone()),
             errors,
-            pins: Pins::new(config.table_id),
+            pins,
             pinned_routes: RouteMap::new(),
             pending: BTreeSet::new(),
             sweep: None,
@@ -106,7 +116,8 @@ impl Synchronizer {
         views.mark_changed();
         let resolver = resolvers.borrow_and_update().clone();
         self.change_resolver(resolver);
-        self.sources = sources.borrow_and_update().to_set();
+        self.sources = sources.borrow_and_update().clone();
+        let mut statuses = self.state.follower_status.clone();
         let (mut changes, mut stalled_at) = (Vec::new(), Instant::now() + STALL_TIMEOUT);
         let (mut rotate_at, mut pin_gateways) = (Instant::now() + ROTATION_INTERVAL, Vec::new());
         loop {
@@ -119,12 +130,14 @@ impl Synchronizer {
                     let resolver = resolvers.borrow_and_update().clone();
                     self.change_resolver(resolver);
                 }
-                Ok(()) = sources.changed() => self.sources = sources.borrow_and_update().to_set(),
-                Some(result) = OptionFuture::from(self.audit.as_mut()) => self.finish_audit(result.map_err(io::Error::other)?),
+                Ok(()) = sources.changed() => self.sources = sources.borrow_and_update().clone(),
+                true = wait_for_other_source(&mut statuses, &self.subscribed_source) => {}
+                Some(result) = OptionFuture::from(self.audit.as_mut()) => self.finish_audit(result.map_err(io::Error::other)?)?,
                 () = sleep_until(self.audit_at), if self.audit.is_none() => self.start_audit()?,
                 Ok(()) = views.changed() => {
                     (self.is_stalled, stalled_at) = (false, Instant::now() + STALL_TIMEOUT);
                     rotate_at = Instant::now() + ROTATION_INTERVAL;
+                    self.pins.end_trial();
                     let view = views.borrow_and_update().clone();
                     view.iter().for_each(|view| self.change_table(view.get_table()));
                 }
@@ -133,6 +146,7 @@ impl Synchronizer {
                     rotate_at = Instant::now() + ROTATION_INTERVAL;
                     self.pins.rotate_paths();
                 }
+                () = sleep_until(rotate_at - ROTATION_INTERVAL + TRIAL_DURATION), if self.pins.is_in_trial() => self.pins.end_trial(),
                 () = tokio::task::yield_now(), if self.has_work() => is_input = false,
             }
             if is_input {
@@ -214,20 +228,29 @@ impl Synchronizer {
         Ok(())
     }
 
-    fn finish_audit(&mut self, result: io::Result<RouteListing>) {
+    fn finish_audit(&mut self, result: io::Result<RouteListing>) -> io::Result<()> {
         (self.audit, self.state.kernel_status.lock().last_error) = (None, None);
         match self.errors.check_result("list the routes", result) {
-            Some(listed) => self.routes.finish_audit(listed),
+            Some(listed) => self.routes.finish_audit(listed)?,
             None => self.audit_at = Instant::now() + AUDIT_RETRY_DELAY,
         }
         self.load_objects();
         self.lists.update_lists(&self.resolver);
         self.request_sweep(0);
+        Ok(())
     }
 
     fn write_pins(&mut self) -> io::Result<()> {
+        let status = self.state.follower_status.borrow().clone();
+        self.subscribed_source = status.source;
         let pinned_routes = self.pins.compute_routes(&PinInputs {
             sources: &self.sources,
+            subscribed_addresses: (self.subscribed_source.iter())
+                .flat_map(|source| self.sources.list_addresses(source))
+                .collect(),
+            unreachable_addresses: (status.unreachable_sources.iter())
+                .flat_map(|source| self.sources.list_addresses(source))
+                .collect(),
             table: self.table.as_ref(),
             installed: self.routes.get_installed(),
             resolver: &self.resolver,
@@ -333,6 +356,14 @@ impl Synchronizer {
         status.unresolved_next_hops = unresolved_next_hops;
         status.pinned_addresses = (self.pinned_routes.keys().map(Prefix::get_address)).collect();
     }
+}
+
+/// Returns false if the follower has stopped.
+async fn wait_for_other_source(
+    statuses: &mut watch::Receiver<FollowerStatus>,
+    source: &Option<Source>,
+) -> bool {
+    (statuses.wait_for(|status| status.source != *source).await).is_ok()
 }
 
 fn get_route(table: &Table, prefix: Prefix) -> Option<Route> {

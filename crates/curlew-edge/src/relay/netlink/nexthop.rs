@@ -76,7 +76,7 @@ fn parse_nexthop(message: &RawMessage) -> Option<(u32, u8, Option<Nexthop>)> {
             gateway: find_value(NHA_GATEWAY).and_then(|value| parse_ip(value).ok()),
             interface_index: parse_u32(find_value(NHA_OIF)?).ok()?,
             is_onlink: parse_u32(&header[4..]).ok()? & RouteFlags::OnLink.bits() != 0,
-            source: None,
+            ..ForwardingPath::default()
         };
         (find_value(NHA_ENCAP_TYPE).is_none()).then_some(Nexthop::Path(path))
     };

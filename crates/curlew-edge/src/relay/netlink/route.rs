@@ -1,14 +1,18 @@
 //! Route messages.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use curlew_table::Prefix;
+use foldhash::quality::FixedState;
+use netlink_packet_core::{DefaultNla, Nla, NlasIterator};
 use netlink_packet_route::route::{
-    RouteAddress, RouteAttribute, RouteFlags, RouteMessage, RouteNextHop, RouteNextHopAttribute,
-    RouteNextHopFlags, RouteScope, RouteType, RouteVia,
+    RouteAddress, RouteAttribute, RouteFlags, RouteMessage, RouteMetric, RouteNextHop,
+    RouteNextHopAttribute, RouteNextHopFlags, RouteScope, RouteType, RouteVia,
 };
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
 
@@ -18,11 +22,26 @@ use crate::KernelConfig;
 pub const DEFAULT_TABLE_ID: u32 = 253;
 pub const MAIN_TABLE_ID: u32 = 254;
 pub const LOCAL_TABLE_ID: u32 = 255;
+/// The same in every network namespace.
+const LOOPBACK_INDEX: u32 = 1;
 /// The offset of `rtm_protocol` in a `struct rtmsg`.
 const PROTOCOL_OFFSET: usize = 5;
 
 /// Where the kernel sends a packet.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+// Its fields are part of the format of the file `pins`.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
 pub struct ForwardingPath {
     /// `None` if the destination is on the link.
     pub gateway: Option<IpAddr>,
@@ -31,6 +50,34 @@ pub struct ForwardingPath {
     pub(crate) is_onlink: bool,
     /// The source address of the host's own packets.
     pub(crate) source: Option<IpAddr>,
+    pub(crate) size_limits: SizeLimits,
+}
+
+/// The route metrics without which large packets may be lost. Each is 0 if it is not set.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub(crate) struct SizeLimits {
+    mtu: u32,
+    advertised_mss: u32,
+}
+
+/// A path with a lightweight tunnel.
+#[derive(Debug, PartialEq, Eq, Hash)]
+pub struct Tunnel {
+    path: ForwardingPath,
+    /// The encoded `RTA_ENCAP` and `RTA_ENCAP_TYPE`.
+    attributes: Vec<u8>,
 }
 
 /// What a kernel route does with a packet.
@@ -46,7 +93,9 @@ pub enum Action {
     Throw,
     /// Delivers to this host.
     Local,
-    /// Refuses the packet, or needs an encapsulation that the relay does not reproduce.
+    /// Only a pin repeats such a route of the host.
+    Encapsulate(Arc<Tunnel>),
+    /// Refuses the packet.
     Unusable,
 }
 
@@ -69,25 +118,46 @@ impl Action {
     }
 }
 
+#[derive(Clone)]
 pub struct KernelRoute {
     pub prefix: Prefix,
     pub table_id: u32,
     pub priority: u32,
     /// Several for a multipath route.
     pub actions: Vec<Action>,
-    /// The weight of each action of a multipath route.
-    weights: Vec<u8>,
+    /// The weight of each action of a multipath route, or `None` if Linux has marked its path as dead.
+    weights: Vec<Option<u8>>,
+    pub properties: RouteProperties,
+}
+
+/// What distinguishes IPv4 routes with equal prefixes, priorities and paths.
+#[derive(Clone, Copy, PartialEq)]
+pub struct RouteProperties {
+    /// Also set if the object is a blackhole.
+    pub object_id: Option<u32>,
+    pub protocol: u8,
+    /// Linux accepts only an IPv4 gateway that such a route covers.
+    pub has_link_scope: bool,
+    pub source: Option<IpAddr>,
+    pub size_limits: SizeLimits,
+    /// A hash of all metrics, the realm and the weights.
+    attribute_hash: u64,
 }
 
 impl KernelRoute {
-    /// Returns the action that would write this route.
+    pub fn has_dead_path(&self) -> bool {
+        self.properties.object_id.is_none() && self.weights.contains(&None)
+    }
+
+    /// Returns the action that would write this route, without its dead paths.
     pub fn merge_actions(&self) -> Action {
         if let [action] = &self.actions[..] {
             return action.clone();
         }
-        let shares =
-            (self.actions.iter().zip(&self.weights)).map(|(action, weight)| match action {
-                Action::Forward(path) => Some((**path, *weight)),
+        let shares = (self.actions.iter().zip(&self.weights))
+            .filter_map(|(action, weight)| Some((action, (*weight)?)))
+            .map(|(action, weight)| match action {
+                Action::Forward(path) => Some((**path, weight)),
                 _ => None,
             });
         shares
@@ -142,7 +212,7 @@ pub fn parse_route(message: &RawMessage) -> Option<KernelRoute> {
         _ => return None,
     };
     let (mut table_id, mut priority) = (header.table.into(), 0);
-    let (mut object_id, mut next_hops) = (None, None);
+    let (mut object_id, mut next_hops, mut hashed_bytes) = (None, None, Vec::new());
     for attribute in &message.attributes {
         match attribute {
             RouteAttribute::Destination(address) => destination = parse_address(address)?,
@@ -150,6 +220,9 @@ pub fn parse_route(message: &RawMessage) -> Option<KernelRoute> {
             RouteAttribute::Priority(value) => priority = *value,
             RouteAttribute::NhId(id) => object_id = Some(*id),
             RouteAttribute::MultiPath(list) => next_hops = Some(list),
+            RouteAttribute::Metrics(_) | RouteAttribute::Realm(_) => {
+                attribute.emit(&mut hashed_bytes).ok()?
+            }
             _ => {}
         }
     }
@@ -173,14 +246,31 @@ pub fn parse_route(message: &RawMessage) -> Option<KernelRoute> {
         (RouteType::Local | RouteType::Broadcast | RouteType::Anycast, ..) => vec![Action::Local],
         _ => vec![Action::Unusable],
     };
+    hashed_bytes.extend((next_hops.into_iter().flatten()).map(|next_hop| next_hop.hops));
+    let ForwardingPath {
+        source,
+        size_limits,
+        ..
+    } = parse_tunnel(&message.attributes, false).path;
     Some(KernelRoute {
         prefix: Prefix::new(destination, header.destination_prefix_length).ok()?,
         table_id,
         priority,
         actions,
         weights: (next_hops.into_iter().flatten())
-            .map(|next_hop| next_hop.hops.saturating_add(1))
+            .map(|next_hop| {
+                let is_dead = next_hop.flags.contains(RouteNextHopFlags::Dead);
+                (!is_dead).then_some(next_hop.hops.saturating_add(1))
+            })
             .collect(),
+        properties: RouteProperties {
+            object_id,
+            protocol: header.protocol.into(),
+            has_link_scope: matches!(header.scope, RouteScope::Link | RouteScope::Host),
+            source,
+            size_limits,
+            attribute_hash: FixedState::default().hash_one(hashed_bytes),
+        },
     })
 }
 
@@ -188,6 +278,7 @@ fn convert_attribute(attribute: RouteNextHopAttribute) -> Option<RouteAttribute>
     match attribute {
         RouteNextHopAttribute::Gateway(address) => Some(RouteAttribute::Gateway(address)),
         RouteNextHopAttribute::Via(address) => Some(RouteAttribute::Via(address)),
+        RouteNextHopAttribute::EncapType(kind) => Some(RouteAttribute::EncapType(kind)),
         RouteNextHopAttribute::Encap(tunnel) => Some(RouteAttribute::Encap(tunnel)),
         _ => None,
     }
@@ -197,6 +288,18 @@ fn parse_path<'a>(
     attributes: impl IntoIterator<Item = &'a RouteAttribute>,
     is_onlink: bool,
 ) -> Action {
+    match parse_tunnel(attributes, is_onlink) {
+        Tunnel { path, attributes } if attributes.is_empty() => Action::Forward(Arc::new(path)),
+        tunnel => Action::Encapsulate(Arc::new(tunnel)),
+    }
+}
+
+/// The result has no `attributes` if the path does not encapsulate.
+fn parse_tunnel<'a>(
+    attributes: impl IntoIterator<Item = &'a RouteAttribute>,
+    is_onlink: bool,
+) -> Tunnel {
+    let mut encoded = Vec::new();
     let mut path = ForwardingPath {
         is_onlink,
         ..ForwardingPath::default()
@@ -207,11 +310,21 @@ fn parse_path<'a>(
             RouteAttribute::Via(RouteVia::Inet6(address)) => path.gateway = Some((*address).into()),
             RouteAttribute::Oif(index) => path.interface_index = *index,
             RouteAttribute::PrefSource(address) => path.source = parse_address(address),
-            RouteAttribute::Encap(_) => return Action::Unusable,
+            RouteAttribute::Metrics(metrics) => metrics.iter().for_each(|metric| match *metric {
+                RouteMetric::Mtu(value) => path.size_limits.mtu = value,
+                RouteMetric::AdvMss(value) => path.size_limits.advertised_mss = value,
+                _ => {}
+            }),
+            RouteAttribute::Encap(_) | RouteAttribute::EncapType(_) => {
+                drop(attribute.emit(&mut encoded))
+            }
             _ => {}
         }
     }
-    Action::Forward(Arc::new(path))
+    Tunnel {
+        path,
+        attributes: encoded,
+    }
 }
 
 fn parse_address(address: &RouteAddress) -> Option<IpAddr> {
@@ -243,18 +356,34 @@ pub fn build_route_request(
         return RouteNetlinkMessage::DelRoute(message);
     };
     header.kind = RouteType::Unicast;
-    match action {
-        Action::Forward(path) => {
-            header.flags.set(RouteFlags::OnLink, path.is_onlink);
-            attributes.push(RouteAttribute::Oif(path.interface_index));
-            attributes.extend(path.source.map(Into::into).map(RouteAttribute::PrefSource));
-            match path.gateway {
-                Some(gateway) if gateway.is_ipv4() == destination.is_ipv4() => {
-                    attributes.push(RouteAttribute::Gateway(gateway.into()))
-                }
-                Some(gateway) => attributes.push(RouteAttribute::Via(gateway.into())),
-                None => header.scope = RouteScope::Link,
+    let mut add_path = |path: &ForwardingPath| {
+        header.flags.set(RouteFlags::OnLink, path.is_onlink);
+        attributes.push(RouteAttribute::Oif(path.interface_index));
+        attributes.extend(path.source.map(Into::into).map(RouteAttribute::PrefSource));
+        if path.size_limits != SizeLimits::default() {
+            attributes.push(RouteAttribute::Metrics(vec![
+                RouteMetric::Mtu(path.size_limits.mtu),
+                RouteMetric::AdvMss(path.size_limits.advertised_mss),
+            ]));
+        }
+        match path.gateway {
+            Some(gateway) if gateway.is_ipv4() == destination.is_ipv4() => {
+                attributes.push(RouteAttribute::Gateway(gateway.into()))
             }
+            Some(gateway) => attributes.push(RouteAttribute::Via(gateway.into())),
+            None => header.scope = RouteScope::Link,
+        }
+    };
+    match action {
+        Action::Forward(path) => add_path(path),
+        Action::Encapsulate(tunnel) => {
+            add_path(&tunnel.path);
+            let encoded = NlasIterator::new(&tunnel.attributes[..])
+                .into_iter()
+                .flatten();
+            attributes.extend(encoded.map(|attribute| {
+                RouteAttribute::Other(DefaultNla::new(attribute.kind(), attribute.value().into()))
+            }));
         }
         Action::Multipath(shares) => {
             let build_next_hop = |&(path, weight): &(ForwardingPath, u8)| {
@@ -278,7 +407,11 @@ pub fn build_route_request(
         Action::Object(id) => attributes.push(RouteAttribute::NhId(*id)),
         Action::Discard => header.kind = RouteType::BlackHole,
         Action::Throw => header.kind = RouteType::Throw,
-        Action::Local | Action::Unusable => header.kind = RouteType::Unreachable,
+        Action::Local => {
+            (header.kind, header.scope) = (RouteType::Local, RouteScope::Host);
+            attributes.push(RouteAttribute::Oif(LOOPBACK_INDEX));
+        }
+        Action::Unusable => header.kind = RouteType::Unreachable,
     }
     RouteNetlinkMessage::NewRoute(message)
 }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::IpAddr;
+use std::ops::RangeInclusive;
 
 use curlew_table::Prefix;
 use netlink_packet_route::rule::{RuleAction, RuleAttribute, RuleFlags, RuleMessage};
@@ -9,6 +10,24 @@ use netlink_packet_route::{AddressFamily, IpProtocol, RouteNetlinkMessage};
 
 use super::route::get_family;
 use super::{RawMessage, dump_objects, parse_message};
+
+/// What a rule can match in the connections that this process opens to one server.
+#[derive(Clone, Copy)]
+pub struct Flow {
+    pub address: IpAddr,
+    pub protocol: IpProtocol,
+    pub port: u16,
+}
+
+impl Flow {
+    pub fn new_tcp(address: IpAddr, port: u16) -> Self {
+        Self {
+            address: address.to_canonical(),
+            protocol: IpProtocol::Tcp,
+            port,
+        }
+    }
+}
 
 #[derive(Clone, Copy)]
 pub enum RuleTarget {
@@ -28,16 +47,23 @@ pub struct Rule {
     pub target: RuleTarget,
     family: AddressFamily,
     destination: Option<Prefix>,
-    /// Whether all selectors other than `destination` match.
+    protocol: Option<IpProtocol>,
+    ports: RangeInclusive<u16>,
+    port_mask: u16,
+    /// Whether all other selectors match.
     has_matching_selectors: bool,
     is_inverted: bool,
 }
 
 impl Rule {
-    pub fn matches_destination(&self, address: IpAddr) -> bool {
-        let is_inside = (self.destination).is_none_or(|prefix| prefix.contains_address(address));
-        self.family == get_family(address)
-            && (self.has_matching_selectors && is_inside) != self.is_inverted
+    pub fn matches_flow(&self, flow: Flow) -> bool {
+        let is_match = self.has_matching_selectors
+            && (self.destination).is_none_or(|prefix| prefix.contains_address(flow.address))
+            && self
+                .protocol
+                .is_none_or(|protocol| protocol == flow.protocol)
+            && self.ports.contains(&(flow.port & self.port_mask));
+        self.family == get_family(flow.address) && is_match != self.is_inverted
     }
 }
 
@@ -53,7 +79,7 @@ pub fn dump_rules() -> io::Result<Vec<Rule>> {
     }
 }
 
-/// The relay's sockets use TCP, have no mark, and are bound to no address or interface.
+/// The relay's sockets have no mark, and are bound to no address or interface.
 fn parse_rule(message: &RawMessage) -> Option<Rule> {
     let RouteNetlinkMessage::NewRule(RuleMessage {
         header, attributes, ..
@@ -63,6 +89,7 @@ fn parse_rule(message: &RawMessage) -> Option<Rule> {
     };
     let (mut priority, mut destination, mut goto_priority) = (0, None, None);
     let (mut table_id, mut min_length) = (header.table.into(), 0);
+    let (mut protocol, mut ports, mut port_mask) = (None, 0..=u16::MAX, u16::MAX);
     let mut is_match = (header.src_len, header.tos) == (0, 0);
     for attribute in attributes {
         match attribute {
@@ -78,7 +105,9 @@ fn parse_rule(message: &RawMessage) -> Option<Rule> {
             }
             RuleAttribute::FwMark(mark) => is_match &= mark == 0,
             RuleAttribute::IifName(name) => is_match &= name == "lo",
-            RuleAttribute::IpProtocol(protocol) => is_match &= protocol == IpProtocol::Tcp,
+            RuleAttribute::IpProtocol(value) => protocol = Some(value),
+            RuleAttribute::DestinationPortRange(range) => ports = range.start..=range.end,
+            RuleAttribute::DestinationPortMask(mask) => port_mask = mask,
             RuleAttribute::UidRange(range) => {
                 is_match &= (range.start..=range.end).contains(&rustix::process::geteuid().as_raw())
             }
@@ -108,6 +137,9 @@ fn parse_rule(message: &RawMessage) -> Option<Rule> {
         target,
         family: header.family,
         destination,
+        protocol,
+        ports,
+        port_mask,
         has_matching_selectors: is_match,
         is_inverted,
     })

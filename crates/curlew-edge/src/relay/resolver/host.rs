@@ -7,36 +7,54 @@ use std::sync::Arc;
 use curlew_table::Prefix;
 
 use super::Resolution;
-use super::interfaces::{Interfaces, LINK_DOWN, is_link_local};
+use super::host_routes::{HostRoute, HostRoutes};
+use super::interfaces::{Interfaces, LINK_DOWN, LOCAL_ADDRESS, is_link_local};
 use crate::relay::netlink::nexthop::Nexthop;
 use crate::relay::netlink::route::{
-    Action, DEFAULT_TABLE_ID, ForwardingPath, KernelRoute, LOCAL_TABLE_ID, MAIN_TABLE_ID,
+    Action, DEFAULT_TABLE_ID, ForwardingPath, LOCAL_TABLE_ID, MAIN_TABLE_ID,
 };
-use crate::relay::netlink::rule::{Rule, RuleTarget};
+use crate::relay::netlink::rule::{Flow, Rule, RuleTarget};
+
+const UNUSABLE_ROUTE: Resolution =
+    Resolution::Unresolved("the host's route to it rejects or encapsulates packets");
 
 /// Says whether a path takes precedence over the later ones of its prefix. It sees them in order,
 /// until it accepts one.
 pub type PathFilter<'a> = &'a mut dyn FnMut(&ForwardingPath) -> bool;
 
-/// A clone shares the routes, so a snapshot is cheap beside a routing daemon's full table.
+/// The host's route to an address.
+#[derive(Clone, Copy)]
+pub struct HostMatch<'a> {
+    pub table_id: u32,
+    pub prefix: Prefix,
+    pub action: &'a Action,
+    pub resolution: Resolution,
+    route: &'a HostRoute,
+}
+
+impl HostMatch<'_> {
+    pub fn get_path(self) -> Option<ForwardingPath> {
+        match self.resolution {
+            Resolution::Forward(path) => Some(path),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Default)]
 pub struct Host {
     pub interfaces: Arc<Interfaces>,
     /// The tables that resolve next hops, in order of precedence. Empty if the relay has no kernel table.
     table_ids: Vec<u32>,
     rules: Arc<[Rule]>,
-    /// The priority and action of each path, by table and prefix, in order of priority.
-    routes: rpds::HashTrieMapSync<(u32, Prefix), Vec<(u32, Action)>>,
-    /// The table, whether it is IPv6, and the prefix length of each route that was ever added.
-    lengths: BTreeSet<(u32, bool, u8)>,
+    pub(super) routes: HostRoutes,
 }
 
 impl Host {
-    pub fn new(table_id: u32, rules: Vec<Rule>, interfaces: Arc<Interfaces>) -> Self {
+    pub fn new(table_id: u32, rules: Vec<Rule>) -> Self {
         let mut table_ids = vec![LOCAL_TABLE_ID, table_id, MAIN_TABLE_ID, DEFAULT_TABLE_ID];
         table_ids.dedup();
         Self {
-            interfaces,
             table_ids,
             rules: rules.into(),
             ..Self::default()
@@ -70,40 +88,8 @@ impl Host {
         !self.has_routes() && !self.interfaces.has_down_subnet()
     }
 
-    pub fn add_route(&mut self, route: KernelRoute, is_replacement: bool) {
-        let (table_id, prefix) = (route.table_id, route.prefix);
-        let is_ipv6 = prefix.get_address().is_ipv6();
-        (self.lengths).insert((table_id, is_ipv6, prefix.get_length()));
-        let mut paths = (self.routes.get(&(table_id, prefix)).cloned()).unwrap_or_default();
-        paths.retain(|(priority, action)| {
-            *priority != route.priority || !(is_replacement || route.actions.contains(action))
-        });
-        paths.extend((route.actions.into_iter()).map(|action| (route.priority, action)));
-        paths.sort_by_key(|(priority, _)| *priority);
-        self.routes.insert_mut((table_id, prefix), paths);
-    }
-
-    pub fn remove_route(&mut self, route: &KernelRoute) {
-        // A path of an IPv6 multipath route may be deleted with other attributes than it was listed with.
-        let is_removed = |action: &Action| {
-            route.actions.iter().any(|other| match (action, other) {
-                (Action::Forward(path), Action::Forward(other)) => {
-                    (path.gateway, path.interface_index) == (other.gateway, other.interface_index)
-                }
-                _ => action == other,
-            })
-        };
-        let key = (route.table_id, route.prefix);
-        if let Some(paths) = self.routes.get_mut(&key) {
-            paths.retain(|(priority, action)| *priority != route.priority || !is_removed(action));
-            if paths.is_empty() {
-                self.routes.remove_mut(&key);
-            }
-        }
-    }
-
     pub fn iter_actions(&self) -> impl Iterator<Item = &Action> {
-        self.routes.values().flatten().map(|(_, action)| action)
+        self.routes.iter_routes().flat_map(|route| &route.actions)
     }
 
     /// A default route resolves nothing: it would make every next hop that has failed look reachable.
@@ -120,18 +106,23 @@ impl Host {
             return self.interfaces.resolve_link_local(address);
         }
         match self.find_route(address, down_length.unwrap_or(0).max(1), is_preferred) {
-            Some((_, Resolution::Forward(path))) => {
+            Some(HostMatch {
+                resolution: Resolution::Forward(path),
+                route,
+                ..
+            }) => {
                 let gateway = path.gateway.unwrap_or(address);
                 // Unlike a connected subnet's route, a static device route may lack the link scope that a gateway needs.
-                let is_device_route = path.gateway.is_none() && path.source.is_none();
+                let is_device_route = path.gateway.is_none()
+                    && (path.source.is_none() || !route.properties.has_link_scope);
                 Resolution::Forward(ForwardingPath {
                     gateway: Some(gateway),
                     is_onlink: path.is_onlink || is_device_route || needs_onlink(gateway),
-                    source: None,
-                    ..path
+                    interface_index: path.interface_index,
+                    ..ForwardingPath::default()
                 })
             }
-            Some((_, resolution)) => resolution,
+            Some(found) => found.resolution,
             None if down_length.is_some() => LINK_DOWN,
             None => Resolution::Unresolved("the host has no route to it, apart from a default"),
         }
@@ -147,32 +138,29 @@ impl Host {
         gateways
     }
 
-    /// Returns the table and result of the best route that has a working link and at least `min_length` bits.
+    /// Returns the best route that has a working link and at least `min_length` bits.
     fn find_route(
         &self,
         address: IpAddr,
         min_length: u8,
         is_preferred: PathFilter,
-    ) -> Option<(u32, Resolution)> {
+    ) -> Option<HostMatch<'_>> {
         (self.table_ids.iter()).find_map(|&table_id| {
             self.find_table_route(table_id, address, min_length, is_preferred)
         })
     }
 
-    /// Returns the table and result of the route that a pin in `pin_table_id` must preserve. That is
-    /// the table's own route, unless a policy rule suppresses it for this process's connections.
+    /// Returns the route that a pin in `pin_table_id` must preserve. That is the table's own route,
+    /// unless a policy rule suppresses it for `flow`.
     pub fn find_source_route(
         &self,
-        address: IpAddr,
+        flow: Flow,
         pin_table_id: u32,
         is_preferred: PathFilter,
-    ) -> Option<(u32, Resolution)> {
+    ) -> Option<HostMatch<'_>> {
+        let address = flow.address;
         let (mut min_priority, mut has_passed_table, mut found) = (0, false, None);
-        for rule in self
-            .rules
-            .iter()
-            .filter(|rule| rule.matches_destination(address))
-        {
+        for rule in self.rules.iter().filter(|rule| rule.matches_flow(flow)) {
             match rule.target {
                 _ if rule.priority < min_priority => {}
                 RuleTarget::Goto(priority) => min_priority = priority,
@@ -187,7 +175,10 @@ impl Host {
             }
         }
         match found {
-            Some((LOCAL_TABLE_ID, _)) => found,
+            Some(HostMatch {
+                table_id: LOCAL_TABLE_ID,
+                ..
+            }) => found,
             Some(_) if has_passed_table => found,
             // The pin then affects only other traffic, such as the packets of a tunnel itself.
             Some(_) => self
@@ -203,82 +194,115 @@ impl Host {
         address: IpAddr,
         min_length: u8,
         is_preferred: PathFilter,
-    ) -> Option<(u32, Resolution)> {
-        let [first, last] = [min_length, u8::MAX].map(|end| (table_id, address.is_ipv6(), end));
-        for &(.., length) in self.lengths.range(first..=last).rev() {
-            let prefix = Prefix::new_truncated(address, length).ok()?;
-            let mut first_path = None;
-            for (_, action) in self.routes.get(&(table_id, prefix)).into_iter().flatten() {
-                let has_path = first_path.is_some();
+    ) -> Option<HostMatch<'_>> {
+        for (prefix, routes) in self.routes.iter_matches(table_id, address, min_length) {
+            let actions = (routes.iter())
+                .flat_map(|route| route.actions.iter().map(move |action| (route, action)));
+            let mut first_match = None;
+            for (route, action) in actions {
+                let build_match = |resolution| HostMatch {
+                    table_id,
+                    prefix,
+                    action,
+                    resolution,
+                    route,
+                };
+                let has_path = first_match.is_some();
                 let mut is_accepted = |path: &ForwardingPath| {
-                    first_path.get_or_insert(*path);
+                    first_match.get_or_insert(build_match(Resolution::Forward(*path)));
                     is_preferred(path)
                 };
                 let resolution = match action {
-                    Action::Forward(path) => self.resolve_path(**path, &mut is_accepted),
-                    Action::Object(id) => self.resolve_object(*id, &mut is_accepted),
+                    Action::Forward(path) => self.resolve_path(**path, route, &mut is_accepted),
+                    Action::Object(id) => self.resolve_object(*id, route, &mut is_accepted),
                     _ if has_path => break,
                     Action::Discard => Some(Resolution::Discard {
                         is_exact: prefix == address.into(),
                     }),
                     Action::Throw => return None,
-                    Action::Local => {
-                        Some(Resolution::Unresolved("it is a local or broadcast address"))
+                    Action::Local => Some(LOCAL_ADDRESS),
+                    Action::Unusable | Action::Encapsulate(_) | Action::Multipath(_) => {
+                        Some(UNUSABLE_ROUTE)
                     }
-                    Action::Unusable | Action::Multipath(_) => Some(Resolution::Unresolved(
-                        "the host's route to it rejects or encapsulates packets",
-                    )),
                 };
-                if let Some(resolution) = resolution {
-                    return Some((table_id, resolution));
+                match resolution {
+                    None => {}
+                    Some(Resolution::Unresolved(_)) if first_match.is_some() => break,
+                    Some(resolution) => return Some(build_match(resolution)),
                 }
             }
-            if let Some(path) = first_path {
-                return Some((table_id, Resolution::Forward(path)));
+            if first_match.is_some() {
+                return first_match;
             }
         }
         None
     }
 
-    /// Whether the link of `path` works, and its gateway is still a neighbor there.
+    /// Whether the link of `path` works, and its gateway is still a neighbor there. Linux keeps a
+    /// path whose gateway has left its link, but refuses new routes through it.
     pub fn can_forward(&self, path: &ForwardingPath) -> bool {
-        let is_neighbor = |gateway| match self.resolve_address(gateway, &mut |_| true) {
-            _ if path.is_onlink || is_link_local(gateway) => true,
-            Resolution::Forward(other) => other.gateway == path.gateway,
+        let index = path.interface_index;
+        let is_neighbor = |gateway| {
+            path.is_onlink
+                || is_link_local(gateway)
+                || self.has_link_route(gateway, index)
+                // The route of a subnet may be in a table that is not followed, such as a VRF's.
+                || self.interfaces.has_subnet(gateway, index)
+        };
+        self.interfaces.is_working(index) && path.gateway.is_none_or(is_neighbor)
+    }
+
+    fn has_link_route(&self, address: IpAddr, interface_index: u32) -> bool {
+        let uses_link = |action: &Action| match action {
+            Action::Forward(path) => path.interface_index == interface_index,
+            Action::Object(id) => matches!(
+                self.interfaces.objects.get(id),
+                Some(Some(Nexthop::Path(path))) if path.interface_index == interface_index
+            ),
             _ => false,
         };
-        self.interfaces.is_working(path.interface_index) && path.gateway.is_none_or(is_neighbor)
+        (self.iter_table_ids())
+            .flat_map(|table_id| self.routes.iter_matches(table_id, address, 0))
+            .flat_map(|(_, routes)| routes)
+            .any(|route| route.properties.has_link_scope && route.actions.iter().any(uses_link))
     }
 
     /// Whether the change from `previous` has deleted routes, which Linux does without a notification.
     pub fn has_lost_routes(&self, previous: &Interfaces) -> bool {
         let current = &self.interfaces;
-        let is_lost = |id| previous.objects.contains_key(id) && !current.objects.contains_key(id);
+        let is_lost = |id| previous.objects.contains_key(&id) && !current.objects.contains_key(&id);
         (previous.links.keys())
             .any(|&index| previous.is_enabled(index) && !current.is_enabled(index))
-            || (self.iter_actions())
-                .any(|action| matches!(action, Action::Object(id) if is_lost(id)))
+            || (self.routes.iter_routes())
+                .any(|route| route.properties.object_id.is_some_and(is_lost))
     }
 
     fn resolve_path(
         &self,
         mut path: ForwardingPath,
+        route: &HostRoute,
         is_accepted: PathFilter,
     ) -> Option<Resolution> {
         path.is_onlink |= path.gateway.is_some_and(needs_onlink);
-        (self.interfaces.is_working(path.interface_index) && is_accepted(&path))
-            .then_some(Resolution::Forward(path))
+        (path.source, path.size_limits) = (route.properties.source, route.properties.size_limits);
+        (self.can_forward(&path) && is_accepted(&path)).then_some(Resolution::Forward(path))
     }
 
-    fn resolve_object(&self, id: u32, is_accepted: PathFilter) -> Option<Resolution> {
+    fn resolve_object(
+        &self,
+        id: u32,
+        route: &HostRoute,
+        is_accepted: PathFilter,
+    ) -> Option<Resolution> {
         match self.interfaces.objects.get(&id)? {
-            Nexthop::Path(path) => self.resolve_path(*path, is_accepted),
-            Nexthop::Group(ids) => ids
+            Some(Nexthop::Path(path)) => self.resolve_path(*path, route, is_accepted),
+            Some(Nexthop::Group(ids)) => ids
                 .iter()
-                .find_map(|id| self.resolve_object(*id, is_accepted)),
-            Nexthop::WeightedGroup(members) => members
+                .find_map(|id| self.resolve_object(*id, route, is_accepted)),
+            Some(Nexthop::WeightedGroup(members)) => members
                 .iter()
-                .find_map(|(id, _)| self.resolve_object(*id, is_accepted)),
+                .find_map(|(id, _)| self.resolve_object(*id, route, is_accepted)),
+            None => Some(UNUSABLE_ROUTE),
         }
     }
 }

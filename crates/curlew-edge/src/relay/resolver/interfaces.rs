@@ -5,6 +5,7 @@ use std::io;
 use std::net::IpAddr;
 
 use curlew_table::Prefix;
+use netlink_packet_core::{NlasIterator, parse_string};
 use netlink_packet_route::address::AddressAttribute;
 use netlink_packet_route::link::{LinkFlags, LinkHeader};
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
@@ -16,6 +17,9 @@ use crate::relay::netlink::route::{Action, ForwardingPath};
 use crate::relay::netlink::{RawMessage, dump_objects, parse_message};
 
 pub const LINK_DOWN: Resolution = Resolution::Unresolved("its link is down");
+pub const LOCAL_ADDRESS: Resolution = Resolution::Unresolved("it is a local or broadcast address");
+/// The size of a `struct ifinfomsg`.
+const LINK_HEADER_BYTES: usize = 16;
 /// With more link-local neighbors, those that the kernel has evicted are forgotten.
 const MAX_NEIGHBOR_COUNT: usize = 16_384;
 
@@ -30,8 +34,14 @@ pub enum LinkState {
 pub struct Interfaces {
     /// By interface index, without the loopback interface.
     pub links: BTreeMap<u32, LinkState>,
-    /// Other programs' nexthop objects.
-    pub objects: HashMap<u32, Nexthop>,
+    pub link_names: BTreeMap<u32, String>,
+    /// Other programs' nexthop objects. A blackhole or a tunnel has no contents.
+    pub objects: HashMap<u32, Option<Nexthop>>,
+    /// The host's own addresses, each with its interface index.
+    addresses: BTreeSet<(IpAddr, u32)>,
+    /// Those that are not link-local. A failed link keeps those that it had while it worked, since
+    /// Linux or a network manager may delete its addresses.
+    subnets: BTreeSet<(Prefix, u32)>,
     /// The subnets of failed links and the subnets inside those, each with whether its link works.
     down_subnets: Vec<(Prefix, bool)>,
     /// The links on which each link-local address was last seen. A carrier loss evicts a neighbor,
@@ -39,31 +49,47 @@ pub struct Interfaces {
     neighbors: HashMap<IpAddr, BTreeSet<u32>>,
     /// The links on which an unknown link-local address may be.
     candidate_links: BTreeSet<u32>,
+    /// The links that have an IPv6 address. Linux refuses an IPv6 gateway on a link without IPv6.
+    ipv6_links: BTreeSet<u32>,
 }
 
 impl Interfaces {
     /// `own_protocol` is `None` without a kernel table, when only links and subnets matter.
     pub fn load(host: &Host, own_protocol: Option<u8>) -> io::Result<Self> {
-        let links = dump_objects(RouteNetlinkMessage::GetLink(Default::default()), parse_link)?;
-        let mut interfaces = Self {
-            links: links.into_iter().collect(),
-            ..Self::default()
-        };
-        interfaces.load_subnets()?;
+        // The addresses come first, so that a link that fails in between does not seem to work without them.
+        let request = RouteNetlinkMessage::GetAddress(Default::default());
+        let addresses = dump_objects(request, parse_address)?;
+        let request = RouteNetlinkMessage::GetLink(Default::default());
+        let links = dump_objects(request, |message| {
+            Some((parse_link(message)?, parse_link_name(message)))
+        })?;
+        let mut interfaces = Self::default();
+        for ((index, state), name) in links {
+            interfaces.links.insert(index, state);
+            interfaces
+                .link_names
+                .insert(index, name.unwrap_or_default());
+        }
+        interfaces.add_addresses(&addresses, &host.interfaces);
         if let Some(own_protocol) = own_protocol {
             interfaces.objects = (dump_nexthops()?.into_iter())
                 .filter(|(_, protocol, _)| *protocol != own_protocol)
-                .filter_map(|(id, _, object)| Some((id, object?)))
+                .map(|(id, _, object)| (id, object))
                 .collect();
             interfaces.load_neighbors(host)?;
         }
         Ok(interfaces)
     }
 
-    fn load_subnets(&mut self) -> io::Result<()> {
-        let request = RouteNetlinkMessage::GetAddress(Default::default());
-        let (link_local, subnets): (Vec<_>, Vec<_>) = (dump_objects(request, parse_subnet)?)
-            .into_iter()
+    fn add_addresses(&mut self, addresses: &[(IpAddr, Prefix, u32)], previous: &Self) {
+        for &(address, _, index) in addresses {
+            self.addresses.insert((address, index));
+            self.ipv6_links.extend(address.is_ipv6().then_some(index));
+        }
+        let remembered = (previous.subnets.iter()).filter(|(_, index)| !self.is_working(*index));
+        let (link_local, subnets): (BTreeSet<_>, BTreeSet<_>) = (addresses.iter())
+            .map(|&(_, subnet, index)| (subnet, index))
+            .chain(remembered.copied())
             .filter(|(_, index)| self.links.contains_key(index))
             .partition(|(subnet, _)| is_link_local(subnet.get_address()));
         let down = Vec::from_iter(subnets.iter().filter(|(_, index)| !self.is_working(*index)));
@@ -72,12 +98,12 @@ impl Interfaces {
             .map(|&(subnet, index)| (subnet, self.is_working(index)))
             .collect();
         let candidates = if subnets.is_empty() {
-            link_local
+            &link_local
         } else {
-            subnets
+            &subnets
         };
-        self.candidate_links = candidates.into_iter().map(|(_, index)| index).collect();
-        Ok(())
+        self.candidate_links = candidates.iter().map(|(_, index)| *index).collect();
+        self.subnets = subnets;
     }
 
     fn load_neighbors(&mut self, host: &Host) -> io::Result<()> {
@@ -114,6 +140,20 @@ impl Interfaces {
         self.links.get(&interface_index) == Some(&LinkState::Working)
     }
 
+    pub fn has_address(&self, address: IpAddr) -> bool {
+        (self
+            .addresses
+            .range((address, 0)..=(address, u32::MAX))
+            .next())
+        .is_some()
+    }
+
+    /// Whether `address` is in a subnet of the link.
+    pub fn has_subnet(&self, address: IpAddr, interface_index: u32) -> bool {
+        (self.subnets.iter())
+            .any(|(subnet, index)| *index == interface_index && subnet.contains_address(address))
+    }
+
     #[inline(always)]
     pub fn has_down_subnet(&self) -> bool {
         !self.down_subnets.is_empty()
@@ -132,12 +172,16 @@ impl Interfaces {
     pub fn resolve_link_local(&self, address: IpAddr) -> Resolution {
         let indexes = (self.neighbors.get(&address)).unwrap_or(&self.candidate_links);
         match indexes.first().filter(|_| indexes.len() == 1) {
-            Some(&index) if self.is_working(index) => Resolution::Forward(ForwardingPath {
+            Some(&index) if !self.is_working(index) => LINK_DOWN,
+            Some(&index) if self.addresses.contains(&(address, index)) => LOCAL_ADDRESS,
+            Some(index) if !self.ipv6_links.contains(index) => {
+                Resolution::Unresolved("it is link-local, and its link has no IPv6 address")
+            }
+            Some(&index) => Resolution::Forward(ForwardingPath {
                 gateway: Some(address),
                 interface_index: index,
                 ..ForwardingPath::default()
             }),
-            Some(_) => LINK_DOWN,
             None => {
                 Resolution::Unresolved("it is link-local, and not a neighbor on exactly one link")
             }
@@ -170,7 +214,18 @@ pub fn parse_link(message: &RawMessage) -> Option<(u32, LinkState)> {
     (!flags.contains(LinkFlags::Loopback)).then_some((index, state))
 }
 
-pub fn parse_subnet(message: &RawMessage) -> Option<(Prefix, u32)> {
+fn parse_link_name(message: &RawMessage) -> Option<String> {
+    let mut attributes = NlasIterator::new(message.payload().get(LINK_HEADER_BYTES..)?).ok()?;
+    parse_string(
+        attributes
+            .find(|other| other.kind() == libc::IFLA_IFNAME)?
+            .value(),
+    )
+    .ok()
+}
+
+/// Returns the host's own address, its subnet or that of its peer, and the interface index.
+pub fn parse_address(message: &RawMessage) -> Option<(IpAddr, Prefix, u32)> {
     let (RouteNetlinkMessage::NewAddress(message) | RouteNetlinkMessage::DelAddress(message)) =
         parse_message(message)?
     else {
@@ -181,5 +236,9 @@ pub fn parse_subnet(message: &RawMessage) -> Option<(Prefix, u32)> {
         _ => None,
     })?;
     let subnet = Prefix::new_truncated(address, message.header.prefix_len).ok()?;
-    Some((subnet, message.header.index))
+    let local = (message.attributes.iter()).find_map(|attribute| match attribute {
+        AddressAttribute::Local(address) => Some(*address),
+        _ => None,
+    });
+    Some((local.unwrap_or(address), subnet, message.header.index))
 }

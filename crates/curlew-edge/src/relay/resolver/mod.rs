@@ -2,8 +2,10 @@
 
 mod gateways;
 mod host;
+mod host_routes;
 mod interfaces;
 mod monitor;
+mod route_audit;
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
@@ -12,7 +14,8 @@ use std::sync::Arc;
 use curlew_table::{NextHop, Prefix};
 
 pub(super) use self::gateways::UsedGateways;
-pub(super) use self::host::Host;
+pub(super) use self::host::{Host, HostMatch};
+pub(super) use self::interfaces::is_link_local;
 pub(super) use self::monitor::{ForeignChange, HostMonitor, KernelWriter};
 use super::netlink::neighbor::Neighbor;
 use super::netlink::route::ForwardingPath;

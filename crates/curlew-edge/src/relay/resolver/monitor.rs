@@ -1,6 +1,5 @@
 //! Follows the kernel's notifications, and publishes a new [`Host`] after each burst.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::os::fd::AsFd;
 use std::sync::Arc;
@@ -8,19 +7,21 @@ use std::time::Duration;
 
 use curlew_table::Prefix;
 use futures::future::OptionFuture;
-use netlink_packet_core::NLM_F_REPLACE;
+use netlink_packet_core::{NLM_F_APPEND, NLM_F_REPLACE};
 use netlink_sys::{AsyncSocket, AsyncSocketExt, TokioSocket};
 use socket2::{SockFilter, SockRef};
 use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 
 use super::gateways::{GatewayMonitor, UsedGateways};
-use super::interfaces::{Interfaces, LinkState, get_link_local_gateway, parse_link, parse_subnet};
+use super::host_routes::{HostRoutes, RouteChange};
+use super::interfaces::{Interfaces, LinkState, get_link_local_gateway, parse_address, parse_link};
+use super::route_audit::RouteAudit;
 use super::{Host, Resolver};
 use crate::KernelConfig;
 use crate::relay::netlink::neighbor::{NeighborState, parse_neighbor};
 use crate::relay::netlink::nexthop::{RTM_DELNEXTHOP, RTM_NEWNEXTHOP, RTNLGRP_NEXTHOP};
-use crate::relay::netlink::route::{dump_routes, has_protocol, parse_route};
+use crate::relay::netlink::route::{has_protocol, parse_route};
 use crate::relay::netlink::rule::dump_rules;
 use crate::relay::netlink::{DATAGRAM_BYTES, Netlink, RawMessage, split_messages};
 
@@ -63,6 +64,7 @@ pub struct HostMonitor {
     resolver: watch::Sender<Resolver>,
     host: Host,
     gateways: Option<GatewayMonitor>,
+    audit: Option<RouteAudit>,
     update: Update,
 }
 
@@ -95,15 +97,23 @@ impl HostMonitor {
             netlink.socket.add_membership(group)?;
         }
         let used_gateways = writer.as_ref().map(|writer| writer.used_gateways.clone());
+        let mut host = Host::default();
+        if let Some(KernelWriter { config, .. }) = writer {
+            host = Host::new(config.table_id, dump_rules()?);
+            host.routes =
+                HostRoutes::dump_tables(host.iter_table_ids().collect(), config.protocol)?;
+        }
         let mut monitor = Self {
+            audit: (writer.as_ref()).map(|writer| RouteAudit::new(writer.config.protocol)),
             gateways: used_gateways.map(GatewayMonitor::open).transpose()?,
             netlink,
             writer,
             resolver,
-            host: Host::default(),
+            host,
             update: Update::Nothing,
         };
-        monitor.load_routes()?;
+        (monitor.gateways.iter_mut()).try_for_each(GatewayMonitor::load_entries)?;
+        monitor.load_interfaces()?;
         monitor.poll_gateways();
         Ok(monitor)
     }
@@ -117,8 +127,17 @@ impl HostMonitor {
                 let result = match index {
                     0 => {
                         let due = self.gateways.as_mut().map(GatewayMonitor::wait_until_due);
+                        let audit = self
+                            .audit
+                            .as_mut()
+                            .map(|audit| audit.wait_for_routes(&self.host));
                         tokio::select! {
                             biased;
+                            Some(routes) = OptionFuture::from(audit) => {
+                                // The routes' link-local gateways count as neighbors.
+                                (self.host.routes, self.update) = (routes, Update::Interfaces);
+                                continue;
+                            }
                             result = socket.recv(&mut buffer) => result,
                             Some(()) = OptionFuture::from(due) => continue,
                         }
@@ -164,7 +183,7 @@ impl HostMonitor {
                 ))
             }
             libc::RTM_DELADDR => Some(select_update(
-                parse_subnet(message).is_none_or(|(subnet, _)| subnet.get_address().is_ipv4()),
+                parse_address(message).is_none_or(|(address, ..)| address.is_ipv4()),
             )),
             libc::RTM_NEWADDR | RTM_NEWNEXTHOP | RTM_DELNEXTHOP => Some(Update::Interfaces),
             libc::RTM_NEWNEIGH | libc::RTM_DELNEIGH => {
@@ -199,54 +218,38 @@ impl HostMonitor {
         {
             return None;
         }
-        if message.message_type() == libc::RTM_DELROUTE {
-            self.host.remove_route(&route);
-            return Some(Update::Snapshot);
-        }
+        let change = match message.flags() {
+            _ if message.message_type() == libc::RTM_DELROUTE => RouteChange::Delete,
+            flags if flags & NLM_F_REPLACE != 0 => RouteChange::Replace,
+            flags if flags & NLM_F_APPEND != 0 => RouteChange::Append,
+            _ => RouteChange::Prepend,
+        };
         let mut gateways = route.actions.iter().filter_map(get_link_local_gateway);
-        let update = match gateways.any(|other| self.host.interfaces.is_affected_by(other, true)) {
+        let update = match change != RouteChange::Delete
+            && gateways.any(|other| self.host.interfaces.is_affected_by(other, true))
+        {
             true => Update::Interfaces,
             false => Update::Snapshot,
         };
-        (self.host).add_route(route, message.flags() & NLM_F_REPLACE != 0);
+        self.host.routes.apply_change(change, &route);
+        self.audit.as_mut()?.record_change(change, route);
         Some(update)
     }
 
-    /// Publishes the links first: listing the routes takes seconds beside millions of the relay's own.
     fn apply_update(&mut self) -> io::Result<()> {
         match self.update {
             Update::Nothing => {}
             Update::Snapshot => self.publish_host(),
             Update::Interfaces | Update::Routes => self.load_interfaces()?,
         }
-        while self.update == Update::Routes {
-            self.update = Update::Nothing;
-            (self.load_routes()).inspect_err(|_| self.update = Update::Routes)?;
+        if let (Update::Routes, Some(audit)) = (self.update, &mut self.audit) {
+            self.host.replace_rules(dump_rules()?);
+            (self.gateways.iter_mut()).try_for_each(GatewayMonitor::load_entries)?;
+            audit.request_dump();
             self.report_change(ForeignChange::AnyRoute);
         }
         self.update = Update::Nothing;
         Ok(())
-    }
-
-    fn load_routes(&mut self) -> io::Result<()> {
-        if let Some(KernelWriter { config, .. }) = self.writer {
-            let mut host = Host::new(
-                config.table_id,
-                dump_rules()?,
-                Arc::clone(&self.host.interfaces),
-            );
-            for table_id in BTreeSet::from_iter(host.iter_table_ids()) {
-                let routes = dump_routes(table_id, 0, |message| {
-                    (!has_protocol(message, config.protocol)).then(|| parse_route(message))?
-                })?;
-                (routes.into_iter()).for_each(|route| host.add_route(route, false));
-            }
-            self.host = host;
-        }
-        self.gateways
-            .iter_mut()
-            .try_for_each(GatewayMonitor::load_entries)?;
-        self.load_interfaces()
     }
 
     fn load_interfaces(&mut self) -> io::Result<()> {

@@ -1,0 +1,214 @@
+//! The paths to sources and probed next hops, in a network namespace that the test creates.
+
+use std::process::Command;
+
+use curlew_edge::Relay;
+use serde_json::{Value, json};
+use tempfile::NamedTempFile;
+
+use crate::namespace::{enter_namespace, run_ip};
+use crate::resolver::{Router, get_kernel_gateway, run_commands, wait_for_kernel};
+use crate::support::wait_until;
+
+/// Starts a relay, and waits until it has installed a discard route that covers its remote nodes.
+async fn start_with_discarded_nodes(router: &mut Router) -> Relay {
+    router.publish_routes(&["198.51.100.0/24 discard"]);
+    let relay = router.start_relay().await;
+    wait_for_kernel("198.51.100.3", "discard").await;
+    relay
+}
+
+/// Runs `commands`, and returns the kernel's route for connections to a node that a route discards.
+async fn get_pinned_route(commands: &[&str]) -> Value {
+    let mut router = Router::new();
+    router.add_remote_nodes();
+    run_commands(commands);
+    let _relay = start_with_discarded_nodes(&mut router).await;
+    run_ip("route get 198.51.100.1 ipproto tcp dport 1").remove(0)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn keep_source_address_and_mtu_of_host_route() {
+    if !enter_namespace() {
+        return;
+    }
+    let route = get_pinned_route(&[
+        "nexthop add id 7 via 10.0.0.7 dev v0",
+        "route replace default nhid 7 src 10.0.1.100 mtu 1400 advmss 1300",
+    ])
+    .await;
+    assert_eq!(
+        json!([route["gateway"], route["prefsrc"], route["metrics"]]),
+        json!(["10.0.0.7", "10.0.1.100", [{ "mtu": 1400, "advmss": 1300 }]])
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn keep_encapsulation_of_host_route() {
+    if !enter_namespace() {
+        return;
+    }
+    let route =
+        get_pinned_route(&["route replace default encap ip id 1 dst 10.0.0.9 dev v0"]).await;
+    assert_eq!(route["dev"], "v0");
+    let pin = run_ip("route show 198.51.100.1")[0].to_string();
+    assert!(pin.contains("10.0.0.9"), "{pin}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn keep_path_that_port_rule_selects() {
+    if !enter_namespace() {
+        return;
+    }
+    let route = get_pinned_route(&[
+        "route add default via 10.0.1.7 table 7",
+        "rule add priority 10 lookup main suppress_prefixlength 0",
+        "rule add priority 20 ipproto tcp dport 2 unreachable",
+        "rule add priority 30 ipproto udp dport 1 unreachable",
+        "rule add priority 40 ipproto tcp dport 1 lookup 7",
+    ])
+    .await;
+    assert_eq!(route["gateway"], "10.0.1.7");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn keep_path_to_loopback_source() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    router.config.follower.upstream_relays = vec!["127.0.1.1:1".into()];
+    router.publish_routes(&["127.0.1.0/24 discard"]);
+    let _relay = start_with_discarded_nodes(&mut router).await;
+    assert_eq!(run_ip("route get 127.0.1.1")[0]["type"], "local");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn restore_pin_without_host_path_after_carrier_loss_and_health_report() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    router.add_remote_nodes();
+    let relay = start_with_discarded_nodes(&mut router).await;
+    run_commands(&["route delete default", "route add 172.16.0.1 via 10.0.0.1"]);
+    // This route shows that the relay has seen both commands.
+    router.publish_routes(&["192.0.2.0/24 172.16.0.1"]);
+    wait_for_kernel("192.0.2.1", "10.0.0.1").await;
+    router.publish_routes(&["198.51.100.0/24", "192.0.2.0/24 10.0.0.1 10.0.1.1"]);
+    wait_for_kernel("198.51.100.3", "none").await;
+
+    run_ip("link set v1 down");
+    wait_until(async || !relay.get_kernel_status().unresolved_next_hops.is_empty()).await;
+    run_ip("link set v1 up");
+    for (is_healthy, gateway) in [(true, "10.0.0.1"), (false, "10.0.1.1")] {
+        relay
+            .report_next_hop([10, 0, 0, 1].into(), is_healthy)
+            .unwrap();
+        wait_for_kernel("192.0.2.1", gateway).await;
+        wait_for_kernel("198.51.100.1", "10.0.0.1").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn restore_pin_without_host_path_after_reboot() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    router.add_remote_nodes();
+    start_with_discarded_nodes(&mut router).await.stop().await;
+
+    // The link appears after the relay has started, with another index and no default route.
+    run_commands(&["link delete v0", "route flush proto 203"]);
+    let _relay = start_with_discarded_nodes(&mut router).await;
+    crate::namespace::set_up_link();
+    wait_for_kernel("198.51.100.1", "10.0.0.1").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn keep_pin_of_upstream_relay_until_its_name_resolves() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    let [hosts, _name_servers] = ["/etc/hosts", "/etc/resolv.conf"].map(|target| {
+        let file = NamedTempFile::new().unwrap();
+        let status = Command::new("mount")
+            .arg("--bind")
+            .arg(file.path())
+            .arg(target)
+            .status();
+        assert!(status.unwrap().success());
+        file
+    });
+    std::fs::write(&hosts, "198.51.100.7 upstream.test\n").unwrap();
+    router.config.follower.upstream_relays = vec!["upstream.test:1".into()];
+    run_ip("route add default via 10.0.0.1");
+    let relay = start_with_discarded_nodes(&mut router).await;
+    wait_for_kernel("198.51.100.7", "10.0.0.1").await;
+    relay.stop().await;
+
+    std::fs::write(&hosts, "").unwrap();
+    run_ip("route delete default");
+    let relay = router.start_relay().await;
+    wait_until(async || !relay.get_kernel_status().is_loading).await;
+    assert_eq!(get_kernel_gateway("198.51.100.7"), "10.0.0.1");
+    relay.stop().await;
+
+    std::fs::write(&hosts, "198.51.100.8 upstream.test\n").unwrap();
+    let _relay = router.start_relay().await;
+    wait_for_kernel("198.51.100.7", "discard").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn try_certified_path_while_host_path_delivers_no_view() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    router.add_remote_nodes();
+    router.config.follower.upstream_relays = vec!["198.51.100.7:1".into()];
+    // The gateways look healthy, and their packets end at the veth pairs of this namespace.
+    run_commands(&[
+        "neighbor add 10.0.0.1 lladdr 02:00:00:00:00:01 dev v0",
+        "neighbor add 10.0.1.9 lladdr 02:00:00:00:00:02 dev w0",
+    ]);
+    router.publish_routes(&["198.51.100.0/24 10.0.1.9"]);
+    let _relay = router.start_relay().await;
+    wait_for_kernel("198.51.100.3", "10.0.1.9").await;
+    for gateway in ["10.0.0.1", "10.0.1.9", "10.0.0.1"] {
+        wait_until(async || {
+            tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+            get_kernel_gateway("198.51.100.7") == gateway
+        })
+        .await;
+        // No connection to this node has failed.
+        assert_eq!(get_kernel_gateway("198.51.100.1"), "10.0.0.1");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn probe_next_hop_through_host_path() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    run_ip("route add 172.16.0.0/16 via 10.0.0.1");
+    router.config.probes = vec!["172.16.0.1:1".parse().unwrap()];
+    router.publish_routes(&["172.16.0.0/24 10.0.1.9", "192.0.2.0/24 172.16.0.1 10.0.1.1"]);
+    let _relay = router.start_relay().await;
+    wait_for_kernel("172.16.0.2", "10.0.1.9").await;
+    // Nothing answers the probe, which must keep the path that the traffic would take.
+    wait_for_kernel("192.0.2.1", "10.0.1.1").await;
+    assert_eq!(get_kernel_gateway("172.16.0.1"), "10.0.0.1");
+}

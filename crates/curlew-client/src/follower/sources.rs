@@ -12,15 +12,16 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 use tonic::transport::Channel;
 
-use super::FollowerConfig;
+use super::{Context, FollowerConfig, FollowerStatus};
 use crate::client::failure::{FailureKind, NodeFailure};
 use crate::{Error, Result, get_unix_time_us};
 
 /// Limit on connecting to one candidate and getting its certificate.
-const PROBE_TIMEOUT: Duration = Duration::from_millis(2500);
+pub(super) const PROBE_TIMEOUT: Duration = Duration::from_millis(2500);
 /// A search doubles the number of candidates that it has asked at this interval.
 const SEARCH_STEP: Duration = Duration::from_millis(250);
 /// How long a source that failed or fell behind is tried last.
@@ -55,14 +56,17 @@ pub(super) struct Candidate {
 
 pub(super) struct Sources {
     config: FollowerConfig,
+    status: watch::Sender<FollowerStatus>,
     /// The end of each failed source's penalty.
     penalties: Mutex<HashMap<Source, Instant>>,
 }
 
 impl Sources {
-    pub fn new(config: FollowerConfig) -> Arc<Self> {
+    pub fn new(context: &Context) -> Arc<Self> {
+        (context.status).send_modify(|status| status.unreachable_sources.clear());
         Arc::new(Self {
-            config,
+            config: context.config.clone(),
+            status: context.status.clone(),
             penalties: Mutex::default(),
         })
     }
@@ -79,6 +83,15 @@ impl Sources {
             .entry(source.clone())
             .and_modify(|current| *current = end.max(*current))
             .or_insert(end);
+    }
+
+    fn record_reachability(&self, source: &Source, result: &Result<Candidate, NodeFailure>) {
+        self.status.send_if_modified(|status| match result {
+            Err(failure) if failure.kind == FailureKind::Unreachable => {
+                status.unreachable_sources.insert(source.clone())
+            }
+            _ => status.unreachable_sources.remove(source),
+        });
     }
 
     /// Whether a follower should leave `current` for `other` if both are up to date.
@@ -166,6 +179,7 @@ impl Sources {
         while !probes.is_empty() {
             let start_count = tokio::select! {
                 Some((result, source)) = probes.next() => {
+                    self.record_reachability(&source, &result);
                     match result {
                         Ok(candidate) if candidate.height >= minimum_height && candidate.age <= max_age => return Ok(candidate),
                         Ok(candidate) => newest = [candidate].into_iter().chain(newest).max_by_key(|candidate| candidate.height),
@@ -223,18 +237,14 @@ impl Sources {
             borsh::from_slice::<WireCertificate>(&response.get_ref().certificate)
                 .map_err(NodeFailure::from_invalid_response)
         });
-        let chain = self.config.connector.get_chain();
-        let may_hold_later_epoch = match &wire {
-            Ok(wire) => wire.header.height.epoch > chain.get_newest().get_epoch(),
-            // A removed node serves no view.
-            Err(failure) => failure.kind == FailureKind::Unavailable,
-        };
-        if may_hold_later_epoch {
-            timeout(PROBE_TIMEOUT, chain.fetch_files(channel.clone()))
-                .await
-                .ok();
+        // A removed node serves no view.
+        if (wire.as_ref()).is_err_and(|failure| failure.kind == FailureKind::Unavailable) {
+            let next_epoch = self.config.connector.get_cluster().get_epoch() + 1;
+            self.config.fetch_epoch(next_epoch, &channel).await.ok();
         }
-        let certificate = self.config.verify_certificate(wire?).await?;
+        let wire = wire?;
+        (self.config.fetch_epoch(wire.header.height.epoch, &channel)).await?;
+        let certificate = self.config.verify_certificate(wire).await?;
         Ok(Candidate {
             source: source.clone(),
             channel,

@@ -1,12 +1,16 @@
 //! Servers, followers and relays on loopback sockets, with views certified by real keys.
 
+mod epochs;
 mod faulty_server;
 mod fixture;
 mod follower;
 mod gateways;
+mod host_routes;
 mod kernel;
 mod limits;
 mod namespace;
+mod nexthop_ids;
+mod pins;
 mod relay;
 mod resolver;
 mod route_types;

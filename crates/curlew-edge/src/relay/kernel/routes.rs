@@ -1,6 +1,6 @@
 //! Writes the relay's own routes, those with its table, protocol and priority, and records which exist.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io;
 use std::sync::{Arc, mpsc};
 
@@ -31,18 +31,35 @@ pub(super) struct Routes {
     errors: ErrorReporter,
 }
 
-pub(super) fn list_routes(config: KernelConfig) -> io::Result<RouteMap> {
+/// The result of a dump of the routes that have the relay's protocol.
+#[derive(Default)]
+pub(super) struct RouteListing {
+    routes: RouteMap,
+    /// The routes that also have a dead path.
+    degraded_prefixes: BTreeSet<Prefix>,
+    /// The nexthop objects of the routes that have another table or priority.
+    pub other_object_ids: HashSet<u32>,
+}
+
+/// A `table_id` of 0 matches all tables.
+pub(super) fn list_routes(config: KernelConfig, table_id: u32) -> io::Result<RouteListing> {
     // Routes with equal paths share one allocation.
-    let mut actions = HashSet::<Action>::new();
-    let routes = dump_routes(config.table_id, config.protocol, |message| {
-        let route = parse_route(message).filter(|route| {
-            route.priority == config.priority && has_protocol(message, config.protocol)
-        })?;
+    let (mut actions, mut listing) = (HashSet::<Action>::new(), RouteListing::default());
+    let routes = dump_routes(table_id, config.protocol, |message| {
+        let route = parse_route(message).filter(|_| has_protocol(message, config.protocol))?;
         let action = route.merge_actions();
+        if (route.table_id, route.priority) != (config.table_id, config.priority) {
+            if let Action::Object(id) = action {
+                listing.other_object_ids.insert(id);
+            }
+            return None;
+        }
+        (listing.degraded_prefixes).extend(route.has_dead_path().then_some(route.prefix));
         actions.insert(action.clone());
         Some((route.prefix, actions.get(&action)?.clone()))
     })?;
-    Ok(routes.into_iter().collect())
+    listing.routes = routes.into_iter().collect();
+    Ok(listing)
 }
 
 /// Succeeds if the relay has no route to `prefix`.
@@ -60,19 +77,22 @@ fn is_missing(error: &io::Error) -> bool {
 }
 
 impl Routes {
-    pub fn load(
+    pub fn new(
         netlink: Arc<Netlink>,
         config: KernelConfig,
+        listing: RouteListing,
         errors: ErrorReporter,
     ) -> io::Result<Self> {
-        Ok(Self {
+        let mut routes = Self {
             netlink,
             config,
-            installed: list_routes(config)?,
+            installed: RouteMap::new(),
             unlisted: RouteMap::new(),
             changed_during_audit: None,
             errors,
-        })
+        };
+        routes.finish_audit(listing)?;
+        Ok(routes)
     }
 
     pub fn get_installed(&self) -> &RouteMap {
@@ -89,7 +109,8 @@ impl Routes {
         self.changed_during_audit = Some(Vec::new());
     }
 
-    pub fn finish_audit(&mut self, mut listed: RouteMap) {
+    pub fn finish_audit(&mut self, listing: RouteListing) -> io::Result<()> {
+        let mut listed = listing.routes;
         for prefix in self.changed_during_audit.take().unwrap_or_default() {
             set_action(&mut listed, prefix, self.installed.get(&prefix).cloned());
         }
@@ -99,6 +120,18 @@ impl Routes {
             while listed.next_if(|other| *other < prefix).is_some() {}
             listed.peek() != Some(&prefix)
         });
+        self.remove_dead_paths(listing.degraded_prefixes)
+    }
+
+    /// Linux shares one list of paths among equal IPv4 routes, so a rewritten route gets a working
+    /// path only once no route has the dead one. The next sweep then restores it.
+    fn remove_dead_paths(&mut self, prefixes: BTreeSet<Prefix>) -> io::Result<()> {
+        let take_action = |prefix| {
+            let action = std::mem::replace(self.installed.get_mut(&prefix)?, Action::Unusable);
+            Some((prefix, Some(action)))
+        };
+        let routes = Vec::from_iter(prefixes.into_iter().filter_map(take_action));
+        self.write_routes(routes).map(drop)
     }
 
     /// Gives each prefix its action, or deletes its route. No prefix may occur twice.

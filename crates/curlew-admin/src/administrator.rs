@@ -5,8 +5,9 @@
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
+use anyhow::Context;
 use curlew_storage::files;
-use curlew_types::{AdministratorKey, ClusterFile};
+use curlew_types::{AdministratorKey, ClusterFile, Hash};
 
 use super::build_input_error;
 
@@ -31,11 +32,8 @@ impl Administrator {
     pub(crate) fn sign_file(&self, file: &mut ClusterFile) -> anyhow::Result<()> {
         if file.previous_hash.is_some() {
             // Also for a plan, so that a read-only key directory fails before any node is sealed.
-            files::create_directory(&self.record_directory)?;
-            let lock_path = self.record_directory.join("lock");
-            let _lock = File::create(&lock_path)
-                .and_then(|lock| lock.lock().map(|()| lock))
-                .map_err(|error| files::add_path(error, "lock", &lock_path))?;
+            let lock = self.open_lock_file("lock")?;
+            (lock.lock()).map_err(|error| files::add_path(error, "lock", &self.record_directory))?;
             if !file.is_plan() {
                 self.record_file(file)?;
             }
@@ -44,21 +42,47 @@ impl Administrator {
         Ok(())
     }
 
-    fn record_file(&self, file: &ClusterFile) -> anyhow::Result<()> {
-        let name = format!("{}-{}.toml", file.cluster_id, file.epoch);
+    fn open_lock_file(&self, name: &str) -> anyhow::Result<File> {
+        files::create_directory(&self.record_directory)?;
         let path = self.record_directory.join(name);
+        Ok(File::create(&path).map_err(|error| files::add_path(error, "lock", &path))?)
+    }
+
+    /// Keeps this key out of other epoch changes until the result is dropped. Two coordinators that
+    /// need each other's keys would otherwise bind them to different files.
+    pub(crate) fn lock_for_change(&self) -> anyhow::Result<File> {
+        let lock = self.open_lock_file("change-lock")?;
+        lock.try_lock().with_context(|| {
+            format!("another epoch change is using {}", self.record_directory.display())
+        })?;
+        Ok(lock)
+    }
+
+    fn get_record_path(&self, file: &ClusterFile) -> PathBuf {
+        (self.record_directory).join(format!("{}-{}.toml", file.cluster_id, file.epoch))
+    }
+
+    /// Checks that this key has signed no cluster file of `file`'s epoch but the one with `allowed_hash`.
+    pub(crate) fn check_record(&self, file: &ClusterFile, allowed_hash: Option<Hash>) -> anyhow::Result<()> {
+        let path = self.get_record_path(file);
         if path.try_exists()? {
             let recorded = files::parse_file("signing record", &path, ClusterFile::from_toml)?;
-            let (actual, expected) = (file.compute_hash(), recorded.compute_hash());
-            if actual != expected {
+            let recorded_hash = recorded.compute_hash();
+            if allowed_hash != Some(recorded_hash) {
                 return Err(build_input_error(format!(
-                    "this key has already signed cluster file {expected} for epoch {}, and \
-                     refuses {actual}: run change-epoch on a copy of {}",
+                    "this key has already signed cluster file {recorded_hash} for epoch {}, and \
+                     refuses another: run change-epoch on a copy of {}",
                     file.epoch,
                     path.display()
                 )));
             }
         }
+        Ok(())
+    }
+
+    fn record_file(&self, file: &ClusterFile) -> anyhow::Result<()> {
+        self.check_record(file, Some(file.compute_hash()))?;
+        let path = self.get_record_path(file);
         // An existing record is written again, since its writer may have ended before the fsync.
         let unsigned = ClusterFile {
             signatures: Vec::new(),

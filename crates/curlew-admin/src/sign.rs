@@ -4,7 +4,7 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use curlew_storage::files;
-use curlew_types::{ClusterFile, verify_starting_root};
+use curlew_types::{ClusterFile, Hash, verify_starting_root};
 
 use crate::{Administrator, build_input_error};
 
@@ -37,7 +37,8 @@ pub fn read_signer_input(mut reader: impl Read) -> anyhow::Result<(ClusterFile, 
 }
 
 /// Signs `file` if it is valid, derives from the plan in `plan_file`, and has a `starting_root`
-/// that `proof` justifies. `is_forced` skips the last check.
+/// that `proof` justifies. `is_forced` skips the last check. With a plan, `proof` is the hash of
+/// the cluster file that the coordinator resumes, or empty.
 pub fn check_and_sign_file(
     administrator: &Administrator,
     file: &mut ClusterFile,
@@ -63,6 +64,11 @@ pub fn check_and_sign_file(
         )));
     }
     let is_seal = file.is_plan() && file.epoch > 1;
+    // A key that will refuse the cluster file does so before any node is sealed.
+    if is_seal && plan_file.is_some() {
+        let _lock = administrator.lock_for_change()?;
+        administrator.check_record(file, proof.try_into().ok().map(Hash))?;
+    }
     if !is_seal && !is_forced {
         verify_starting_root(file, proof).map_err(|error| {
             build_input_error(format!(

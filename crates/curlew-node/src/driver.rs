@@ -34,6 +34,7 @@ impl Driver {
         let handover = Handover {
             cluster_hash: self.shared.cluster.get_hash(),
             table: status.table,
+            view: status.view,
             is_lost: status.role == Role::Lost,
             rate_limits: status.rate_limits,
         };
@@ -145,7 +146,10 @@ impl Driver {
             }
             Action::AnswerSeal(reply) => {
                 // Without a receiver, the call has timed out and will be repeated.
-                self.shared.seal_replies.send(reply).ok();
+                self.shared.seal_replies.send((reply, true)).ok();
+            }
+            Action::AnswerSealBeforeFence(reply) => {
+                self.shared.seal_replies.send((reply, false)).ok();
             }
             Action::Unpublish => self.shared.publisher.withdraw_view(),
             Action::Verify(job) => self.jobs.submit_verification(job),

@@ -34,7 +34,7 @@ use crate::standby::Standby;
 use crate::starting_table::fetch_starting_table;
 use crate::storage::{Storage, StorageEvent, StorageThread};
 use crate::threads::{build_runtime, exit_with_failure, spawn_thread};
-use crate::{Error, Hooks, Membership, NodeConfig, http};
+use crate::{Error, Hooks, Membership, NodeConfig, http, previous_view};
 
 /// The HTTP server runs below the priority of votes and receipts.
 const HTTP_NICE_INCREMENT: i32 = 5;
@@ -125,6 +125,7 @@ impl Host {
         }
         let connector = build_connector(&cluster, &keys)?;
         runtime.spawn(fetch_starting_table(shared.clone(), connector.clone()));
+        runtime.spawn(previous_view::remove_when_replaced(shared.clone(), self.config.clone()));
         let poller_shared = shared.clone();
         runtime.spawn(poll_cluster_files(
             connector,
@@ -179,6 +180,7 @@ impl Host {
                 Handover {
                     cluster_hash: cluster.get_hash(),
                     table,
+                    view: decided.get_view().cloned(),
                     is_lost: true,
                     rate_limits: Default::default(),
                 },
@@ -198,6 +200,7 @@ impl Host {
             keys: Arc::new(keys.clone()),
             boot_nonce: self.boot_nonce,
             participant,
+            pinned_table: Arc::default(),
         };
         let listener = self.api_listener.try_clone().map_err(Error::ApiServer)?;
         ApiServer::start(listener, &self.chain, epochs)

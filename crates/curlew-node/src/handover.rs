@@ -11,9 +11,10 @@ use curlew_protocol::{DurableState, EpochChange, LogRecord, RateLimitState};
 use curlew_storage::files;
 use curlew_table::{Delta, Table};
 use curlew_types::frame::{FileFormat, Framing, HeaderError};
-use curlew_types::{BootNonce, Cluster, ClusterFile, Hash, NodeIndex};
+use curlew_types::{BootNonce, Cluster, ClusterFile, Hash, NodeIndex, View};
 use parking_lot::Mutex;
 
+use crate::previous_view;
 use crate::storage::{self, Storage};
 
 /// Holds one frame for each [`StoredStart`].
@@ -90,6 +91,8 @@ pub struct Handover {
     pub cluster_hash: Hash,
     /// The decided table at the end of the log.
     pub table: Table,
+    /// The view of `table`, if it has a certificate.
+    pub view: Option<View>,
     pub is_lost: bool,
     pub rate_limits: RateLimitState,
 }
@@ -99,6 +102,7 @@ impl Handover {
         Self {
             cluster_hash: state.cluster_hash,
             table: state.decided.get_table().clone(),
+            view: state.decided.get_view().cloned(),
             is_lost: state.is_lost,
             rate_limits: state.rate_limits.clone(),
         }
@@ -160,7 +164,13 @@ impl Handover {
         let has_file = disk.has_file(FILE_NAME)?;
         let bytes = has_file.then(|| disk.read_durable(FILE_NAME)).transpose()?;
         let stored = decode_stored_starts(&bytes.unwrap_or_default())?;
+        let member_view = node.and(self.view.clone());
         let (record, state) = self.build_epoch_record(stored, cluster, node);
+        if let Some(view) = member_view
+            && state.decided.get_height() < cluster.get_starting_height()
+        {
+            previous_view::save_view(&*disk, &view)?;
+        }
         storage.commit_records(&[record])?;
         // Its boot nonce must not vouch for this disk again after a later loss.
         if has_file {

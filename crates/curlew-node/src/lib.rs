@@ -16,6 +16,7 @@ mod memory;
 mod mesh;
 mod metrics;
 mod node;
+mod previous_view;
 mod shared;
 mod signed_height;
 mod standby;

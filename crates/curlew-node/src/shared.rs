@@ -30,13 +30,19 @@ pub(crate) struct Shared {
     /// Holds the newest durable view.
     pub publisher: ViewPublisher,
     pub pending_replies: PendingReplies,
-    pub seal_replies: broadcast::Sender<Box<SealReply>>,
+    /// Each with whether the node had passed the fence.
+    pub seal_replies: broadcast::Sender<(Box<SealReply>, bool)>,
     pub status: Mutex<Arc<StatusSnapshot>>,
 }
 
 impl Shared {
     pub fn get_status(&self) -> Arc<StatusSnapshot> {
         self.status.lock().clone()
+    }
+
+    /// Returns the newest durable view, unless it is of an earlier epoch.
+    pub fn get_epoch_view(&self) -> Option<View> {
+        (self.publisher.get_view()).filter(|view| view.get_height().epoch == self.cluster.get_epoch())
     }
 
     pub fn get_view_age(&self, view: &View) -> Duration {

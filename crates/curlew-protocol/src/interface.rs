@@ -69,7 +69,7 @@ pub enum Event {
     Verified(VerificationOutput),
     /// The process is about to exit. The node hands over its roles, and goes on working meanwhile.
     Stop,
-    /// A verified seal of this epoch. Only a voting node answers it, with [`Action::AnswerSeal`].
+    /// A verified seal of this epoch. A voting node answers it with [`Action::AnswerSeal`].
     Seal,
     /// The epoch's starting table, for a node that entered the epoch without it. A table with
     /// another root than the cluster file's is ignored.
@@ -101,6 +101,8 @@ pub enum Action {
     Verify(VerificationJob),
     /// The node has durably stopped voting in this epoch.
     AnswerSeal(Box<SealReply>),
+    /// The same, but the disk may lack votes, so this reply never counts toward a quorum.
+    AnswerSealBeforeFence(Box<SealReply>),
     /// This node expects large messages from the peer: give it the full receive window for a while.
     GrantWindow(NodeIndex),
     /// Close the connection to `peer` and refuse it for `duration`.

@@ -7,7 +7,7 @@ use curlew_table::Table;
 
 use crate::{
     AdministratorKey, AdministratorSignature, Cluster, ClusterFile, Domain, Error, Hash, Height,
-    NodeIndex, NodeKey, Result, View, WireRequest, remove_redundant_requests,
+    NodeIndex, NodeKey, Result, Decided, WireRequest, remove_redundant_requests,
 };
 
 /// Identifies one process, which enters each epoch at most once.
@@ -50,10 +50,20 @@ pub struct SealReply {
 
 /// A table that dominates every view that a sealed epoch can ever certify.
 pub struct StartingTable {
-    pub view: View,
+    pub view: Decided,
     /// Joined into the table of `view`, these give `table`.
     pub pending: Vec<WireRequest>,
     pub table: Table,
+}
+
+impl StartingTable {
+    /// Joins the verified `requests` into the table of `view`.
+    pub fn new<'a>(view: Decided, requests: impl Iterator<Item = &'a WireRequest>) -> Self {
+        let mut pending: Vec<_> = requests.cloned().collect();
+        remove_redundant_requests(&mut pending, |request| request.is_dominated_by(view.get_table()));
+        let table = (view.get_table()).join_records(pending.iter().flat_map(WireRequest::iter_records));
+        Self { view, pending, table }
+    }
 }
 
 /// The replies that count toward a starting table.
@@ -70,8 +80,7 @@ impl SealReplies {
         self.0.len()
     }
 
-    /// Returns the starting table if `quorum` nodes have replied. Only a forced recovery passes
-    /// less than the cluster's quorum. `view` must reach every reply's height.
+    /// Returns the starting table if `quorum` nodes have replied. `view` must reach every reply's height.
     ///
     /// A reply from an outdated process is removed, and its sender is passed to `on_discard`: a
     /// later process of that node may have lost the seal with its disk, and voted. Its second boot
@@ -80,29 +89,20 @@ impl SealReplies {
         &mut self,
         cluster: &Cluster,
         quorum: usize,
-        view: View,
+        view: impl Into<Decided>,
         mut on_discard: impl FnMut(NodeIndex),
     ) -> Option<StartingTable> {
+        let view = view.into();
         while self.0.len() >= quorum {
             let requests = self.0.values().flat_map(|reply| &reply.pending);
-            let mut pending: Vec<_> = requests.cloned().collect();
-            remove_redundant_requests(&mut pending, |request| {
-                request.is_dominated_by(view.get_table())
-            });
-            let table = view
-                .get_table()
-                .join_records(pending.iter().flat_map(WireRequest::iter_records));
+            let starting_table = StartingTable::new(view.clone(), requests);
             let outdated = self.0.extract_if(.., |node, reply| {
-                table
+                starting_table.table
                     .get_boot_record(&cluster.get_node(*node).identity_key)
                     .is_some_and(|record| record.height > reply.newest_height)
             });
             if outdated.inspect(|(node, _)| on_discard(*node)).count() == 0 {
-                return Some(StartingTable {
-                    view,
-                    pending,
-                    table,
-                });
+                return Some(starting_table);
             }
         }
         None

@@ -7,6 +7,7 @@ pub mod backup;
 mod certificate;
 mod cluster;
 mod crypto;
+mod decided;
 mod epoch;
 mod error;
 mod evidence;
@@ -37,6 +38,7 @@ pub use crypto::{
     VerificationCounts, Verifier, get_verification_counts,
 };
 pub use curlew_table::{Hash, Height, NodeKey};
+pub use decided::{Decided, decode_optional_certificate};
 pub use epoch::{BootNonce, CoordinatorToken, Seal, SealReplies, SealReply, StartingTable};
 pub use error::{Error, Result};
 pub use evidence::Evidence;
@@ -51,7 +53,7 @@ pub use request::{
     remove_redundant_requests, sign_boot_request, sign_request, sign_request_with, verify_request,
     verify_requests,
 };
-pub use starting_root::{SignedSealReply, encode_starting_root_proof, verify_starting_root};
+pub use starting_root::{SignedSealReply, decode_proof_height, encode_starting_root_proof, verify_starting_root};
 pub use term::{
     Candidates, TermCertificate, TermVote, WireTermCertificate, combine_term_votes,
     verify_term_certificate,

@@ -6,12 +6,12 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use curlew_table::Table;
 
-use crate::backup::{decode_backup, encode_backup};
+use crate::backup::{decode_backup, decode_table, encode_backup, encode_table};
 use crate::cluster::check_range;
 use crate::frame::FileFormat;
 use crate::{
     Cluster, ClusterFile, Domain, Error, Hash, NodeIndex, Result, SealReplies, SealReply,
-    Signature, Signer, View, encode_borsh, verify_requests,
+    Signature, Signer, Decided, Height, encode_borsh, verify_requests,
 };
 
 const FORMAT: FileFormat = FileFormat {
@@ -51,11 +51,21 @@ fn build_message(cluster: &Cluster, reply: &SealReply) -> Vec<u8> {
 /// follows `cluster`.
 pub fn encode_starting_root_proof(
     cluster: &Cluster,
-    view: &View,
+    decided: &(impl Clone + Into<Decided>),
     replies: &[(NodeIndex, SignedSealReply)],
 ) -> Vec<u8> {
-    let body = encode_borsh(&(cluster.get_file(), encode_backup(view), replies));
-    [FORMAT.encode_header(), body].concat()
+    // An epoch without a certificate has an empty backup, and its own starting table at the end.
+    let (backup, records) = match decided.clone().into() {
+        Decided::Certified(view) => (encode_backup(&view), Vec::new()),
+        Decided::Starting { table, .. } => (Vec::new(), encode_table(&table)),
+    };
+    let body = encode_borsh(&(cluster.get_file(), backup, replies));
+    [FORMAT.encode_header(), body, records].concat()
+}
+
+/// Returns the height of the table from which `proof` starts. It need not hold a quorum of replies.
+pub fn decode_proof_height(proof: &[u8], cluster: &Cluster) -> Result<Height> {
+    decode_proof(cluster.get_hash(), proof).map(|(_, decided, _)| decided.get_height())
 }
 
 /// Checks that the starting table of `file` holds every update that the previous epoch can ever
@@ -69,12 +79,24 @@ pub fn verify_starting_root(file: &ClusterFile, proof: &[u8]) -> Result<()> {
     check_range("starting_root", file.starting_root, root, root)
 }
 
-fn rebuild_table(previous_hash: Hash, proof: &[u8]) -> Result<Table> {
-    let (file, backup, signed_replies): (_, Vec<u8>, Vec<(NodeIndex, SignedSealReply)>) =
-        borsh::from_slice(FORMAT.strip_header(proof).map_err(build_error)?).map_err(build_error)?;
+type IndexedReplies = Vec<(NodeIndex, SignedSealReply)>;
+
+fn decode_proof(previous_hash: Hash, proof: &[u8]) -> Result<(Cluster, Decided, IndexedReplies)> {
+    let mut bytes = FORMAT.strip_header(proof).map_err(build_error)?;
+    let (file, backup, replies): (_, Vec<u8>, _) =
+        BorshDeserialize::deserialize(&mut bytes).map_err(build_error)?;
     let cluster = Cluster::new(file)?;
     cluster.check_hash(previous_hash)?;
-    let view = decode_backup(&backup, &cluster)?;
+    let decided = match (&backup[..], bytes) {
+        ([], records) => Decided::new(None, decode_table(records)?, &cluster)?,
+        (backup, []) => decode_backup(backup, &cluster)?.into(),
+        _ => return Err(build_error("it has bytes after the seal replies")),
+    };
+    Ok((cluster, decided, replies))
+}
+
+fn rebuild_table(previous_hash: Hash, proof: &[u8]) -> Result<Table> {
+    let (cluster, view, signed_replies) = decode_proof(previous_hash, proof)?;
     // A request that the table omits can still displace another, so all of them are verified.
     let requests: BTreeMap<_, _> = (signed_replies.iter())
         .flat_map(|(_, signed)| &signed.reply.pending)

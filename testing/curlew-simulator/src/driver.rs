@@ -233,6 +233,7 @@ impl Simulator {
                     request_ids,
                     result,
                 } => self.send_responses(index, request_ids, result)?,
+                Action::AnswerSealBeforeFence(_) => {}
                 Action::AnswerSeal(reply) => {
                     let view = self.get_published_view(index).cloned();
                     self.seal_replies.insert(node, (*reply, view));

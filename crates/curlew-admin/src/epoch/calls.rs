@@ -1,5 +1,6 @@
 //! Calls to many nodes, of which some may fail.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use curlew_client::sanitize_message;
@@ -70,7 +71,7 @@ pub async fn collect_quorum<T>(
         .map(|(index, call)| async move { (index, call.await) })
         .collect();
     let mut results: Vec<_> = file.nodes.iter().map(|_| None).collect();
-    let (mut success_count, mut failures, mut quorum_at) = (0, Vec::new(), started_at);
+    let (mut success_count, mut failures, mut quorum_at) = (0, BTreeMap::new(), started_at);
     while !calls.is_empty() {
         tokio::select! {
             Some((index, result)) = calls.next() => match result {
@@ -81,11 +82,18 @@ pub async fn collect_quorum<T>(
                         quorum_at = Instant::now();
                     }
                 }
-                Err(error) => failures.push(format!("{:?}: {}", file.nodes[index].name, describe_failure(&error))),
+                Err(error) => drop(failures.insert(index, describe_failure(&error))),
             },
             () = sleep_until(quorum_at + grace_period), if success_count >= quorum => break,
         }
     }
+    let failures: Vec<_> = (file.nodes.iter().enumerate())
+        .filter(|(index, _)| results[*index].is_none())
+        .map(|(index, node)| match failures.get(&index) {
+            Some(failure) => format!("{:?}: {failure}", node.name),
+            None => format!("{:?} has not yet {step}", node.name),
+        })
+        .collect();
     if success_count < quorum {
         return Err(build_quorum_error(step, file, success_count, &failures));
     }

@@ -1,37 +1,33 @@
 //! The steps from a plan to the next epoch's unsigned cluster file.
 
 use std::collections::BTreeMap;
-use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::Context;
 use curlew_client::{Client, ViewWatch};
-use curlew_rpc::proto::epochs_client::EpochsClient;
-use curlew_rpc::proto::{self, COORDINATOR_TOKEN_KEY, CertifiedDelta, MAX_RESPONSE_BYTES};
-use curlew_storage::files;
+use curlew_rpc::proto::{self, CertifiedDelta};
 use curlew_table::Table;
 use curlew_types::{
-    BootNonce, Cluster, ClusterFile, CoordinatorToken, NodeIndex, NodeKey, Seal, SealReplies,
-    SignedSealReply, StartingTable, View, encode_borsh, encode_starting_root_proof,
-    verify_requests,
+    BootNonce, Cluster, ClusterFile, Decided, Height, NodeIndex, Seal, SealReplies, SealReply,
+    SignedSealReply, StartingTable, encode_borsh, encode_starting_root_proof, verify_requests,
 };
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 use tokio::time::Instant;
-use tonic::metadata::BinaryMetadataValue;
-use tonic::service::Interceptor;
-use tonic::service::interceptor::InterceptedService;
 use tonic::transport::Channel;
 
 use super::EpochChangeOptions;
 use super::calls::{
     RETRY_INTERVAL, build_quorum_error, collect_quorum, describe_failure, retry_call,
 };
+use super::host::Host;
 use super::signers::Signers;
-use crate::{build_input_error, check_credential, read_backup};
+use super::survey::{HostState, UNREACHABLE_TIMEOUT, probe_hosts, survey_hosts};
+use crate::{Error, build_input_error, check_credential, read_backup};
 
 /// Time that members beyond the quorum get to check the plan.
 const CHECK_GRACE_PERIOD: Duration = Duration::from_secs(3);
@@ -39,61 +35,117 @@ const CHECK_GRACE_PERIOD: Duration = Duration::from_secs(3);
 /// and a member that misses it only has to fetch the table from another.
 const STORE_GRACE_PERIOD: Duration = Duration::from_millis(50);
 
-/// A forced change waits this long for seal replies before it continues without a quorum.
-const FORCED_SEAL_TIMEOUT: Duration = Duration::from_secs(5);
-
-#[derive(Clone)]
-struct Token(BinaryMetadataValue);
-
-impl Interceptor for Token {
-    fn call(
-        &mut self,
-        mut request: tonic::Request<()>,
-    ) -> Result<tonic::Request<()>, tonic::Status> {
-        request
-            .metadata_mut()
-            .insert_bin(COORDINATOR_TOKEN_KEY, self.0.clone());
-        Ok(request)
-    }
-}
-
-type NodeClient = EpochsClient<InterceptedService<Channel, Token>>;
-
 struct Member {
-    client: NodeClient,
-    is_standby: bool,
+    /// In `Coordinator::hosts`.
+    host_index: usize,
     /// Of the process that accepted the plan.
     boot_nonce: Option<BootNonce>,
+    holds_base_table: bool,
 }
 
 pub struct Coordinator {
     cluster: Arc<Cluster>,
     plan: ClusterFile,
-    /// By index in `cluster`.
-    nodes: Vec<NodeClient>,
+    /// The nodes of `cluster` by index, and then the standbys of `plan`.
+    hosts: Vec<Host>,
+    /// By index in `hosts`. `None` if `views` follows the cluster, which makes a survey unnecessary.
+    host_states: Option<Vec<HostState>>,
     /// By index in `plan`.
     members: Vec<Member>,
-    /// The channels of `nodes` and `members`.
-    channels: Vec<Channel>,
-    views: watch::Receiver<View>,
-    /// A table that the members already hold. They get only the difference from it.
+    views: watch::Sender<Decided>,
+    /// A member that already holds this table gets only the difference from it.
     base_table: Table,
     is_forced: bool,
     timeout: Duration,
     report_progress: fn(String),
 }
 
-async fn forward_views(mut watch: ViewWatch, views: watch::Sender<View>) {
-    while !views.is_closed() {
+/// The result of the seal.
+pub struct SealedEpoch {
+    pub starting_table: StartingTable,
+    signed_replies: Vec<(NodeIndex, SignedSealReply)>,
+}
+
+impl SealedEpoch {
+    pub fn encode_proof(&self, cluster: &Cluster) -> Vec<u8> {
+        encode_starting_root_proof(cluster, &self.starting_table.view, &self.signed_replies)
+    }
+}
+
+async fn forward_views(mut watch: ViewWatch, views: watch::Sender<Decided>) {
+    // The coordinator holds the other sender.
+    while views.sender_count() > 1 {
         match watch.wait_for_view().await {
-            Ok(()) => drop(views.send_replace(watch.get_view().clone())),
+            Ok(()) => drop(views.send_replace(watch.get_view().clone().into())),
             Err(_) => tokio::time::sleep(RETRY_INTERVAL).await,
         }
     }
 }
 
+fn check_succession(plan: &ClusterFile, cluster: &Cluster) -> anyhow::Result<()> {
+    if plan.previous_hash != Some(cluster.get_hash()) {
+        return Err(build_input_error(format!(
+            "the plan of epoch {} does not follow the current epoch {}: assemble it again",
+            plan.epoch,
+            cluster.get_epoch()
+        )));
+    }
+    cluster.check_next_format_version(plan).map_err(build_input_error)
+}
+
+fn build_survivor_error(host: &Host, failure: &str) -> anyhow::Error {
+    Error::Unavailable(format!(
+        "node {:?} is reachable and may hold saved updates, but has not delivered them ({failure}): \
+         repair or upgrade it, raise --timeout-s, or stop it to recover without its data",
+        host.name
+    ))
+    .into()
+}
+
+/// Returns the newest table among `hosts` and the backup, and the state of each host.
+async fn find_newest_table(
+    client: &Client,
+    plan: &ClusterFile,
+    hosts: &[Host],
+    options: &EpochChangeOptions,
+) -> anyhow::Result<(Option<Decided>, Vec<HostState>)> {
+    let cluster = client.get_cluster();
+    let backup = (options.backup_file.as_ref()).map(|path| read_backup(path, cluster));
+    let mut newest = backup.transpose()?.map(Decided::from);
+    let reachability = probe_hosts(hosts, client.get_connector().get_chain()).await;
+    check_succession(plan, client.get_cluster())?;
+    let states = survey_hosts(hosts, reachability, &mut newest, cluster, options.timeout).await;
+    for (host, state) in hosts.iter().zip(&states) {
+        match state {
+            HostState::Failed(failure) if options.is_forced => {
+                return Err(build_survivor_error(host, failure));
+            }
+            HostState::Unreachable => {
+                (options.report_progress)(format!("warning: node {:?} is unreachable", host.name));
+            }
+            _ => {}
+        }
+    }
+    if let (Some(newest), Ok(seen_height)) = (&newest, client.get_minimum_height())
+        && newest.get_height() < seen_height
+    {
+        (options.report_progress)(format!(
+            "warning: this client has seen height {seen_height}, but the newest available table has height {}",
+            newest.get_height()
+        ));
+    }
+    Ok((newest, states))
+}
+
+fn build_delta(decided: &Decided, base_table: &Table) -> CertifiedDelta {
+    CertifiedDelta {
+        certificate: decided.encode_certificate().into(),
+        delta: decided.get_table().diff(base_table).encode().into(),
+    }
+}
+
 impl Coordinator {
-    /// Downloads the table and keeps following it.
+    /// Downloads the table from which the change starts.
     pub async fn connect(
         client: &Client,
         plan: &ClusterFile,
@@ -101,41 +153,19 @@ impl Coordinator {
         options: &EpochChangeOptions,
     ) -> anyhow::Result<Self> {
         check_credential(client.get_connector().get_credential(), plan)?;
-        let views = match &options.backup_file {
-            Some(path) => watch::channel(read_backup(path, client.get_cluster())?).1,
-            None => {
-                let view_watch = client.watch_views().await?;
-                let (sender, views) = watch::channel(view_watch.get_view().clone());
-                tokio::spawn(forward_views(view_watch, sender));
-                views
-            }
+        // A quorum of seal replies makes up for a stale view, so only a forced change needs the newest.
+        let view_watch = match options.is_forced {
+            true => Err(Error::Unavailable("no reachable node holds a table: add --backup".into()).into()),
+            false => client.watch_views().await.map_err(anyhow::Error::from),
         };
         let connector = client.get_connector();
         let cluster = connector.get_cluster().clone();
-        if plan.previous_hash != Some(cluster.get_hash()) {
-            return Err(build_input_error(format!(
-                "the plan of epoch {} does not follow the current epoch {}: assemble it again",
-                plan.epoch,
-                cluster.get_epoch()
-            )));
-        }
-        cluster
-            .check_next_format_version(plan)
-            .map_err(build_input_error)?;
+        check_succession(plan, &cluster)?;
         let key = signers.find_key(&cluster)?;
-        let mut channels = Vec::new();
-        let mut build_client = |channel: Channel, identity_key: &NodeKey| {
-            channels.push(channel.clone());
-            let token = encode_borsh(&CoordinatorToken::sign(key, &cluster, identity_key));
-            EpochsClient::with_interceptor(channel, Token(BinaryMetadataValue::from_bytes(&token)))
-                .max_decoding_message_size(MAX_RESPONSE_BYTES)
-        };
-        let (mut nodes, mut members) = (Vec::new(), Vec::new());
+        let (mut hosts, mut members) = (Vec::new(), Vec::new());
         for node in cluster.get_all_nodes().iter() {
-            nodes.push(build_client(
-                connector.connect_node(node)?,
-                &cluster.get_node(node).identity_key,
-            ));
+            let channel = connector.connect_node(node)?;
+            hosts.push(Host::new(channel, cluster.get_node(node), key, &cluster));
         }
         for member in &plan.nodes {
             // A new key with a current name and address is a key rotation.
@@ -147,25 +177,39 @@ impl Coordinator {
                         node.name == member.name && node.api_address == member.api_address
                     })
                 });
-            let client = match node {
-                Some(node) => nodes[node].clone(),
-                None => build_client(
-                    connector.connect_identity(member.api_address, member.identity_key)?,
-                    &member.identity_key,
-                ),
-            };
             members.push(Member {
-                client,
-                is_standby: node.is_none(),
+                host_index: node.unwrap_or(hosts.len()),
                 boot_nonce: None,
+                holds_base_table: true,
             });
+            if node.is_none() {
+                let channel = connector.connect_identity(member.api_address, member.identity_key)?;
+                hosts.push(Host::new(channel, member, key, &cluster));
+            }
         }
+        let (views, host_states) = match view_watch {
+            Ok(view_watch) if view_watch.get_view().get_height().epoch == cluster.get_epoch() => {
+                let views = watch::Sender::new(view_watch.get_view().clone().into());
+                tokio::spawn(forward_views(view_watch, views.clone()));
+                (views, None)
+            }
+            view_watch => {
+                let (newest, states) = find_newest_table(client, plan, &hosts, options).await?;
+                let height = newest.as_ref().map(Decided::get_height);
+                // An epoch that has certified no view ends with its own starting table.
+                if height.is_none() || !options.is_forced && height != Some(cluster.get_starting_height()) {
+                    view_watch?;
+                }
+                let newest = newest.context("no reachable node holds a table")?;
+                (watch::Sender::new(newest), Some(states))
+            }
+        };
         Ok(Self {
             cluster,
             plan: plan.clone(),
-            nodes,
+            hosts,
+            host_states,
             members,
-            channels,
             views,
             base_table: Table::default(),
             timeout: options.timeout,
@@ -174,15 +218,13 @@ impl Coordinator {
         })
     }
 
-    pub fn get_channels(&self) -> &[Channel] {
-        &self.channels
+    pub fn iter_channels(&self) -> impl Iterator<Item = &Channel> {
+        self.hosts.iter().map(|host| &host.channel)
     }
 
-    fn build_delta(&self, view: &View) -> CertifiedDelta {
-        CertifiedDelta {
-            certificate: encode_borsh(view.get_certificate()).into(),
-            delta: view.get_table().diff(&self.base_table).encode().into(),
-        }
+    /// The height of the newest table that the coordinator holds.
+    pub fn get_height(&self) -> Height {
+        self.views.borrow().get_height()
     }
 
     /// Checks the members' keys and gives the table to the new ones, while writes go on.
@@ -193,7 +235,7 @@ impl Coordinator {
         };
         let checks = self.members.iter().zip(0..).map(|(member, node)| {
             let (mut client, request) = (
-                member.client.clone(),
+                self.hosts[member.host_index].client.clone(),
                 proto::CheckPlanRequest {
                     node,
                     ..plan.clone()
@@ -221,7 +263,7 @@ impl Coordinator {
             && let Some(index) = results.iter().position(Option::is_none)
         {
             return Err(build_input_error(format!(
-                "node {:?} did not accept a plan with format_version {}: start or upgrade it first",
+                "node {:?} did not accept a plan with format_version {}: start or upgrade it, or assemble the plan again without --format-version",
                 self.plan.nodes[index].name, self.plan.format_version
             )));
         }
@@ -236,71 +278,64 @@ impl Coordinator {
             .filter(|(_, result)| result.is_none());
         if let Some(node) = failed.map(|(node, _)| node).find(is_new) {
             anyhow::bail!(
-                "node {:?} has a new key, and did not accept the plan at api_address {}",
+                "node {:?} has a new key, and did not accept the plan at api_address {}: \
+                 start it, or assemble the plan again without that key",
                 node.name,
                 node.api_address
             );
         }
 
-        let starting_height = self.cluster.get_starting_height();
-        let first_view = self
-            .views
-            .wait_for(|view| view.get_height() > starting_height);
-        tokio::time::timeout(self.timeout, first_view)
-            .await
-            .context("the current epoch has certified no view")??;
         // The second pass sends what changed during the first.
         for _ in 0..2 {
-            let view = self.views.borrow().clone();
-            if self.members.iter().any(|member| member.is_standby) {
-                self.load_standbys(&self.build_delta(&view)).await?;
+            let decided = self.views.borrow().clone();
+            let (height, starting_height) = (decided.get_height(), self.cluster.get_starting_height());
+            // A log holds only views of its own epoch.
+            if height > starting_height {
+                self.load_standbys(&decided).await?;
             }
-            self.base_table = view.get_table().clone();
+            for member in &mut self.members {
+                member.holds_base_table = match &self.host_states {
+                    _ if member.host_index >= self.cluster.get_node_count() => height > starting_height,
+                    Some(states) => {
+                        height >= starting_height
+                            && states[member.host_index] == HostState::Answered(Some(height))
+                    }
+                    None => true,
+                };
+            }
+            self.base_table = decided.get_table().clone();
         }
         Ok(())
     }
 
-    async fn load_standbys(&self, delta: &CertifiedDelta) -> anyhow::Result<()> {
-        let standbys = self
-            .members
-            .iter()
-            .zip(&self.plan.nodes)
-            .filter(|(member, _)| member.is_standby);
-        let loads = standbys.map(|(member, node)| async move {
-            let load = || async { Ok(member.client.clone().load_table(delta.clone()).await?) };
+    async fn load_standbys(&self, decided: &Decided) -> anyhow::Result<()> {
+        let delta = &LazyLock::new(|| build_delta(decided, &self.base_table));
+        let standbys = &self.hosts[self.cluster.get_node_count()..];
+        let loads = standbys.iter().map(|host| async move {
+            let load = || async { Ok(host.client.clone().load_table(CertifiedDelta::clone(delta)).await?) };
             (retry_call(self.timeout, load).await)
-                .with_context(|| format!("node {:?} did not load the table", node.name))
+                .with_context(|| format!("node {:?} did not load the table", host.name))
         });
         try_join_all(loads).await.map(drop)
     }
 
-    /// Seals the epoch, and has a quorum of the next one store the starting table.
-    /// Writes the proof of its root to `proof_file`.
-    pub async fn close_epoch(
-        &self,
-        seal: &Seal,
-        proof_file: Option<&Path>,
-    ) -> anyhow::Result<ClusterFile> {
-        let mut replies = BTreeMap::new();
-        let StartingTable {
-            view,
-            pending,
-            table,
-        } = self.seal_nodes(seal, &mut replies).await?;
-        let starting_root = self.plan.compute_starting_root(&table);
-        let request = &proto::StoreStartingTableRequest {
+    /// Has a quorum of the next epoch store `starting_table`. Returns the unsigned cluster file.
+    pub async fn store_starting_table(&self, starting_table: &StartingTable) -> anyhow::Result<ClusterFile> {
+        let StartingTable { view, pending, table } = starting_table;
+        let starting_root = self.plan.compute_starting_root(table);
+        let build_request = |base_table: &Table| proto::StoreStartingTableRequest {
             raised_minimum_request_epoch: self.plan.get_raised_minimum_request_epoch(),
-            decided: Some(self.build_delta(&view)),
-            pending: encode_borsh(&pending).into(),
+            decided: Some(build_delta(view, base_table)),
+            pending: encode_borsh(pending).into(),
             starting_root: encode_borsh(&starting_root).into(),
         };
+        let delta_request = build_request(&self.base_table);
+        let whole_table_request = LazyLock::new(|| build_request(&Table::default()));
         let stores = self.members.iter().map(|member| {
+            let request = if member.holds_base_table { &delta_request } else { &*whole_table_request };
             retry_call(self.timeout, move || async move {
-                let response = member
-                    .client
-                    .clone()
-                    .store_starting_table(request.clone())
-                    .await?;
+                let mut client = self.hosts[member.host_index].client.clone();
+                let response = client.store_starting_table(request.clone()).await?;
                 Ok(BootNonce::try_from(&response.get_ref().boot_nonce[..])?)
             })
         });
@@ -312,12 +347,6 @@ impl Coordinator {
             self.report_progress,
         )
         .await?;
-        if let Some(path) = proof_file {
-            let proof = encode_starting_root_proof(&self.cluster, &view, &Vec::from_iter(replies));
-            // Like a backup, it holds the whole table. No file names an earlier run's root yet.
-            std::fs::remove_file(path).ok();
-            files::write_secret(path, proof)?;
-        }
         let mut file = ClusterFile {
             starting_root,
             ..self.plan.to_plan()
@@ -331,30 +360,41 @@ impl Coordinator {
         Ok(file)
     }
 
-    /// Leaves the replies that the result is built from in `signed_replies`.
-    async fn seal_nodes(
-        &self,
-        seal: &Seal,
-        signed_replies: &mut BTreeMap<NodeIndex, SignedSealReply>,
-    ) -> anyhow::Result<StartingTable> {
-        let (started_at, request) = (
-            Instant::now(),
-            &proto::SealRequest {
-                seal: encode_borsh(seal).into(),
-            },
-        );
-        let timeout = if self.is_forced {
-            FORCED_SEAL_TIMEOUT
-        } else {
-            self.timeout
-        };
+    fn is_unreachable(&self, node: NodeIndex) -> bool {
+        (self.host_states.as_ref())
+            .is_some_and(|states| states[usize::from(node)] == HostState::Unreachable)
+    }
+
+    /// Keeps sending `seal` to the unreachable nodes until the result is dropped. A quorum of them
+    /// that returns while the file is signed would otherwise certify updates that the file lacks.
+    pub fn seal_returning_nodes(&self, seal: &Seal) -> JoinSet<()> {
+        let request = proto::SealRequest { seal: encode_borsh(seal).into(), is_forced: false };
+        let nodes = self.cluster.get_all_nodes().iter();
+        (nodes.filter(|node| self.is_unreachable(*node)))
+            .map(|node| {
+                let (mut client, request) = (self.hosts[usize::from(node)].client.clone(), request.clone());
+                async move {
+                    while client.seal(request.clone()).await.is_err() {
+                        tokio::time::sleep(RETRY_INTERVAL).await;
+                    }
+                }
+            })
+            .collect()
+    }
+
+    /// Seals a quorum, or in a forced change every reachable node, and joins their replies.
+    pub async fn seal_nodes(&self, seal: &Seal) -> anyhow::Result<SealedEpoch> {
+        let started_at = Instant::now();
+        let request = &proto::SealRequest { seal: encode_borsh(seal).into(), is_forced: self.is_forced };
         let ask_node = |node, delay| async move {
             tokio::time::sleep(delay).await;
+            let timeout = if self.is_forced && self.is_unreachable(node) {
+                UNREACHABLE_TIMEOUT
+            } else {
+                self.timeout
+            };
             let timeout = timeout.saturating_sub(started_at.elapsed());
-            (
-                node,
-                retry_call(timeout, || self.fetch_reply(node, request.clone())).await,
-            )
+            (node, retry_call(timeout, || self.fetch_reply(node, request.clone())).await)
         };
         let mut calls: FuturesUnordered<_> = self
             .cluster
@@ -363,17 +403,27 @@ impl Coordinator {
             .map(|node| ask_node(node, Duration::ZERO))
             .collect();
         let (mut replies, mut failures) = (SealReplies::default(), Vec::new());
+        let mut signed_replies = BTreeMap::new();
+        // Also of the replies that count toward no quorum.
+        let mut pending_by_node = BTreeMap::new();
+        let mut survivor_error = None;
         while let Some((node, result)) = calls.next().await {
+            let host = &self.hosts[usize::from(node)];
             match result {
-                Ok(signed) => {
-                    replies.insert(node, signed.reply.clone());
-                    signed_replies.insert(node, signed);
+                Ok((reply, signed)) => {
+                    if let Some(signed) = signed {
+                        replies.insert(node, reply.clone());
+                        signed_replies.insert(node, signed);
+                    }
+                    pending_by_node.insert(node, reply.pending);
                 }
-                Err(error) => failures.push(format!(
-                    "{:?}: {}",
-                    self.cluster.get_node(node).name,
-                    describe_failure(&error)
-                )),
+                Err(error) => {
+                    let failure = describe_failure(&error);
+                    if !self.is_unreachable(node) && !pending_by_node.contains_key(&node) {
+                        survivor_error = Some(build_survivor_error(host, &failure));
+                    }
+                    failures.push(format!("{:?}: {failure}", host.name));
+                }
             }
             let view = self.views.borrow().clone();
             let discard = |node| {
@@ -390,45 +440,70 @@ impl Coordinator {
                     "a quorum is sealed after {} ms",
                     started_at.elapsed().as_millis()
                 ));
-                return Ok(starting_table);
+                return Ok(SealedEpoch { starting_table, signed_replies: Vec::from_iter(signed_replies) });
             }
         }
-        let view = self.views.borrow().clone();
-        if self.is_forced
-            && let Some(starting_table) = replies.build_starting_table(&self.cluster, 0, view, drop)
-        {
-            (self.report_progress)(format!(
-                "warning: forced with {} of {} seal replies: updates saved after height {} may be lost",
+        if !self.is_forced {
+            return Err(build_quorum_error(
+                "answered the seal",
+                self.cluster.get_file(),
                 replies.get_count(),
-                self.cluster.get_quorum(),
-                starting_table.view.get_height()
+                &failures,
             ));
-            return Ok(starting_table);
         }
-        Err(build_quorum_error(
-            "answered the seal",
-            self.cluster.get_file(),
+        survivor_error.map_or(Ok(()), Err)?;
+        let view = self.views.borrow().clone();
+        (self.report_progress)(format!(
+            "warning: forced with {} of {} seal replies: updates saved after height {} may be lost",
             replies.get_count(),
-            &failures,
-        ))
+            self.cluster.get_quorum(),
+            view.get_height()
+        ));
+        Ok(SealedEpoch {
+            starting_table: StartingTable::new(view, pending_by_node.values().flatten()),
+            signed_replies: Vec::from_iter(signed_replies),
+        })
     }
 
-    /// Returns the verified reply of `node`, once `views` has reached its certificate.
+    /// Returns the verified reply of `node`, once `views` has reached its certificate. It is signed
+    /// if the node has passed its fence.
     async fn fetch_reply(
         &self,
         node: NodeIndex,
         request: proto::SealRequest,
-    ) -> anyhow::Result<SignedSealReply> {
-        let response = self.nodes[usize::from(node)].clone().seal(request).await?;
-        let signed: SignedSealReply = borsh::from_slice(&response.get_ref().reply)?;
-        signed.verify_signature(&self.cluster, node)?;
-        let (cluster, pending) = (self.cluster.clone(), signed.reply.pending.clone());
+    ) -> anyhow::Result<(SealReply, Option<SignedSealReply>)> {
+        let host = &self.hosts[usize::from(node)];
+        let response = host.client.clone().seal(request).await?.into_inner();
+        let (reply, signed) = if response.reply.is_empty() {
+            (borsh::from_slice(&response.unsigned_reply)?, None)
+        } else {
+            let signed: SignedSealReply = borsh::from_slice(&response.reply)?;
+            signed.verify_signature(&self.cluster, node)?;
+            (signed.reply.clone(), Some(signed))
+        };
+        let (cluster, pending) = (self.cluster.clone(), reply.pending.clone());
         tokio::task::spawn_blocking(move || verify_requests(pending, &cluster)).await??;
         // A forged height only delays this reply: the view that reaches it is verified.
-        self.views
-            .clone()
-            .wait_for(|view| view.get_height() >= signed.reply.decided_height)
-            .await?;
-        Ok(signed)
+        let is_reached = |view: &Decided| view.get_height() >= reply.decided_height;
+        while self.host_states.is_some() && !is_reached(&self.views.borrow().clone()) {
+            self.download_newer_table(host).await?;
+        }
+        self.views.subscribe().wait_for(is_reached).await?;
+        Ok((reply, signed))
+    }
+
+    async fn download_newer_table(&self, host: &Host) -> anyhow::Result<()> {
+        let held = self.views.borrow().clone();
+        let pinned = (host.pin_table(&self.cluster).await?)
+            .filter(|pinned| pinned.height > held.get_height())
+            .context("its table is below the decided_height of its seal reply")?;
+        let download = host.download_table(&pinned, Some(&held), &self.cluster, self.timeout);
+        let decided = download.await?;
+        self.views.send_modify(|newest| {
+            if decided.get_height() > newest.get_height() {
+                *newest = decided;
+            }
+        });
+        Ok(())
     }
 }

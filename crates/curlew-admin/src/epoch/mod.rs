@@ -1,11 +1,13 @@
 //! Coordinates an epoch change (`docs/protocol.md` section 10).
 //!
 //! The plan file and the proof beside it are the only state. The plan becomes the next cluster file
-//! before any signature on that file exists, so a rerun never produces a second one.
+//! before any signature on that file exists, and a rerun replaces it only while none does.
 
 mod calls;
 mod coordinator;
+mod host;
 mod signers;
+mod survey;
 
 use std::fs::File;
 use std::path::PathBuf;
@@ -16,7 +18,7 @@ use curlew_client::Client;
 use curlew_rpc::proto::AddClusterFileRequest;
 use curlew_rpc::proto::cluster_files_client::ClusterFilesClient;
 use curlew_storage::files;
-use curlew_types::{Cluster, ClusterFile, Height, Seal, encode_borsh};
+use curlew_types::{Cluster, ClusterFile, Height, Seal, decode_proof_height, encode_borsh, verify_starting_root};
 use tonic::transport::Channel;
 
 use self::calls::{RETRY_INTERVAL, collect_quorum, retry_call};
@@ -65,7 +67,7 @@ impl EpochChange {
                 "--force needs a plan assembled with --collect-tombstones, which makes readers replace their tables",
             ));
         }
-        let signers = Signers::load(&options.key_files, &options.signer_commands)?;
+        let signers = Signers::load(&options)?;
         Ok(Self {
             options,
             file,
@@ -76,46 +78,114 @@ impl EpochChange {
 
     /// Returns the signed cluster file and a certified height of its epoch.
     pub async fn run(self, client: &Client) -> anyhow::Result<(ClusterFile, Height)> {
-        let (options, signers, mut file) = (&self.options, &self.signers, self.file);
-        let path = &options.plan_file;
-        let mut sealing = None;
-        if file.is_plan() {
-            let prepare = async {
-                let mut coordinator = Coordinator::connect(client, &file, signers, options).await?;
-                let seal = Seal::from_plan(&signers.sign_file(&file, &[], client.get_cluster())?);
-                coordinator.prepare_members().await?;
-                anyhow::Ok((coordinator, seal))
-            };
-            sealing = Some(prepare.await.context("this run has sealed no node")?);
+        let sealing = self.prepare_seal(client).await.context("this run has sealed no node")?;
+        (self.finish_change(client, sealing).await)
+            .context("writes may be stopped: fix the cause and run this command again")
+    }
+
+    /// Returns `None` if an earlier run has ended the epoch for good, so that its file is final.
+    async fn prepare_seal(&self, client: &Client) -> anyhow::Result<Option<Sealing>> {
+        let (options, signers, file) = (&self.options, &self.signers, &self.file);
+        let has_started = || !file.is_plan() && client.get_cluster().get_epoch() >= file.epoch;
+        let mut proof = Vec::new();
+        if !file.is_plan() {
+            proof = read_proof(&options.plan_file)?;
+            // Only a tombstone collection can be forced.
+            if file.get_raised_minimum_request_epoch().is_none()
+                || has_started()
+                || verify_starting_root(file, &proof).is_ok()
+            {
+                return Ok(None);
+            }
         }
-        let finish = async {
-            if let Some((coordinator, seal)) = &sealing {
-                let proof_file =
-                    (!options.signer_commands.is_empty()).then(|| get_proof_path(path));
-                file = coordinator.close_epoch(seal, proof_file.as_deref()).await?;
-                files::write_atomically(path, file.to_toml())?;
-            }
-            let previous = client
-                .get_cluster()
-                .select_epoch(file.previous_hash.context("previous_hash is missing")?);
-            let verify = |file: &ClusterFile| {
-                Cluster::new(file.clone()).and_then(|next| previous.verify_successor(&next))
-            };
-            if verify(&file).is_err() {
-                file = signers.sign_file(&file, &read_proof(path)?, previous)?;
-                verify(&file).map_err(build_input_error)?;
-                files::write_atomically(path, file.to_toml())?;
-            }
-            let channels = sealing
-                .iter()
-                .flat_map(|(coordinator, _)| coordinator.get_channels());
-            start_epoch(client, previous, &file, channels, options).await
+        let plan = file.to_plan();
+        let mut coordinator = match Coordinator::connect(client, &plan, signers, options).await {
+            Err(_) if has_started() => return Ok(None),
+            result => result?,
         };
-        let height = finish
-            .await
-            .context("writes may be stopped: fix the cause and run this command again")?;
+        let cluster = client.get_cluster();
+        let mut signed_plan = signers.sign_plan(&plan, None, cluster).await;
+        // Keys that have signed the earlier run's file sign no other.
+        let keeps_file = !file.is_plan() && (signed_plan.is_err() || !file.signatures.is_empty());
+        if keeps_file {
+            signed_plan = signers.sign_plan(&plan, Some(file.compute_hash()), cluster).await;
+        }
+        let seal = Seal::from_plan(&signed_plan?);
+        if !keeps_file {
+            coordinator.prepare_members().await?;
+        } else if decode_proof_height(&proof, cluster).is_ok_and(|height| height < coordinator.get_height()) {
+            return Err(build_outdated_error(file, coordinator.get_height()));
+        }
+        Ok(Some(Sealing { coordinator, seal, keeps_file }))
+    }
+
+    /// Seals the epoch, and stores the unsigned cluster file and the proof of its root.
+    async fn close_epoch(&self, sealing: &Sealing, previous: &Cluster) -> anyhow::Result<ClusterFile> {
+        let (coordinator, path) = (&sealing.coordinator, &self.options.plan_file);
+        let sealed = coordinator.seal_nodes(&sealing.seal).await?;
+        let file = if !sealing.keeps_file {
+            coordinator.store_starting_table(&sealed.starting_table).await?
+        } else if self.file.compute_starting_root(&sealed.starting_table.table) == self.file.starting_root {
+            self.file.clone()
+        } else {
+            return Err(build_outdated_error(&self.file, coordinator.get_height()));
+        };
+        // The proof also tells a rerun whether a tombstone collection was forced.
+        if !self.options.signer_commands.is_empty() || file.get_raised_minimum_request_epoch().is_some() {
+            // Like a backup, it holds the whole table.
+            let proof_path = get_proof_path(path);
+            std::fs::remove_file(&proof_path).ok();
+            files::write_secret(&proof_path, sealed.encode_proof(previous))?;
+        }
+        files::write_atomically(path, file.to_toml())?;
+        Ok(file)
+    }
+
+    async fn finish_change(
+        &self,
+        client: &Client,
+        sealing: Option<Sealing>,
+    ) -> anyhow::Result<(ClusterFile, Height)> {
+        let path = &self.options.plan_file;
+        let previous = client
+            .get_cluster()
+            .select_epoch(self.file.previous_hash.context("previous_hash is missing")?);
+        let _seal_tasks =
+            (sealing.as_ref()).map(|sealing| sealing.coordinator.seal_returning_nodes(&sealing.seal));
+        let mut file = match &sealing {
+            Some(sealing) => self.close_epoch(sealing, previous).await?,
+            None => self.file.clone(),
+        };
+        let verify = |file: &ClusterFile| {
+            Cluster::new(file.clone()).and_then(|next| previous.verify_successor(&next))
+        };
+        if verify(&file).is_err() {
+            file = self.signers.sign_file(&file, &read_proof(path)?, previous).await?;
+            verify(&file).map_err(build_input_error)?;
+            files::write_atomically(path, file.to_toml())?;
+        }
+        let channels = (sealing.iter()).flat_map(|sealing| sealing.coordinator.iter_channels());
+        let height = start_epoch(client, previous, &file, channels, &self.options).await?;
         Ok((file, height))
     }
+}
+
+/// What a run needs to end the current epoch.
+struct Sealing {
+    coordinator: Coordinator,
+    seal: Seal,
+    /// Whether the run may only confirm the `starting_root` of an earlier one.
+    keeps_file: bool,
+}
+
+fn build_outdated_error(file: &ClusterFile, height: Height) -> anyhow::Error {
+    build_input_error(format!(
+        "the nodes' table at height {height} differs from the starting table of cluster file {}, \
+         which a key has signed: destroy every copy of that file, delete its records of epoch {} \
+         from each KEY_FILE.signed, and assemble the plan again",
+        file.compute_hash(),
+        file.epoch
+    ))
 }
 
 /// Sends `file` to the nodes of both epochs, and waits for its epoch's first certificate.

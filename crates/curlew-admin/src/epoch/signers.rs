@@ -1,32 +1,54 @@
 //! The administrator keys that sign an epoch change, on this host and on others.
 
-use std::io::Write;
-use std::path::PathBuf;
-use std::process::{Command, Stdio};
+use std::fs::File;
+use std::process::Stdio;
+use std::time::Duration;
 
 use anyhow::Context;
-use curlew_types::{AdministratorKey, AdministratorSignature, Cluster, ClusterFile};
+use curlew_types::{AdministratorKey, AdministratorSignature, Cluster, ClusterFile, Hash};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::io::AsyncWriteExt;
+use tokio::process::Command;
+use tokio::time::timeout;
 
+use super::EpochChangeOptions;
 use crate::administrator::Administrator;
 use crate::build_input_error;
 use crate::sign::PROOF_SEPARATOR;
+
+/// Time that the remaining commands get once the others have met the thresholds.
+const GRACE_PERIOD: Duration = Duration::from_secs(1);
 
 pub struct Signers {
     administrators: Vec<Administrator>,
     /// Each is a program and its arguments.
     commands: Vec<Vec<String>>,
+    timeout: Duration,
+    report_progress: fn(String),
+    _key_locks: Vec<File>,
 }
 
 impl Signers {
-    pub fn load(key_files: &[PathBuf], commands: &[String]) -> anyhow::Result<Self> {
-        let administrators = key_files.iter().map(|path| Administrator::load(path));
-        let commands = commands.iter().map(|command| {
+    /// Locks the local keys against other runs.
+    pub fn load(options: &EpochChangeOptions) -> anyhow::Result<Self> {
+        let mut administrators = Vec::<Administrator>::new();
+        for path in &options.key_files {
+            let administrator = Administrator::load(path)?;
+            let public_key = administrator.key.get_public_key();
+            administrators.retain(|other| other.key.get_public_key() != public_key);
+            administrators.push(administrator);
+        }
+        let commands = options.signer_commands.iter().map(|command| {
             (shlex::split(command).filter(|words| !words.is_empty())).ok_or_else(|| {
                 build_input_error(format!("--signer is {command:?}, expected a command"))
             })
         });
         Ok(Self {
-            administrators: administrators.collect::<Result<_, _>>()?,
+            _key_locks: administrators.iter().map(Administrator::lock_for_change).collect::<Result<_, _>>()?,
+            administrators,
+            timeout: options.timeout,
+            report_progress: options.report_progress,
             commands: commands.collect::<Result<_, _>>()?,
         })
     }
@@ -47,9 +69,24 @@ impl Signers {
         })
     }
 
-    /// Returns `file` with exactly these signers' signatures, if they meet both epochs' thresholds.
+    /// Like [`Self::sign_file`]. A key refuses if it has signed a cluster file of the plan's epoch,
+    /// unless that is the file with `resumed_hash`.
+    pub async fn sign_plan(
+        &self,
+        plan: &ClusterFile,
+        resumed_hash: Option<Hash>,
+        previous: &Cluster,
+    ) -> anyhow::Result<ClusterFile> {
+        for administrator in &self.administrators {
+            administrator.check_record(plan, resumed_hash)?;
+        }
+        let attachment = resumed_hash.as_ref().map_or(&[][..], |hash| &hash.0);
+        self.sign_file(plan, attachment, previous).await
+    }
+
+    /// Returns `file` with only these signers' signatures, if they meet both epochs' thresholds.
     /// The commands check its `starting_root` against `proof`.
-    pub fn sign_file(
+    pub async fn sign_file(
         &self,
         file: &ClusterFile,
         proof: &[u8],
@@ -59,31 +96,56 @@ impl Signers {
             signatures: Vec::new(),
             ..file.clone()
         };
+        if !file.is_plan() {
+            for administrator in &self.administrators {
+                administrator.check_record(&file, Some(file.compute_hash()))?;
+            }
+        }
         let input = &[file.to_toml().as_bytes(), &[PROOF_SEPARATOR], proof].concat();
         // Writes are stopped while the cluster file is signed, so the commands run concurrently.
-        std::thread::scope(|scope| {
-            let threads: Vec<_> = (self.commands.iter())
-                .map(|command| (command, scope.spawn(move || run_signer(command, input))))
-                .collect();
-            threads.into_iter().try_for_each(|(command, thread)| {
-                let result = thread.join().expect("running a signer does not panic");
-                file.signatures.extend(
-                    result.with_context(|| format!("--signer {:?} failed", command.join(" ")))?,
-                );
-                anyhow::Ok(())
-            })
-        })?;
-        // Last, so that a file that another signer refuses does not bind the local keys.
+        let mut runs: FuturesUnordered<_> = (self.commands.iter())
+            .map(|command| async move { (command, run_signer(command, input).await) })
+            .collect();
+        let (mut unfinished, mut errors) = (Vec::from_iter(&self.commands), Vec::new());
+        let describe_command = |command: &[String]| format!("--signer {:?} failed", command.join(" "));
+        while !runs.is_empty() {
+            let limit = match self.check_thresholds(&file, previous) {
+                Ok(()) if !file.is_plan() => GRACE_PERIOD,
+                _ => self.timeout,
+            };
+            let Ok(Some((command, result))) = timeout(limit, runs.next()).await else {
+                errors.extend(unfinished.iter().map(|command| {
+                    anyhow::anyhow!("no signature within {limit:?}").context(describe_command(command))
+                }));
+                break;
+            };
+            unfinished.retain(|other| *other != command);
+            match result {
+                Ok(signatures) => file.signatures.extend(signatures),
+                Err(error) => errors.push(error.context(describe_command(command))),
+            }
+        }
+        drop(runs);
+        let result = (self.check_thresholds(&file, previous)).map_err(|error| errors.pop().unwrap_or(error));
+        for error in errors {
+            (self.report_progress)(format!("warning: {error:#}"));
+        }
+        result?;
+        // Last, so that a file that the other signers refuse does not bind the local keys.
         for administrator in &self.administrators {
             administrator.sign_file(&mut file)?;
         }
-        for epoch in [previous.get_file(), &file] {
+        Ok(file)
+    }
+
+    /// Counts the signatures of `file` and the local keys.
+    fn check_thresholds(&self, file: &ClusterFile, previous: &Cluster) -> anyhow::Result<()> {
+        let local_keys = (self.administrators.iter()).map(|administrator| administrator.key.get_public_key());
+        let signing_keys: Vec<_> =
+            (file.signatures.iter().map(|signed| signed.public_key)).chain(local_keys).collect();
+        for epoch in [previous.get_file(), file] {
             let signer_count = (epoch.administrator_keys.iter())
-                .filter(|key| {
-                    file.signatures
-                        .iter()
-                        .any(|signed| signed.public_key == **key)
-                })
+                .filter(|key| signing_keys.contains(key))
                 .count();
             if signer_count < epoch.administrator_threshold as usize {
                 return Err(build_input_error(format!(
@@ -93,23 +155,23 @@ impl Signers {
                 )));
             }
         }
-        Ok(file)
+        Ok(())
     }
 }
 
-fn run_signer(command: &[String], input: &[u8]) -> anyhow::Result<Vec<AdministratorSignature>> {
+/// Dropping the future kills the command.
+async fn run_signer(command: &[String], input: &[u8]) -> anyhow::Result<Vec<AdministratorSignature>> {
     let mut child = Command::new(&command[0])
         .args(&command[1..])
         .stdin(Stdio::piped())
         .stdout(Stdio::piped())
+        .kill_on_drop(true)
         .spawn()?;
     // A signer reads all its input before it writes. If it exits early, its status says more.
-    let written = child
-        .stdin
-        .take()
-        .context("no standard input")?
-        .write_all(input);
-    let output = child.wait_with_output()?;
+    let mut stdin = child.stdin.take().context("no standard input")?;
+    let written = stdin.write_all(input).await;
+    drop(stdin);
+    let output = child.wait_with_output().await?;
     anyhow::ensure!(output.status.success(), "{}", output.status);
     written?;
     Ok(ClusterFile::from_toml(str::from_utf8(&output.stdout)?)?.signatures)

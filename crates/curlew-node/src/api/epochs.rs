@@ -4,20 +4,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use curlew_protocol::{Decided, Event};
+use curlew_protocol::{Decided, Event, Role};
 use curlew_rpc::proto::epochs_server::{Epochs, EpochsServer};
 use curlew_rpc::proto::{self, COORDINATOR_TOKEN_KEY, CertifiedDelta};
-use curlew_table::Delta;
+use curlew_table::{Delta, Table};
 use curlew_types::{
     BootNonce, Cluster, ClusterFile, CoordinatorToken, NodeKey, NodeKeys, Seal, SignedSealReply,
-    View, verify_certificate, verify_requests,
+    decode_optional_certificate, verify_requests,
 };
 use parking_lot::Mutex;
 use tonic::service::Routes;
 use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Response, Status};
 
-use crate::NodeConfig;
+use crate::{NodeConfig, previous_view};
 use crate::handover::{StoredStart, decode_delta};
 use crate::membership::check_plan_keys;
 use crate::shared::Shared;
@@ -45,6 +45,7 @@ pub(crate) struct EpochsService {
     pub keys: Arc<NodeKeys>,
     pub boot_nonce: BootNonce,
     pub participant: Participant,
+    pub pinned_table: Arc<Mutex<Table>>,
 }
 
 fn check_token(request: &Request<()>, cluster: &Cluster, identity_key: &NodeKey) -> StepResult<()> {
@@ -87,62 +88,82 @@ impl EpochsService {
         convert_result(task.await.unwrap_or_else(|error| Err(error.into())))
     }
 
-    /// Returns the decided table that is on disk.
-    fn get_decided(&self) -> StepResult<Decided> {
-        let decided = match &self.participant {
-            Participant::Member(shared) => shared.publisher.get_view().map(Decided::Certified),
-            Participant::Standby(standby) => standby
-                .lock()
-                .as_ref()
-                .map(|standby| standby.decided.clone()),
-        };
-        Ok(decided.ok_or("this node holds no view")?)
+    /// Returns the decided table, and whether it is known to be on disk.
+    fn get_decided(&self) -> StepResult<(Decided, bool)> {
+        Ok(match &self.participant {
+            Participant::Member(shared) => match shared.get_epoch_view() {
+                Some(view) => (view.into(), true),
+                None => {
+                    let status = &shared.get_status().protocol;
+                    let starting = || Decided::new_starting(&self.cluster, status.table.clone());
+                    (status.view.clone().map_or_else(starting, Decided::from), false)
+                }
+            },
+            Participant::Standby(standby) => {
+                let standby = standby.lock();
+                (standby.as_ref().ok_or("the epoch has ended")?.decided.clone(), true)
+            }
+        })
     }
 
-    /// Returns the view of `message` and its delta, unless `decided` is at least as high.
-    fn build_view(
+    /// Returns the newest table from which an epoch change can start.
+    fn find_newest_table(&self) -> StepResult<Option<Decided>> {
+        let (decided, _) = self.get_decided()?;
+        if decided.get_height() < self.cluster.get_starting_height() {
+            let view = previous_view::load_view(&self.config.data_directory, &self.cluster)?;
+            return Ok(view.map(Decided::from));
+        }
+        let is_lost = match &self.participant {
+            Participant::Member(shared) => shared.get_status().protocol.role == Role::Lost,
+            Participant::Standby(_) => true,
+        };
+        // An empty disk equals the starting table of epoch 1, but it is no survivor.
+        let is_empty = decided.get_view().is_none() && *decided.get_table() == Table::default();
+        Ok((!is_lost || !is_empty).then_some(decided))
+    }
+
+    /// Returns the table of `message` and its delta, unless `decided` is at least as high.
+    fn build_decided(
         &self,
         decided: &Decided,
         message: &CertifiedDelta,
-    ) -> StepResult<Option<(View, Delta)>> {
-        let certificate =
-            verify_certificate(borsh::from_slice(&message.certificate)?, &self.cluster)?;
-        if certificate.get_height() <= decided.get_height() {
+    ) -> StepResult<Option<(Decided, Delta)>> {
+        let (certificate, height) = decode_optional_certificate(&message.certificate, &self.cluster)?;
+        if height <= decided.get_height() {
             return Ok(None);
         }
         let delta = decode_delta(&message.delta)?;
-        Ok(Some((
-            View::new(certificate, decided.get_table().join_delta(&delta))?,
-            delta,
-        )))
+        let table = decided.get_table().join_delta(&delta);
+        Ok(Some((Decided::new(certificate, table, &self.cluster)?, delta)))
     }
 
     /// Stores `delta` under this process's boot nonce, and returns that nonce.
     fn store_start(&self, delta: Delta) -> StepResult<Bytes> {
         let boot_nonce = self.boot_nonce;
-        StoredStart { boot_nonce, delta }.append_to(&self.config.data_directory)?;
+        StoredStart { boot_nonce, delta }.append_to(&self.config.data_directory).unwrap_or_else(|error| exit_with_failure(&error));
         Ok(boot_nonce.to_vec().into())
     }
 
-    async fn seal_epoch(&self, seal: &[u8]) -> StepResult<proto::SealResponse> {
+    async fn seal_epoch(&self, request: &proto::SealRequest) -> StepResult<proto::SealResponse> {
         let Participant::Member(shared) = &self.participant else {
             return Err("this node is a standby, expected a member".into());
         };
-        borsh::from_slice::<Seal>(seal)?.verify(&self.cluster)?;
+        borsh::from_slice::<Seal>(&request.seal)?.verify(&self.cluster)?;
         let mut replies = shared.seal_replies.subscribe();
         shared.inbox.push_event(Event::Seal);
-        let reply = tokio::time::timeout(SEAL_TIMEOUT, replies.recv())
+        let (reply, has_passed_fence) = tokio::time::timeout(SEAL_TIMEOUT, replies.recv())
             .await
-            .map_err(|_| {
-                format!(
-                    "no seal reply within {SEAL_TIMEOUT:?}: the node's role is {:?}",
-                    shared.get_status().protocol.role
-                )
-            })??;
-        let reply = SignedSealReply::sign(*reply, &self.cluster, &*self.keys);
-        Ok(proto::SealResponse {
-            reply: super::encode_field(&reply),
-        })
+            .map_err(|_| format!("no seal reply within {SEAL_TIMEOUT:?}"))??;
+        let mut response = proto::SealResponse::default();
+        if has_passed_fence {
+            response.reply =
+                super::encode_field(&SignedSealReply::sign(*reply, &self.cluster, &*self.keys));
+        } else if request.is_forced {
+            response.unsigned_reply = super::encode_field(&reply);
+        } else {
+            return Err(format!("the node's role is {:?}", shared.get_status().protocol.role).into());
+        }
+        Ok(response)
     }
 }
 
@@ -157,9 +178,39 @@ impl Epochs for EpochsService {
             let plan: ClusterFile = borsh::from_slice(&message.plan)?;
             check_plan_keys(&service.config.key_file, &plan, message.node as usize)?;
             (service.config).check_address_families(&plan, message.node as usize)?;
-            service.get_decided()?;
             Ok(proto::CheckPlanResponse {
                 boot_nonce: service.store_start(Delta::default())?,
+            })
+        })
+        .await
+    }
+
+    async fn pin_table(
+        &self,
+        _: Request<proto::PinTableRequest>,
+    ) -> Result<Response<proto::PinTableResponse>, Status> {
+        self.run_step(|service| {
+            let Some(decided) = service.find_newest_table()? else {
+                return Ok(proto::PinTableResponse::default());
+            };
+            *service.pinned_table.lock() = decided.get_table().clone();
+            Ok(proto::PinTableResponse {
+                has_table: true,
+                certificate: decided.encode_certificate().into(),
+            })
+        })
+        .await
+    }
+
+    async fn get_pinned_chunk(
+        &self,
+        request: Request<proto::GetStartingChunkRequest>,
+    ) -> Result<Response<proto::GetStartingChunkResponse>, Status> {
+        self.run_step(move |service| {
+            let table = service.pinned_table.lock().clone();
+            let chunk = table.build_chunk(&borsh::from_slice(&request.get_ref().query)?);
+            Ok(proto::GetStartingChunkResponse {
+                chunk: super::encode_field(&chunk),
             })
         })
         .await
@@ -175,7 +226,9 @@ impl Epochs for EpochsService {
             };
             let mut standby = standby.lock();
             let standby = standby.as_mut().ok_or("the epoch has ended")?;
-            if let Some((view, delta)) = service.build_view(&standby.decided, request.get_ref())? {
+            if let Some((decided, delta)) = service.build_decided(&standby.decided, request.get_ref())? {
+                let view = decided.get_view().ok_or("certificate is missing")?.clone();
+                (service.cluster).check_hash(view.get_certificate().get_header().cluster_hash)?;
                 standby
                     .adopt_view(view, delta)
                     .unwrap_or_else(|error| exit_with_failure(&error));
@@ -189,7 +242,7 @@ impl Epochs for EpochsService {
         &self,
         request: Request<proto::SealRequest>,
     ) -> Result<Response<proto::SealResponse>, Status> {
-        convert_result(self.seal_epoch(&request.get_ref().seal).await)
+        convert_result(self.seal_epoch(request.get_ref()).await)
     }
 
     async fn store_starting_table(
@@ -198,12 +251,12 @@ impl Epochs for EpochsService {
     ) -> Result<Response<proto::StoreStartingTableResponse>, Status> {
         let message = request.into_inner();
         self.run_step(move |service| {
-            let decided = service.get_decided()?;
+            let (decided, is_durable) = service.get_decided()?;
             let newer =
-                service.build_view(&decided, &message.decided.ok_or("decided is missing")?)?;
+                service.build_decided(&decided, &message.decided.ok_or("decided is missing")?)?;
             let table = newer
                 .as_ref()
-                .map_or(decided.get_table(), |(view, _)| view.get_table());
+                .map_or(decided.get_table(), |(newer, _)| newer.get_table());
             let pending = verify_requests(borsh::from_slice(&message.pending)?, &service.cluster)?;
             let table =
                 table.join_records(pending.iter().flat_map(|request| request.iter_records()));
@@ -219,8 +272,9 @@ impl Epochs for EpochsService {
                 )
                 .into());
             }
+            let durable_table = if is_durable { decided.get_table() } else { &Table::default() };
             Ok(proto::StoreStartingTableResponse {
-                boot_nonce: service.store_start(table.diff(decided.get_table()))?,
+                boot_nonce: service.store_start(table.diff(durable_table))?,
             })
         })
         .await

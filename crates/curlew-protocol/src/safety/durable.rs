@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use curlew_table::{Delta, Table};
+pub use curlew_types::Decided;
 use curlew_types::{
     Cluster, Evidence, Hash, Height, OperatorId, Request, RequestId, TermCertificate, View,
     WireCertificate, WireRequest, WireTermCertificate,
@@ -129,55 +130,6 @@ pub struct DurableState {
     pub is_sealed: bool,
     pub evidence: Vec<Evidence>,
     pub rate_limits: RateLimitState,
-}
-
-/// The newest decided table that a node holds.
-#[derive(Clone, Debug)]
-pub enum Decided {
-    /// The table at height `(epoch, 0, 0)`, which has no certificate. In epoch 0 it is any part
-    /// of the starting table, held by a node that cannot vote yet.
-    Starting {
-        epoch: u64,
-        table: Table,
-    },
-    Certified(View),
-}
-
-impl Decided {
-    pub(crate) fn new_starting(cluster: &Cluster, table: Table) -> Self {
-        let is_complete = table.get_root() == cluster.get_file().starting_root;
-        let epoch = if is_complete { cluster.get_epoch() } else { 0 };
-        Self::Starting { epoch, table }
-    }
-
-    pub fn get_height(&self) -> Height {
-        match self {
-            Self::Starting { epoch, .. } => Height {
-                epoch: *epoch,
-                term: 0,
-                sequence: 0,
-            },
-            Self::Certified(view) => view.get_height(),
-        }
-    }
-
-    pub fn get_table(&self) -> &Table {
-        match self {
-            Self::Starting { table, .. } => table,
-            Self::Certified(view) => view.get_table(),
-        }
-    }
-
-    pub fn get_view(&self) -> Option<&View> {
-        match self {
-            Self::Starting { .. } => None,
-            Self::Certified(view) => Some(view),
-        }
-    }
-
-    pub(crate) fn get_wire_certificate(&self) -> Option<WireCertificate> {
-        self.get_view().map(|view| view.get_certificate().to_wire())
-    }
 }
 
 impl DurableState {

@@ -59,9 +59,6 @@ impl Safety {
 
     /// `newest_height` is the height of the newest certificate that this node has seen.
     pub fn handle_seal(&mut self, context: &mut Context, newest_height: Height) {
-        if self.get_role() != Role::Voting {
-            return;
-        }
         if !std::mem::replace(&mut self.is_sealed, true) {
             let epoch = context.cluster.get_epoch();
             tracing::info!(epoch, "sealed: no more votes in this epoch");
@@ -73,6 +70,10 @@ impl Safety {
             pending: self.iter_pending_requests().map(Request::to_wire).collect(),
             newest_height: newest_height.max(decided_height),
         };
-        (context.outbox).push_after_sync(Effect::Action(Action::AnswerSeal(Box::new(reply))));
+        let action = match self.get_role() {
+            Role::Voting => Action::AnswerSeal(Box::new(reply)),
+            Role::Fenced | Role::Lost => Action::AnswerSealBeforeFence(Box::new(reply)),
+        };
+        context.outbox.push_after_sync(Effect::Action(action));
     }
 }

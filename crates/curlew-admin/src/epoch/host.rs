@@ -1,0 +1,122 @@
+//! The coordinator's connection to one node or standby.
+
+use std::time::Duration;
+
+use curlew_client::chain::ClusterChain;
+use curlew_rpc::proto::cluster_files_client::ClusterFilesClient;
+use curlew_rpc::proto::epochs_client::EpochsClient;
+use curlew_rpc::proto::{self, COORDINATOR_TOKEN_KEY, MAX_RESPONSE_BYTES};
+use curlew_table::{KeyRange, Table};
+use curlew_types::{
+    AdministratorKey, Certificate, Cluster, CoordinatorToken, Decided, Height, NodeInfo,
+    decode_optional_certificate, encode_borsh,
+};
+use tonic::metadata::BinaryMetadataValue;
+use tonic::service::Interceptor;
+use tonic::service::interceptor::InterceptedService;
+use tonic::transport::Channel;
+
+use super::calls::retry_call;
+
+#[derive(Clone)]
+struct Token(BinaryMetadataValue);
+
+impl Interceptor for Token {
+    fn call(
+        &mut self,
+        mut request: tonic::Request<()>,
+    ) -> Result<tonic::Request<()>, tonic::Status> {
+        request
+            .metadata_mut()
+            .insert_bin(COORDINATOR_TOKEN_KEY, self.0.clone());
+        Ok(request)
+    }
+}
+
+type NodeClient = EpochsClient<InterceptedService<Channel, Token>>;
+
+#[derive(Clone)]
+pub struct Host {
+    pub name: String,
+    pub channel: Channel,
+    pub client: NodeClient,
+}
+
+/// The verified description of a table that a host claims to hold.
+pub struct PinnedTable {
+    certificate: Option<Certificate>,
+    pub height: Height,
+}
+
+impl Host {
+    pub fn new(channel: Channel, node: &NodeInfo, key: &AdministratorKey, cluster: &Cluster) -> Self {
+        let token = encode_borsh(&CoordinatorToken::sign(key, cluster, &node.identity_key));
+        let token = Token(BinaryMetadataValue::from_bytes(&token));
+        Self {
+            name: node.name.clone(),
+            client: EpochsClient::with_interceptor(channel.clone(), token)
+                .max_decoding_message_size(MAX_RESPONSE_BYTES),
+            channel,
+        }
+    }
+
+    /// Adds the cluster files that this host holds to `chain`.
+    pub async fn fetch_files(&self, chain: &ClusterChain) -> anyhow::Result<()> {
+        Ok(chain.fetch_files(self.channel.clone()).await?)
+    }
+
+    /// Sends the cluster files up to `cluster` that this host has missed.
+    pub async fn send_missed_files(&self, cluster: &Cluster) -> anyhow::Result<()> {
+        let mut client = ClusterFilesClient::new(self.channel.clone());
+        let mut missed_files = Vec::new();
+        for cluster in Vec::from_iter(cluster.iter_epochs()) {
+            let request = proto::GetClusterFileRequest { epoch: cluster.get_epoch() };
+            let response = client.get_cluster_file(request).await?;
+            if !response.get_ref().cluster_file.is_empty() {
+                break;
+            }
+            missed_files.push(encode_borsh(cluster.get_file()).into());
+        }
+        for cluster_file in missed_files.into_iter().rev() {
+            client.add_cluster_file(proto::AddClusterFileRequest { cluster_file }).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if this host holds no table.
+    pub async fn pin_table(&self, cluster: &Cluster) -> anyhow::Result<Option<PinnedTable>> {
+        let response = self.client.clone().pin_table(proto::PinTableRequest {}).await?.into_inner();
+        let (certificate, height) = decode_optional_certificate(&response.certificate, cluster)?;
+        Ok(response.has_table.then_some(PinnedTable { certificate, height }))
+    }
+
+    /// Downloads what the lower table `held` lacks of `pinned`. `timeout` applies to each chunk.
+    pub async fn download_table(
+        &self,
+        pinned: &PinnedTable,
+        held: Option<&Decided>,
+        cluster: &Cluster,
+        timeout: Duration,
+    ) -> anyhow::Result<Decided> {
+        let file = cluster.get_file();
+        let root = (pinned.certificate.as_ref())
+            .map_or(file.starting_root, |certificate| certificate.get_header().root);
+        // A table from before a tombstone collection may hold withdrawn routes.
+        let mut table = held
+            .filter(|held| held.get_height().epoch >= file.minimum_request_epoch)
+            .map_or_else(Table::default, |held| held.get_table().clone());
+        let mut remainder = Some(KeyRange::FULL);
+        while let Some(range) = remainder {
+            let chunk = retry_call(timeout, || async {
+                let query = table.build_chunk_query(range, rand::random());
+                let request = proto::GetStartingChunkRequest { query: encode_borsh(&query).into() };
+                let response = self.client.clone().get_pinned_chunk(request).await?;
+                let chunk = borsh::from_slice(&response.get_ref().chunk)?;
+                Ok(table.verify_chunk(&query, &chunk, &root)?)
+            })
+            .await?;
+            (table, remainder) = (table.join_delta(&chunk.delta), chunk.remainder);
+        }
+        Ok(Decided::new(pinned.certificate.clone(), table, cluster)?)
+    }
+}

@@ -1,0 +1,70 @@
+//! Finds the newest table that any reachable node or standby holds.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use curlew_client::chain::ClusterChain;
+use curlew_types::{Cluster, Decided, Height};
+use futures::future::join_all;
+
+use super::calls::{describe_failure, retry_call};
+use super::host::Host;
+
+/// A host that answers no call for this long is unreachable.
+pub const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum HostState {
+    Unreachable,
+    /// The host is reachable, but may hold a newer table than it has delivered.
+    Failed(String),
+    /// With the height of its table, if it has one.
+    Answered(Option<Height>),
+}
+
+/// Returns whether each of `hosts` answers, and adds their cluster files to `chain`.
+pub async fn probe_hosts(hosts: &[Host], chain: &ClusterChain) -> Vec<bool> {
+    let probes = hosts.iter().map(|host| async {
+        retry_call(UNREACHABLE_TIMEOUT, || host.fetch_files(chain)).await.is_ok()
+    });
+    join_all(probes).await
+}
+
+/// Raises `newest` to the newest table of the reachable `hosts`, and returns the state of each.
+pub async fn survey_hosts(
+    hosts: &[Host],
+    reachability: Vec<bool>,
+    newest: &mut Option<Decided>,
+    cluster: &Cluster,
+    timeout: Duration,
+) -> Vec<HostState> {
+    let pins = hosts.iter().zip(reachability).map(|(host, is_reachable)| async move {
+        let pin_table = || async {
+            host.send_missed_files(cluster).await?;
+            host.pin_table(cluster).await
+        };
+        if !is_reachable {
+            return (HostState::Unreachable, None);
+        }
+        match retry_call(timeout, pin_table).await {
+            Ok(pinned) => (HostState::Answered(pinned.as_ref().map(|pinned| pinned.height)), pinned),
+            Err(error) => (HostState::Failed(describe_failure(&error)), None),
+        }
+    });
+    let (mut states, tables): (Vec<_>, Vec<_>) = join_all(pins).await.into_iter().unzip();
+    let mut tables: Vec<_> = (tables.into_iter().enumerate())
+        .filter_map(|(index, pinned)| Some((index, pinned?)))
+        .collect();
+    tables.sort_by_key(|(_, pinned)| Reverse(pinned.height));
+    for (index, pinned) in tables {
+        if newest.as_ref().map(Decided::get_height) >= Some(pinned.height) {
+            break;
+        }
+        let download = hosts[index].download_table(&pinned, newest.as_ref(), cluster, timeout);
+        match download.await {
+            Ok(decided) => *newest = Some(decided),
+            Err(error) => states[index] = HostState::Failed(describe_failure(&error)),
+        }
+    }
+    states
+}

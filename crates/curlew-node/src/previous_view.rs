@@ -1,0 +1,52 @@
+//! The last view of a member that has entered an epoch without its starting table. If the other
+//! members are lost before it has fetched that table, a forced recovery starts from this view.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_storage::files;
+use curlew_types::backup::{decode_backup, encode_backup};
+use curlew_types::{Cluster, View};
+
+use crate::NodeConfig;
+use crate::shared::Shared;
+use crate::storage::Disk;
+use crate::threads::exit_with_failure;
+
+/// Has the format of a backup.
+const FILE_NAME: &str = "previous-view";
+const TEMPORARY_FILE_NAME: &str = "previous-view.tmp";
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) fn save_view(disk: &dyn Disk, view: &View) -> io::Result<()> {
+    let mut file = disk.create_file(TEMPORARY_FILE_NAME)?;
+    file.write_at(0, &encode_backup(view))?;
+    file.sync_data()?;
+    disk.rename_file(TEMPORARY_FILE_NAME, FILE_NAME)?;
+    disk.sync_directory()
+}
+
+/// Returns `None` unless the file holds a valid view of one of `cluster`'s epochs.
+pub(crate) fn load_view(directory: &Path, cluster: &Cluster) -> io::Result<Option<View>> {
+    let path = directory.join(FILE_NAME);
+    match std::fs::read(&path) {
+        Ok(bytes) => Ok((cluster.iter_epochs()).find_map(|epoch| decode_backup(&bytes, epoch).ok())),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(files::add_path(error, "read", &path)),
+    }
+}
+
+/// Removes the file once a view of the node's epoch is durable.
+pub(crate) async fn remove_when_replaced(shared: Arc<Shared>, config: Arc<NodeConfig>) {
+    while shared.get_epoch_view().is_none() {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    let path = config.data_directory.join(FILE_NAME);
+    if let Err(error) = std::fs::remove_file(&path)
+        && error.kind() != io::ErrorKind::NotFound
+    {
+        exit_with_failure(&files::add_path(error, "remove", &path));
+    }
+}

@@ -222,3 +222,21 @@ async fn rewrite_own_multipath_routes_with_dead_path() {
     run_ip("address delete 10.0.0.100/24 dev v0");
     wait_for_value(expected, list_path_flags).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn replace_first_ipv6_host_route_of_same_kind() {
+    if !enter_namespace() {
+        return;
+    }
+    let steps = [
+        ("route add fd09::/64 via fd00::2", "fd00::2"),
+        ("route append fd09::/64 via fd00::3", "fd00::2"),
+        ("route append fd09::/64 dev v0", "fd00::2"),
+        ("route replace fd09::/64 via fd00::3", "fd00::3"),
+        ("route delete fd09::/64 via fd00::3", "fd09::1"),
+        ("route append unreachable fd09::/64", "fd09::1"),
+        ("route replace unreachable fd09::/64", "none"),
+    ];
+    check_gateways("fd09::1", &steps).await;
+}

@@ -102,7 +102,9 @@ impl HostRoutes {
                 // Linux replaces the first route. IPv6 prefers one of the same kind, with all its paths.
                 let is_member = |route: &HostRoute| is_ipv6 && route.is_multipath_member();
                 let has_same_kind = |other| is_member(other) == changed.iter().any(is_member);
+                // A change of a nexthop object is notified as a replacement of each of its routes.
                 let index = (peers.iter().position(is_changed))
+                    .filter(|_| !is_ipv6 || route.properties.object_id.is_some())
                     .or(peers.iter().position(has_same_kind))
                     .unwrap_or(0);
                 if is_member(&peers.remove(index)) {
@@ -117,8 +119,8 @@ impl HostRoutes {
             match (existing, change) {
                 (Some(index), RouteChange::Delete) => drop(peers.remove(index)),
                 (None, RouteChange::Delete) => {}
-                (Some(index), _) => peers[index] = route,
-                (None, _) => {
+                (Some(index), RouteChange::Append | RouteChange::Prepend) => peers[index] = route,
+                _ => {
                     peers.insert(index, route);
                     index += 1;
                 }

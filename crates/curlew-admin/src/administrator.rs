@@ -33,7 +33,8 @@ impl Administrator {
         if file.previous_hash.is_some() {
             // Also for a plan, so that a read-only key directory fails before any node is sealed.
             let lock = self.open_lock_file("lock")?;
-            (lock.lock()).map_err(|error| files::add_path(error, "lock", &self.record_directory))?;
+            (lock.lock())
+                .map_err(|error| files::add_path(error, "lock", &self.record_directory))?;
             if !file.is_plan() {
                 self.record_file(file)?;
             }
@@ -53,7 +54,10 @@ impl Administrator {
     pub(crate) fn lock_for_change(&self) -> anyhow::Result<File> {
         let lock = self.open_lock_file("change-lock")?;
         lock.try_lock().with_context(|| {
-            format!("another epoch change is using {}", self.record_directory.display())
+            format!(
+                "another epoch change is using {}",
+                self.record_directory.display()
+            )
         })?;
         Ok(lock)
     }
@@ -63,7 +67,11 @@ impl Administrator {
     }
 
     /// Checks that this key has signed no cluster file of `file`'s epoch but the one with `allowed_hash`.
-    pub(crate) fn check_record(&self, file: &ClusterFile, allowed_hash: Option<Hash>) -> anyhow::Result<()> {
+    pub(crate) fn check_record(
+        &self,
+        file: &ClusterFile,
+        allowed_hash: Option<Hash>,
+    ) -> anyhow::Result<()> {
         let path = self.get_record_path(file);
         if path.try_exists()? {
             let recorded = files::parse_file("signing record", &path, ClusterFile::from_toml)?;

@@ -125,7 +125,10 @@ impl Host {
         }
         let connector = build_connector(&cluster, &keys)?;
         runtime.spawn(fetch_starting_table(shared.clone(), connector.clone()));
-        runtime.spawn(previous_view::remove_when_replaced(shared.clone(), self.config.clone()));
+        runtime.spawn(previous_view::remove_when_replaced(
+            shared.clone(),
+            self.config.clone(),
+        ));
         let poller_shared = shared.clone();
         runtime.spawn(poll_cluster_files(
             connector,

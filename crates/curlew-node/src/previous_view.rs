@@ -32,7 +32,9 @@ pub(crate) fn save_view(disk: &dyn Disk, view: &View) -> io::Result<()> {
 pub(crate) fn load_view(directory: &Path, cluster: &Cluster) -> io::Result<Option<View>> {
     let path = directory.join(FILE_NAME);
     match std::fs::read(&path) {
-        Ok(bytes) => Ok((cluster.iter_epochs()).find_map(|epoch| decode_backup(&bytes, epoch).ok())),
+        Ok(bytes) => {
+            Ok((cluster.iter_epochs()).find_map(|epoch| decode_backup(&bytes, epoch).ok()))
+        }
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(error) => Err(files::add_path(error, "read", &path)),
     }

@@ -42,7 +42,8 @@ impl Shared {
 
     /// Returns the newest durable view, unless it is of an earlier epoch.
     pub fn get_epoch_view(&self) -> Option<View> {
-        (self.publisher.get_view()).filter(|view| view.get_height().epoch == self.cluster.get_epoch())
+        (self.publisher.get_view())
+            .filter(|view| view.get_height().epoch == self.cluster.get_epoch())
     }
 
     pub fn get_view_age(&self, view: &View) -> Duration {

@@ -14,7 +14,7 @@ const FORMAT: FileFormat = FileFormat {
 const MAX_RECORD_COUNT: usize = 100_000_000;
 
 pub fn encode_backup(view: &View) -> Vec<u8> {
-    let records = view.get_table().diff(&Table::default()).encode();
+    let records = encode_table(view.get_table());
     let frame = Framing::PACKED.encode(&encode_borsh(&(view.get_certificate(), records)));
     [FORMAT.encode_header(), frame].concat()
 }
@@ -27,8 +27,16 @@ pub fn decode_backup(bytes: &[u8], cluster: &Cluster) -> Result<View> {
     let (wire, records): (WireCertificate, Vec<u8>) =
         borsh::from_slice(payload).map_err(build_error)?;
     let certificate = verify_certificate(wire, cluster)?;
-    let delta = Delta::decode(&records, MAX_RECORD_COUNT).map_err(build_error)?;
-    View::new(certificate, Table::default().join_delta(&delta))
+    View::new(certificate, decode_table(&records)?)
+}
+
+pub(crate) fn encode_table(table: &Table) -> Vec<u8> {
+    table.diff(&Table::default()).encode()
+}
+
+pub(crate) fn decode_table(records: &[u8]) -> Result<Table> {
+    let delta = Delta::decode(records, MAX_RECORD_COUNT).map_err(build_error)?;
+    Ok(Table::default().join_delta(&delta))
 }
 
 fn build_error(cause: impl std::fmt::Display) -> Error {

@@ -3,7 +3,10 @@
 use curlew_table::Table;
 
 use crate::cluster::check_range;
-use crate::{Certificate, Cluster, Height, Result, View, WireCertificate, Error, encode_borsh, verify_certificate};
+use crate::{
+    Certificate, Cluster, Error, Height, Result, View, WireCertificate, encode_borsh,
+    verify_certificate,
+};
 
 /// The newest decided table that a node holds.
 #[derive(Clone, Debug)]

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use curlew_table::Table;
 
 use crate::{
-    AdministratorKey, AdministratorSignature, Cluster, ClusterFile, Domain, Error, Hash, Height,
-    NodeIndex, NodeKey, Result, Decided, WireRequest, remove_redundant_requests,
+    AdministratorKey, AdministratorSignature, Cluster, ClusterFile, Decided, Domain, Error, Hash,
+    Height, NodeIndex, NodeKey, Result, WireRequest, remove_redundant_requests,
 };
 
 /// Identifies one process, which enters each epoch at most once.
@@ -60,9 +60,16 @@ impl StartingTable {
     /// Joins the verified `requests` into the table of `view`.
     pub fn new<'a>(view: Decided, requests: impl Iterator<Item = &'a WireRequest>) -> Self {
         let mut pending: Vec<_> = requests.cloned().collect();
-        remove_redundant_requests(&mut pending, |request| request.is_dominated_by(view.get_table()));
-        let table = (view.get_table()).join_records(pending.iter().flat_map(WireRequest::iter_records));
-        Self { view, pending, table }
+        remove_redundant_requests(&mut pending, |request| {
+            request.is_dominated_by(view.get_table())
+        });
+        let table =
+            (view.get_table()).join_records(pending.iter().flat_map(WireRequest::iter_records));
+        Self {
+            view,
+            pending,
+            table,
+        }
     }
 }
 
@@ -97,7 +104,8 @@ impl SealReplies {
             let requests = self.0.values().flat_map(|reply| &reply.pending);
             let starting_table = StartingTable::new(view.clone(), requests);
             let outdated = self.0.extract_if(.., |node, reply| {
-                starting_table.table
+                starting_table
+                    .table
                     .get_boot_record(&cluster.get_node(*node).identity_key)
                     .is_some_and(|record| record.height > reply.newest_height)
             });

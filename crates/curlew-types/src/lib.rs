@@ -53,7 +53,9 @@ pub use request::{
     remove_redundant_requests, sign_boot_request, sign_request, sign_request_with, verify_request,
     verify_requests,
 };
-pub use starting_root::{SignedSealReply, decode_proof_height, encode_starting_root_proof, verify_starting_root};
+pub use starting_root::{
+    SignedSealReply, decode_proof_height, encode_starting_root_proof, verify_starting_root,
+};
 pub use term::{
     Candidates, TermCertificate, TermVote, WireTermCertificate, combine_term_votes,
     verify_term_certificate,

@@ -10,8 +10,8 @@ use crate::backup::{decode_backup, decode_table, encode_backup, encode_table};
 use crate::cluster::check_range;
 use crate::frame::FileFormat;
 use crate::{
-    Cluster, ClusterFile, Domain, Error, Hash, NodeIndex, Result, SealReplies, SealReply,
-    Signature, Signer, Decided, Height, encode_borsh, verify_requests,
+    Cluster, ClusterFile, Decided, Domain, Error, Hash, Height, NodeIndex, Result, SealReplies,
+    SealReply, Signature, Signer, encode_borsh, verify_requests,
 };
 
 const FORMAT: FileFormat = FileFormat {

@@ -90,7 +90,9 @@ fn check_succession(plan: &ClusterFile, cluster: &Cluster) -> anyhow::Result<()>
             cluster.get_epoch()
         )));
     }
-    cluster.check_next_format_version(plan).map_err(build_input_error)
+    cluster
+        .check_next_format_version(plan)
+        .map_err(build_input_error)
 }
 
 fn build_survivor_error(host: &Host, failure: &str) -> anyhow::Error {
@@ -155,7 +157,9 @@ impl Coordinator {
         check_credential(client.get_connector().get_credential(), plan)?;
         // A quorum of seal replies makes up for a stale view, so only a forced change needs the newest.
         let view_watch = match options.is_forced {
-            true => Err(Error::Unavailable("no reachable node holds a table: add --backup".into()).into()),
+            true => Err(
+                Error::Unavailable("no reachable node holds a table: add --backup".into()).into(),
+            ),
             false => client.watch_views().await.map_err(anyhow::Error::from),
         };
         let connector = client.get_connector();
@@ -183,7 +187,8 @@ impl Coordinator {
                 holds_base_table: true,
             });
             if node.is_none() {
-                let channel = connector.connect_identity(member.api_address, member.identity_key)?;
+                let channel =
+                    connector.connect_identity(member.api_address, member.identity_key)?;
                 hosts.push(Host::new(channel, member, key, &cluster));
             }
         }
@@ -197,7 +202,9 @@ impl Coordinator {
                 let (newest, states) = find_newest_table(client, plan, &hosts, options).await?;
                 let height = newest.as_ref().map(Decided::get_height);
                 // An epoch that has certified no view ends with its own starting table.
-                if height.is_none() || !options.is_forced && height != Some(cluster.get_starting_height()) {
+                if height.is_none()
+                    || !options.is_forced && height != Some(cluster.get_starting_height())
+                {
                     view_watch?;
                 }
                 let newest = newest.context("no reachable node holds a table")?;
@@ -288,14 +295,17 @@ impl Coordinator {
         // The second pass sends what changed during the first.
         for _ in 0..2 {
             let decided = self.views.borrow().clone();
-            let (height, starting_height) = (decided.get_height(), self.cluster.get_starting_height());
+            let (height, starting_height) =
+                (decided.get_height(), self.cluster.get_starting_height());
             // A log holds only views of its own epoch.
             if height > starting_height {
                 self.load_standbys(&decided).await?;
             }
             for member in &mut self.members {
                 member.holds_base_table = match &self.host_states {
-                    _ if member.host_index >= self.cluster.get_node_count() => height > starting_height,
+                    _ if member.host_index >= self.cluster.get_node_count() => {
+                        height > starting_height
+                    }
                     Some(states) => {
                         height >= starting_height
                             && states[member.host_index] == HostState::Answered(Some(height))
@@ -312,7 +322,13 @@ impl Coordinator {
         let delta = &LazyLock::new(|| build_delta(decided, &self.base_table));
         let standbys = &self.hosts[self.cluster.get_node_count()..];
         let loads = standbys.iter().map(|host| async move {
-            let load = || async { Ok(host.client.clone().load_table(CertifiedDelta::clone(delta)).await?) };
+            let load = || async {
+                Ok(host
+                    .client
+                    .clone()
+                    .load_table(CertifiedDelta::clone(delta))
+                    .await?)
+            };
             (retry_call(self.timeout, load).await)
                 .with_context(|| format!("node {:?} did not load the table", host.name))
         });
@@ -320,8 +336,15 @@ impl Coordinator {
     }
 
     /// Has a quorum of the next epoch store `starting_table`. Returns the unsigned cluster file.
-    pub async fn store_starting_table(&self, starting_table: &StartingTable) -> anyhow::Result<ClusterFile> {
-        let StartingTable { view, pending, table } = starting_table;
+    pub async fn store_starting_table(
+        &self,
+        starting_table: &StartingTable,
+    ) -> anyhow::Result<ClusterFile> {
+        let StartingTable {
+            view,
+            pending,
+            table,
+        } = starting_table;
         let starting_root = self.plan.compute_starting_root(table);
         let build_request = |base_table: &Table| proto::StoreStartingTableRequest {
             raised_minimum_request_epoch: self.plan.get_raised_minimum_request_epoch(),
@@ -332,7 +355,11 @@ impl Coordinator {
         let delta_request = build_request(&self.base_table);
         let whole_table_request = LazyLock::new(|| build_request(&Table::default()));
         let stores = self.members.iter().map(|member| {
-            let request = if member.holds_base_table { &delta_request } else { &*whole_table_request };
+            let request = if member.holds_base_table {
+                &delta_request
+            } else {
+                &*whole_table_request
+            };
             retry_call(self.timeout, move || async move {
                 let mut client = self.hosts[member.host_index].client.clone();
                 let response = client.store_starting_table(request.clone()).await?;
@@ -368,11 +395,17 @@ impl Coordinator {
     /// Keeps sending `seal` to the unreachable nodes until the result is dropped. A quorum of them
     /// that returns while the file is signed would otherwise certify updates that the file lacks.
     pub fn seal_returning_nodes(&self, seal: &Seal) -> JoinSet<()> {
-        let request = proto::SealRequest { seal: encode_borsh(seal).into(), is_forced: false };
+        let request = proto::SealRequest {
+            seal: encode_borsh(seal).into(),
+            is_forced: false,
+        };
         let nodes = self.cluster.get_all_nodes().iter();
         (nodes.filter(|node| self.is_unreachable(*node)))
             .map(|node| {
-                let (mut client, request) = (self.hosts[usize::from(node)].client.clone(), request.clone());
+                let (mut client, request) = (
+                    self.hosts[usize::from(node)].client.clone(),
+                    request.clone(),
+                );
                 async move {
                     while client.seal(request.clone()).await.is_err() {
                         tokio::time::sleep(RETRY_INTERVAL).await;
@@ -385,7 +418,10 @@ impl Coordinator {
     /// Seals a quorum, or in a forced change every reachable node, and joins their replies.
     pub async fn seal_nodes(&self, seal: &Seal) -> anyhow::Result<SealedEpoch> {
         let started_at = Instant::now();
-        let request = &proto::SealRequest { seal: encode_borsh(seal).into(), is_forced: self.is_forced };
+        let request = &proto::SealRequest {
+            seal: encode_borsh(seal).into(),
+            is_forced: self.is_forced,
+        };
         let ask_node = |node, delay| async move {
             tokio::time::sleep(delay).await;
             let timeout = if self.is_forced && self.is_unreachable(node) {
@@ -394,7 +430,10 @@ impl Coordinator {
                 self.timeout
             };
             let timeout = timeout.saturating_sub(started_at.elapsed());
-            (node, retry_call(timeout, || self.fetch_reply(node, request.clone())).await)
+            (
+                node,
+                retry_call(timeout, || self.fetch_reply(node, request.clone())).await,
+            )
         };
         let mut calls: FuturesUnordered<_> = self
             .cluster
@@ -440,7 +479,10 @@ impl Coordinator {
                     "a quorum is sealed after {} ms",
                     started_at.elapsed().as_millis()
                 ));
-                return Ok(SealedEpoch { starting_table, signed_replies: Vec::from_iter(signed_replies) });
+                return Ok(SealedEpoch {
+                    starting_table,
+                    signed_replies: Vec::from_iter(signed_replies),
+                });
             }
         }
         if !self.is_forced {

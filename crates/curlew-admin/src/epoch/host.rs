@@ -19,7 +19,7 @@ use tonic::transport::Channel;
 use super::calls::retry_call;
 
 #[derive(Clone)]
-struct Token(BinaryMetadataValue);
+pub struct Token(BinaryMetadataValue);
 
 impl Interceptor for Token {
     fn call(
@@ -49,7 +49,12 @@ pub struct PinnedTable {
 }
 
 impl Host {
-    pub fn new(channel: Channel, node: &NodeInfo, key: &AdministratorKey, cluster: &Cluster) -> Self {
+    pub fn new(
+        channel: Channel,
+        node: &NodeInfo,
+        key: &AdministratorKey,
+        cluster: &Cluster,
+    ) -> Self {
         let token = encode_borsh(&CoordinatorToken::sign(key, cluster, &node.identity_key));
         let token = Token(BinaryMetadataValue::from_bytes(&token));
         Self {
@@ -70,7 +75,9 @@ impl Host {
         let mut client = ClusterFilesClient::new(self.channel.clone());
         let mut missed_files = Vec::new();
         for cluster in Vec::from_iter(cluster.iter_epochs()) {
-            let request = proto::GetClusterFileRequest { epoch: cluster.get_epoch() };
+            let request = proto::GetClusterFileRequest {
+                epoch: cluster.get_epoch(),
+            };
             let response = client.get_cluster_file(request).await?;
             if !response.get_ref().cluster_file.is_empty() {
                 break;
@@ -78,16 +85,26 @@ impl Host {
             missed_files.push(encode_borsh(cluster.get_file()).into());
         }
         for cluster_file in missed_files.into_iter().rev() {
-            client.add_cluster_file(proto::AddClusterFileRequest { cluster_file }).await?;
+            client
+                .add_cluster_file(proto::AddClusterFileRequest { cluster_file })
+                .await?;
         }
         Ok(())
     }
 
     /// Returns `None` if this host holds no table.
     pub async fn pin_table(&self, cluster: &Cluster) -> anyhow::Result<Option<PinnedTable>> {
-        let response = self.client.clone().pin_table(proto::PinTableRequest {}).await?.into_inner();
+        let response = self
+            .client
+            .clone()
+            .pin_table(proto::PinTableRequest {})
+            .await?
+            .into_inner();
         let (certificate, height) = decode_optional_certificate(&response.certificate, cluster)?;
-        Ok(response.has_table.then_some(PinnedTable { certificate, height }))
+        Ok(response.has_table.then_some(PinnedTable {
+            certificate,
+            height,
+        }))
     }
 
     /// Downloads what the lower table `held` lacks of `pinned`. `timeout` applies to each chunk.
@@ -99,8 +116,9 @@ impl Host {
         timeout: Duration,
     ) -> anyhow::Result<Decided> {
         let file = cluster.get_file();
-        let root = (pinned.certificate.as_ref())
-            .map_or(file.starting_root, |certificate| certificate.get_header().root);
+        let root = (pinned.certificate.as_ref()).map_or(file.starting_root, |certificate| {
+            certificate.get_header().root
+        });
         // A table from before a tombstone collection may hold withdrawn routes.
         let mut table = held
             .filter(|held| held.get_height().epoch >= file.minimum_request_epoch)
@@ -109,7 +127,9 @@ impl Host {
         while let Some(range) = remainder {
             let chunk = retry_call(timeout, || async {
                 let query = table.build_chunk_query(range, rand::random());
-                let request = proto::GetStartingChunkRequest { query: encode_borsh(&query).into() };
+                let request = proto::GetStartingChunkRequest {
+                    query: encode_borsh(&query).into(),
+                };
                 let response = self.client.clone().get_pinned_chunk(request).await?;
                 let chunk = borsh::from_slice(&response.get_ref().chunk)?;
                 Ok(table.verify_chunk(&query, &chunk, &root)?)

@@ -18,7 +18,9 @@ use curlew_client::Client;
 use curlew_rpc::proto::AddClusterFileRequest;
 use curlew_rpc::proto::cluster_files_client::ClusterFilesClient;
 use curlew_storage::files;
-use curlew_types::{Cluster, ClusterFile, Height, Seal, decode_proof_height, encode_borsh, verify_starting_root};
+use curlew_types::{
+    Cluster, ClusterFile, Height, Seal, decode_proof_height, encode_borsh, verify_starting_root,
+};
 use tonic::transport::Channel;
 
 use self::calls::{RETRY_INTERVAL, collect_quorum, retry_call};
@@ -78,7 +80,10 @@ impl EpochChange {
 
     /// Returns the signed cluster file and a certified height of its epoch.
     pub async fn run(self, client: &Client) -> anyhow::Result<(ClusterFile, Height)> {
-        let sealing = self.prepare_seal(client).await.context("this run has sealed no node")?;
+        let sealing = self
+            .prepare_seal(client)
+            .await
+            .context("this run has sealed no node")?;
         (self.finish_change(client, sealing).await)
             .context("writes may be stopped: fix the cause and run this command again")
     }
@@ -108,30 +113,50 @@ impl EpochChange {
         // Keys that have signed the earlier run's file sign no other.
         let keeps_file = !file.is_plan() && (signed_plan.is_err() || !file.signatures.is_empty());
         if keeps_file {
-            signed_plan = signers.sign_plan(&plan, Some(file.compute_hash()), cluster).await;
+            signed_plan = signers
+                .sign_plan(&plan, Some(file.compute_hash()), cluster)
+                .await;
         }
         let seal = Seal::from_plan(&signed_plan?);
         if !keeps_file {
             coordinator.prepare_members().await?;
-        } else if decode_proof_height(&proof, cluster).is_ok_and(|height| height < coordinator.get_height()) {
+        } else if decode_proof_height(&proof, cluster)
+            .is_ok_and(|height| height < coordinator.get_height())
+        {
             return Err(build_outdated_error(file, coordinator.get_height()));
         }
-        Ok(Some(Sealing { coordinator, seal, keeps_file }))
+        Ok(Some(Sealing {
+            coordinator,
+            seal,
+            keeps_file,
+        }))
     }
 
     /// Seals the epoch, and stores the unsigned cluster file and the proof of its root.
-    async fn close_epoch(&self, sealing: &Sealing, previous: &Cluster) -> anyhow::Result<ClusterFile> {
+    async fn close_epoch(
+        &self,
+        sealing: &Sealing,
+        previous: &Cluster,
+    ) -> anyhow::Result<ClusterFile> {
         let (coordinator, path) = (&sealing.coordinator, &self.options.plan_file);
         let sealed = coordinator.seal_nodes(&sealing.seal).await?;
         let file = if !sealing.keeps_file {
-            coordinator.store_starting_table(&sealed.starting_table).await?
-        } else if self.file.compute_starting_root(&sealed.starting_table.table) == self.file.starting_root {
+            coordinator
+                .store_starting_table(&sealed.starting_table)
+                .await?
+        } else if self
+            .file
+            .compute_starting_root(&sealed.starting_table.table)
+            == self.file.starting_root
+        {
             self.file.clone()
         } else {
             return Err(build_outdated_error(&self.file, coordinator.get_height()));
         };
         // The proof also tells a rerun whether a tombstone collection was forced.
-        if !self.options.signer_commands.is_empty() || file.get_raised_minimum_request_epoch().is_some() {
+        if !self.options.signer_commands.is_empty()
+            || file.get_raised_minimum_request_epoch().is_some()
+        {
             // Like a backup, it holds the whole table.
             let proof_path = get_proof_path(path);
             std::fs::remove_file(&proof_path).ok();
@@ -147,11 +172,13 @@ impl EpochChange {
         sealing: Option<Sealing>,
     ) -> anyhow::Result<(ClusterFile, Height)> {
         let path = &self.options.plan_file;
-        let previous = client
-            .get_cluster()
-            .select_epoch(self.file.previous_hash.context("previous_hash is missing")?);
-        let _seal_tasks =
-            (sealing.as_ref()).map(|sealing| sealing.coordinator.seal_returning_nodes(&sealing.seal));
+        let previous = client.get_cluster().select_epoch(
+            self.file
+                .previous_hash
+                .context("previous_hash is missing")?,
+        );
+        let _seal_tasks = (sealing.as_ref())
+            .map(|sealing| sealing.coordinator.seal_returning_nodes(&sealing.seal));
         let mut file = match &sealing {
             Some(sealing) => self.close_epoch(sealing, previous).await?,
             None => self.file.clone(),
@@ -160,7 +187,10 @@ impl EpochChange {
             Cluster::new(file.clone()).and_then(|next| previous.verify_successor(&next))
         };
         if verify(&file).is_err() {
-            file = self.signers.sign_file(&file, &read_proof(path)?, previous).await?;
+            file = self
+                .signers
+                .sign_file(&file, &read_proof(path)?, previous)
+                .await?;
             verify(&file).map_err(build_input_error)?;
             files::write_atomically(path, file.to_toml())?;
         }

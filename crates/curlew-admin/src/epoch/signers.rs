@@ -45,7 +45,10 @@ impl Signers {
             })
         });
         Ok(Self {
-            _key_locks: administrators.iter().map(Administrator::lock_for_change).collect::<Result<_, _>>()?,
+            _key_locks: administrators
+                .iter()
+                .map(Administrator::lock_for_change)
+                .collect::<Result<_, _>>()?,
             administrators,
             timeout: options.timeout,
             report_progress: options.report_progress,
@@ -107,7 +110,8 @@ impl Signers {
             .map(|command| async move { (command, run_signer(command, input).await) })
             .collect();
         let (mut unfinished, mut errors) = (Vec::from_iter(&self.commands), Vec::new());
-        let describe_command = |command: &[String]| format!("--signer {:?} failed", command.join(" "));
+        let describe_command =
+            |command: &[String]| format!("--signer {:?} failed", command.join(" "));
         while !runs.is_empty() {
             let limit = match self.check_thresholds(&file, previous) {
                 Ok(()) if !file.is_plan() => GRACE_PERIOD,
@@ -115,7 +119,8 @@ impl Signers {
             };
             let Ok(Some((command, result))) = timeout(limit, runs.next()).await else {
                 errors.extend(unfinished.iter().map(|command| {
-                    anyhow::anyhow!("no signature within {limit:?}").context(describe_command(command))
+                    anyhow::anyhow!("no signature within {limit:?}")
+                        .context(describe_command(command))
                 }));
                 break;
             };
@@ -126,7 +131,8 @@ impl Signers {
             }
         }
         drop(runs);
-        let result = (self.check_thresholds(&file, previous)).map_err(|error| errors.pop().unwrap_or(error));
+        let result =
+            (self.check_thresholds(&file, previous)).map_err(|error| errors.pop().unwrap_or(error));
         for error in errors {
             (self.report_progress)(format!("warning: {error:#}"));
         }
@@ -140,9 +146,11 @@ impl Signers {
 
     /// Counts the signatures of `file` and the local keys.
     fn check_thresholds(&self, file: &ClusterFile, previous: &Cluster) -> anyhow::Result<()> {
-        let local_keys = (self.administrators.iter()).map(|administrator| administrator.key.get_public_key());
-        let signing_keys: Vec<_> =
-            (file.signatures.iter().map(|signed| signed.public_key)).chain(local_keys).collect();
+        let local_keys =
+            (self.administrators.iter()).map(|administrator| administrator.key.get_public_key());
+        let signing_keys: Vec<_> = (file.signatures.iter().map(|signed| signed.public_key))
+            .chain(local_keys)
+            .collect();
         for epoch in [previous.get_file(), file] {
             let signer_count = (epoch.administrator_keys.iter())
                 .filter(|key| signing_keys.contains(key))
@@ -160,7 +168,10 @@ impl Signers {
 }
 
 /// Dropping the future kills the command.
-async fn run_signer(command: &[String], input: &[u8]) -> anyhow::Result<Vec<AdministratorSignature>> {
+async fn run_signer(
+    command: &[String],
+    input: &[u8],
+) -> anyhow::Result<Vec<AdministratorSignature>> {
     let mut child = Command::new(&command[0])
         .args(&command[1..])
         .stdin(Stdio::piped())

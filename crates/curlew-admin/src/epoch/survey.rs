@@ -25,7 +25,9 @@ pub enum HostState {
 /// Returns whether each of `hosts` answers, and adds their cluster files to `chain`.
 pub async fn probe_hosts(hosts: &[Host], chain: &ClusterChain) -> Vec<bool> {
     let probes = hosts.iter().map(|host| async {
-        retry_call(UNREACHABLE_TIMEOUT, || host.fetch_files(chain)).await.is_ok()
+        retry_call(UNREACHABLE_TIMEOUT, || host.fetch_files(chain))
+            .await
+            .is_ok()
     });
     join_all(probes).await
 }
@@ -38,19 +40,25 @@ pub async fn survey_hosts(
     cluster: &Cluster,
     timeout: Duration,
 ) -> Vec<HostState> {
-    let pins = hosts.iter().zip(reachability).map(|(host, is_reachable)| async move {
-        let pin_table = || async {
-            host.send_missed_files(cluster).await?;
-            host.pin_table(cluster).await
-        };
-        if !is_reachable {
-            return (HostState::Unreachable, None);
-        }
-        match retry_call(timeout, pin_table).await {
-            Ok(pinned) => (HostState::Answered(pinned.as_ref().map(|pinned| pinned.height)), pinned),
-            Err(error) => (HostState::Failed(describe_failure(&error)), None),
-        }
-    });
+    let pins = hosts
+        .iter()
+        .zip(reachability)
+        .map(|(host, is_reachable)| async move {
+            let pin_table = || async {
+                host.send_missed_files(cluster).await?;
+                host.pin_table(cluster).await
+            };
+            if !is_reachable {
+                return (HostState::Unreachable, None);
+            }
+            match retry_call(timeout, pin_table).await {
+                Ok(pinned) => (
+                    HostState::Answered(pinned.as_ref().map(|pinned| pinned.height)),
+                    pinned,
+                ),
+                Err(error) => (HostState::Failed(describe_failure(&error)), None),
+            }
+        });
     let (mut states, tables): (Vec<_>, Vec<_>) = join_all(pins).await.into_iter().unzip();
     let mut tables: Vec<_> = (tables.into_iter().enumerate())
         .filter_map(|(index, pinned)| Some((index, pinned?)))

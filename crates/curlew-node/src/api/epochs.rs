@@ -17,12 +17,12 @@ use tonic::service::Routes;
 use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Response, Status};
 
-use crate::{NodeConfig, previous_view};
 use crate::handover::{StoredStart, decode_delta};
 use crate::membership::check_plan_keys;
 use crate::shared::Shared;
 use crate::standby::Standby;
 use crate::threads::exit_with_failure;
+use crate::{NodeConfig, previous_view};
 
 /// Fits a whole table. Only an administrator's messages are decoded.
 const MAX_MESSAGE_BYTES: usize = 1 << 30;
@@ -96,12 +96,22 @@ impl EpochsService {
                 None => {
                     let status = &shared.get_status().protocol;
                     let starting = || Decided::new_starting(&self.cluster, status.table.clone());
-                    (status.view.clone().map_or_else(starting, Decided::from), false)
+                    (
+                        status.view.clone().map_or_else(starting, Decided::from),
+                        false,
+                    )
                 }
             },
             Participant::Standby(standby) => {
                 let standby = standby.lock();
-                (standby.as_ref().ok_or("the epoch has ended")?.decided.clone(), true)
+                (
+                    standby
+                        .as_ref()
+                        .ok_or("the epoch has ended")?
+                        .decided
+                        .clone(),
+                    true,
+                )
             }
         })
     }
@@ -128,19 +138,25 @@ impl EpochsService {
         decided: &Decided,
         message: &CertifiedDelta,
     ) -> StepResult<Option<(Decided, Delta)>> {
-        let (certificate, height) = decode_optional_certificate(&message.certificate, &self.cluster)?;
+        let (certificate, height) =
+            decode_optional_certificate(&message.certificate, &self.cluster)?;
         if height <= decided.get_height() {
             return Ok(None);
         }
         let delta = decode_delta(&message.delta)?;
         let table = decided.get_table().join_delta(&delta);
-        Ok(Some((Decided::new(certificate, table, &self.cluster)?, delta)))
+        Ok(Some((
+            Decided::new(certificate, table, &self.cluster)?,
+            delta,
+        )))
     }
 
     /// Stores `delta` under this process's boot nonce, and returns that nonce.
     fn store_start(&self, delta: Delta) -> StepResult<Bytes> {
         let boot_nonce = self.boot_nonce;
-        StoredStart { boot_nonce, delta }.append_to(&self.config.data_directory).unwrap_or_else(|error| exit_with_failure(&error));
+        StoredStart { boot_nonce, delta }
+            .append_to(&self.config.data_directory)
+            .unwrap_or_else(|error| exit_with_failure(&error));
         Ok(boot_nonce.to_vec().into())
     }
 
@@ -151,9 +167,10 @@ impl EpochsService {
         borsh::from_slice::<Seal>(&request.seal)?.verify(&self.cluster)?;
         let mut replies = shared.seal_replies.subscribe();
         shared.inbox.push_event(Event::Seal);
-        let (reply, has_passed_fence) = tokio::time::timeout(SEAL_TIMEOUT, replies.recv())
-            .await
-            .map_err(|_| format!("no seal reply within {SEAL_TIMEOUT:?}"))??;
+        let (reply, has_passed_fence) =
+            tokio::time::timeout(SEAL_TIMEOUT, replies.recv())
+                .await
+                .map_err(|_| format!("no seal reply within {SEAL_TIMEOUT:?}"))??;
         let mut response = proto::SealResponse::default();
         if has_passed_fence {
             response.reply =
@@ -161,7 +178,9 @@ impl EpochsService {
         } else if request.is_forced {
             response.unsigned_reply = super::encode_field(&reply);
         } else {
-            return Err(format!("the node's role is {:?}", shared.get_status().protocol.role).into());
+            return Err(
+                format!("the node's role is {:?}", shared.get_status().protocol.role).into(),
+            );
         }
         Ok(response)
     }
@@ -226,7 +245,9 @@ impl Epochs for EpochsService {
             };
             let mut standby = standby.lock();
             let standby = standby.as_mut().ok_or("the epoch has ended")?;
-            if let Some((decided, delta)) = service.build_decided(&standby.decided, request.get_ref())? {
+            if let Some((decided, delta)) =
+                service.build_decided(&standby.decided, request.get_ref())?
+            {
                 let view = decided.get_view().ok_or("certificate is missing")?.clone();
                 (service.cluster).check_hash(view.get_certificate().get_header().cluster_hash)?;
                 standby
@@ -272,7 +293,11 @@ impl Epochs for EpochsService {
                 )
                 .into());
             }
-            let durable_table = if is_durable { decided.get_table() } else { &Table::default() };
+            let durable_table = if is_durable {
+                decided.get_table()
+            } else {
+                &Table::default()
+            };
             Ok(proto::StoreStartingTableResponse {
                 boot_nonce: service.store_start(table.diff(durable_table))?,
             })

@@ -4,6 +4,7 @@
 mod common;
 mod epochs;
 mod fixture;
+mod forced_changes;
 mod history;
 mod load;
 mod monitoring;

@@ -73,3 +73,39 @@ fn sign_one_of_concurrent_cluster_files_per_epoch() {
         deployment.run_json(&format_command(0));
     }
 }
+
+#[test]
+fn continue_without_hung_signer_beyond_threshold() {
+    let mut deployment = Deployment::start();
+    deployment.add_route("192.0.2.1", "--config noc.toml");
+    deployment.assemble_plan();
+    let change = deployment.install_interrupting_signer();
+    deployment.edit_file("signer.sh", "exit 1", "exec sleep 300");
+    deployment.start_process(21, &format!("{change} --key carol.key"));
+    deployment.wait_for_log(21, "no signature within");
+    deployment.wait_until_voting(0, 2);
+}
+
+#[test]
+fn refuse_before_seal_if_needed_key_is_bound_or_in_use() {
+    let deployment = Deployment::start();
+    deployment.assemble_plan();
+    let change = deployment.install_interrupting_signer();
+    let other_file = ClusterFile {
+        starting_root: Hash::compute(b"another run"),
+        ..ClusterFile::from_toml(&deployment.read_file("plan.toml")).unwrap()
+    };
+    deployment.write_file("other.toml", &other_file.to_toml());
+    deployment.run_json("admin sign other.toml --key bob.key --force");
+    deployment.expect_error(1, &change, "has sealed no node");
+    deployment.expect_error(
+        2,
+        &format!("{CHANGE_EPOCH} --key bob.key"),
+        "has sealed no node",
+    );
+
+    // The signer's key is the `--key` of a running coordinator.
+    deployment.edit_file("signer.sh", "bob.key", "alice.key");
+    deployment.expect_error(1, &change, "has sealed no node: --signer");
+    deployment.add_route("192.0.2.1", "--config noc.toml");
+}

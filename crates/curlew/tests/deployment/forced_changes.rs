@@ -1,0 +1,157 @@
+//! A forced change keeps everything that a reachable node holds, and every epoch can end.
+
+use std::sync::Arc;
+
+use curlew_client::ClientConfig;
+use curlew_node::storage::{FileDisk, Storage, StorageOptions};
+use curlew_protocol::LogRecord;
+use curlew_table::{Route, Update};
+use curlew_types::{Height, sign_request};
+
+use crate::common::wait_until;
+use crate::fixture::Deployment;
+use crate::steps::CHANGE_EPOCH;
+
+impl Deployment {
+    /// Starts a cluster in which every node holds the route of 192.0.2.1, like the file `backup`.
+    fn start_with_backup() -> Self {
+        let deployment = Self::start();
+        deployment.add_route("192.0.2.1", "--config noc.toml");
+        (0..4).for_each(|host| deployment.wait_for_route(host, "192.0.2.1"));
+        deployment.run_json("admin backup backup --config noc.toml");
+        deployment
+    }
+
+    /// Kills hosts 1 to 3, and plans their replacement.
+    fn plan_recovery(&mut self) {
+        (1..4).for_each(|host| self.kill_process(host));
+        (4..7).for_each(|host| self.start_standby(host));
+        self.write_specification(&[0, 4, 5, 6], &["noc"]);
+        self.assemble_plan_with("--collect-tombstones");
+    }
+
+    fn force_change(&self, options: &str) {
+        self.run_json(&format!("{CHANGE_EPOCH} --key bob.key --force {options}"));
+    }
+
+    #[track_caller]
+    fn expect_route(&self, address: &str) {
+        self.run_json(&format!("route get {address}/32 --config noc.toml"));
+    }
+}
+
+#[test]
+fn prefer_newer_survivor_to_backup() {
+    let mut deployment = Deployment::start_with_backup();
+    deployment.add_route("192.0.2.2", "--config noc.toml");
+    deployment.wait_for_route(0, "192.0.2.2");
+    deployment.plan_recovery();
+    deployment.force_change("--backup backup");
+    deployment.expect_route("192.0.2.2");
+}
+
+#[test]
+fn keep_vote_of_restarted_survivor_below_client_height() {
+    let mut deployment = Deployment::start_with_backup();
+    deployment.kill_process(0);
+    deployment.add_route("192.0.2.3", "--config noc.toml");
+    deployment.plan_recovery();
+
+    // The survivor has voted for a request, and crashed before the certificate arrived.
+    let config = ClientConfig::load(&deployment.get_path("noc.toml")).unwrap();
+    let cluster = Arc::new(config.load_cluster().unwrap());
+    let update = Update {
+        prefix: "192.0.2.2/32".parse().unwrap(),
+        version: 1,
+        route: Some(Route::new(&[[198, 51, 100, 1].into()], 0).unwrap()),
+    };
+    let request = sign_request(&cluster, &config.load_operator_key().unwrap(), &[update]).unwrap();
+    let disk = Arc::new(FileDisk::open(&deployment.get_path("data-0")).unwrap());
+    let (mut storage, state) =
+        Storage::open(disk, &cluster, StorageOptions::new(rand::random())).unwrap();
+    let height = state.signed_height.max(state.decided.get_height());
+    let height = Height {
+        sequence: height.sequence + 1,
+        ..height
+    };
+    storage
+        .commit_records(&[LogRecord::Vote {
+            height,
+            requests: vec![request],
+        }])
+        .unwrap();
+    drop(storage);
+
+    deployment.start_node(0);
+    deployment.wait_for_route(0, "192.0.2.1");
+    deployment.force_change("");
+    deployment.expect_route("192.0.2.2");
+}
+
+#[test]
+fn keep_updates_saved_between_runs_of_forced_change() {
+    let mut deployment = Deployment::start_with_backup();
+    deployment.plan_recovery();
+    let change = deployment.install_interrupting_signer() + " --force";
+    deployment.edit_file("signer.sh", "sign -", "sign - --force");
+    deployment.expect_error(1, &change, "--signer");
+
+    (1..4).for_each(|host| deployment.start_node(host));
+    deployment.add_route("192.0.2.2", "--config noc.toml");
+    std::fs::remove_file(deployment.get_path("interrupt")).unwrap();
+    deployment.run_json(&change);
+    deployment.expect_route("192.0.2.2");
+}
+
+#[test]
+fn recover_from_survivor_that_missed_tombstone_collection() {
+    let mut deployment = Deployment::start_with_backup();
+    deployment.kill_process(0);
+    deployment.assemble_plan_with("--collect-tombstones");
+    deployment.run_json(&format!("{CHANGE_EPOCH} --key bob.key"));
+    deployment.plan_recovery();
+    deployment.start_node(0);
+    deployment.wait_for_route(0, "192.0.2.1");
+    deployment.force_change("");
+    deployment.expect_route("192.0.2.1");
+    wait_until(|| !deployment.get_path("data-0/previous-view").exists());
+}
+
+#[test]
+fn leave_epoch_that_has_certified_no_view() {
+    let mut deployment = Deployment::start_with_backup();
+    (4..6).for_each(|host| deployment.start_standby(host));
+    deployment.write_specification(&[0, 1, 4, 5], &["noc"]);
+    for host in 4..6 {
+        let [actual, unused] = [host, host + 2].map(|host| deployment.get_addresses(host));
+        deployment.edit_file("specification.toml", &actual[0], &unused[0]);
+    }
+    deployment.assemble_plan();
+    deployment.start_process(21, &format!("{CHANGE_EPOCH} --key bob.key"));
+    wait_until(|| deployment.get_path("noc-state/epoch-2.toml").exists());
+    deployment.kill_process(21);
+
+    deployment.write_specification(&[0, 1, 4, 5], &["noc"]);
+    deployment.assemble_plan();
+    let change = deployment.install_interrupting_signer();
+    std::fs::remove_file(deployment.get_path("interrupt")).unwrap();
+    assert_eq!(deployment.run_json(&change)["epoch"], 3);
+    deployment.expect_route("192.0.2.1");
+}
+
+#[test]
+fn rerun_format_upgrade_after_loss_of_one_disk() {
+    let assembled = Deployment::assemble_with(crate::common::PROGRAM, "--format-version 1");
+    let mut deployment = Deployment::start_assembled(assembled);
+    deployment.assemble_plan_with("--format-version 2");
+    let change = deployment.install_interrupting_signer();
+    deployment.expect_error(1, &change, "--signer");
+    deployment.write_file("plan.toml", &deployment.read_file("reviewed.toml"));
+    deployment.kill_process(3);
+    std::fs::remove_dir_all(deployment.get_path("data-3")).unwrap();
+    deployment.start_node(3);
+    wait_until(|| deployment.fetch_json(3, "/v1/status")["state"] == "lost");
+    std::fs::remove_file(deployment.get_path("interrupt")).unwrap();
+    deployment.run_json(&change);
+    deployment.wait_until_voting(3, 2);
+}

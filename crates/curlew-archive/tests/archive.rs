@@ -31,6 +31,8 @@ struct Fixture {
     cluster: Arc<Cluster>,
     table: Table,
     sequence: u64,
+    /// How far the clocks of all nodes are ahead.
+    clock_offset_s: u64,
     writer: Option<ArchiveWriter>,
     directory: TempDir,
 }
@@ -69,6 +71,7 @@ impl Fixture {
             generated,
             table: Table::default(),
             sequence: 0,
+clock_offset_s: 0,
             writer: None,
             directory: tempfile::tempdir().unwrap(),
         };
@@ -102,7 +105,7 @@ impl Fixture {
         let header = Header {
             cluster_hash: self.cluster.get_hash(),
             height: Height::new(epoch, 0, self.sequence),
-            timestamp_us: build_time(time_s).0,
+            timestamp_us: build_time(time_s + self.clock_offset_s).0,
             root: self.table.get_root(),
         };
         let votes: Vec<_> = ((0..).zip(&self.generated.node_keys))
@@ -431,6 +434,110 @@ fn refuse_forged_route_in_every_query() {
             }
         }
     }
+}
+
+#[test]
+fn refuse_forged_timestamps_that_move_a_change_or_hide_a_gap() {
+    let edits: [fn(&mut Vec<Step>); 4] = [
+        |steps| steps[1].0.header.timestamp_us = build_time(9).0,
+        |steps| (steps[6..15].iter_mut()).for_each(|step| step.0.header.timestamp_us = 0),
+        |steps| {
+            steps.drain(10..14);
+            steps[8].0.header.timestamp_us = build_time(14).0;
+        },
+        |steps| {
+            steps.truncate(14);
+            steps[13].0.header.height.sequence = 16;
+        },
+    ];
+    for (index, edit) in edits.into_iter().enumerate() {
+        let mut fixture = Fixture::new();
+        for time_s in 1..=15 {
+            let change = (time_s % 10 == 5).then_some((2, 0, Some(time_s as u32)));
+            fixture.archive_view(time_s, change.as_slice());
+        }
+        let current = fixture.archive_view(16, &[]);
+        fixture.edit_steps(edit);
+        for error in [
+            fixture.read_history(0).err(),
+            fixture.plan_revert((7, None), Some(2), &current).err(),
+        ] {
+            let is_refused = matches!(error, Some(Error::InvalidCertificate { .. }));
+            assert!(is_refused, "edit {index}: {error:?}");
+        }
+    }
+}
+
+#[test]
+fn refuse_history_whose_last_change_was_removed() {
+    let mut fixture = Fixture::new();
+    fixture.archive_view(1, &[(1, 0, Some(10))]);
+    fixture.archive_view(2, &[]);
+    fixture.archive_view(3, &[(2, 0, Some(20))]);
+    fixture.edit_steps(|steps| steps[2].2 = steps[1].2.clone());
+    assert!(matches!(fixture.read_history(0), Err(Error::Damaged { .. })));
+}
+
+#[test]
+fn keep_times_and_segments_when_clocks_are_ahead_for_a_while() {
+    let mut fixture = Fixture::new();
+    fixture.archive_view(0, &[(1, 0, Some(10))]);
+    for time_s in 1..50 {
+        fixture.clock_offset_s = if (21..25).contains(&time_s) { 86_400 } else { 0 };
+        let change = [22, 30, 45].contains(&time_s).then_some((2, time_s as u8, Some(20)));
+        fixture.archive_view(time_s, change.as_slice());
+    }
+    fixture.restart_writer();
+    let current = fixture.certify_view(50, &[]);
+    let plan_revert = |period| fixture.plan_revert(period, Some(2), &current);
+    assert_eq!(list_metrics(&plan_revert((40, None)).unwrap()), [(45, None)]);
+    assert_eq!(list_metrics(&plan_revert((5, Some(40))).unwrap()), [(22, None), (30, None)]);
+    assert!(matches!(plan_revert((23, None)), Err(Error::InsideGap { .. })));
+    assert_eq!(fixture.read_history(30).unwrap(), [(30, Some(20))]);
+    let coverage = fixture.open_archive().verify_views().unwrap();
+    assert_eq!((coverage.view_count, coverage.gaps), (50, vec![build_gap(20, 25)]));
+}
+
+#[test]
+fn attribute_no_rollback_to_an_operator() {
+    let mut fixture = Fixture::new();
+    fixture.archive_view(1, &[(1, 0, Some(10)), (1, 1, Some(11)), (3, 4, Some(14)), (3, 5, Some(15))]);
+    let backup = fixture.archive_view(2, &[(1, 4, Some(24)), (1, 5, Some(25))]);
+    fixture.archive_view(3, &[(2, 0, Some(30)), (2, 1, None), (2, 2, Some(32)), (2, 4, Some(34)), (1, 5, Some(35))]);
+    fixture.table = backup.get_table().clone();
+    fixture.collect_tombstones();
+    let current = fixture.archive_view(4, &[(1, 3, Some(43))]);
+    let plan = fixture.plan_revert((2, None), Some(1), &current).unwrap();
+    assert_eq!(list_metrics(&plan), [(3, None), (4, Some(14)), (5, Some(15))]);
+    assert!(plan.unattributed_routes.is_empty());
+    let plan = fixture.plan_revert((3, None), Some(1), &current).unwrap();
+    assert_eq!(list_metrics(&plan), [(3, None)]);
+}
+
+#[test]
+fn refuse_period_before_archive_that_starts_after_a_collection() {
+    let mut fixture = Fixture::new();
+    fixture.certify_view(1, &[(1, 0, Some(10))]);
+    fixture.certify_view(2, &[(2, 0, None)]);
+    fixture.collect_tombstones();
+    let current = fixture.archive_view(3, &[]);
+    let result = fixture.plan_revert((2, None), Some(2), &current);
+    assert!(result.unwrap_err().to_string().contains("tombstone collection"));
+    fixture.plan_revert((3, None), Some(2), &current).unwrap();
+}
+
+#[test]
+fn start_segment_once_the_open_one_is_moved_away() {
+    let mut fixture = Fixture::new();
+    for time_s in 0..=10 {
+        fixture.archive_view(time_s, &[]);
+    }
+    let path = fixture.list_segments().remove(1);
+    fs::rename(&path, path.with_file_name("moved.segment")).unwrap();
+    fixture.archive_view(11, &[(1, 0, Some(10))]);
+    assert_eq!(fixture.read_history(0).unwrap(), [(11, Some(10))]);
+    let coverage = fixture.open_archive().verify_views().unwrap();
+    assert_eq!(coverage.gaps, [build_gap(9, 11)]);
 }
 
 #[test]

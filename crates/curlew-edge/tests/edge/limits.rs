@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use curlew_client::Connector;
 use curlew_client::follower::Subscription;
-use curlew_rpc::proto::GetCertificateRequest;
+use curlew_rpc::proto::{GetCertificateRequest, GetChunkRequest};
 use curlew_rpc::proto::views_client::ViewsClient;
 use curlew_rpc::tls::{self, ServerIdentity};
 use curlew_server::ServerOptions;
@@ -14,6 +14,9 @@ use curlew_types::Height;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tonic::transport::Channel;
+use tonic_reflection::pb::v1::ServerReflectionRequest;
+use tonic_reflection::pb::v1::server_reflection_client::ServerReflectionClient;
+use tonic_reflection::pb::v1::server_reflection_request::MessageRequest;
 
 use crate::fixture::{Fixture, Server};
 use crate::support::*;
@@ -141,4 +144,59 @@ async fn accept_next_hop_report_beside_idle_http_connections() {
     let stream = &mut open_stalled_connections(address, 1, request).await[0];
     stream.read_to_string(&mut response).await.unwrap();
     assert!(response.starts_with("HTTP/1.0 200"), "{response}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn admit_transfer_while_other_credentials_hold_one_each() {
+    let (fixture, server, _) = start_server(build_options()).await;
+    let start_transfer = async |connector: &Connector| {
+        let channel = connector.connect_node(0).unwrap();
+        let mut subscription = Subscription::open(channel, None, false).await.ok()?;
+        let transfer_id = subscription.receive_update().await.ok()?.transfer_id?;
+        Some((transfer_id, subscription))
+    };
+    let mut transfers = Vec::new();
+    for _ in 0..build_options().max_transfer_count {
+        transfers.push(start_transfer(&build_other_connector(&fixture)).await.unwrap());
+    }
+    let mut client = ViewsClient::new(fixture.connector.connect_node(0).unwrap());
+    wait_until(async || {
+        for &(transfer_id, _) in &transfers {
+            let query = Default::default();
+            client.get_chunk(GetChunkRequest { transfer_id, query }).await.ok();
+        }
+        let transfer = start_transfer(&fixture.connector).await;
+        assert!(server.publisher.get_metrics().transfers.get() <= 4);
+        transfer.is_some()
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn bound_error_that_repeats_its_request() {
+    let (fixture, _server, _) = start_server(build_options()).await;
+    let mut client = ServerReflectionClient::new(fixture.connector.connect_node(0).unwrap());
+    for (length, expected_code) in [(3_000, tonic::Code::NotFound), (1 << 20, tonic::Code::OutOfRange)] {
+        let request = ServerReflectionRequest {
+            host: String::new(),
+            message_request: Some(MessageRequest::FileContainingSymbol("x".repeat(length))),
+        };
+        let call = client.server_reflection_info(futures::stream::iter([request]));
+        let status = call.await.unwrap().into_inner().message().await.unwrap_err();
+        assert_eq!(status.code(), expected_code);
+        assert!(status.message().len() <= 1024);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn charge_requests_that_their_handler_does_not_read() {
+    let (fixture, server, _) = start_server(build_options()).await;
+    let mut client = ServerReflectionClient::new(fixture.connector.connect_node(0).unwrap());
+    let request = ServerReflectionRequest {
+        host: "x".repeat(3_000),
+        message_request: Some(MessageRequest::ListServices(String::new())),
+    };
+    let call = client.server_reflection_info(futures::stream::repeat(request));
+    let _unread_responses = call.await.unwrap();
+    wait_until(async || server.publisher.get_metrics().refusals.get() > 0).await;
 }

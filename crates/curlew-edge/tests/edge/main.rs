@@ -11,5 +11,6 @@ mod relay;
 mod resolver;
 mod route_types;
 mod server;
+mod status_details;
 mod storage;
 mod support;

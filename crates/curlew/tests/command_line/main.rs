@@ -9,6 +9,7 @@ mod edge;
 mod faults;
 mod freshness;
 mod limits;
+mod memory;
 mod monitoring;
 #[path = "../../../curlew-edge/tests/edge/namespace.rs"]
 mod namespace;

@@ -71,7 +71,7 @@ impl Fixture {
             generated,
             table: Table::default(),
             sequence: 0,
-clock_offset_s: 0,
+            clock_offset_s: 0,
             writer: None,
             directory: tempfile::tempdir().unwrap(),
         };
@@ -475,7 +475,10 @@ fn refuse_history_whose_last_change_was_removed() {
     fixture.archive_view(2, &[]);
     fixture.archive_view(3, &[(2, 0, Some(20))]);
     fixture.edit_steps(|steps| steps[2].2 = steps[1].2.clone());
-    assert!(matches!(fixture.read_history(0), Err(Error::Damaged { .. })));
+    assert!(matches!(
+        fixture.read_history(0),
+        Err(Error::Damaged { .. })
+    ));
 }
 
 #[test]
@@ -483,32 +486,70 @@ fn keep_times_and_segments_when_clocks_are_ahead_for_a_while() {
     let mut fixture = Fixture::new();
     fixture.archive_view(0, &[(1, 0, Some(10))]);
     for time_s in 1..50 {
-        fixture.clock_offset_s = if (21..25).contains(&time_s) { 86_400 } else { 0 };
-        let change = [22, 30, 45].contains(&time_s).then_some((2, time_s as u8, Some(20)));
+        fixture.clock_offset_s = if (21..25).contains(&time_s) {
+            86_400
+        } else {
+            0
+        };
+        let change = [22, 30, 45]
+            .contains(&time_s)
+            .then_some((2, time_s as u8, Some(20)));
         fixture.archive_view(time_s, change.as_slice());
     }
     fixture.restart_writer();
     let current = fixture.certify_view(50, &[]);
     let plan_revert = |period| fixture.plan_revert(period, Some(2), &current);
-    assert_eq!(list_metrics(&plan_revert((40, None)).unwrap()), [(45, None)]);
-    assert_eq!(list_metrics(&plan_revert((5, Some(40))).unwrap()), [(22, None), (30, None)]);
-    assert!(matches!(plan_revert((23, None)), Err(Error::InsideGap { .. })));
+    assert_eq!(
+        list_metrics(&plan_revert((40, None)).unwrap()),
+        [(45, None)]
+    );
+    assert_eq!(
+        list_metrics(&plan_revert((5, Some(40))).unwrap()),
+        [(22, None), (30, None)]
+    );
+    assert!(matches!(
+        plan_revert((23, None)),
+        Err(Error::InsideGap { .. })
+    ));
     assert_eq!(fixture.read_history(30).unwrap(), [(30, Some(20))]);
     let coverage = fixture.open_archive().verify_views().unwrap();
-    assert_eq!((coverage.view_count, coverage.gaps), (50, vec![build_gap(20, 25)]));
+    assert_eq!(
+        (coverage.view_count, coverage.gaps),
+        (50, vec![build_gap(20, 25)])
+    );
 }
 
 #[test]
 fn attribute_no_rollback_to_an_operator() {
     let mut fixture = Fixture::new();
-    fixture.archive_view(1, &[(1, 0, Some(10)), (1, 1, Some(11)), (3, 4, Some(14)), (3, 5, Some(15))]);
+    fixture.archive_view(
+        1,
+        &[
+            (1, 0, Some(10)),
+            (1, 1, Some(11)),
+            (3, 4, Some(14)),
+            (3, 5, Some(15)),
+        ],
+    );
     let backup = fixture.archive_view(2, &[(1, 4, Some(24)), (1, 5, Some(25))]);
-    fixture.archive_view(3, &[(2, 0, Some(30)), (2, 1, None), (2, 2, Some(32)), (2, 4, Some(34)), (1, 5, Some(35))]);
+    fixture.archive_view(
+        3,
+        &[
+            (2, 0, Some(30)),
+            (2, 1, None),
+            (2, 2, Some(32)),
+            (2, 4, Some(34)),
+            (1, 5, Some(35)),
+        ],
+    );
     fixture.table = backup.get_table().clone();
     fixture.collect_tombstones();
     let current = fixture.archive_view(4, &[(1, 3, Some(43))]);
     let plan = fixture.plan_revert((2, None), Some(1), &current).unwrap();
-    assert_eq!(list_metrics(&plan), [(3, None), (4, Some(14)), (5, Some(15))]);
+    assert_eq!(
+        list_metrics(&plan),
+        [(3, None), (4, Some(14)), (5, Some(15))]
+    );
     assert!(plan.unattributed_routes.is_empty());
     let plan = fixture.plan_revert((3, None), Some(1), &current).unwrap();
     assert_eq!(list_metrics(&plan), [(3, None)]);
@@ -522,7 +563,12 @@ fn refuse_period_before_archive_that_starts_after_a_collection() {
     fixture.collect_tombstones();
     let current = fixture.archive_view(3, &[]);
     let result = fixture.plan_revert((2, None), Some(2), &current);
-    assert!(result.unwrap_err().to_string().contains("tombstone collection"));
+    assert!(
+        result
+            .unwrap_err()
+            .to_string()
+            .contains("tombstone collection")
+    );
     fixture.plan_revert((3, None), Some(2), &current).unwrap();
 }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use curlew_client::Connector;
 use curlew_client::follower::Subscription;
-use curlew_rpc::proto::{GetCertificateRequest, GetChunkRequest};
 use curlew_rpc::proto::views_client::ViewsClient;
+use curlew_rpc::proto::{GetCertificateRequest, GetChunkRequest};
 use curlew_rpc::tls::{self, ServerIdentity};
 use curlew_server::ServerOptions;
 use curlew_table::Delta;
@@ -157,13 +157,20 @@ async fn admit_transfer_while_other_credentials_hold_one_each() {
     };
     let mut transfers = Vec::new();
     for _ in 0..build_options().max_transfer_count {
-        transfers.push(start_transfer(&build_other_connector(&fixture)).await.unwrap());
+        transfers.push(
+            start_transfer(&build_other_connector(&fixture))
+                .await
+                .unwrap(),
+        );
     }
     let mut client = ViewsClient::new(fixture.connector.connect_node(0).unwrap());
     wait_until(async || {
         for &(transfer_id, _) in &transfers {
             let query = Default::default();
-            client.get_chunk(GetChunkRequest { transfer_id, query }).await.ok();
+            client
+                .get_chunk(GetChunkRequest { transfer_id, query })
+                .await
+                .ok();
         }
         let transfer = start_transfer(&fixture.connector).await;
         assert!(server.publisher.get_metrics().transfers.get() <= 4);
@@ -176,13 +183,22 @@ async fn admit_transfer_while_other_credentials_hold_one_each() {
 async fn bound_error_that_repeats_its_request() {
     let (fixture, _server, _) = start_server(build_options()).await;
     let mut client = ServerReflectionClient::new(fixture.connector.connect_node(0).unwrap());
-    for (length, expected_code) in [(3_000, tonic::Code::NotFound), (1 << 20, tonic::Code::OutOfRange)] {
+    for (length, expected_code) in [
+        (3_000, tonic::Code::NotFound),
+        (1 << 20, tonic::Code::OutOfRange),
+    ] {
         let request = ServerReflectionRequest {
             host: String::new(),
             message_request: Some(MessageRequest::FileContainingSymbol("x".repeat(length))),
         };
         let call = client.server_reflection_info(futures::stream::iter([request]));
-        let status = call.await.unwrap().into_inner().message().await.unwrap_err();
+        let status = call
+            .await
+            .unwrap()
+            .into_inner()
+            .message()
+            .await
+            .unwrap_err();
         assert_eq!(status.code(), expected_code);
         assert!(status.message().len() <= 1024);
     }

@@ -31,7 +31,9 @@ async fn ignore_malformed_status_details_in_headers_and_trailers() {
         let (listener, tls_config) = fixture.listen_as_node(usize::from(node));
         listener.set_nonblocking(true).unwrap();
         tokio::spawn(async move {
-            let (stream, _) = tokio::net::TcpListener::from_std(listener)?.accept().await?;
+            let (stream, _) = tokio::net::TcpListener::from_std(listener)?
+                .accept()
+                .await?;
             let acceptor = TlsAcceptor::from(std::sync::Arc::new(tls_config));
             let stream = TokioIo::new(acceptor.accept(stream).await?);
             let server = hyper::server::conn::http2::Builder::new(TokioExecutor::new());

@@ -12,7 +12,7 @@ const INITIAL_BUFFER_BYTES: usize = 128;
 const YIELD_THRESHOLD_BYTES: usize = 32 << 10;
 
 /// [`ProstCodec`] without its 16 KiB of buffers per call (`journal/185-calls-in-the-connection-task.md`).
-pub(crate) struct SmallBufferCodec<T, U>(PhantomData<(T, U)>);
+pub struct SmallBufferCodec<T, U>(PhantomData<(T, U)>);
 
 impl<T, U> Default for SmallBufferCodec<T, U> {
     fn default() -> Self {

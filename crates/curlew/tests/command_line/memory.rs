@@ -62,7 +62,8 @@ fn bound_unread_proofs_of_repeated_request() {
         (Prefix::new([10, high, low, 0].into(), 24).unwrap(), None)
     }));
     let request = client.sign_changes(&key, &changes).unwrap();
-    let [updates, mut stalled_updates] = [(); 2].map(|()| UpdatesClient::new(client.get_connector().connect_node(0).unwrap()));
+    let [updates, mut stalled_updates] =
+        [(); 2].map(|()| UpdatesClient::new(client.get_connector().connect_node(0).unwrap()));
     let submit_request = || {
         runtime.block_on(updates.clone().submit(SubmitRequest {
             request: request.get_bytes().to_vec().into(),

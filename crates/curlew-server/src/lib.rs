@@ -9,6 +9,9 @@ mod server;
 
 pub use exposition::{VERSION, build_metrics_response};
 pub use http_server::serve_http;
-pub use limits::{ConnectionLimits, raise_descriptor_limit};
+pub use limits::{Charge, ConnectionLimits, raise_descriptor_limit};
 pub use publisher::{ViewPublisher, build_initial_adoption};
-pub use server::{ConnectionId, GrpcServer, ServerMetrics, ServerOptions, add_health_service};
+pub use server::{
+    Caller, ConnectionId, GrpcServer, ServerMetrics, ServerOptions, add_health_service,
+    decode_messages, encode_messages,
+};

@@ -18,7 +18,7 @@ use tonic::Status;
 use super::admitted_requests::{AdmittedRequests, Candidate, REPLY_TIMEOUT};
 use super::request_queue::{RequestQueue, Submission};
 use super::request_verifier::{decode_submission, verify_candidates};
-use super::responses::{Waiter, send_receipts, send_refusals};
+use super::responses::{Waiter, queue_receipt, send_receipts, send_refusals};
 use crate::Error;
 use crate::shared::Shared;
 use crate::threads::spawn_thread;
@@ -212,10 +212,18 @@ impl Ingress {
         self.admit_requests(verified);
         if let Some(view) = view.filter(|_| !decided.is_empty()) {
             let verified = verify_candidates(decided, &self.shared.cluster, &mut refusals);
-            let requests = verified
+            let mut requests: Vec<_> = verified
                 .into_iter()
-                .map(|(candidate, _)| (candidate.waiter, candidate.request));
-            send_receipts(&self.shared.metrics, &view, requests.collect());
+                .map(|(candidate, _)| (candidate.waiter, candidate.request))
+                .collect();
+            for large in requests.extract_if(.., is_large) {
+                queue_receipt(
+                    self.shared.metrics.clone(),
+                    self.shared.publisher.clone(),
+                    large,
+                );
+            }
+            send_receipts(&self.shared.metrics, &view, requests);
         }
         send_refusals(&self.shared.metrics, refusals);
     }
@@ -272,9 +280,7 @@ impl Ingress {
             .remove_requests(request_ids, decided_at);
         match result {
             Ok(view) => {
-                for large in requests.extract_if(.., |(_, request)| {
-                    request.get_update_count() > MAX_INLINE_UPDATE_COUNT
-                }) {
+                for large in requests.extract_if(.., is_large) {
                     let (metrics, view) = (self.shared.metrics.clone(), view.clone());
                     runtime.spawn_blocking(move || send_receipts(&metrics, &view, vec![large]));
                 }
@@ -289,4 +295,8 @@ impl Ingress {
             }
         }
     }
+}
+
+fn is_large((_, request): &mut (Waiter, WireRequest)) -> bool {
+    request.get_update_count() > MAX_INLINE_UPDATE_COUNT
 }

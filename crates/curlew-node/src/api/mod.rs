@@ -18,11 +18,10 @@ use bytes::Bytes;
 use curlew_client::chain::ClusterChain;
 use curlew_rpc::proto::cluster_files_server::ClusterFilesServer;
 use curlew_rpc::proto::monitor_server::MonitorServer;
-use curlew_rpc::proto::updates_server::{self, UpdatesServer};
+use curlew_rpc::proto::updates_server;
 use curlew_rpc::proto::views_server;
 use curlew_rpc::tls::build_node_server_config;
 use curlew_server::{GrpcServer, ServerOptions, ViewPublisher, add_health_service};
-use curlew_types::MAX_REQUEST_BYTES;
 use tokio::runtime::Runtime;
 
 pub(crate) use self::epochs::{EpochsService, Participant};
@@ -30,7 +29,7 @@ use self::ingress::Ingress;
 use self::monitor::MonitorService;
 pub(crate) use self::monitor::build_node_status;
 pub(crate) use self::pending_replies::PendingReplies;
-use self::updates::UpdatesService;
+use self::updates::add_updates_service;
 use crate::Error;
 use crate::http::{check_reads, check_writes};
 use crate::starting_table::StartingTableService;
@@ -38,9 +37,6 @@ use crate::threads::build_runtime;
 
 /// A wake-up costs more than a request, so busy writers' connections are polled at this interval.
 const POLL_INTERVAL: Duration = Duration::from_millis(4);
-
-/// The largest request with its protobuf framing.
-const MAX_SUBMIT_BYTES: usize = MAX_REQUEST_BYTES + 64;
 
 /// Dropping this value stops the server.
 pub(crate) struct ApiServer {
@@ -66,9 +62,7 @@ impl ApiServer {
         let mut ingress = None;
         if let Participant::Member(shared) = epochs.participant {
             let ingress = ingress.insert(Ingress::start(shared.clone())?);
-            let updates = UpdatesServer::new(UpdatesService(ingress.clone()));
-            routes = routes
-                .add_service(updates.max_decoding_message_size(MAX_SUBMIT_BYTES))
+            routes = add_updates_service(routes, ingress.clone())
                 .add_service(StartingTableService::build_server(shared.clone()))
                 .add_service(MonitorServer::new(MonitorService(shared.clone())));
             publisher = shared.publisher.clone();

@@ -146,6 +146,7 @@ mod tests {
     use curlew_types::MAX_REQUEST_BYTES;
 
     use super::*;
+    use crate::api::responses::tests::build_closed_responder;
 
     #[test]
     fn serve_other_connection_beside_full_queue() {
@@ -159,7 +160,7 @@ mod tests {
                     tag,
                     bytes: bytes.clone(),
                 }],
-                responder: Responder::new().0,
+                responder: build_closed_responder(),
                 received_at: Instant::now(),
             };
             queue.push_submission(ConnectionId(tag), submission).is_ok()
@@ -189,7 +190,7 @@ mod tests {
                 let request_count = [1, 1, MAX_MESSAGE_REQUEST_COUNT][index as usize % 3];
                 let submission = Submission {
                     requests: vec![TaggedBytes::default(); request_count],
-                    responder: Responder::new().0,
+                    responder: build_closed_responder(),
                     received_at: Instant::now(),
                 };
                 queue.push_submission(ConnectionId(1), submission).is_ok()

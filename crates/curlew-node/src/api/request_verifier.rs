@@ -82,7 +82,7 @@ mod tests {
 
     use super::*;
     use crate::api::admitted_requests::AdmittedRequests;
-    use crate::api::responses::Responder;
+    use crate::api::responses::tests::build_closed_responder;
 
     /// Returns 400 requests of operator 0, tagged from 1.
     fn build_candidates(generated: &Generated, is_forged: fn(u64) -> bool) -> Vec<Candidate> {
@@ -103,7 +103,7 @@ mod tests {
         };
         let submission = Submission {
             requests: (1..=400).map(build_request).collect(),
-            responder: Responder::new().0,
+            responder: build_closed_responder(),
             received_at: Instant::now(),
         };
         decode_submission(submission, &mut Vec::new())

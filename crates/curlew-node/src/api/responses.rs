@@ -1,29 +1,63 @@
 //! Builds proofs and refusals, and sends each call its answers in few messages.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use curlew_rpc::proto::{SubmitStreamResponse, TaggedBytes, TaggedRefusal, split_into_messages};
+use curlew_server::{Caller, Charge, ViewPublisher};
 use curlew_types::{View, WireRequest};
+use prost::Message;
 use tokio::sync::mpsc;
 use tonic::{Code, Status};
 
 use super::encode_field;
 use crate::metrics::Metrics;
 
-/// The responses of one call. The call accepts no request while its client reads no response, which
-/// bounds the channel.
+/// Charged for each queued response in addition to its encoded length.
+const RESPONSE_OVERHEAD_BYTES: usize = 256;
+
+/// An error ends the call.
+type QueuedResponse = Result<(SubmitStreamResponse, Charge), Status>;
+
+/// The responses of one call. Queued ones count toward the server's limit on unsent responses.
 #[derive(Clone)]
-pub(super) struct Responder(Arc<mpsc::UnboundedSender<SubmitStreamResponse>>);
+pub(super) struct Responder(Arc<ResponseQueue>);
+
+struct ResponseQueue {
+    sender: mpsc::UnboundedSender<QueuedResponse>,
+    caller: Arc<dyn Caller>,
+    has_failed: AtomicBool,
+}
 
 impl Responder {
-    pub fn new() -> (Self, mpsc::UnboundedReceiver<SubmitStreamResponse>) {
+    pub fn new(caller: Arc<dyn Caller>) -> (Self, mpsc::UnboundedReceiver<QueuedResponse>) {
         let (sender, receiver) = mpsc::unbounded_channel();
-        (Self(Arc::new(sender)), receiver)
+        let has_failed = AtomicBool::new(false);
+        let queue = ResponseQueue {
+            sender,
+            caller,
+            has_failed,
+        };
+        (Self(Arc::new(queue)), receiver)
     }
 
     pub fn is_closed(&self) -> bool {
-        self.0.is_closed()
+        self.0.sender.is_closed() || self.0.has_failed.load(Ordering::Relaxed)
+    }
+
+    fn send_response(&self, response: SubmitStreamResponse) {
+        let byte_count = response.encoded_len() + RESPONSE_OVERHEAD_BYTES;
+        match self.0.caller.charge_response(byte_count) {
+            Ok(charge) => _ = self.0.sender.send(Ok((response, charge))),
+            Err(status) => self.fail_call(status),
+        }
+    }
+
+    fn fail_call(&self, status: Status) {
+        if !self.0.has_failed.swap(true, Ordering::Relaxed) {
+            self.0.sender.send(Err(status)).ok();
+        }
     }
 }
 
@@ -66,10 +100,6 @@ pub(super) fn send_receipts(
 ) {
     let certificate = encode_field(view.get_certificate().as_wire());
     let build_proof = |(waiter, request): &(Waiter, WireRequest)| {
-        metrics
-            .committed_updates
-            .inc_by(request.get_update_count() as u64);
-        metrics.commit_latency.observe(waiter.received_at.elapsed());
         let proof = view.get_table().prove_prefixes(request.iter_prefixes());
         TaggedBytes {
             tag: waiter.tag,
@@ -78,17 +108,42 @@ pub(super) fn send_receipts(
     };
     for (responder, group) in group_by_call(&mut requests) {
         count_results(metrics, Code::Ok, group.len());
-        for proofs in split_into_messages(group.iter().map(build_proof)) {
-            let certificate = certificate.clone();
-            responder
-                .0
-                .send(SubmitStreamResponse {
-                    certificate,
-                    proofs,
-                    ..Default::default()
-                })
-                .ok();
+        for (waiter, request) in group {
+            metrics
+                .committed_updates
+                .inc_by(request.get_update_count() as u64);
+            metrics.commit_latency.observe(waiter.received_at.elapsed());
         }
+        let open_requests = group.iter().take_while(|_| !responder.is_closed());
+        for proofs in split_into_messages(open_requests.map(build_proof)) {
+            responder.send_response(SubmitStreamResponse {
+                certificate: certificate.clone(),
+                proofs,
+                ..Default::default()
+            });
+        }
+    }
+}
+
+/// Answers a `request` that the view of `publisher` dominates already. Any client can repeat such a
+/// request, so its proof waits for its turn like that of a read.
+pub(super) fn queue_receipt(
+    metrics: Metrics,
+    publisher: ViewPublisher,
+    (waiter, request): (Waiter, WireRequest),
+) {
+    let caller = Arc::clone(&waiter.responder.0.caller);
+    match caller.charge_request(request.get_bytes().len()) {
+        Ok(charge) => caller.spawn_bulk_work(Box::new(move || {
+            let _charge = charge;
+            match publisher.get_view() {
+                Some(view) => send_receipts(&metrics, &view, vec![(waiter, request)]),
+                None => {
+                    (waiter.responder).fail_call(Status::unavailable("this node holds no view"))
+                }
+            }
+        })),
+        Err(status) => waiter.responder.fail_call(status),
     }
 }
 
@@ -107,12 +162,52 @@ pub(super) fn send_refusals(metrics: &Metrics, mut refusals: Vec<(Waiter, Arc<St
             .chunk_by(|left, right| Arc::ptr_eq(&left.1, &right.1))
             .map(build_refusal)
             .collect();
-        responder
-            .0
-            .send(SubmitStreamResponse {
-                refusals,
-                ..Default::default()
-            })
-            .ok();
+        responder.send_response(SubmitStreamResponse {
+            refusals,
+            ..Default::default()
+        });
+    }
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use curlew_server::ConnectionId;
+
+    use super::*;
+
+    /// A connection that has reached every limit.
+    struct ExhaustedCaller;
+
+    impl Caller for ExhaustedCaller {
+        fn get_connection_id(&self) -> ConnectionId {
+            ConnectionId(0)
+        }
+
+        fn charge_request(&self, _: usize) -> Result<Charge, Status> {
+            Err(Status::resource_exhausted("requests"))
+        }
+
+        fn charge_response(&self, _: usize) -> Result<Charge, Status> {
+            Err(Status::resource_exhausted("responses"))
+        }
+
+        fn spawn_bulk_work(&self, compute: Box<dyn FnOnce() + Send>) {
+            compute();
+        }
+    }
+
+    pub(in crate::api) fn build_closed_responder() -> Responder {
+        Responder::new(Arc::new(ExhaustedCaller)).0
+    }
+
+    #[test]
+    fn fail_call_once_at_limit_of_unsent_responses() {
+        let (responder, mut responses) = Responder::new(Arc::new(ExhaustedCaller));
+        for _ in 0..2 {
+            responder.send_response(SubmitStreamResponse::default());
+        }
+        assert!(responder.is_closed());
+        assert!(responses.try_recv().unwrap().is_err());
+        assert!(responses.is_empty());
     }
 }

@@ -3,18 +3,24 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use axum::extract::State;
+use axum::http::{Request, Response};
+use axum::routing::post;
+use axum::{Extension, Router};
 use bytes::Bytes;
-use curlew_rpc::proto::updates_server::Updates;
 use curlew_rpc::proto::{
     MAX_MESSAGE_REQUEST_COUNT, SubmitRequest, SubmitResponse, SubmitStreamRequest,
     SubmitStreamResponse, TaggedBytes,
 };
-use curlew_server::ConnectionId;
-use curlew_types::DELTA;
-use futures::StreamExt;
-use futures::stream::BoxStream;
+use curlew_rpc::transport::SmallBufferCodec;
+use curlew_server::{Caller, Charge, decode_messages, encode_messages};
+use curlew_types::{DELTA, MAX_REQUEST_BYTES};
+use futures::TryStreamExt;
 use tokio::sync::mpsc;
-use tonic::{Request, Response, Status, Streaming};
+use tonic::Status;
+use tonic::body::Body;
+use tonic::server::Grpc;
+use tonic::service::Routes;
 
 use super::ingress::Ingress;
 use super::request_queue::Submission;
@@ -22,38 +28,42 @@ use super::responses::Responder;
 
 /// A stream whose client takes no response for this long is closed, which frees its proofs.
 const SEND_TIMEOUT: Duration = DELTA.saturating_mul(100);
+/// The largest request with its protobuf framing.
+const MAX_SUBMIT_BYTES: usize = MAX_REQUEST_BYTES + 64;
 
-type StreamItem = Result<SubmitStreamResponse, Status>;
+type StreamItem = Result<(SubmitStreamResponse, Option<Charge>), Status>;
 
-pub(super) struct UpdatesService(pub Arc<Ingress>);
-
-fn get_connection<T>(request: &Request<T>) -> ConnectionId {
-    *request
-        .extensions()
-        .get()
-        .expect("the server adds a ConnectionId to each call")
+/// The generated server is not used, because its idle streams keep their buffers.
+pub(super) fn add_updates_service(routes: Routes, ingress: Arc<Ingress>) -> Routes {
+    let service = Router::new()
+        .route("/curlew.v1.Updates/Submit", post(serve_unary_call))
+        .route("/curlew.v1.Updates/SubmitStream", post(start_stream))
+        .with_state(ingress);
+    routes.into_axum_router().merge(service).into()
 }
 
 /// Runs until the client has ended its requests and has all answers, or has disconnected.
 async fn serve_stream(
     ingress: &Ingress,
-    call: Request<Streaming<SubmitStreamRequest>>,
+    caller: Arc<dyn Caller>,
+    body: Body,
     output: &mpsc::Sender<StreamItem>,
 ) -> Result<(), Status> {
-    let (connection, mut input) = (get_connection(&call), call.into_inner());
-    let (responder, mut responses) = Responder::new();
+    let connection = caller.get_connection_id();
+    let mut input = decode_messages(body, MAX_SUBMIT_BYTES);
+    let (responder, mut responses) = Responder::new(caller);
     let (mut is_input_open, mut is_draining, mut unanswered_count) = (true, false, 0);
     let mut last_certificate = Bytes::new();
     let mut draining = std::pin::pin!(ingress.draining.cancelled());
     while is_input_open || unanswered_count > 0 {
-        let mut response = tokio::select! {
+        let (mut response, charge) = tokio::select! {
             biased;
             () = &mut draining, if !is_draining => {
                 is_draining = true;
-                SubmitStreamResponse::default()
+                (SubmitStreamResponse::default(), None)
             }
-            Some(response) = responses.recv() => response,
-            message = input.message(), if is_input_open => {
+            Some(result) = responses.recv() => result.map(|(response, charge)| (response, Some(charge)))?,
+            message = input.try_next(), if is_input_open => {
                 let Some(SubmitStreamRequest { requests }) = message? else {
                     is_input_open = false;
                     continue;
@@ -83,7 +93,7 @@ async fn serve_stream(
         }
         (response.credit, response.is_draining) = (ingress.get_credit(), is_draining);
         if output
-            .send_timeout(Ok(response), SEND_TIMEOUT)
+            .send_timeout(Ok((response, charge)), SEND_TIMEOUT)
             .await
             .is_err()
         {
@@ -93,55 +103,62 @@ async fn serve_stream(
     Ok(())
 }
 
-#[tonic::async_trait]
-impl Updates for UpdatesService {
-    type SubmitStreamStream = BoxStream<'static, StreamItem>;
+async fn submit_request(
+    ingress: Arc<Ingress>,
+    caller: Arc<dyn Caller>,
+    bytes: Bytes,
+) -> Result<tonic::Response<SubmitResponse>, Status> {
+    let connection = caller.get_connection_id();
+    let (responder, mut responses) = Responder::new(caller);
+    ingress.submit_requests(
+        connection,
+        Submission {
+            requests: vec![TaggedBytes { tag: 0, bytes }],
+            responder,
+            received_at: Instant::now(),
+        },
+    );
+    let answer = responses.recv().await.transpose()?;
+    let mut response = answer.map(|(response, _)| response).unwrap_or_default();
+    match (response.proofs.pop(), response.refusals.pop()) {
+        (Some(proof), _) => Ok(tonic::Response::new(SubmitResponse {
+            certificate: response.certificate,
+            proof: proof.bytes,
+        })),
+        (_, Some(refusal)) => Err(Status::new(refusal.code.into(), refusal.message)),
+        _ => Err(Status::unavailable("this node is stopping")),
+    }
+}
 
-    async fn submit(
-        &self,
-        call: Request<SubmitRequest>,
-    ) -> Result<Response<SubmitResponse>, Status> {
-        let (connection, (responder, mut responses)) = (get_connection(&call), Responder::new());
-        let requests = vec![TaggedBytes {
-            tag: 0,
-            bytes: call.into_inner().request,
-        }];
-        self.0.submit_requests(
-            connection,
-            Submission {
-                requests,
-                responder,
-                received_at: Instant::now(),
-            },
-        );
-        let mut response = responses.recv().await.unwrap_or_default();
-        match (response.proofs.pop(), response.refusals.pop()) {
-            (Some(proof), _) => Ok(Response::new(SubmitResponse {
-                certificate: response.certificate,
-                proof: proof.bytes,
-            })),
-            (_, Some(refusal)) => Err(Status::new(refusal.code.into(), refusal.message)),
-            _ => Err(Status::unavailable("this node is stopping")),
+async fn serve_unary_call(
+    State(ingress): State<Arc<Ingress>>,
+    Extension(caller): Extension<Arc<dyn Caller>>,
+    call: Request<axum::body::Body>,
+) -> Response<Body> {
+    let service = tower::service_fn(move |call: tonic::Request<SubmitRequest>| {
+        submit_request(ingress.clone(), caller.clone(), call.into_inner().request)
+    });
+    let mut server =
+        Grpc::new(SmallBufferCodec::default()).max_decoding_message_size(MAX_SUBMIT_BYTES);
+    server.unary(service, call).await
+}
+
+async fn start_stream(
+    State(ingress): State<Arc<Ingress>>,
+    Extension(caller): Extension<Arc<dyn Caller>>,
+    body: axum::body::Body,
+) -> Response<Body> {
+    let (output, mut receiver) = mpsc::channel(1);
+    let first = SubmitStreamResponse {
+        credit: ingress.get_credit(),
+        ..Default::default()
+    };
+    output.try_send(Ok((first, None))).ok();
+    tokio::spawn(async move {
+        if let Err(status) = serve_stream(&ingress, caller, Body::new(body), &output).await {
+            output.send_timeout(Err(status), SEND_TIMEOUT).await.ok();
         }
-    }
-
-    async fn submit_stream(
-        &self,
-        call: Request<Streaming<SubmitStreamRequest>>,
-    ) -> Result<Response<Self::SubmitStreamStream>, Status> {
-        let (ingress, (output, mut receiver)) = (self.0.clone(), mpsc::channel(1));
-        let first = SubmitStreamResponse {
-            credit: ingress.get_credit(),
-            ..Default::default()
-        };
-        output.try_send(Ok(first)).ok();
-        tokio::spawn(async move {
-            if let Err(status) = serve_stream(&ingress, call, &output).await {
-                output.send_timeout(Err(status), SEND_TIMEOUT).await.ok();
-            }
-        });
-        Ok(Response::new(
-            futures::stream::poll_fn(move |context| receiver.poll_recv(context)).boxed(),
-        ))
-    }
+    });
+    let items = futures::stream::poll_fn(move |context| receiver.poll_recv(context));
+    encode_messages(items.map_ok(|(response, _)| response))
 }

@@ -172,7 +172,7 @@ impl Account {
 }
 
 /// An amount that is held until this value is dropped, or its connection is evicted.
-pub(crate) struct Charge {
+pub struct Charge {
     account: Arc<Account>,
     amount: usize,
 }
@@ -187,6 +187,13 @@ impl Charge {
         *total += amount;
         self.amount += amount;
         Ok(())
+    }
+
+    /// Moves `amount`, which this charge must hold, to a new charge.
+    pub fn split_amount(&mut self, amount: usize) -> Self {
+        self.amount -= amount;
+        let account = Arc::clone(&self.account);
+        Self { account, amount }
     }
 
     pub fn release_all(&mut self) {

@@ -7,7 +7,8 @@ mod fair_queue;
 mod listener;
 mod peer;
 
-pub(crate) use self::budget::{Account, Budget, Charge, Overflow};
+pub use self::budget::Charge;
+pub(crate) use self::budget::{Account, Budget, Overflow};
 pub(crate) use self::descriptors::MAX_GRPC_CONNECTION_COUNT;
 pub use self::descriptors::{ConnectionLimits, raise_descriptor_limit};
 pub(crate) use self::fair_queue::FairQueue;

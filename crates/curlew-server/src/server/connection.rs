@@ -33,11 +33,13 @@ use tonic::service::Routes;
 use tower::{Service, ServiceExt};
 
 use super::batched_stream::BatchedStream;
+use super::caller::RemoteCaller;
+use super::feed::Feed;
 use super::handshake::Handshaker;
-use super::request_body::RequestBody;
+use super::request_body::MessageReader;
 use super::response_body::ResponseBody;
 use super::service::ViewService;
-use super::{Runtimes, ServerMetrics};
+use super::{Caller, Runtimes, ServerMetrics};
 use crate::limits::{Account, Budget, Charge, Listener, Overflow, Peer};
 
 const VIEWS_PATH_PREFIX: &str = "/curlew.v1.Views/";
@@ -47,6 +49,9 @@ const UPDATES_PATH_PREFIX: &str = "/curlew.v1.Updates/";
 const SUBMIT_PATH: &str = "/curlew.v1.Updates/Submit";
 /// A message of this service can hold a whole table. It is read only if an administrator sent it.
 const EPOCHS_PATH_PREFIX: &str = "/curlew.v1.Epochs/";
+const REFLECTION_PATH_PREFIX: &str = "/grpc.reflection.";
+/// Charged while a reflection call is open, for its buffers and the responses that it has queued.
+const REFLECTION_CALL_BYTES: usize = 64 << 10;
 
 /// A silent peer is pinged after this long, and disconnected after as long again.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
@@ -99,6 +104,7 @@ pub(super) struct Acceptor {
     pub budgets: Budgets,
     pub routes: Routes,
     pub views: ViewsServer<ViewService>,
+    pub feed: Arc<Feed>,
     pub writer_runtime: Handle,
     pub reader_runtime: Handle,
     pub runtimes: Weak<Runtimes>,
@@ -149,9 +155,13 @@ impl Acceptor {
             reader_calls,
             acceptor: Arc::clone(self),
             calls: self.budgets.calls.open_account(&peer),
-            request_bytes: self.budgets.request_bytes.open_account(&peer),
-            response_bytes: self.budgets.response_bytes.open_account(&peer),
-            peer: Arc::clone(&peer),
+            caller: Arc::new(RemoteCaller {
+                peer: Arc::clone(&peer),
+                request_bytes: self.budgets.request_bytes.open_account(&peer),
+                response_bytes: self.budgets.response_bytes.open_account(&peer),
+                feed: Arc::clone(&self.feed),
+                reader_runtime: self.reader_runtime.clone(),
+            }),
             is_writer: AtomicBool::new(false),
         }));
         let service = hyper::service::service_fn({
@@ -210,20 +220,14 @@ impl Acceptor {
     }
 }
 
-/// Distinguishes open connections. An extension of each request outside the `Views` service.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct ConnectionId(pub u64);
-
 /// Runs the calls of one connection.
 #[derive(Clone)]
 struct Executor(Arc<ConnectionState>);
 
 struct ConnectionState {
     acceptor: Arc<Acceptor>,
-    peer: Arc<Peer>,
+    caller: Arc<RemoteCaller>,
     calls: Arc<Account>,
-    request_bytes: Arc<Account>,
-    response_bytes: Arc<Account>,
     /// Set at the first call outside the `Views` service.
     is_writer: AtomicBool,
     /// Takes the calls that start before that. HTTP/2 admits [`MAX_STREAM_COUNT`] at a time.
@@ -242,30 +246,47 @@ impl Executor {
     ) -> Result<impl Future<Output = Result<Response<Body>, Infallible>> + use<>, Status> {
         let (state, path) = (&self.0, request.uri().path());
         let call = Arc::new(state.calls.charge_amount(1)?);
-        let peer = Arc::clone(&state.peer);
+        let caller = &state.caller;
+        let peer = Arc::clone(&caller.peer);
         peer.record_activity();
         let is_administrative = path.starts_with(EPOCHS_PATH_PREFIX);
         let is_update = path.starts_with(UPDATES_PATH_PREFIX);
-        let is_streaming = is_update && path != SUBMIT_PATH;
+        let is_reflection = path.starts_with(REFLECTION_PATH_PREFIX);
+        let is_streaming = is_reflection || is_update && path != SUBMIT_PATH;
         let unsent_bytes = (!is_administrative && path != SUBSCRIBE_PATH)
-            .then(|| Arc::clone(&state.response_bytes));
-        let request_charge = Arc::new(Mutex::new(state.request_bytes.create_charge()));
+            .then(|| Arc::clone(&caller.response_bytes));
+        let buffer_charge = is_reflection.then(|| caller.charge_response(REFLECTION_CALL_BYTES));
+        let _buffer_charge = buffer_charge.transpose()?;
+        let header_bytes = (request.headers().iter())
+            .map(|(name, value)| name.as_str().len() + value.len())
+            .sum();
+        let request_charge = Arc::new(Mutex::new(caller.charge_request(header_bytes)?));
         // A decoded request may wait in a queue until its response starts.
         let decoded_request_charge = (!is_update).then(|| Arc::clone(&request_charge));
-        let request = request.map(|body| match is_administrative {
-            true => Body::new(body),
-            false => Body::new(RequestBody::new(body, request_charge, is_streaming)),
+        let request = request.map(Body::new).map(|body| {
+            if is_administrative {
+                return body;
+            }
+            let reader = MessageReader::new(body, request_charge);
+            if !is_streaming {
+                return reader.into_body();
+            }
+            let (body, task) = reader.into_queued_body();
+            state.acceptor.spawn_writer_task(task);
+            body
         });
         Ok(self.dispatch_call(request).map_ok(move |response| {
             drop(decoded_request_charge);
-            response.map(|body| {
-                Body::new(ResponseBody {
-                    body,
-                    peer,
-                    call,
-                    unsent_bytes,
-                })
-            })
+            let (mut parts, body) = response.into_parts();
+            let body = ResponseBody {
+                body,
+                peer,
+                call,
+                unsent_bytes,
+                _buffer_charge,
+            };
+            body.limit_status_message(&mut parts.headers);
+            Response::from_parts(parts, Body::new(body))
         }))
     }
 
@@ -276,11 +297,13 @@ impl Executor {
         let acceptor = &self.0.acceptor;
         if !request.uri().path().starts_with(VIEWS_PATH_PREFIX) {
             self.0.is_writer.store(true, Ordering::Relaxed);
-            let connection = ConnectionId(Arc::as_ptr(&self.0).addr() as u64);
-            request.extensions_mut().insert(connection);
+            let caller: Arc<dyn Caller> = self.0.caller.clone();
+            request.extensions_mut().insert(caller);
             return acceptor.routes.clone().oneshot(request).boxed();
         }
-        request.extensions_mut().insert(Arc::clone(&self.0.peer));
+        request
+            .extensions_mut()
+            .insert(Arc::clone(&self.0.caller.peer));
         // A generated server is always ready. It boxes `request`, which keeps the outer futures small.
         let read = acceptor.views.clone().call(request);
         let read = async {

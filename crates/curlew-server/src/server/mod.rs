@@ -3,11 +3,13 @@
 //! All work for readers runs on a few low-priority threads that the server owns.
 
 mod batched_stream;
+mod caller;
 mod connection;
 mod delta_cache;
 mod feed;
 mod handshake;
 mod health;
+mod message_stream;
 mod metrics;
 mod pacer;
 mod request_body;
@@ -25,11 +27,12 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 
-pub use self::connection::ConnectionId;
+pub use self::caller::{Caller, ConnectionId};
 use self::connection::{Acceptor, Budgets};
 use self::feed::Feed;
 use self::handshake::Handshaker;
 pub use self::health::add_health_service;
+pub use self::message_stream::{decode_messages, encode_messages};
 pub use self::metrics::ServerMetrics;
 use self::service::ViewService;
 use crate::ViewPublisher;
@@ -37,6 +40,8 @@ use crate::limits::{ConnectionLimits, Listener, MAX_GRPC_CONNECTION_COUNT};
 
 /// Added to the nice value of reader threads. Against a voter's thread, one gets a quarter of a core.
 const READER_NICE_INCREMENT: i32 = 5;
+/// A reflection request holds a host name and a symbol.
+const MAX_REFLECTION_REQUEST_BYTES: usize = 4 << 10;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ServerOptions {
@@ -118,6 +123,7 @@ impl GrpcServer {
         let handshake_handle = handshake_runtime.handle().clone();
         let runtimes = Arc::new(Runtimes(vec![reader_runtime, handshake_runtime]));
         let (metrics, shutdown) = (publisher.get_metrics(), CancellationToken::new());
+        let feed = Feed::start(publisher, options, &reader_handle);
         let acceptor = Acceptor {
             handshaker: Handshaker::new(
                 tls_config,
@@ -127,7 +133,8 @@ impl GrpcServer {
             ),
             budgets: Budgets::new(options.max_connection_count, metrics),
             routes: routes.prepare(),
-            views: ViewService::build_server(Feed::start(publisher, options, &reader_handle)),
+            views: ViewService::build_server(Arc::clone(&feed)),
+            feed,
             writer_runtime: Handle::current(),
             reader_runtime: reader_handle,
             runtimes: Arc::downgrade(&runtimes),
@@ -163,9 +170,11 @@ fn add_standard_services(routes: Routes) -> Result<Routes, tonic_reflection::ser
             .register_encoded_file_descriptor_set(FILE_DESCRIPTOR_SET)
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
+    let v1 = configure_reflection().build_v1()?;
+    let v1alpha = configure_reflection().build_v1alpha()?;
     Ok(routes
-        .add_service(configure_reflection().build_v1()?)
-        .add_service(configure_reflection().build_v1alpha()?))
+        .add_service(v1.max_decoding_message_size(MAX_REFLECTION_REQUEST_BYTES))
+        .add_service(v1alpha.max_decoding_message_size(MAX_REFLECTION_REQUEST_BYTES)))
 }
 
 fn build_reader_runtime(thread_count: usize) -> io::Result<Runtime> {

@@ -1,121 +1,142 @@
-//! Charges the memory of a request as it arrives.
+//! Charges the memory of a request as it arrives, and passes on each whole message as one frame.
 //!
-//! HTTP/2 flow control does not bound it: tonic reopens the window as it copies each frame into its buffer.
+//! HTTP/2 flow control does not bound that memory: the window reopens as each frame is read. tonic
+//! would also allocate the declared length of an incomplete message.
 
-use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
 
-use bytes::Bytes;
-use hyper::body::{Body, Frame, Incoming};
+use bytes::{Buf, Bytes, BytesMut};
+use futures::{Stream, TryStreamExt, stream};
+use http_body_util::{BodyExt, StreamBody};
+use hyper::body::Frame;
 use parking_lot::Mutex;
+use tokio::sync::mpsc;
 use tonic::Status;
+use tonic::body::Body;
 
 use crate::limits::Charge;
 
-/// The position in a sequence of gRPC messages, each a flag byte, a 32-bit length and a payload.
-#[derive(Default)]
-struct MessageFraming {
-    header_bytes: usize,
-    remaining_payload_bytes: u32,
-}
+/// A gRPC message starts with a flag byte and a 32-bit length.
+const MESSAGE_HEADER_BYTES: usize = 5;
+/// No service takes a longer message from a client that is not an administrator.
+const MAX_MESSAGE_BYTES: usize = 2 << 20;
+/// Charged for each queued message in addition to its length.
+const MESSAGE_OVERHEAD_BYTES: usize = 128;
 
-impl MessageFraming {
-    /// Advances over `data`. If a message ends in it, returns the byte count after the last such end.
-    fn find_last_message_end(&mut self, mut data: &[u8]) -> Option<usize> {
-        const HEADER_BYTES: usize = 5;
-        let mut trailing_bytes = None;
-        while let [first, rest @ ..] = data {
-            if self.header_bytes < HEADER_BYTES {
-                // The four length bytes shift the flag byte out.
-                self.remaining_payload_bytes =
-                    self.remaining_payload_bytes << 8 | u32::from(*first);
-                (self.header_bytes, data) = (self.header_bytes + 1, rest);
-            } else {
-                let byte_count = data.len().min(self.remaining_payload_bytes as usize);
-                self.remaining_payload_bytes -= byte_count as u32;
-                data = &data[byte_count..];
-            }
-            if (self.header_bytes, self.remaining_payload_bytes) == (HEADER_BYTES, 0) {
-                (self.header_bytes, trailing_bytes) = (0, Some(data.len()));
-            }
-        }
-        trailing_bytes
-    }
-}
-
-pub(super) struct RequestBody {
-    body: Incoming,
+pub(super) struct MessageReader {
+    body: Body,
+    buffer: BytesMut,
+    /// Grows by each received byte.
     charge: Arc<Mutex<Charge>>,
-    /// Present for a streaming call, which is charged only for its incomplete message.
-    framing: Option<MessageFraming>,
 }
 
-impl RequestBody {
-    pub fn new(body: Incoming, charge: Arc<Mutex<Charge>>, is_streaming: bool) -> Self {
+impl MessageReader {
+    pub fn new(body: Body, charge: Arc<Mutex<Charge>>) -> Self {
+        let buffer = BytesMut::new();
         Self {
             body,
+            buffer,
             charge,
-            framing: is_streaming.then(MessageFraming::default),
         }
     }
 
-    fn charge_frame(&mut self, frame: Frame<Bytes>) -> Result<Frame<Bytes>, Status> {
-        let data = frame.data_ref().map_or(&[][..], |data| data);
-        let trailing_bytes =
-            (self.framing.as_mut()).and_then(|framing| framing.find_last_message_end(data));
-        let mut charge = self.charge.lock();
-        if trailing_bytes.is_some() {
-            charge.release_all();
-        }
-        charge.add_amount(trailing_bytes.unwrap_or(data.len()))?;
-        Ok(frame)
-    }
-}
-
-impl Body for RequestBody {
-    type Data = Bytes;
-    type Error = Status;
-
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
-        let result = ready!(Pin::new(&mut self.body).poll_frame(context));
-        Poll::Ready(result.map(|frame| {
-            self.charge_frame(frame.map_err(|error| Status::from_error(error.into()))?)
+    /// For a call whose handler reads the whole request at once.
+    pub fn into_body(self) -> Body {
+        build_body(stream::try_unfold(self, |mut reader| async {
+            Ok(reader
+                .read_message()
+                .await?
+                .map(|message| (message, reader)))
         }))
     }
 
-    fn is_end_stream(&self) -> bool {
-        self.body.is_end_stream()
+    /// For a call whose handler may stop reading. Also returns the task that moves messages from
+    /// HTTP/2 to a queue, in which each stays charged until the handler takes it.
+    pub fn into_queued_body(mut self) -> (Body, impl Future<Output = ()>) {
+        let (sender, mut receiver) = mpsc::unbounded_channel();
+        let task = async move {
+            let queue_messages = async {
+                while let Some(message) = self.read_message().await? {
+                    let mut charge = self.charge.lock().split_amount(message.len());
+                    charge.add_amount(MESSAGE_OVERHEAD_BYTES)?;
+                    sender.send(Ok((message, charge))).ok();
+                    tokio::task::coop::consume_budget().await;
+                }
+                Ok::<_, Status>(())
+            };
+            tokio::select! {
+                result = queue_messages => if let Err(status) = result {
+                    sender.send(Err(status)).ok();
+                },
+                () = sender.closed() => {}
+            }
+        };
+        let messages = stream::poll_fn(move |context| receiver.poll_recv(context));
+        (build_body(messages.map_ok(|(message, _)| message)), task)
     }
+
+    async fn read_message(&mut self) -> Result<Option<Bytes>, Status> {
+        if let Some(message) = self.take_message()? {
+            return Ok(Some(message));
+        }
+        // Frees the allocation of earlier messages.
+        self.buffer = self.buffer[..].into();
+        loop {
+            let Some(frame) = self.body.frame().await.transpose()? else {
+                return match self.buffer.is_empty() {
+                    true => Ok(None),
+                    false => Err(Status::internal("the request ends inside a message")),
+                };
+            };
+            if let Some(data) = frame.data_ref() {
+                self.charge.lock().add_amount(data.len())?;
+                self.buffer.extend_from_slice(data);
+            }
+            if let Some(message) = self.take_message()? {
+                return Ok(Some(message));
+            }
+        }
+    }
+
+    fn take_message(&mut self) -> Result<Option<Bytes>, Status> {
+        let Some([_, length @ ..]) = self.buffer.first_chunk::<MESSAGE_HEADER_BYTES>() else {
+            return Ok(None);
+        };
+        let length = u32::from_be_bytes(*length) as usize;
+        if length > MAX_MESSAGE_BYTES {
+            return Err(Status::out_of_range(format!(
+                "message length is {length}, expected at most {MAX_MESSAGE_BYTES}"
+            )));
+        }
+        let end = MESSAGE_HEADER_BYTES + length;
+        let message = self.buffer.get(..end).map(Bytes::copy_from_slice);
+        Ok(message.inspect(|_| self.buffer.advance(end)))
+    }
+}
+
+fn build_body(messages: impl Stream<Item = Result<Bytes, Status>> + Send + 'static) -> Body {
+    Body::new(StreamBody::new(messages.map_ok(Frame::data)))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::limits::{Budget, Peer};
 
-    #[test]
-    fn find_message_ends_at_any_frame_size() {
-        let bytes = [
-            &[1, 0, 0, 1, 0][..],
-            &[7; 256],
-            &[0; 5],
-            &[0, 0, 0, 0, 9, 7],
-        ]
-        .concat();
+    #[tokio::test]
+    async fn find_message_ends_at_any_frame_size() {
+        let messages = [[&[1, 0, 0, 1, 0][..], &[7; 256]].concat(), vec![0; 5]];
+        let bytes = [&messages.concat()[..], &[0, 0, 0, 0, 9, 7]].concat();
+        let budget = Arc::new(Budget::new("max_bytes", bytes.len(), &Default::default()));
+        let account = budget.open_account(&Peer::from_text(1, "::1"));
         for frame_size in 1..=bytes.len() {
-            let (mut framing, mut offset) = (MessageFraming::default(), 0);
-            for frame in bytes.chunks(frame_size) {
-                let range = offset + 1..=offset + frame.len();
-                offset += frame.len();
-                let end = [266, 261].into_iter().find(|end| range.contains(end));
-                assert_eq!(
-                    framing.find_last_message_end(frame),
-                    end.map(|end| offset - end)
-                );
+            let frames = bytes.chunks(frame_size).map(Bytes::copy_from_slice);
+            let body = build_body(stream::iter(Vec::from_iter(frames.map(Ok))));
+            let mut reader = MessageReader::new(body, Arc::new(account.create_charge().into()));
+            for message in &messages {
+                assert_eq!(reader.read_message().await.unwrap().unwrap(), message);
             }
+            assert!(reader.read_message().await.is_err());
         }
     }
 }

@@ -6,9 +6,13 @@ use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use hyper::body::{Body, Frame};
+use hyper::header::{HeaderMap, HeaderValue};
 use tonic::Status;
 
 use crate::limits::{Account, Charge, Peer};
+
+/// An error may quote a field of its request, whose length the client chooses.
+const MAX_STATUS_MESSAGE_BYTES: usize = 1024;
 
 pub(super) struct ResponseBody {
     pub body: tonic::body::Body,
@@ -17,11 +21,13 @@ pub(super) struct ResponseBody {
     pub call: Arc<Charge>,
     /// `None` if the response has a bound of its own.
     pub unsent_bytes: Option<Arc<Account>>,
+    /// For memory that the service holds until the call ends.
+    pub _buffer_charge: Option<Charge>,
 }
 
 struct ChargedBytes {
     bytes: Bytes,
-    _charges: (Charge, Arc<Charge>),
+    _charges: (Option<Charge>, Arc<Charge>),
 }
 
 impl AsRef<[u8]> for ChargedBytes {
@@ -31,12 +37,40 @@ impl AsRef<[u8]> for ChargedBytes {
 }
 
 impl ResponseBody {
-    fn charge_frame(&self, frame: Frame<Bytes>) -> Result<Frame<Bytes>, Status> {
+    /// Truncates the `grpc-message` of `headers`, and counts the call as open until that is sent.
+    pub fn limit_status_message(&self, headers: &mut HeaderMap) {
+        if !headers.contains_key(Status::GRPC_MESSAGE) {
+            return;
+        }
+        if let Some(status) = Status::from_header_map(headers) {
+            let length = status
+                .message()
+                .floor_char_boundary(MAX_STATUS_MESSAGE_BYTES);
+            (Status::new(status.code(), &status.message()[..length]).add_header(headers))
+                .expect("a percent-encoded message is a valid header value");
+        }
+        let bytes = Bytes::from_owner(ChargedBytes {
+            bytes: Bytes::copy_from_slice(headers[Status::GRPC_MESSAGE].as_bytes()),
+            _charges: (None, Arc::clone(&self.call)),
+        });
+        let mut value = HeaderValue::from_maybe_shared(bytes).expect("it was a header value");
+        // HPACK would keep any other value in its table, and with it the charge.
+        value.set_sensitive(true);
+        headers.insert(Status::GRPC_MESSAGE, value);
+    }
+
+    fn charge_frame(&self, mut frame: Frame<Bytes>) -> Result<Frame<Bytes>, Status> {
         self.peer.record_activity();
+        if let Some(trailers) = frame.trailers_mut() {
+            self.limit_status_message(trailers);
+        }
         let (Some(account), Some(bytes)) = (&self.unsent_bytes, frame.data_ref()) else {
             return Ok(frame);
         };
-        let _charges = (account.charge_amount(bytes.len())?, Arc::clone(&self.call));
+        let _charges = (
+            Some(account.charge_amount(bytes.len())?),
+            Arc::clone(&self.call),
+        );
         Ok(frame.map_data(|bytes| Bytes::from_owner(ChargedBytes { bytes, _charges })))
     }
 }

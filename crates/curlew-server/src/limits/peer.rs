@@ -38,6 +38,10 @@ impl Peer {
         Arc::new(peer)
     }
 
+    pub fn get_credential_id(&self) -> u128 {
+        self.path[0]
+    }
+
     pub fn record_activity(&self) {
         static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
         let now_ns = ORIGIN.elapsed().as_nanos() as u64;

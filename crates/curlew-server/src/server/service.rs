@@ -169,7 +169,7 @@ impl Views for ViewService {
     ) -> Reply<EndTransferResponse> {
         self.feed
             .transfers
-            .end_transfer(request.into_inner().transfer_id);
+            .end_transfer(request.into_inner().transfer_id, Instant::now());
         Ok(Response::new(EndTransferResponse {}))
     }
 }

@@ -109,7 +109,9 @@ impl Subscriber {
 
     fn end_transfer(&mut self) {
         if let Some(transfer_id) = self.transfer_id.take() {
-            self.feed.transfers.end_transfer(transfer_id);
+            self.feed
+                .transfers
+                .end_transfer(transfer_id, Instant::now());
         }
     }
 }

@@ -1,7 +1,10 @@
 //! Admission control for table transfers. A few that finish quickly are cheaper than many slow
 //! ones, each of which also buffers the deltas of its whole duration.
+//!
+//! The budget divides the transfers between credentials. If there are more credentials than
+//! transfers, they share them over time.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -16,15 +19,62 @@ use crate::limits::{Budget, Charge, Peer};
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// While other readers wait, a transfer ends after this long. Its reader keeps the chunks that it has.
 const MAX_DURATION: Duration = Duration::from_secs(120);
+/// A credential yields its only transfer once its usage exceeds twice that of a waiting credential by
+/// this much. The periods between interruptions thus grow, and a slow reader makes progress too.
+const MIN_USAGE_LEAD: Duration = Duration::from_secs(1);
+const USAGE_HALF_LIFE: Duration = Duration::from_secs(600);
+/// A lower usage is forgotten.
+const MIN_USAGE: Duration = Duration::from_micros(1);
 
 struct Transfer {
+    credential_id: u128,
     started_at: Instant,
     used_at: Instant,
     _charge: Charge,
 }
 
+#[derive(Default)]
+struct State {
+    transfers: HashMap<u64, Transfer>,
+    /// The time for which each credential has held transfers until `updated_at`, with exponential decay.
+    usages: HashMap<u128, Duration>,
+    updated_at: Option<Instant>,
+}
+
+impl State {
+    /// Must precede each change of the keys of `transfers`.
+    fn update_usages(&mut self, now: Instant) {
+        let elapsed = now - self.updated_at.unwrap_or(now);
+        self.updated_at = self.updated_at.max(Some(now));
+        for transfer in self.transfers.values() {
+            *self.usages.entry(transfer.credential_id).or_default() += elapsed;
+        }
+        let decay = 0.5_f64.powf(elapsed.div_duration_f64(USAGE_HALF_LIFE));
+        self.usages.retain(|_, usage| {
+            *usage = usage.mul_f64(decay);
+            *usage >= MIN_USAGE
+        });
+    }
+
+    fn get_usage(&self, credential_id: u128) -> Duration {
+        self.usages.get(&credential_id).copied().unwrap_or_default()
+    }
+
+    /// Returns the transfer that yields to `credential_id`, if that has none and each other has one.
+    fn find_preemptible_transfer(&self, credential_id: u128) -> Option<u64> {
+        let mut credential_ids = HashSet::from([credential_id]);
+        let is_tied =
+            (self.transfers.values()).all(|transfer| credential_ids.insert(transfer.credential_id));
+        let (usage, transfer_id) = (self.transfers.iter())
+            .map(|(id, transfer)| (self.get_usage(transfer.credential_id), *id))
+            .max()?;
+        (is_tied && usage > self.get_usage(credential_id) * 2 + MIN_USAGE_LEAD)
+            .then_some(transfer_id)
+    }
+}
+
 pub(super) struct Transfers {
-    transfers: Mutex<HashMap<u64, Transfer>>,
+    state: Mutex<State>,
     max_count: usize,
     budget: Arc<Budget>,
 }
@@ -33,7 +83,7 @@ impl Transfers {
     pub fn new(max_count: usize, metrics: &ServerMetrics) -> Self {
         let budget = Budget::new("max_transfer_count", max_count, metrics);
         Self {
-            transfers: Mutex::default(),
+            state: Mutex::default(),
             max_count,
             budget: Arc::new(budget.with_gauge(&metrics.transfers)),
         }
@@ -41,16 +91,23 @@ impl Transfers {
 
     /// Returns the id of a new transfer, which other readers cannot guess.
     pub fn admit_transfer(&self, peer: &Arc<Peer>, now: Instant) -> Result<u64, Status> {
-        let mut transfers = self.transfers.lock();
-        if transfers.len() >= self.max_count {
-            transfers.retain(|_, transfer| {
+        let (mut state, credential_id) = (self.state.lock(), peer.get_credential_id());
+        state.update_usages(now);
+        if state.transfers.len() >= self.max_count {
+            state.transfers.retain(|_, transfer| {
                 now - transfer.used_at < IDLE_TIMEOUT && now - transfer.started_at < MAX_DURATION
             });
         }
+        if state.transfers.len() >= self.max_count
+            && let Some(transfer_id) = state.find_preemptible_transfer(credential_id)
+        {
+            state.transfers.remove(&transfer_id);
+        }
         let transfer_id = rand::random::<NonZeroU64>().get();
-        transfers.insert(
+        state.transfers.insert(
             transfer_id,
             Transfer {
+                credential_id,
                 started_at: now,
                 used_at: now,
                 _charge: self.budget.charge_unit(peer)?,
@@ -60,8 +117,8 @@ impl Transfers {
     }
 
     pub fn renew_transfer(&self, transfer_id: u64, now: Instant) -> Result<(), Status> {
-        let mut transfers = self.transfers.lock();
-        let transfer = transfers.get_mut(&transfer_id).ok_or_else(|| {
+        let mut state = self.state.lock();
+        let transfer = state.transfers.get_mut(&transfer_id).ok_or_else(|| {
             Status::failed_precondition(format!(
                 "transfer_id {transfer_id} is unknown or has ended"
             ))
@@ -70,8 +127,10 @@ impl Transfers {
         Ok(())
     }
 
-    pub fn end_transfer(&self, transfer_id: u64) {
-        self.transfers.lock().remove(&transfer_id);
+    pub fn end_transfer(&self, transfer_id: u64, now: Instant) {
+        let mut state = self.state.lock();
+        state.update_usages(now);
+        state.transfers.remove(&transfer_id);
     }
 }
 
@@ -98,5 +157,31 @@ mod tests {
             .renew_transfer(second_id, idle_time + MAX_DURATION)
             .unwrap();
         assert!(admit_transfer(idle_time + MAX_DURATION).is_ok());
+    }
+
+    #[test]
+    fn keep_transfer_against_credentials_that_subscribe_again_at_once() {
+        let transfers = Transfers::new(4, &ServerMetrics::default());
+        let admit_transfer = |id, now| transfers.admit_transfer(&Peer::from_text(id, "::1"), now);
+        let (mut now, mut held_ids) = (Instant::now(), HashMap::new());
+        let mut repeat_subscriptions = || {
+            now += Duration::from_millis(500);
+            for credential_id in 1..=39 {
+                if let Some(Ok(transfer_id)) = held_ids.remove(&credential_id) {
+                    transfers.end_transfer(transfer_id, now);
+                }
+                held_ids.insert(credential_id, admit_transfer(credential_id, now));
+            }
+            now
+        };
+        for _ in 0..1200 {
+            repeat_subscriptions();
+        }
+        let transfer_id = admit_transfer(40, repeat_subscriptions()).unwrap();
+        for _ in 0..60 {
+            transfers
+                .renew_transfer(transfer_id, repeat_subscriptions())
+                .unwrap();
+        }
     }
 }

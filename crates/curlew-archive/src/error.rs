@@ -32,6 +32,15 @@ pub enum Error {
         entry_count: usize,
     },
     #[error(
+        "since is {since}, expected {start} or later: the archive starts then, \
+         and lacks the withdrawals that the tombstone collection of epoch {epoch} has removed"
+    )]
+    BeforeCollection {
+        since: Time,
+        start: Time,
+        epoch: u64,
+    },
+    #[error(
         "{parameter} is {time}, inside the archive's {gap}, whose changes have no known time; \
          expected one of its ends or a time outside it"
     )]

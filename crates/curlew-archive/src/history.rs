@@ -1,10 +1,10 @@
 //! Who changed one prefix, and when.
 
-use curlew_table::{Entry, Prefix, Record};
+use curlew_table::{Entry, Prefix};
 use curlew_types::Certificate;
 
 use crate::reader::verify_in_epoch;
-use crate::segment::{Segment, Step};
+use crate::rollback::find_rollbacks;
 use crate::{Archive, Coverage, Result, Time};
 
 /// The first archived view that holds an entry.
@@ -12,7 +12,7 @@ use crate::{Archive, Coverage, Result, Time};
 pub struct HistoryEvent {
     pub time: Time,
     pub certificate: Certificate,
-    /// `None` if a tombstone collection has removed the entry.
+    /// `None` if a tombstone collection or a rollback has removed the entry.
     pub entry: Option<Entry>,
     /// The author's name in the cluster file of the entry's epoch, if that file is known.
     pub operator_name: Option<String>,
@@ -20,6 +20,8 @@ pub struct HistoryEvent {
     pub is_initial: bool,
     /// The entry was written at some time in the gap that ends with this view.
     pub follows_gap: bool,
+    /// A forced recovery has returned the prefix to an earlier state. No operator has made this change.
+    pub is_rollback: bool,
 }
 
 #[derive(Debug, Default)]
@@ -30,31 +32,39 @@ pub struct History {
 }
 
 impl Archive {
-    /// Lists the entries of exactly `prefix`, each verified against its view's certificate. Tables
-    /// are rebuilt only as far as an event needs them.
+    /// Lists the entries of exactly `prefix`. It verifies the certificates from which each entry and
+    /// its time follow, and those of the last view.
     pub fn read_history(&self, prefix: Prefix) -> Result<History> {
-        let (mut history, mut current) = (History::default(), None);
+        let mut coverage = self.start_coverage(&self.segments, None)?;
+        let (mut events, mut certificates) = (Vec::<HistoryEvent>::new(), Vec::new());
+        let mut previous_view = None;
         for segment in &self.segments {
-            let (steps, mut replayed_count) = (self.read_steps(segment)?, 0);
-            for (index, step) in steps.iter().enumerate() {
-                let gap = history.coverage.add_step(segment, step)?;
-                let base = current.clone().filter(|_| index > 0);
-                let entry = find_entry(segment, step, prefix)?.max(base);
-                if entry != current {
-                    history.events.push(HistoryEvent {
-                        time: history.coverage.end,
+            segment.replay_steps(&self.read_steps(segment)?, |step, table| {
+                let (gap, header) = (coverage.add_step(segment, step)?, step.certificate.header);
+                let previous = previous_view.replace((header, table.clone()));
+                let entry = table.get_entry(&prefix);
+                if entry.as_ref() != events.last().and_then(|event| event.entry.as_ref()) {
+                    coverage.collect_certificates(&mut certificates);
+                    events.push(HistoryEvent {
+                        time: coverage.end,
                         certificate: verify_in_epoch(&step.certificate, &self.cluster)?,
                         operator_name: entry.as_ref().and_then(|entry| self.find_author(entry)),
-                        entry: entry.clone(),
-                        is_initial: history.coverage.view_count == 1,
+                        entry,
+                        is_initial: coverage.view_count == 1,
                         follows_gap: gap.is_some(),
+                        is_rollback: previous.is_some_and(|(previous_header, previous_table)| {
+                            let previous = (&previous_header, &previous_table);
+                            find_rollbacks(&self.cluster, previous, (&header, table))
+                                .contains(&prefix)
+                        }),
                     });
-                    (current, replayed_count) = (entry, index + 1);
                 }
-            }
-            segment.replay_steps(&steps[..replayed_count], |_, _| Ok(()))?;
+                Ok(())
+            })?;
         }
-        Ok(history)
+        coverage.collect_certificates(&mut certificates);
+        self.verify_certificates(&certificates)?;
+        Ok(History { events, coverage })
     }
 
     fn find_author(&self, entry: &Entry) -> Option<String> {
@@ -62,13 +72,4 @@ impl Archive {
             (self.cluster.iter_epochs()).find(|cluster| cluster.get_epoch() == entry.epoch)?;
         Some(cluster.get_operator(entry.operator_id)?.name.clone())
     }
-}
-
-fn find_entry(segment: &Segment, step: &Step, prefix: Prefix) -> Result<Option<Entry>> {
-    Ok(
-        (segment.decode_delta(step)?.iter()).find_map(|record| match record {
-            Record::Route(key, entry) if key == prefix => Some(entry),
-            _ => None,
-        }),
-    )
 }

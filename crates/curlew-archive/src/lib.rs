@@ -1,12 +1,14 @@
 //! A record of certified views that can be verified offline, its queries, and plans that undo
 //! changes (`docs/history.md`).
 
+mod corrections;
 mod error;
 mod history;
 mod monitor;
 mod reader;
 mod recorder;
 mod revert;
+mod rollback;
 mod segment;
 mod time;
 mod writer;

@@ -8,8 +8,9 @@ use std::{fmt, fs, io, thread};
 
 use curlew_client::chain::ClusterChain;
 use curlew_storage::files::add_path;
-use curlew_types::{Certificate, Cluster, Header, Height, WireCertificate, verify_certificate};
+use curlew_types::{Certificate, Cluster, Height, WireCertificate, verify_certificate};
 
+use crate::corrections::{ClockCorrection, CorrectionFinder};
 use crate::segment::{Segment, Step, list_segments};
 use crate::{Error, Result, Time};
 
@@ -33,28 +34,65 @@ impl fmt::Display for Gap {
 #[derive(Clone, Debug, Default)]
 pub struct Coverage {
     pub start: Time,
-    /// The greatest timestamp so far. It is the time of the last view, so that a proposer with a
-    /// slow clock cannot move a change before an earlier one.
+    /// The time of the last view: the greatest timestamp so far, so that a proposer with a slow
+    /// clock cannot move a change before an earlier one, but at most that of a later clock correction.
     pub end: Time,
     pub view_count: u64,
     pub gaps: Vec<Gap>,
     pub(crate) height: Option<Height>,
     segment_index: u64,
+    corrections: Vec<ClockCorrection>,
+    /// For each of the last two views, the certificate that has set its time, and its own.
+    recent_views: [Option<[WireCertificate; 2]>; 2],
 }
 
 impl Coverage {
-    /// Returns the gap that ends with the view of `header`, if there is one.
-    pub(crate) fn add_view(&mut self, header: &Header, follows_gap: bool) -> Option<Gap> {
-        let (start, end) = (self.end, self.end.max(Time::from_header(header)));
+    /// Returns the gap in which the changes of the view of `certificate` were made, if there is one.
+    pub(crate) fn add_view(
+        &mut self,
+        certificate: &WireCertificate,
+        follows_gap: bool,
+    ) -> Option<Gap> {
+        let (height, timestamp) = (
+            certificate.header.height,
+            Time::from_header(&certificate.header),
+        );
+        let start = self.end;
+        let end = (self.corrections.iter())
+            .filter(|correction| correction.height >= height)
+            .fold(start.max(timestamp), |time, correction| {
+                time.min(correction.time)
+            });
+        let previous = self.recent_views[1].take();
+        let time_source = match &previous {
+            Some([time_source, _]) if timestamp < start => time_source,
+            _ => certificate,
+        };
+        let certificates = [time_source.clone(), certificate.clone()];
+        self.recent_views = [previous, Some(certificates)];
         (self.end, self.view_count) = (end, self.view_count + 1);
-        if self.height.replace(header.height).is_none() {
+        if self.height.replace(height).is_none() {
             self.start = end;
             return None;
         }
         let is_gap = follows_gap || end.get_duration_since(start) > MAX_VIEW_INTERVAL;
-        let gap = is_gap.then_some(Gap { start, end });
-        self.gaps.extend(gap);
-        gap
+        self.gaps.extend(is_gap.then_some(Gap { start, end }));
+        let is_corrected = timestamp > end;
+        (self.gaps.last().copied()).filter(|gap| is_gap || is_corrected && gap.end == end)
+    }
+
+    /// Appends the certificates from which the last view's time, gap and changes follow.
+    pub(crate) fn collect_certificates(&self, certificates: &mut Vec<WireCertificate>) {
+        for certificate in self.recent_views.iter().flatten().flatten() {
+            if !certificates
+                .iter()
+                .rev()
+                .take(4)
+                .any(|other| other == certificate)
+            {
+                certificates.push(certificate.clone());
+            }
+        }
     }
 
     /// Like [`Self::add_view`]. A missing segment before `segment` is a gap too.
@@ -66,7 +104,7 @@ impl Coverage {
         }
         let previous_index = std::mem::replace(&mut self.segment_index, segment.index);
         Ok(self.add_view(
-            header,
+            &step.certificate,
             step.follows_gap || segment.index - previous_index > 1,
         ))
     }
@@ -95,7 +133,7 @@ impl Archive {
 
     /// Rebuilds the table of every view, and checks its root and its certificate.
     pub fn verify_views(&self) -> Result<Coverage> {
-        let mut coverage = Coverage::default();
+        let mut coverage = self.start_coverage(&self.segments, None)?;
         for segment in &self.segments {
             let steps = self.read_steps(segment)?;
             segment.replay_steps(&steps, |step, _| coverage.add_step(segment, step).map(drop))?;
@@ -104,6 +142,33 @@ impl Archive {
             ))?;
         }
         Ok(coverage)
+    }
+
+    /// Returns an empty coverage that knows the clock corrections in `segments`, and then in `current`.
+    pub(crate) fn start_coverage(
+        &self,
+        segments: &[Segment],
+        current: Option<&WireCertificate>,
+    ) -> Result<Coverage> {
+        let mut finder = CorrectionFinder::default();
+        for segment in segments {
+            for step in self.read_steps(segment)? {
+                if current
+                    .is_none_or(|current| step.certificate.header.height < current.header.height)
+                {
+                    finder.add_view(&step.certificate);
+                }
+            }
+        }
+        if let Some(certificate) = current {
+            finder.add_view(certificate);
+        }
+        let (corrections, certificates) = finder.into_corrections();
+        self.verify_certificates(&certificates)?;
+        Ok(Coverage {
+            corrections,
+            ..Coverage::default()
+        })
     }
 
     /// Returns no steps if retention has removed `segment`.

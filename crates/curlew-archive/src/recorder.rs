@@ -1,6 +1,7 @@
 //! Follows a cluster, and passes its views to an [`ArchiveWriter`].
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use curlew_client::Connector;
 use curlew_client::follower::{Follower, FollowerConfig};
@@ -63,6 +64,7 @@ async fn forward_views(mut follower: Follower, sender: &mpsc::Sender<ReceivedVie
             Ok(adoption) => permit.send(ReceivedView {
                 is_transfer: adoption.base == adoption.view.get_height(),
                 view: adoption.view,
+                received_at: Instant::now(),
             }),
             Err(error @ curlew_client::Error::Unauthorized(_)) => return Err(error.into()),
             Err(error) => tracing::warn!(%error, "no view received; still trying"),

@@ -7,8 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_client::{RouteChange, VersionTag};
 use curlew_table::{Entry, Prefix, Route, Table};
-use curlew_types::{OperatorId, View, WireCertificate};
+use curlew_types::{Cluster, Header, OperatorId, View};
 
+use crate::rollback::{find_rollbacks, get_collection_epoch};
 use crate::{Archive, Coverage, Error, Gap, Result, Time};
 
 /// The changes in the views from `since` to `until`, both included.
@@ -29,6 +30,7 @@ impl Selection {
     }
 
     /// Without `entry`, the tombstone of a withdrawal has been collected, and its author is unknown.
+    /// A rollback has no author either.
     fn matches_author(&self, entry: Option<&Entry>) -> bool {
         self.operator_id.is_none() || self.operator_id == entry.map(|entry| entry.operator_id)
     }
@@ -79,24 +81,25 @@ impl Archive {
             .segments
             .iter()
             .rposition(|segment| segment.start < since);
-        let collection_epochs = (self.cluster.iter_epochs())
-            .filter_map(|cluster| cluster.get_file().get_raised_minimum_request_epoch());
-        let mut planner = Planner::new(selection, collection_epochs.collect());
-        let mut coverage = Coverage::default();
-        for segment in &self.segments[first_index.unwrap_or(0)..] {
+        let segments = &self.segments[first_index.unwrap_or(0)..];
+        let certificate = current.get_certificate().as_wire();
+        let mut planner = Planner::new(selection, &self.cluster);
+        let mut coverage = self.start_coverage(segments, Some(certificate))?;
+        for segment in segments {
             let mut steps = self.read_steps(segment)?;
             steps.retain(|step| step.certificate.header.height <= current.get_height());
-            segment.replay_steps(&steps, |step, table| {
+            let result = segment.replay_steps(&steps, |step, table| {
                 let gap = coverage.add_step(segment, step)?;
-                planner.add_view(&step.certificate, table, coverage.end, gap)
-            })?;
+                planner.add_view(&step.certificate.header, table, &coverage, gap)
+            });
+            // A forged view may be the reason for an error, or hide the later changes.
+            coverage.collect_certificates(&mut planner.used_certificates);
             self.verify_certificates(&std::mem::take(&mut planner.used_certificates))?;
+            result?;
         }
         if coverage.height < Some(current.get_height()) {
-            let certificate = current.get_certificate().as_wire();
-            let gap = coverage.add_view(&certificate.header, false);
-            planner.add_view(certificate, current.get_table(), coverage.end, gap)?;
-            self.verify_certificates(&planner.used_certificates)?;
+            let gap = coverage.add_view(certificate, false);
+            planner.add_view(&certificate.header, current.get_table(), &coverage, gap)?;
         }
         let end = coverage.end.min(selection.until.unwrap_or(coverage.end));
         if since > end {
@@ -118,27 +121,37 @@ impl Archive {
     }
 }
 
-struct Planner {
+struct Planner<'a> {
     selection: Selection,
-    /// The epochs that began with a tombstone collection.
-    collection_epochs: Vec<u64>,
-    previous: Option<(WireCertificate, Table)>,
+    cluster: &'a Cluster,
+    previous: Option<(Header, Table, Time)>,
     /// The route to restore, for each prefix whose newest change is selected.
     routes: BTreeMap<Prefix, Option<Route>>,
+    /// Each prefix's runs, oldest first. A rollback may return to any of them.
+    runs: BTreeMap<Prefix, Vec<SelectedRun>>,
     imported_prefixes: BTreeSet<Prefix>,
     /// The prefixes that may have had no entry at some time since their route in `routes`.
     collected_prefixes: BTreeSet<Prefix>,
     overwritten_prefixes: BTreeSet<Prefix>,
     unattributed_routes: BTreeMap<Prefix, Route>,
-    /// The unverified certificates of the views before and after each change of `routes`.
+    /// The unverified certificates around each end of the period, and each change of `routes`.
     used_certificates: Vec<WireCertificate>,
 }
 
-impl Planner {
-    fn new(selection: Selection, collection_epochs: Vec<u64>) -> Self {
+/// Consecutive selected changes of one prefix.
+struct SelectedRun {
+    /// The entry before them.
+    base: Option<Entry>,
+    /// The entry of the last one.
+    last: Option<Entry>,
+}
+
+impl<'a> Planner<'a> {
+    fn new(selection: Selection, cluster: &'a Cluster) -> Self {
         Self {
             selection,
-            collection_epochs,
+            cluster,
+            runs: BTreeMap::new(),
             previous: None,
             routes: BTreeMap::new(),
             imported_prefixes: BTreeSet::new(),
@@ -151,14 +164,16 @@ impl Planner {
 
     fn add_view(
         &mut self,
-        certificate: &WireCertificate,
+        header: &Header,
         table: &Table,
-        time: Time,
+        coverage: &Coverage,
         gap: Option<Gap>,
     ) -> Result<()> {
-        let previous = self.previous.replace((certificate.clone(), table.clone()));
-        let Some((previous_certificate, previous_table)) = previous else {
-            return self.check_first_view(table, time);
+        let time = coverage.end;
+        let previous = self.previous.replace((*header, table.clone(), time));
+        let Some((previous_header, previous_table, previous_time)) = previous else {
+            coverage.collect_certificates(&mut self.used_certificates);
+            return self.check_first_view(header, table, time);
         };
         if time < self.selection.since {
             return Ok(());
@@ -166,17 +181,29 @@ impl Planner {
         let is_in_period = self.selection.until.is_none_or(|until| time <= until);
         let may_be_in_period =
             is_in_period || gap.is_some_and(|gap| Some(gap.start) < self.selection.until);
-        let new_epochs =
-            previous_certificate.header.height.epoch + 1..=certificate.header.height.epoch;
         let has_collection =
-            (self.collection_epochs.iter()).any(|epoch| new_epochs.contains(epoch));
+            get_collection_epoch(self.cluster, header) > Some(previous_header.height.epoch);
+        let rollbacks = find_rollbacks(
+            self.cluster,
+            (&previous_header, &previous_table),
+            (header, table),
+        );
         let changed_prefixes = table.list_changed_prefixes(&previous_table);
-        let mut is_used = false;
+        let mut is_used = previous_time < self.selection.since
+            || !is_in_period && Some(previous_time) <= self.selection.until
+            || previous_header.cluster_hash != header.cluster_hash
+            || !rollbacks.is_empty();
         for &prefix in &changed_prefixes {
             let (entry, previous_route) = (
                 table.get_entry(&prefix),
                 get_route(&previous_table, &prefix),
             );
+            if rollbacks.contains(&prefix)
+                && !(self.selection.matches_author(None) && may_be_in_period)
+            {
+                self.roll_back_prefix(prefix, entry);
+                continue;
+            }
             let is_collected_tombstone = entry.is_none() && previous_route.is_none();
             if is_collected_tombstone {
                 continue;
@@ -186,20 +213,13 @@ impl Planner {
                 self.selection.check_outside_gap(gap)?;
             }
             if matches_author && is_in_period {
-                self.routes.entry(prefix).or_insert_with(|| {
-                    let tag = previous_table
-                        .get_entry(&prefix)
-                        .as_ref()
-                        .and_then(VersionTag::from_entry);
-                    if previous_route.is_some() && tag.is_some() {
-                        self.imported_prefixes.insert(prefix);
-                    } else {
-                        self.imported_prefixes.remove(&prefix);
-                    }
-                    self.collected_prefixes.remove(&prefix);
-                    previous_route
-                });
-                self.overwritten_prefixes.remove(&prefix);
+                if !self.routes.contains_key(&prefix) {
+                    self.start_run(prefix, previous_table.get_entry(&prefix), entry);
+                } else if let Some(run) =
+                    self.runs.get_mut(&prefix).and_then(|runs| runs.last_mut())
+                {
+                    run.last = entry;
+                }
                 is_used = true;
             } else if entry.is_none() && may_be_in_period {
                 let route = self.routes.remove(&prefix).unwrap_or(previous_route);
@@ -219,12 +239,37 @@ impl Planner {
             self.collected_prefixes.extend(changed_prefixes);
         }
         if is_used {
-            if self.used_certificates.last() != Some(&previous_certificate) {
-                self.used_certificates.push(previous_certificate);
-            }
-            self.used_certificates.push(certificate.clone());
+            coverage.collect_certificates(&mut self.used_certificates);
         }
         Ok(())
+    }
+
+    /// Plans to restore the route of `base`.
+    fn start_run(&mut self, prefix: Prefix, base: Option<Entry>, last: Option<Entry>) {
+        let route = base.as_ref().and_then(|entry| entry.route.clone());
+        if route.is_some() && base.as_ref().and_then(VersionTag::from_entry).is_some() {
+            self.imported_prefixes.insert(prefix);
+        } else {
+            self.imported_prefixes.remove(&prefix);
+        }
+        self.collected_prefixes.remove(&prefix);
+        self.overwritten_prefixes.remove(&prefix);
+        self.routes.insert(prefix, route);
+        let runs = (self.runs.entry(prefix)).or_insert_with(|| Vec::with_capacity(1));
+        runs.push(SelectedRun { base, last });
+    }
+
+    /// Forgets the changes of `prefix` that have followed `entry`.
+    fn roll_back_prefix(&mut self, prefix: Prefix, entry: Option<Entry>) {
+        self.routes.remove(&prefix);
+        self.overwritten_prefixes.remove(&prefix);
+        self.unattributed_routes.remove(&prefix);
+        let mut runs = self.runs.get(&prefix).into_iter().flatten();
+        if let Some(run) = runs.rfind(|run| run.base < entry && entry <= run.last)
+            && self.selection.matches_author(entry.as_ref())
+        {
+            self.start_run(prefix, run.base.clone(), entry);
+        }
     }
 
     /// Plans a withdrawal for each of [`RevertPlan::unclaimed_routes`], and returns them.
@@ -241,8 +286,9 @@ impl Planner {
         unclaimed_routes
     }
 
-    /// A period may begin before the first view only if no entry of that view can be selected.
-    fn check_first_view(&self, table: &Table, start: Time) -> Result<()> {
+    /// A period may begin before the first view only if that view has an entry for each earlier
+    /// change, and none that can be selected.
+    fn check_first_view(&self, header: &Header, table: &Table, start: Time) -> Result<()> {
         let since = self.selection.since;
         if since >= start {
             return Ok(());
@@ -253,8 +299,13 @@ impl Planner {
                     .matches_author(table.get_entry(prefix).as_ref())
             })
             .count();
-        match entry_count {
-            0 => Ok(()),
+        match (entry_count, get_collection_epoch(self.cluster, header)) {
+            (0, None) => Ok(()),
+            (0, Some(epoch)) => Err(Error::BeforeCollection {
+                since,
+                start,
+                epoch,
+            }),
             _ => Err(Error::BeforeStart {
                 since,
                 start,

@@ -2,8 +2,9 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use curlew_client::chain::{ClusterChain, save_files};
 use curlew_storage::files::{self, add_path};
@@ -22,11 +23,14 @@ const SEGMENT_SIZE_FACTOR: usize = 3;
 const MIN_SEGMENT_BYTES: usize = 4 << 20;
 /// A segment also ends after `retention` divided by this, so that a quiet archive expires too.
 const MIN_SEGMENTS_PER_RETENTION: u32 = 4;
+/// The time that retention follows advances at most this many times as fast as the monotonic clock.
+const MAX_CLOCK_RATE: u32 = 2;
 
 pub struct ReceivedView {
     pub view: View,
     /// Whether it came from a table transfer instead of deltas.
     pub is_transfer: bool,
+    pub received_at: Instant,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -34,6 +38,7 @@ pub(crate) struct Statistics {
     /// The views and gaps that this writer has stored.
     pub view_count: u64,
     pub gap_count: u64,
+    pub last_gap_end: Option<Time>,
     /// From the oldest view of the archive to the newest.
     pub period: Duration,
     pub free_bytes: Option<u64>,
@@ -45,8 +50,14 @@ pub struct ArchiveWriter {
     retention: Duration,
     segments: Vec<Segment>,
     open_segment: Option<OpenSegment>,
-    /// The greatest archived timestamp. Retention never depends on the local clock.
+    /// The greatest timestamp, as far as time has elapsed for it. So a jump of the nodes' clocks
+    /// expires nothing, and retention never depends on the local wall clock.
     time: Time,
+    /// When the view arrived that last advanced `time`.
+    received_at: Option<Instant>,
+    /// The timestamp of the last view that this writer has stored, and at least `time` as it was then.
+    view_time: Time,
+    last_gap_end: Option<Time>,
     view_count: u64,
     gap_count: u64,
     _lock: File,
@@ -56,7 +67,9 @@ struct OpenSegment {
     segment: Segment,
     file: File,
     newest_view: View,
-    remaining_bytes: usize,
+    /// The durable length of the file, and the length at which the segment ends.
+    length: u64,
+    max_length: u64,
     unwritten_steps: Vec<Step>,
 }
 
@@ -70,6 +83,9 @@ impl ArchiveWriter {
             segments: list_segments(directory)?,
             open_segment: None,
             time: Time::default(),
+            received_at: None,
+            view_time: Time::default(),
+            last_gap_end: None,
             view_count: 0,
             gap_count: 0,
         };
@@ -96,6 +112,7 @@ impl ArchiveWriter {
         Statistics {
             view_count: self.view_count,
             gap_count: self.gap_count,
+            last_gap_end: self.last_gap_end,
             period: self.time.get_duration_since(start),
             free_bytes: space.map(|space| space.blocks_available() * space.fragment_size()),
         }
@@ -108,10 +125,14 @@ impl ArchiveWriter {
         views: impl IntoIterator<Item = ReceivedView>,
         cluster: &Cluster,
     ) -> Result<Self> {
+        if let Some(open) = self.open_segment.take_if(|open| !open.is_at_path()) {
+            let path = open.segment.path.display();
+            tracing::warn!(%path, "the open segment was moved, removed or changed: starting another");
+        }
         for received in views {
             self.add_view(received, cluster)?;
         }
-        self.flush_steps()?;
+        self.flush_steps(cluster)?;
         Ok(self)
     }
 
@@ -121,9 +142,7 @@ impl ArchiveWriter {
         let steps = contents.steps;
         let table = segment.replay_steps(&steps, |_, _| Ok(()))?;
         let certificate = verify_in_epoch(&steps[steps.len() - 1].certificate, cluster)?;
-        self.time = segment
-            .start
-            .max(Time::from_header(certificate.get_header()));
+        self.time = Time::from_header(certificate.get_header());
         let view =
             View::new(certificate, table).map_err(|error| segment.build_damage_error(error))?;
         self.open_segment = Some(OpenSegment::open(
@@ -136,16 +155,28 @@ impl ArchiveWriter {
     }
 
     fn add_view(&mut self, received: ReceivedView, cluster: &Cluster) -> io::Result<()> {
-        let ReceivedView { view, is_transfer } = received;
-        let follows_gap = self.view_count == 0 || is_transfer;
-        let time = (self.time).max(Time::from_header(view.get_certificate().get_header()));
-        let is_unchanged = self.get_view().map(View::get_table) == Some(view.get_table());
-        if is_unchanged && !follows_gap && time.get_duration_since(self.time) < IDLE_VIEW_INTERVAL {
+        let ReceivedView {
+            view,
+            is_transfer,
+            received_at,
+        } = received;
+        let follows_gap = self.view_count == 0 || is_transfer || self.open_segment.is_none();
+        let timestamp = get_timestamp(&view);
+        self.advance_time(timestamp, received_at);
+        let is_redundant = self.get_view().is_some_and(|newest| {
+            let interval = Duration::from_micros(get_timestamp(newest).0.abs_diff(timestamp.0));
+            newest.get_table() == view.get_table() && interval < IDLE_VIEW_INTERVAL
+        });
+        if is_redundant && !follows_gap {
             return Ok(());
         }
-        let is_gap = follows_gap || time.get_duration_since(self.time) > MAX_VIEW_INTERVAL;
-        self.gap_count += u64::from(is_gap && !self.segments.is_empty());
-        (self.time, self.view_count) = (time, self.view_count + 1);
+        let view_time = self.time.max(timestamp);
+        let is_gap =
+            follows_gap || view_time.get_duration_since(self.view_time) > MAX_VIEW_INTERVAL;
+        if is_gap && !self.segments.is_empty() {
+            (self.gap_count, self.last_gap_end) = (self.gap_count + 1, Some(self.time));
+        }
+        (self.view_time, self.view_count) = (view_time, self.view_count + 1);
         // Precedes the write, which may need the space.
         self.remove_expired_segments()?;
         let build_step = |base: &Table| Step {
@@ -156,8 +187,8 @@ impl ArchiveWriter {
         // A new epoch may remove entries, which a delta cannot express.
         if let Some(open) = &mut self.open_segment
             && open.newest_view.get_height().epoch == view.get_height().epoch
-            && open.remaining_bytes > 0
-            && time.get_duration_since(open.segment.start)
+            && open.length < open.max_length
+            && self.time.get_duration_since(open.segment.start)
                 < self.retention / MIN_SEGMENTS_PER_RETENTION
         {
             let step = build_step(open.newest_view.get_table());
@@ -168,45 +199,77 @@ impl ArchiveWriter {
         self.start_segment(build_step(&Table::default()), view, cluster)
     }
 
+    fn advance_time(&mut self, timestamp: Time, received_at: Instant) {
+        let limit = self.received_at.replace(received_at).map(|previous| {
+            let max_advance = (received_at - previous) * MAX_CLOCK_RATE;
+            Time(self.time.0.saturating_add(max_advance.as_micros() as u64))
+        });
+        self.time = (self.time).max(limit.map_or(timestamp, |limit| limit.min(timestamp)));
+    }
+
     fn start_segment(&mut self, step: Step, view: View, cluster: &Cluster) -> io::Result<()> {
-        self.flush_steps()?;
+        self.flush_steps(cluster)?;
+        self.open_segment = None;
         let index = (self.segments.last()).map_or(0, |last| last.index.saturating_add(1));
-        let segment = Segment::new(&self.directory, index, self.time);
+        let segment = Segment::new(&self.directory, index, self.view_time);
         let mut bytes = encode_header(cluster.get_file().cluster_id);
         bytes.extend(encode_frame(std::slice::from_ref(&step)));
-        let write_files = || {
-            save_files(cluster, &self.directory)?;
+        self.write_or_free_space(cluster, |writer| {
+            save_files(cluster, &writer.directory)?;
             files::write_new(&segment.path, &bytes)
-        };
-        match write_files() {
-            // The last view before a gap is the base of its changes, so it goes only to make room.
-            Err(error) if is_disk_full(&error) && self.has_newest_segment_expired() => {
-                self.open_segment = None;
-                (self.segments.drain(..)).try_for_each(|segment| remove_file(&segment.path))?;
-                write_files()?;
-            }
-            result => result?,
-        }
+        })?;
         self.segments.push(segment.clone());
         self.open_segment = Some(OpenSegment::open(segment, &step, bytes.len(), view)?);
         Ok(())
     }
 
-    fn flush_steps(&mut self) -> io::Result<()> {
-        (self.open_segment.as_mut()).map_or(Ok(()), OpenSegment::flush_steps)
-    }
-
-    fn has_newest_segment_expired(&self) -> bool {
-        self.open_segment.as_ref().is_some_and(|open| {
-            let end = Time::from_header(open.newest_view.get_certificate().get_header());
-            self.time.get_duration_since(end.max(open.segment.start)) > self.retention
+    fn flush_steps(&mut self, cluster: &Cluster) -> io::Result<()> {
+        self.write_or_free_space(cluster, |writer| {
+            (writer.open_segment.as_mut()).map_or(Ok(()), OpenSegment::flush_steps)
         })
     }
 
-    /// A segment has expired once the next one starts before the retention period.
+    /// Repeats `write` while the disk is full and the oldest segment has only expired views. The last
+    /// view before a gap is the base of its changes, so such a segment goes only to make room.
+    fn write_or_free_space(
+        &mut self,
+        cluster: &Cluster,
+        write: impl Fn(&mut Self) -> io::Result<()>,
+    ) -> io::Result<()> {
+        loop {
+            match write(self) {
+                Err(error) if is_disk_full(&error) && self.has_oldest_segment_expired(cluster) => {
+                    remove_file(&self.segments.remove(0).path)?;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    fn has_oldest_segment_expired(&self, cluster: &Cluster) -> bool {
+        let open = self.open_segment.as_ref().map(|open| &open.segment);
+        let Some(oldest) = self.segments.first().filter(|oldest| Some(*oldest) != open) else {
+            return false;
+        };
+        let has_expired =
+            |step: &Step| self.has_expired(Time::from_header(&step.certificate.header));
+        match fs::read(&oldest.path) {
+            Ok(bytes) => (oldest.decode_contents(&bytes, cluster.get_file().cluster_id, true))
+                .is_ok_and(|contents| {
+                    self.has_expired(oldest.start) && contents.steps.iter().all(has_expired)
+                }),
+            Err(error) => error.kind() == io::ErrorKind::NotFound,
+        }
+    }
+
+    fn has_expired(&self, time: Time) -> bool {
+        self.time.get_duration_since(time) > self.retention
+    }
+
+    /// A segment has expired once a later one starts before the retention period.
     fn remove_expired_segments(&mut self) -> io::Result<()> {
-        while let [oldest, next, ..] = &self.segments[..]
-            && self.time.get_duration_since(next.start) > self.retention
+        while let [oldest, later @ ..] = &self.segments[..]
+            && later.iter().any(|segment| self.has_expired(segment.start))
         {
             remove_file(&oldest.path)?;
             self.segments.remove(0);
@@ -233,22 +296,44 @@ impl OpenSegment {
             file: open_file().map_err(|error| add_path(error, "open", &segment.path))?,
             segment,
             newest_view,
-            remaining_bytes: max_bytes.saturating_sub(length),
+            length: length as u64,
+            max_length: max_bytes as u64,
             unwritten_steps: Vec::new(),
         })
     }
 
-    /// Writes one frame per fsync, so that a crash can tear only the last frame.
+    /// Whether the segment's path still names the open file, with the length that was written.
+    fn is_at_path(&self) -> bool {
+        let metadata = (self.file.metadata().ok()).zip(self.segment.path.metadata().ok());
+        metadata.is_some_and(|(open, named)| {
+            (open.dev(), open.ino(), self.length) == (named.dev(), named.ino(), named.len())
+        })
+    }
+
+    /// Writes one frame per fsync, so that a crash can tear only the last frame. A failed call
+    /// removes its frame, and the next one writes it again.
     fn flush_steps(&mut self) -> io::Result<()> {
         if self.unwritten_steps.is_empty() {
             return Ok(());
         }
-        let frame = encode_frame(&std::mem::take(&mut self.unwritten_steps));
-        self.remaining_bytes = self.remaining_bytes.saturating_sub(frame.len());
+        let frame = encode_frame(&self.unwritten_steps);
         (self.file.write_all(&frame))
             .and_then(|()| self.file.sync_data())
-            .map_err(|error| add_path(error, "append to", &self.segment.path))
+            .or_else(|error| {
+                self.file
+                    .set_len(self.length)
+                    .map_err(io::Error::other)
+                    .and(Err(error))
+            })
+            .map_err(|error| add_path(error, "append to", &self.segment.path))?;
+        self.length += frame.len() as u64;
+        self.unwritten_steps.clear();
+        Ok(())
     }
+}
+
+fn get_timestamp(view: &View) -> Time {
+    Time::from_header(view.get_certificate().get_header())
 }
 
 fn is_disk_full(error: &io::Error) -> bool {

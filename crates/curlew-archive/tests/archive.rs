@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use curlew_archive::{
     Archive, ArchiveWriter, Error, Gap, ReceivedView, Result, RevertPlan, Selection, Time,
@@ -33,6 +33,7 @@ struct Fixture {
     sequence: u64,
     /// How far the clocks of all nodes are ahead.
     clock_offset_s: u64,
+    started_at: Instant,
     writer: Option<ArchiveWriter>,
     directory: TempDir,
 }
@@ -72,6 +73,7 @@ impl Fixture {
             table: Table::default(),
             sequence: 0,
             clock_offset_s: 0,
+            started_at: Instant::now(),
             writer: None,
             directory: tempfile::tempdir().unwrap(),
         };
@@ -124,6 +126,7 @@ impl Fixture {
         let received = ReceivedView {
             view: view.clone(),
             is_transfer: false,
+            received_at: self.started_at + Duration::from_secs(time_s),
         };
         let writer = self.writer.take().unwrap();
         self.writer = Some(writer.write_views([received], &self.cluster).unwrap());
@@ -553,6 +556,13 @@ fn attribute_no_rollback_to_an_operator() {
     assert!(plan.unattributed_routes.is_empty());
     let plan = fixture.plan_revert((3, None), Some(1), &current).unwrap();
     assert_eq!(list_metrics(&plan), [(3, None)]);
+    for index in 0..=5 {
+        let history = fixture
+            .open_archive()
+            .read_history(build_prefix(index))
+            .unwrap();
+        assert_eq!(history.events.last().unwrap().is_rollback, index != 3);
+    }
 }
 
 #[test]

@@ -109,6 +109,7 @@ fn classify_archive_error(error: &curlew_archive::Error) -> Option<Failure> {
         Error::Empty(_)
         | Error::UnknownFormat { .. }
         | Error::BeforeStart { .. }
+        | Error::BeforeCollection { .. }
         | Error::InsideGap { .. }
         | Error::EmptyPeriod { .. }
         | Error::UnknownOperator(_) => Some(Failure::InvalidInput),

@@ -46,6 +46,7 @@ fn describe_event(prefix: Prefix, event: &HistoryEvent) -> Value {
     let mut fields = json!({
         "time": event.time.to_string(),
         "action": match &event.entry {
+            _ if event.is_rollback => "rollback",
             Some(entry) if entry.route.is_some() => "announce",
             Some(_) => "withdraw",
             None => "collect",
@@ -69,6 +70,11 @@ fn format_event(prefix: Prefix, event: &HistoryEvent) -> Vec<String> {
             (author, format_route(prefix, entry.route.as_ref()))
         }
         None => ("tombstone collection".into(), format!("{prefix} removed")),
+    };
+    let author = if event.is_rollback {
+        "forced recovery".into()
+    } else {
+        author
     };
     let remark = match (event.is_initial, event.follows_gap) {
         (true, _) => "(before the archive)",

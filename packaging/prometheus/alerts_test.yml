@@ -315,6 +315,18 @@ tests:
         exp_alerts:
           - exp_labels: {job: curlew, instance: a, severity: warning}
             exp_annotations: {summary: "The archive of a has only the net change of a recent period."}
+  # Each restart causes one gap, and resets the counter.
+  - interval: 1m
+    input_series:
+      - {series: 'curlew_archive_gaps_total{job="curlew",instance="a"}', values: "1x100"}
+      - {series: 'curlew_archive_last_gap_timestamp_seconds{job="curlew",instance="a"}', values: "0x89 5400x10"}
+    alert_rule_test:
+      - {alertname: CurlewArchiveGap, eval_time: 80m}
+      - alertname: CurlewArchiveGap
+        eval_time: 95m
+        exp_alerts:
+          - exp_labels: {job: curlew, instance: a, severity: warning}
+            exp_annotations: {summary: "The archive of a has only the net change of a recent period."}
   - interval: 1m
     input_series:
       - {series: 'curlew_archive_disk_free_bytes{job="curlew",instance="a"}', values: "9000000000x20 1000000x30"}

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::net::TcpListener;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use crate::common::fetch_http;
 use crate::support::{ChildGuard, TestCluster, wait_until};
@@ -53,6 +54,7 @@ fn report_archiver_that_stores_no_views() {
     });
     cluster.run_testnet("heal");
     wait_for_response("/ready", 200, "{}");
+    wait_for_response("/metrics", 200, "curlew_archive_last_gap_timestamp_seconds");
     let (_, metrics) = wait_for_response("/metrics", 200, "curlew_archive_gaps_total");
     assert!(
         !metrics.contains("curlew_archive_gaps_total 0"),
@@ -65,11 +67,15 @@ fn report_archiver_that_stores_no_views() {
 fn replace_expired_segment_on_full_disk() {
     let cluster = TestCluster::start("--nodes 4");
     drop(start_archiver(&cluster, ""));
-    std::thread::sleep(std::time::Duration::from_secs(2));
+    std::thread::sleep(Duration::from_secs(2));
     cluster.retry_json("route add 10.1.0.0/16 --next-hop 192.0.2.1");
+    start_archiver_on_full_disk(&cluster, "1s");
+}
+
+fn start_archiver_on_full_disk(cluster: &TestCluster, retention: &str) {
     let script = "set -e; mkdir disk; mount -t tmpfs -o size=256k tmpfs disk; cp -r archive disk; \
                   cp /dev/zero disk || exec \"$0\" archive --config net/client.toml \
-                  --data-directory disk/archive --retention 1s";
+                  --data-directory disk/archive --retention $1";
     let mut command = Command::new("unshare");
     command.args([
         "--map-root-user",
@@ -78,6 +84,7 @@ fn replace_expired_segment_on_full_disk() {
         "-c",
         script,
         env!("CARGO_BIN_EXE_curlew"),
+        retention,
     ]);
     wait_until_archiving(&cluster, command.current_dir(cluster.get_path("")));
 }
@@ -97,4 +104,75 @@ fn keep_archiving_while_log_cannot_be_written() {
         assert_eq!(archiver.0.try_wait().unwrap(), None);
         fetch_http(&address, "/ready").filter(|(code, _)| *code == 200)
     });
+}
+
+#[test]
+fn keep_archiving_and_stop_while_output_pipe_is_full() {
+    let cluster = TestCluster::start("--nodes 4");
+    let address = cluster.get_free_address(0);
+    let (_reader, mut writer) = std::io::pipe().unwrap();
+    let capacity = nix::fcntl::fcntl(&writer, nix::fcntl::F_GETPIPE_SZ).unwrap();
+    std::io::Write::write_all(&mut writer, &vec![0; capacity as usize]).unwrap();
+    let mut command = cluster.build_command(&format!(
+        "archive --data-directory archive --http-listen {address}"
+    ));
+    command.env("CURLEW_LOG", "trace");
+    command.stdout(writer.try_clone().unwrap()).stderr(writer);
+    let mut archiver = ChildGuard(command.spawn().unwrap());
+    cluster.retry_json("route add 10.1.0.0/16 --next-hop 192.0.2.1");
+    wait_until("the archived route", || {
+        fetch_http(&address, "/metrics")?
+            .1
+            .find("curlew_archive_routes 1")
+    });
+    let mut duplicate = ChildGuard(command.spawn().unwrap());
+    let exit_status = wait_until("the failure", || duplicate.0.try_wait().unwrap());
+    assert_eq!(exit_status.code(), Some(1));
+    let process_id = nix::unistd::Pid::from_raw(archiver.0.id() as i32);
+    nix::sys::signal::kill(process_id, nix::sys::signal::SIGTERM).unwrap();
+    assert!(wait_until("the exit", || archiver.0.try_wait().unwrap()).success());
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+fn remove_expired_segment_for_append_on_full_disk() {
+    let cluster = TestCluster::start("--nodes 4");
+    drop(start_archiver(&cluster, ""));
+    std::thread::sleep(Duration::from_secs(13));
+    drop(start_archiver(&cluster, "--retention 12s"));
+    // Each view takes about 200 bytes, so only a large change needs another page.
+    let rows = (0..2000).map(|index| {
+        format!(
+            "10.{}.{}.0/24,192.0.2.1,{}\n",
+            index / 256,
+            index % 256,
+            rand::random::<u32>()
+        )
+    });
+    cluster.write_file("routes.csv", rows.collect::<String>());
+    cluster.retry_json("route import routes.csv");
+    start_archiver_on_full_disk(&cluster, "12s");
+}
+
+#[test]
+fn change_nothing_in_second_revert_with_the_same_age() {
+    let cluster = TestCluster::start("--nodes 4");
+    let _archiver = start_archiver(&cluster, "");
+    let started_at = Instant::now();
+    cluster.retry_json("route add 10.1.0.0/16 --next-hop 192.0.2.66");
+    // The age reaches back to the wrong route in the first run, and only to its undo in the second.
+    let (revert, age) = wait_until("the undo", || {
+        let age = started_at.elapsed() + Duration::from_secs(6);
+        std::thread::sleep(Duration::from_secs(3));
+        let revert = format!(
+            "route revert --archive archive --since {}ms",
+            age.as_millis()
+        );
+        cluster.run_command(&revert);
+        (cluster.run_command("route get 10.1.0.0/16").status.code() == Some(3))
+            .then_some((revert, age))
+    });
+    std::thread::sleep((age * 2 - Duration::from_secs(6)).saturating_sub(started_at.elapsed()));
+    cluster.retry_json(&revert);
+    cluster.run_json("route get 10.1.0.0/16", 3);
 }

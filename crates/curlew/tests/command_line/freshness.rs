@@ -142,3 +142,13 @@ async fn supersede_undecided_write_that_arrives_after_its_cancellation() {
     }
     assert_eq!(cluster.run_text("route export", 0), table);
 }
+
+#[test]
+fn read_fresh_certificate_at_round_trips_above_one_second() {
+    let cluster = TestCluster::start("--nodes 4");
+    cluster.retry_json("route add 10.1.0.0/16 --next-hop 192.0.2.1");
+    for region in 1..4 {
+        cluster.run_testnet(&format!("set-link 0 {region} --extra-delay-ms 550"));
+    }
+    cluster.retry_json("route get 10.1.0.0/16 --fresh");
+}

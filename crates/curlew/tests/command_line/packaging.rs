@@ -55,3 +55,12 @@ fn point_example_configs_at_state_directories_of_units() {
         assert!(unit.contains(&format!("\nStateDirectory={name}\n")));
     }
 }
+
+/// systemd counts death by SIGHUP as a clean exit, which `on-failure` does not restart.
+#[test]
+fn restart_services_after_any_exit_except_invalid_configuration() {
+    let settings =
+        Vec::from_iter(include_str!("../../../../packaging/systemd/common.conf").lines());
+    assert!(settings.contains(&"Restart=always"));
+    assert!(settings.contains(&"RestartPreventExitStatus=2"));
+}

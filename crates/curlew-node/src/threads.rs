@@ -20,6 +20,7 @@ pub(crate) fn exit_with_failure(reason: &dyn std::fmt::Display) -> ! {
     } else {
         eprintln!("stopping the node: thread {thread}: {reason}");
     }
+    curlew_server::LogQueue::flush_messages();
     std::process::exit(1)
 }
 

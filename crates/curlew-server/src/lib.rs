@@ -4,12 +4,14 @@
 mod exposition;
 mod http_server;
 mod limits;
+mod log_queue;
 mod publisher;
 mod server;
 
 pub use exposition::{VERSION, build_metrics_response};
 pub use http_server::serve_http;
 pub use limits::{Charge, ConnectionLimits, raise_descriptor_limit};
+pub use log_queue::LogQueue;
 pub use publisher::{ViewPublisher, build_initial_adoption};
 pub use server::{
     Caller, ConnectionId, GrpcServer, ServerMetrics, ServerOptions, add_health_service,

@@ -133,7 +133,7 @@ pub fn report_error(error: &anyhow::Error, json: bool) -> ExitCode {
     if !is_broken_pipe {
         output::print_notice(format!("error: {error:#}"));
         if json && !output::has_printed_json() {
-            let _ = output::print_json(&describe_error(error));
+            output::print_final_json(describe_error(error));
         }
     }
     ExitCode::from(Failure::from_error(error) as u8)

@@ -65,8 +65,10 @@ fn main() -> ExitCode {
         }
         Err(error) => error.exit(),
     };
-    match commands::run_command(command, &options) {
+    let exit_code = match commands::run_command(command, &options) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => exit::report_error(&error, options.json),
-    }
+    };
+    curlew_server::LogQueue::flush_messages();
+    exit_code
 }

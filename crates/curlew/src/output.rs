@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use curlew_client::{STORAGE_LOG_TARGET, get_unix_time_us};
+use curlew_server::LogQueue;
 use curlew_types::Certificate;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::{Value, json};
@@ -23,6 +24,14 @@ pub fn print_line(text: impl Display) -> io::Result<()> {
 pub fn print_json(value: &Value) -> io::Result<()> {
     HAS_PRINTED_JSON.store(true, Ordering::Relaxed);
     print_line(value)
+}
+
+/// Prints `value` before the exit. A service must exit even if nothing reads its output.
+pub fn print_final_json(value: Value) {
+    let timeout = LogQueue::get().map_or(Duration::MAX, |_| Duration::from_secs(1));
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || sender.send(print_json(&value)));
+    receiver.recv_timeout(timeout).ok();
 }
 
 /// Returns a buffered standard output, to which no error object will be appended.
@@ -64,7 +73,10 @@ pub fn print_certified(
 
 /// Prints `text` to standard error. A failure to do so cannot be reported anywhere.
 pub fn print_notice(text: impl Display) {
-    let _ = writeln!(io::stderr(), "{text}");
+    match LogQueue::get() {
+        Some(queue) => queue.push_message(format!("{text}\n").as_bytes()),
+        None => _ = writeln!(io::stderr(), "{text}"),
+    }
 }
 
 /// Adds `height`, `age_ms` and `certificate` to the object `fields`.
@@ -153,7 +165,8 @@ pub fn start_storage_warnings() {
 }
 
 /// Sends logs to standard error, filtered by `CURLEW_LOG` (default `info`), as JSON lines if `json`.
-pub fn start_logging(json: bool) {
+pub fn start_logging(json: bool) -> io::Result<()> {
+    let queue = LogQueue::start()?;
     let filter = EnvFilter::builder()
         .with_default_directive(LevelFilter::INFO.into())
         .with_env_var("CURLEW_LOG")
@@ -162,10 +175,11 @@ pub fn start_logging(json: bool) {
         .with_env_filter(filter)
         // Reporting a failed write on standard error would panic.
         .log_internal_errors(false)
-        .with_writer(io::stderr);
+        .with_writer(move || queue);
     if json {
         builder.json().init();
     } else {
         builder.with_ansi(io::stderr().is_terminal()).init();
     }
+    Ok(())
 }

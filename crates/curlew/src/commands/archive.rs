@@ -30,7 +30,7 @@ pub struct ArchiveArguments {
 
 pub fn run_archive(arguments: ArchiveArguments, options: &GlobalOptions) -> anyhow::Result<()> {
     let json = options.json;
-    output::start_logging(json);
+    output::start_logging(json)?;
     let config = ClientConfig::load(options.get_config_path()?)?;
     let connector = Connector::from_config(&config, options.node)?;
     let writer = ArchiveWriter::open(
@@ -42,7 +42,9 @@ pub fn run_archive(arguments: ArchiveArguments, options: &GlobalOptions) -> anyh
         let route_count = view.get_table().get_route_count();
         let text = format!("archiving the changes to {route_count} routes");
         let fields = json!({ "state": "archiving", "route_count": route_count });
-        output::print_certified(text, fields, view.get_certificate(), json).ok();
+        let certificate = view.get_certificate().clone();
+        // Standard output may be a full pipe.
+        std::thread::spawn(move || output::print_certified(text, fields, &certificate, json));
     };
     super::block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;

@@ -89,7 +89,7 @@ pub fn run_bgp(arguments: BgpArguments, options: &GlobalOptions) -> anyhow::Resu
             "--local-as or --peer-as is {TABLE_AS}, expected another AS: this one marks exported routes"
         )));
     }
-    output::start_logging(options.json);
+    output::start_logging(options.json)?;
     let config = GatewayConfig {
         local_as: arguments.local_as,
         router_id: arguments.router_id,

@@ -64,7 +64,7 @@ pub fn check_address(text: &str) -> Result<String, &'static str> {
 }
 
 pub fn run_edge(arguments: EdgeArguments, options: &GlobalOptions) -> anyhow::Result<()> {
-    output::start_logging(options.json);
+    output::start_logging(options.json)?;
     // The stored view and the cluster files that verify it share one directory.
     let client_config = ClientConfig {
         state_directory: arguments.data_directory.clone(),

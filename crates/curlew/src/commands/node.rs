@@ -7,7 +7,7 @@ use crate::exit::Failure;
 use crate::output::start_logging;
 
 pub fn run_node(options: &GlobalOptions) -> anyhow::Result<()> {
-    start_logging(options.json);
+    start_logging(options.json)?;
     NodeConfig::load(options.get_config_path()?)
         .and_then(curlew_node::run_node)
         .map_err(convert_error)

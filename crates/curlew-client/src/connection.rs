@@ -52,6 +52,7 @@ pub struct Connector {
     region: RegionIndex,
     is_low_priority: bool,
     keepalive_factor: u32,
+    connect_timeout: Duration,
 }
 
 impl Connector {
@@ -81,6 +82,7 @@ impl Connector {
             certificates: Arc::default(),
             is_low_priority: false,
             keepalive_factor: 1,
+            connect_timeout: CONNECT_TIMEOUT,
             cluster,
             credential,
             addresses: addresses.into(),
@@ -127,6 +129,13 @@ impl Connector {
     pub(crate) fn with_slow_keepalive(self) -> Self {
         Self {
             keepalive_factor: SLOW_KEEPALIVE_FACTOR,
+            ..self
+        }
+    }
+
+    pub(crate) fn with_connect_timeout(self, connect_timeout: Duration) -> Self {
+        Self {
+            connect_timeout,
             ..self
         }
     }
@@ -271,9 +280,9 @@ impl Connector {
                 .alpn_protocols
                 .push(tls::LOW_PRIORITY_PROTOCOL.to_vec());
         }
-        let config = Arc::new(config);
+        let (config, timeout) = (Arc::new(config), self.connect_timeout);
         Ok(BoxService::new(tower::service_fn(move |_: Uri| {
-            open_stream(address.clone(), Arc::clone(&config))
+            open_stream(address.clone(), Arc::clone(&config), timeout)
         })))
     }
 }
@@ -281,7 +290,11 @@ impl Connector {
 type Stream = TokioIo<TlsStream<TcpStream>>;
 type Dialer = BoxService<Uri, Stream, io::Error>;
 
-async fn open_stream(address: String, config: Arc<rustls::ClientConfig>) -> io::Result<Stream> {
+async fn open_stream(
+    address: String,
+    config: Arc<rustls::ClientConfig>,
+    timeout: Duration,
+) -> io::Result<Stream> {
     let handshakes = async {
         let stream = TcpStream::connect(&address).await?;
         stream.set_nodelay(true)?;
@@ -291,10 +304,10 @@ async fn open_stream(address: String, config: Arc<rustls::ClientConfig>) -> io::
             .await
             .map(TokioIo::new)
     };
-    tokio::time::timeout(CONNECT_TIMEOUT, handshakes)
+    tokio::time::timeout(timeout, handshakes)
         .await
         .unwrap_or_else(|_| {
-            let message = format!("no connection to {address} within {CONNECT_TIMEOUT:?}");
+            let message = format!("no connection to {address} within {timeout:?}");
             Err(io::Error::new(io::ErrorKind::TimedOut, message))
         })
 }

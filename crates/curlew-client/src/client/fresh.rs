@@ -11,15 +11,16 @@ use curlew_rpc::proto::GetCertificateRequest;
 use curlew_types::{Height, NodeIndex, WireCertificate};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep};
 
 use super::failure::{FailureKind, FailureTally, NodeFailure};
 use super::read::build_views_client;
 use super::{Client, Read};
 use crate::{Error, Result};
 
-/// Limit on one fresh read: new connections to all nodes, and a change of proposer.
-const FRESH_READ_TIMEOUT: Duration = Duration::from_secs(4);
+/// Limit on one fresh read: new connections to all nodes, and a change of proposer. Long round
+/// trips to a quorum extend it.
+pub(super) const FRESH_READ_TIMEOUT: Duration = Duration::from_secs(4);
 /// Pause between two calls to one node.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -36,11 +37,11 @@ impl Client {
     /// Fails with [`Error::Unavailable`] unless a quorum of voting nodes answers. A client with a
     /// pinned node asks all nodes for their heights, and takes the certificate from that node.
     pub async fn read_fresh_certificate(&self) -> Result<Read<()>> {
-        let deadline = Instant::now() + FRESH_READ_TIMEOUT;
+        let started_at = Instant::now();
         let read = loop {
             let client = self.get_newest();
             tokio::select! {
-                result = client.find_fresh_certificate(deadline) => break result?,
+                result = client.find_fresh_certificate(started_at) => break result?,
                 () = client.0.connector.wait_until_outdated() => {}
             }
         };
@@ -49,7 +50,7 @@ impl Client {
         Ok(read)
     }
 
-    async fn find_fresh_certificate(&self, deadline: Instant) -> Result<Read<()>> {
+    async fn find_fresh_certificate(&self, started_at: Instant) -> Result<Read<()>> {
         let (connector, cluster) = (&self.0.connector, self.0.connector.get_cluster());
         let start_call = |node, delay, minimum_height| async move {
             sleep(delay).await;
@@ -63,7 +64,12 @@ impl Client {
         let mut failures = FailureTally::new(connector);
         let mut fresh_height = None;
 
-        while let Ok(Some((node, result))) = timeout_at(deadline, calls.next()).await {
+        let timeout = self
+            .0
+            .quorum_pool
+            .wait_for_quorum_timeout(started_at, FRESH_READ_TIMEOUT);
+        let mut timeout = std::pin::pin!(timeout);
+        while let Some((node, result)) = calls.by_ref().take_until(&mut timeout).next().await {
             match result {
                 Ok(report) => {
                     // Only a quorum of one epoch's members intersects that epoch's signers.
@@ -115,7 +121,8 @@ impl Client {
         Err(match (fresh_height, failures.build_error()) {
             (_, error @ (Error::Overloaded(_) | Error::VerificationFailed(_))) => error,
             (Some(height), _) => Error::Unavailable(format!(
-                "a fresh read needs a certificate at height {height}, and none came within {FRESH_READ_TIMEOUT:?}"
+                "a fresh read needs a certificate at height {height}, and none came within {:.0?}",
+                started_at.elapsed()
             )),
             (None, error) => Error::Unavailable(format!(
                 "a fresh read reached {} voting nodes, fewer than the quorum of {} ({error})",
@@ -135,7 +142,7 @@ impl Client {
         };
         let call =
             |channel| async move { build_views_client(channel).get_certificate(request).await };
-        let response = match self.0.pool.call_node(node, call).await {
+        let response = match self.0.quorum_pool.call_node(node, call).await {
             Ok(response) => response,
             Err(failure) => {
                 // Removed nodes serve no views, but they hold the next cluster file.

@@ -59,6 +59,8 @@ pub struct Client(Arc<SharedState>);
 struct SharedState {
     connector: Connector,
     pool: ConnectionPool,
+    /// For calls that need a quorum, and so cannot leave a distant node for a nearer one.
+    quorum_pool: ConnectionPool,
     state_directory: Arc<Path>,
     floor: Arc<HeightFloor>,
     versions: Mutex<VersionTracker>,
@@ -90,6 +92,11 @@ impl Client {
         let selector = NodeSelector::new(connector.get_nodes(), region_nodes, Instant::now());
         Self(Arc::new(SharedState {
             pool: ConnectionPool::new(connector.clone()),
+            quorum_pool: ConnectionPool::new(
+                connector
+                    .clone()
+                    .with_connect_timeout(fresh::FRESH_READ_TIMEOUT),
+            ),
             state_directory,
             floor,
             versions: Mutex::default(),

@@ -1,18 +1,23 @@
 //! At most one connection per node, opened at its first use.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use curlew_types::NodeIndex;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
+use tokio::time::{Instant, sleep_until};
 use tonic::transport::Channel;
 use tonic::{Response, Status};
 
 use super::failure::{FailureKind, NodeFailure};
 use crate::Connector;
+
+/// The handshakes take two round trips, so this allows six more.
+const HANDSHAKE_DURATIONS_PER_TIMEOUT: u32 = 4;
 
 type SharedChannel = Shared<BoxFuture<'static, Result<Channel, NodeFailure>>>;
 
@@ -22,6 +27,7 @@ pub struct Connection {
     /// All callers share one handshake. tonic's lazy channel would instead give each queued call
     /// its own connect timeout, one after the other.
     channel: SharedChannel,
+    handshake_duration: Arc<OnceLock<Duration>>,
     is_broken: AtomicBool,
     has_answered: AtomicBool,
     credential_rejection: OnceCell<Option<String>>,
@@ -30,15 +36,22 @@ pub struct Connection {
 impl Connection {
     pub fn open(connector: Connector, node: NodeIndex) -> Self {
         let dialer = connector.clone();
-        let channel = async move { Ok(dialer.dial_node(node).await?) }
-            .boxed()
-            .shared();
+        let handshake_duration = Arc::new(OnceLock::new());
+        let (duration, started_at) = (Arc::clone(&handshake_duration), Instant::now());
+        let channel = async move {
+            let channel = dialer.dial_node(node).await?;
+            duration.get_or_init(|| started_at.elapsed());
+            Ok(channel)
+        }
+        .boxed()
+        .shared();
         // The handshake completes even if every caller is cancelled.
         tokio::spawn(channel.clone());
         Self {
             connector,
             node,
             channel,
+            handshake_duration,
             is_broken: false.into(),
             has_answered: false.into(),
             credential_rejection: OnceCell::new(),
@@ -104,6 +117,19 @@ impl ConnectionPool {
         F: Future<Output = Result<Response<T>, Status>>,
     {
         self.get_connection(node).run_call(call).await
+    }
+
+    /// Waits until an operation that needs a quorum has timed out: after `timeout`, or later if it has
+    /// connected to a quorum whose round trips need that.
+    pub async fn wait_for_quorum_timeout(&self, started_at: Instant, timeout: Duration) {
+        sleep_until(started_at + timeout).await;
+        let mut durations: Vec<_> = (self.connections.iter())
+            .filter_map(|slot| slot.lock().as_ref()?.handshake_duration.get().copied())
+            .collect();
+        durations.sort_unstable();
+        if let Some(&duration) = durations.get(self.connector.get_cluster().get_quorum() - 1) {
+            sleep_until(started_at + duration * HANDSHAKE_DURATIONS_PER_TIMEOUT).await;
+        }
     }
 
     fn get_connection(&self, node: NodeIndex) -> Arc<Connection> {

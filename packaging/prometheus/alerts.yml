@@ -174,7 +174,8 @@ groups:
         annotations:
           summary: "The archiver {{ $labels.instance }} is not recording changes."
       - alert: CurlewArchiveGap
-        expr: increase(curlew_archive_gaps_total[1h]) > 0
+        # The counter alone misses a restart, which resets it and adds one gap.
+        expr: increase(curlew_archive_gaps_total[1h]) > 0 or time() - curlew_archive_last_gap_timestamp_seconds < 3600
         labels: {severity: warning}
         annotations:
           summary: "The archive of {{ $labels.instance }} has only the net change of a recent period."

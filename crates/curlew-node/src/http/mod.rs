@@ -34,7 +34,12 @@ async fn add_common_headers(response: Response) -> impl IntoResponse {
 /// A standby has no status, and is ready for nothing.
 pub(crate) fn build_standby_router(epoch: u64) -> Router {
     let body = axum::Json(serde_json::json!({ "state": "standby", "epoch": epoch }));
-    Router::new().fallback((StatusCode::SERVICE_UNAVAILABLE, body))
+    Router::new()
+        .route(
+            "/metrics",
+            get(move || prometheus::export_standby_metrics(epoch)),
+        )
+        .fallback((StatusCode::SERVICE_UNAVAILABLE, body))
 }
 
 pub(crate) fn build_router(shared: Arc<Shared>) -> Router {

@@ -26,6 +26,17 @@ pub(super) async fn export_metrics(State(shared): State<Arc<Shared>>) -> impl In
     curlew_server::build_metrics_response(registry)
 }
 
+pub(super) async fn export_standby_metrics(epoch: u64) -> impl IntoResponse {
+    let mut registry = Registry::with_prefix("curlew");
+    registry.register(
+        "standby",
+        "1 while the node is not a member of its epoch",
+        ConstGauge::new(1),
+    );
+    registry.register("epoch", "Current epoch", ConstGauge::new(epoch as f64));
+    curlew_server::build_metrics_response(registry)
+}
+
 fn register_status_gauges(registry: &mut Registry, shared: &Shared, snapshot: &StatusSnapshot) {
     let (cluster, status): (_, &Status) = (&shared.cluster, &snapshot.protocol);
     let voters = Voters::from_status(shared, status);

@@ -45,6 +45,10 @@ impl Deployment {
 
     pub fn wait_until_standby(&self, host: u16) {
         wait_until(|| self.fetch_json(host, "/v1/status")["state"] == "standby");
+        wait_until(|| {
+            let response = crate::common::fetch_http(&self.get_addresses(host)[2], "/metrics");
+            response.is_some_and(|(code, body)| code == 200 && body.contains("curlew_standby 1"))
+        });
     }
 
     pub fn restart_nodes(&mut self, hosts: std::ops::Range<u16>) {

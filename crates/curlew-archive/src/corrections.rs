@@ -5,8 +5,8 @@
 
 use curlew_types::{Height, WireCertificate};
 
+use crate::Time;
 use crate::reader::MAX_VIEW_INTERVAL;
-use crate::{Gap, Time};
 
 /// Most consecutive views that count as backdated by faulty proposers.
 const MAX_BACKDATED_VIEW_COUNT: usize = 2_000;
@@ -20,11 +20,11 @@ pub(crate) struct ClockCorrection {
 
 #[derive(Default)]
 pub(crate) struct CorrectionFinder {
-    /// The greatest timestamp since the last correction.
-    max_time: Option<Time>,
-    /// The periods that `max_time` has skipped.
-    jumps: Vec<Gap>,
-    /// The views from a drop on, until one reaches `max_time`.
+    /// The view with the greatest timestamp since the last correction.
+    latest_view: Option<WireCertificate>,
+    /// The views around each period that `latest_view` has skipped.
+    jumps: Vec<[WireCertificate; 2]>,
+    /// The views from a drop on, until one reaches the timestamp of `latest_view`.
     lower_views: Vec<WireCertificate>,
     corrections: Vec<ClockCorrection>,
     used_certificates: Vec<WireCertificate>,
@@ -32,55 +32,59 @@ pub(crate) struct CorrectionFinder {
 
 impl CorrectionFinder {
     pub fn add_view(&mut self, certificate: &WireCertificate) {
-        let time = Time::from_header(&certificate.header);
-        let max_time = self.max_time.unwrap_or(time);
-        self.max_time = Some(max_time.max(time));
-        if time < max_time {
-            if !self.lower_views.is_empty() || max_time.get_duration_since(time) > MAX_VIEW_INTERVAL
-            {
-                self.lower_views.push(certificate.clone());
+        let latest = self.latest_view.as_ref().unwrap_or(certificate).clone();
+        if get_time(certificate) < get_time(&latest) {
+            if self.lower_views.is_empty() {
+                if !is_jump(certificate, &latest) {
+                    return;
+                }
+                self.used_certificates.push(latest);
             }
-            if self.lower_views.len() > MAX_BACKDATED_VIEW_COUNT {
-                self.max_time = Some(time);
-                self.finish_drop(true);
+            self.lower_views.push(certificate.clone());
+            if self.lower_views.len() <= MAX_BACKDATED_VIEW_COUNT {
+                return;
             }
-            return;
-        }
-        if let Some(last) = self.lower_views.last() {
-            let interval = time.get_duration_since(Time::from_header(&last.header));
-            self.finish_drop(interval <= MAX_VIEW_INTERVAL && self.does_drop_undo_jump());
+            self.finish_drop(true);
+        } else if let Some(last) = self.lower_views.last() {
+            let is_correction = !is_jump(last, certificate) && self.find_undone_jump().is_some();
+            self.finish_drop(is_correction);
             self.used_certificates.push(certificate.clone());
         }
-        if time.get_duration_since(max_time) > MAX_VIEW_INTERVAL {
-            self.jumps.push(Gap {
-                start: max_time,
-                end: time,
-            });
+        if is_jump(&latest, certificate) {
+            self.jumps.push([latest, certificate.clone()]);
         }
+        self.latest_view = Some(certificate.clone());
     }
 
     /// Also returns the unverified certificates from which the corrections follow.
     pub fn into_corrections(mut self) -> (Vec<ClockCorrection>, Vec<WireCertificate>) {
-        self.finish_drop(self.does_drop_undo_jump());
+        self.finish_drop(self.find_undone_jump().is_some());
         (self.corrections, self.used_certificates)
     }
 
-    fn get_drop(&self) -> Option<ClockCorrection> {
-        self.lower_views.first().map(|first| ClockCorrection {
-            height: first.header.height,
-            time: Time::from_header(&first.header),
-        })
-    }
-
-    fn does_drop_undo_jump(&self) -> bool {
-        self.get_drop().is_some_and(|drop| {
-            (self.jumps.iter()).any(|jump| (jump.start..jump.end).contains(&drop.time))
-        })
+    /// Returns the jump that has skipped the time to which the timestamps have dropped.
+    fn find_undone_jump(&self) -> Option<[WireCertificate; 2]> {
+        let time = get_time(self.lower_views.first()?);
+        (self.jumps.iter())
+            .rfind(|[start, end]| (get_time(start)..get_time(end)).contains(&time))
+            .cloned()
     }
 
     fn finish_drop(&mut self, is_correction: bool) {
-        self.corrections
-            .extend(self.get_drop().filter(|_| is_correction));
+        if let Some(first) = self.lower_views.first().filter(|_| is_correction) {
+            let (height, time) = (first.header.height, get_time(first));
+            self.corrections.push(ClockCorrection { height, time });
+        }
+        self.used_certificates
+            .extend(self.find_undone_jump().into_iter().flatten());
         self.used_certificates.append(&mut self.lower_views);
     }
+}
+
+fn get_time(certificate: &WireCertificate) -> Time {
+    Time::from_header(&certificate.header)
+}
+
+fn is_jump(earlier: &WireCertificate, later: &WireCertificate) -> bool {
+    get_time(later).get_duration_since(get_time(earlier)) > MAX_VIEW_INTERVAL
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_client::{RouteChange, VersionTag};
 use curlew_table::{Entry, Prefix, Route, Table};
-use curlew_types::{Cluster, Header, OperatorId, View};
+use curlew_types::{Cluster, Header, OperatorId, View, WireCertificate};
 
 use crate::rollback::{find_rollbacks, get_collection_epoch};
 use crate::{Archive, Coverage, Error, Gap, Result, Time};

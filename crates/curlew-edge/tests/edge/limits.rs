@@ -183,24 +183,16 @@ async fn admit_transfer_while_other_credentials_hold_one_each() {
 async fn bound_error_that_repeats_its_request() {
     let (fixture, _server, _) = start_server(build_options()).await;
     let mut client = ServerReflectionClient::new(fixture.connector.connect_node(0).unwrap());
-    for (length, expected_code) in [
-        (3_000, tonic::Code::NotFound),
-        (1 << 20, tonic::Code::OutOfRange),
-    ] {
+    for (length, expected_code) in [(3_000, Some(tonic::Code::NotFound)), (1 << 20, None)] {
         let request = ServerReflectionRequest {
             host: String::new(),
             message_request: Some(MessageRequest::FileContainingSymbol("x".repeat(length))),
         };
         let call = client.server_reflection_info(futures::stream::iter([request]));
-        let status = call
-            .await
-            .unwrap()
-            .into_inner()
-            .message()
-            .await
-            .unwrap_err();
-        assert_eq!(status.code(), expected_code);
-        assert!(status.message().len() <= 1024);
+        // Reflection ends its call without an error at a request that is too long.
+        let status = call.await.unwrap().into_inner().message().await.err();
+        assert_eq!(status.as_ref().map(tonic::Status::code), expected_code);
+        assert!(status.is_none_or(|status| status.message().len() <= 1024));
     }
 }
 

@@ -128,7 +128,7 @@ pub(super) fn send_receipts(
 /// Answers a `request` that the view of `publisher` dominates already. Any client can repeat such a
 /// request, so its proof waits for its turn like that of a read.
 pub(super) fn queue_receipt(
-    metrics: Metrics,
+    metrics: Arc<Metrics>,
     publisher: ViewPublisher,
     (waiter, request): (Waiter, WireRequest),
 ) {

@@ -137,20 +137,24 @@ fn keep_archiving_and_stop_while_output_pipe_is_full() {
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
 fn remove_expired_segment_for_append_on_full_disk() {
     let cluster = TestCluster::start("--nodes 4");
+    let import_routes = |route_count: u32| {
+        let rows = (0..route_count).map(|index| {
+            let metric = rand::random::<u32>();
+            format!(
+                "10.{}.{}.0/24,192.0.2.1,{metric}\n",
+                index / 256,
+                index % 256
+            )
+        });
+        cluster.write_file("routes.csv", rows.collect::<String>());
+        cluster.retry_json("route import routes.csv");
+    };
+    import_routes(10_000);
     drop(start_archiver(&cluster, ""));
     std::thread::sleep(Duration::from_secs(13));
     drop(start_archiver(&cluster, "--retention 12s"));
-    // Each view takes about 200 bytes, so only a large change needs another page.
-    let rows = (0..2000).map(|index| {
-        format!(
-            "10.{}.{}.0/24,192.0.2.1,{}\n",
-            index / 256,
-            index % 256,
-            rand::random::<u32>()
-        )
-    });
-    cluster.write_file("routes.csv", rows.collect::<String>());
-    cluster.retry_json("route import routes.csv");
+    // This change needs another page of the second segment.
+    import_routes(2_000);
     start_archiver_on_full_disk(&cluster, "12s");
 }
 

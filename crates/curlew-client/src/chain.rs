@@ -8,11 +8,11 @@ use curlew_rpc::proto::cluster_files_server::ClusterFiles;
 use curlew_rpc::proto::{
     AddClusterFileRequest, AddClusterFileResponse, GetClusterFileRequest, GetClusterFileResponse,
 };
+use curlew_rpc::transport::Channel;
 use curlew_storage::files;
 use curlew_types::{Cluster, ClusterFile, encode_borsh};
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tonic::transport::Channel;
 use tonic::{Request, Response, Status};
 
 use crate::client::certificates::run_computation;

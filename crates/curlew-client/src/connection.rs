@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_rpc::tls::{self, Credential, ServerIdentity};
-use curlew_rpc::transport::{Repoll, TaskGroup};
+use curlew_rpc::transport::{Channel, Repoll, TaskGroup, wrap_channel};
 use curlew_types::{Cluster, NodeIndex, NodeKey, NodeSet, RegionIndex};
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::ServerName;
@@ -17,7 +17,7 @@ use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
-use tonic::transport::{Channel, Endpoint, Uri};
+use tonic::transport::{Endpoint, Uri};
 use tower::Service;
 use tower::util::BoxService;
 
@@ -224,20 +224,19 @@ impl Connector {
     /// Returns a new channel that connects at its first call, and again after a failure.
     /// Panics if `node` is out of range.
     pub fn connect_node(&self, node: NodeIndex) -> Result<Channel> {
-        Ok(build_endpoint(self.keepalive_factor)
-            .connect_with_connector_lazy(self.build_node_dialer(node)?))
+        Ok(self.build_lazy_channel(self.build_node_dialer(node)?))
     }
 
     /// Like [`Self::connect_node`], for an edge relay at `address` (`HOST:PORT`) that serves other relays.
     pub fn connect_relay(&self, address: impl ToString) -> Result<Channel> {
         let dialer = self.build_dialer(address.to_string(), ServerIdentity::Relay)?;
-        Ok(build_endpoint(self.keepalive_factor).connect_with_connector_lazy(dialer))
+        Ok(self.build_lazy_channel(dialer))
     }
 
     /// Like [`Self::connect_node`], for a node that this epoch need not list.
     pub fn connect_identity(&self, address: SocketAddr, identity_key: NodeKey) -> Result<Channel> {
         let dialer = self.build_dialer(address.to_string(), ServerIdentity::Node(identity_key))?;
-        Ok(build_endpoint(self.keepalive_factor).connect_with_connector_lazy(dialer))
+        Ok(self.build_lazy_channel(dialer))
     }
 
     /// Like [`Self::connect_node`], but completes the handshakes first.
@@ -248,6 +247,7 @@ impl Connector {
         build_endpoint(self.keepalive_factor)
             .connect_with_connector(dialer)
             .await
+            .map(wrap_channel)
             .map_err(|error| tonic::Status::from_error(error.into()))
     }
 
@@ -266,6 +266,10 @@ impl Connector {
             )),
             _ => None,
         }
+    }
+
+    fn build_lazy_channel(&self, dialer: Dialer) -> Channel {
+        wrap_channel(build_endpoint(self.keepalive_factor).connect_with_connector_lazy(dialer))
     }
 
     fn build_node_dialer(&self, node: NodeIndex) -> Result<Dialer> {

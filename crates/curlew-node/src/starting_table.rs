@@ -11,6 +11,7 @@ use curlew_protocol::Event;
 use curlew_rpc::proto::starting_tables_client::StartingTablesClient;
 use curlew_rpc::proto::starting_tables_server::{StartingTables, StartingTablesServer};
 use curlew_rpc::proto::{GetStartingChunkRequest, GetStartingChunkResponse};
+use curlew_rpc::transport::Channel;
 use curlew_table::{Chunk, ChunkQuery, KeyRange, Table};
 use curlew_types::{Hash, NodeSet, encode_borsh};
 use futures::future::select_ok;
@@ -18,7 +19,6 @@ use rand::seq::SliceRandom;
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
-use tonic::transport::Channel;
 use tonic::{Request, Response, Status};
 
 use crate::shared::Shared;

@@ -9,6 +9,7 @@ use anyhow::Context;
 use curlew_client::{Client, ViewWatch};
 use curlew_rpc::proto::epochs_client::EpochsClient;
 use curlew_rpc::proto::{self, COORDINATOR_TOKEN_KEY, CertifiedDelta, MAX_RESPONSE_BYTES};
+use curlew_rpc::transport::Channel;
 use curlew_storage::files;
 use curlew_table::Table;
 use curlew_types::{
@@ -24,7 +25,6 @@ use tokio::time::Instant;
 use tonic::metadata::BinaryMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
-use tonic::transport::Channel;
 
 use super::EpochChangeOptions;
 use super::calls::{

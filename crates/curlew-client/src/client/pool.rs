@@ -4,13 +4,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use curlew_rpc::transport::Channel;
 use curlew_types::NodeIndex;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep_until};
-use tonic::transport::Channel;
 use tonic::{Response, Status};
 
 use super::failure::{FailureKind, NodeFailure};

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use curlew_rpc::proto::views_client::ViewsClient;
 use curlew_rpc::proto::{self, MAX_RESPONSE_BYTES};
+use curlew_rpc::transport::Channel;
 use curlew_table::{Entry, Prefix, Proof, VerifiedProof};
 use curlew_types::{Certificate, Height, NodeIndex, NodeSet, WireCertificate};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use tonic::transport::Channel;
 use tonic::{Response, Status};
 
 use super::attempts::Attempts;

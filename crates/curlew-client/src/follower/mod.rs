@@ -17,11 +17,11 @@ use std::collections::HashSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use curlew_rpc::transport::Channel;
 use curlew_types::{Adoption, Certificate, Height, NodeIndex, RegionIndex, View, WireCertificate};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
-use tonic::transport::Channel;
 
 use self::driver::Driver;
 pub use self::freshness::Freshness;

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use curlew_rpc::proto::GetCertificateRequest;
 use curlew_rpc::proto::views_client::ViewsClient;
+use curlew_rpc::transport::Channel;
 use curlew_types::{Height, NodeIndex, WireCertificate};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -14,7 +15,6 @@ use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
-use tonic::transport::Channel;
 
 use super::{Context, FollowerConfig, FollowerStatus};
 use crate::client::failure::{FailureKind, NodeFailure};

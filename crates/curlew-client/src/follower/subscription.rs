@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use curlew_rpc::proto::views_client::ViewsClient;
 use curlew_rpc::proto::{SubscribeRequest, ViewUpdate};
+use curlew_rpc::transport::Channel;
 use curlew_types::{Height, WireCertificate};
-use tonic::transport::Channel;
 use tonic::{Code, Response, Status, Streaming};
 
 use crate::client::failure::NodeFailure;

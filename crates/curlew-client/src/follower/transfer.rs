@@ -9,13 +9,13 @@ use std::time::Duration;
 
 use curlew_rpc::proto::views_client::ViewsClient;
 use curlew_rpc::proto::{EndTransferRequest, GetChunkRequest, SplitKeySpaceRequest};
+use curlew_rpc::transport::Channel;
 use curlew_storage::chunk_file::ChunkFile;
 use curlew_table::{Chunk, Delta, KeyRange, Table, VerifiedChunk};
 use curlew_types::{Cluster, Height};
 use futures::future::try_join_all;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::timeout;
-use tonic::transport::Channel;
 
 use super::Context;
 use super::replica::Batch;

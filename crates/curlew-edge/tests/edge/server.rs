@@ -28,7 +28,7 @@ async fn open_subscription(
 }
 
 /// Connects to node 0 and waits until it serves a view.
-async fn connect_client(fixture: &Fixture) -> ViewsClient<tonic::transport::Channel> {
+async fn connect_client(fixture: &Fixture) -> ViewsClient<curlew_rpc::transport::Channel> {
     let mut client = ViewsClient::new(fixture.connector.connect_node(0).unwrap());
     wait_until(async || {
         client

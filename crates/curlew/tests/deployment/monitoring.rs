@@ -3,9 +3,9 @@
 use std::net::TcpStream;
 
 use curlew_client::{ClientConfig, Connector};
+use curlew_rpc::transport::Channel;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
-use tonic::transport::Channel;
 use tonic_health::pb::HealthCheckRequest;
 use tonic_health::pb::health_check_response::ServingStatus;
 use tonic_health::pb::health_client::HealthClient;

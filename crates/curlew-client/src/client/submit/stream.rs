@@ -5,11 +5,11 @@ use curlew_rpc::proto::updates_client::UpdatesClient;
 use curlew_rpc::proto::{
     MAX_RESPONSE_BYTES, SubmitStreamRequest, SubmitStreamResponse, TaggedBytes, split_into_messages,
 };
+use curlew_rpc::transport::Channel;
 use curlew_types::{Certificate, NodeIndex, Receipt, WireRequest};
 use futures::stream::{self, AbortHandle, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use tokio::sync::mpsc;
-use tonic::transport::Channel;
 
 use super::{Commit, Tag};
 use crate::Connector;

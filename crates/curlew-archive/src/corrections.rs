@@ -38,7 +38,7 @@ impl CorrectionFinder {
                 if !is_jump(certificate, &latest) {
                     return;
                 }
-                self.used_certificates.push(latest);
+                self.used_certificates.push(latest.clone());
             }
             self.lower_views.push(certificate.clone());
             if self.lower_views.len() <= MAX_BACKDATED_VIEW_COUNT {

@@ -455,6 +455,10 @@ fn refuse_forged_timestamps_that_move_a_change_or_hide_a_gap() {
     ];
     for (index, edit) in edits.into_iter().enumerate() {
         let mut fixture = Fixture::new();
+        // This retention keeps all views in one segment.
+        fixture.writer = None;
+        fixture.writer =
+            ArchiveWriter::open(fixture.directory.path(), &fixture.cluster, RETENTION * 2).ok();
         for time_s in 1..=15 {
             let change = (time_s % 10 == 5).then_some((2, 0, Some(time_s as u32)));
             fixture.archive_view(time_s, change.as_slice());

@@ -73,7 +73,7 @@ fn replace_expired_segment_on_full_disk() {
 }
 
 fn start_archiver_on_full_disk(cluster: &TestCluster, retention: &str) {
-    let script = "set -e; mkdir disk; mount -t tmpfs -o size=256k tmpfs disk; cp -r archive disk; \
+    let script = "set -e; mkdir disk; mount -t tmpfs -o size=1m tmpfs disk; cp -r archive disk; \
                   cp /dev/zero disk || exec \"$0\" archive --config net/client.toml \
                   --data-directory disk/archive --retention $1";
     let mut command = Command::new("unshare");

@@ -10,12 +10,14 @@ use ipnet::IpNet;
 
 use super::bgp::Nlri;
 use super::collector::RouteCollector;
-use super::lines::Lines;
+use super::lines::{Line, Lines};
 use super::{FileFormat, RouteFile, parse_address, parse_field, parse_integer, quote_value};
 
 /// The number of that state of a BGP session.
 const ESTABLISHED: &str = "6";
 const PREFIX_INDEX: usize = 5;
+/// Of a line with a route and no path identifier, including the empty field after the last `|`.
+const ROUTE_FIELD_COUNT: usize = 15;
 const ADD_PATH_ADVICE: &str =
     "bgpdump seems to have printed ADD-PATH identifiers as prefixes; import the MRT file itself";
 
@@ -62,10 +64,31 @@ pub(super) fn read_lines(input: impl BufRead, peer: Option<IpAddr>) -> Result<Ro
         let line = line?;
         if !line.is_comment() {
             read_line(line.text.trim(), &mut message, &mut collector)
+                .and_then(|()| check_line_end(&line))
                 .with_context(|| line.format_position())?;
         }
     }
     collector.into_route_file(FileFormat::Bgpdump)
+}
+
+/// A line without a line ending must end in a field that cannot have been shortened.
+fn check_line_end(line: &Line) -> Result<()> {
+    if line.has_line_ending {
+        return Ok(());
+    }
+    let fields = Vec::from_iter(line.text.trim().split('|'));
+    let is_complete = match fields[..] {
+        [_, _, "STATE", _, _, _, new_state] => !new_state.is_empty(),
+        [record_type, _, "A" | "B", .., ""] => {
+            fields.len() >= ROUTE_FIELD_COUNT + usize::from(record_type.ends_with("_AP"))
+        }
+        _ => false,
+    };
+    ensure!(
+        is_complete,
+        "the file seems truncated inside its last line; if the line is complete, add a line ending"
+    );
+    Ok(())
 }
 
 fn read_line(line: &str, message: &mut Message, collector: &mut RouteCollector) -> Result<()> {
@@ -90,8 +113,8 @@ fn read_line(line: &str, message: &mut Message, collector: &mut RouteCollector) 
         "action is {}, expected A, B, W or STATE",
         quote_value(action)
     );
-    let is_session_end =
-        matches!(fields.get(5..7), Some([ESTABLISHED, new_state]) if *new_state != ESTABLISHED);
+    let is_session_end = matches!(fields.get(5..7), Some([old_state, new_state])
+        if (*old_state == ESTABLISHED) != (*new_state == ESTABLISHED));
     // A LOCAL line is a route that the collector sent, whichever address the line names.
     if (action == "STATE" && !is_session_end) || record_type.contains("_LOCAL") {
         collector.skip_record();

@@ -160,8 +160,11 @@ fn detect_layout(lines: impl Iterator<Item = Result<Line>>) -> Result<(Layout, V
         if !is_last && has_prefix_name(names) {
             let delimiter = find_delimiter(names);
             let columns = parse_header(names, delimiter).with_context(|| line.format_position());
+            // The lines between two equal headers are the rows of a concatenated file, not titles.
+            if layout.is_none_or(|layout| Some(&layout.columns) != columns.as_ref().ok()) {
+                rows.clear();
+            }
             header = Some(columns.map(|columns| Layout::new(delimiter, columns, Some(line.text))));
-            rows.clear();
         } else {
             rows.push(line);
         }

@@ -15,10 +15,20 @@ use super::{ExportFilter, FileFormat, Omissions, RouteFile, parse_metric};
 /// The largest document: about 25 million routes.
 const MAX_DOCUMENT_BYTES: u64 = 2 << 30;
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Export {
     routes: Vec<Row>,
     filter: Option<ExportFilter>,
+    /// These describe the exported view, and `routes` may have been edited since.
+    #[serde(default, rename = "route_count")]
+    _route_count: IgnoredAny,
+    #[serde(default, rename = "height")]
+    _height: IgnoredAny,
+    #[serde(default, rename = "age_ms")]
+    _age_ms: IgnoredAny,
+    #[serde(default, rename = "certificate")]
+    _certificate: IgnoredAny,
 }
 
 #[derive(Deserialize)]
@@ -100,7 +110,7 @@ pub(super) fn read_document(head: &[u8], input: impl Read) -> Result<RouteFile> 
     let export = if head.trim_ascii_start().starts_with(b"[") {
         serde_json::from_reader(reader).map(|routes| Export {
             routes,
-            filter: None,
+            ..Export::default()
         })
     } else {
         serde_json::from_reader(reader)

@@ -1,8 +1,10 @@
 //! The lines of a text format. Each may end in LF, CRLF or CR.
 
 use std::io::BufRead;
+use std::net::IpAddr;
 
 use anyhow::{Result, ensure};
+use ipnet::IpNet;
 
 /// The longest line. A `bgpdump -m` line holds a whole BGP message as text.
 const MAX_LINE_BYTES: usize = 1 << 20;
@@ -25,9 +27,22 @@ impl Line {
             "N/A", "REF!", "VALUE!", "NAME?", "NUM!", "DIV/0!", "NULL!", "SPILL!", "CALC!",
         ];
         let text = self.text.trim_start().trim_start_matches('"');
-        text.strip_prefix('#')
-            .is_some_and(|rest| !FORMULA_ERRORS.iter().any(|error| rest.starts_with(error)))
+        text.strip_prefix('#').is_some_and(|rest| {
+            !FORMULA_ERRORS.iter().any(|error| rest.starts_with(error)) && !is_row_with_error(rest)
+        })
     }
+}
+
+/// Whether `text`, which follows a `#`, is a formula error in any language, such as `WERT!`, and
+/// then a field with a next hop.
+fn is_row_with_error(text: &str) -> bool {
+    let mut values = (text.split([',', ';', '\t', '|', '@'])).map(|value| value.trim_matches('"'));
+    let name = values.next().unwrap_or_default();
+    let values = Vec::from_iter(values.map(str::trim));
+    name.contains(char::is_uppercase)
+        && (name.chars()).all(|character| character.is_uppercase() || "/0.!?¡¿".contains(character))
+        && values.iter().any(|value| value.parse::<IpAddr>().is_ok())
+        && !values.iter().any(|value| value.parse::<IpNet>().is_ok())
 }
 
 /// Yields the lines that are not blank.

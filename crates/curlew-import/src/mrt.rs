@@ -85,10 +85,12 @@ fn read_part<'a>(
         .map(Decoder)
 }
 
-/// Whether the `body` of a state change, which ends with the old and the new state, leaves Established.
+/// Whether the `body` of a state change, which ends with the old and the new state, leaves or enters
+/// Established. A session that starts replaces the previous one, even if the file lacks its end.
 fn is_session_end(body: Decoder) -> bool {
     body.0.len() >= MIN_STATE_CHANGE_BYTES
-        && matches!(body.0, [.., 0, BGP_ESTABLISHED, 0, new_state] if *new_state != BGP_ESTABLISHED)
+        && matches!(body.0, [.., 0, old_state, 0, new_state]
+            if (*old_state == BGP_ESTABLISHED) != (*new_state == BGP_ESTABLISHED))
 }
 
 /// Whether the `body` of a NOTIFICATION refuses a new connection, and so leaves an established one

@@ -251,3 +251,14 @@ fn replace_route_with_announcement_without_next_hop() {
     let records = updates.map(|update| encode_record(16, 4, &[&update]));
     assert_routes(records.concat(), &["1.0.0.0/8 withdrawn"]);
 }
+
+#[test]
+fn discard_announcements_when_next_session_starts() {
+    let state_change: [&[u8]; 5] = [&[0; 4], &[0, 0, 0, 1], &PEER, &LOCAL_ADDRESS, &[0, 5, 0, 6]];
+    let records = [
+        encode_record(16, 4, &[&encode_update(&[], &encode_path(1), &[8, 1])]),
+        encode_record(16, 0, &state_change),
+        encode_record(16, 4, &[&encode_update(&[], &encode_path(2), &[8, 2])]),
+    ];
+    assert_routes(records.concat(), &["2.0.0.0/8 198.51.100.2 2"]);
+}

@@ -390,3 +390,68 @@ fn read_filters_of_concatenated_and_resaved_exports() {
     }
     assert_error(text.replace("--via", "--by"), &["line 3", "\"--by\""]);
 }
+
+#[test]
+fn refuse_bgpdump_output_that_is_cut_inside_any_line() {
+    let text = crate::samples::BGPDUMP_LINES;
+    for length in 1..text.len() {
+        let (kept, rest) = text.split_at(length);
+        if !kept.ends_with('\n') && !rest.starts_with('\n') {
+            assert!(read_contents(kept, None).is_err(), "{kept}");
+        }
+    }
+    assert_routes(text.lines().next().unwrap(), &["10.0.0.0/8 192.0.2.3 4"]);
+    assert_error(
+        format!("{text}BGP4MP|6|W|192.0.2.1|64500|128.0.0.0/1"),
+        &["line 10", "truncated"],
+    );
+}
+
+#[test]
+fn discard_bgpdump_announcements_when_next_session_starts() {
+    let text = crate::samples::BGPDUMP_LINES;
+    assert_routes(
+        format!("{text}BGP4MP|6|STATE|192.0.2.1|64500|5|6\n"),
+        &["10.0.0.0/8 withdrawn"],
+    );
+}
+
+#[test]
+fn refuse_invalid_rows_before_repeated_header() {
+    for header in ["prefix,next_hop", "Prefix,Next Hop"] {
+        assert_error(
+            format!("prefix,next_hop\n10.0.0.1,192.0.2.1\n{header}\n2.0.0.0/8,192.0.2.1\n"),
+            &["line 2", "10.0.0.1"],
+        );
+    }
+}
+
+#[test]
+fn refuse_unknown_field_of_json_document() {
+    assert_error(
+        r#"{"filtr": {"scope": "10.0.0.0/8"}, "routes": []}"#,
+        &["unknown field `filtr`"],
+    );
+}
+
+#[test]
+fn refuse_failed_formula_in_any_language() {
+    for value in ["#NV", "#WERT!", "#ERROR!", "#¿NOMBRE?", "#Н/Д", "\"#N/D\""] {
+        assert_error(
+            format!("prefix;next_hop\n1.0.0.0/8;192.0.2.1\n{value};192.0.2.1\n"),
+            &["line 3"],
+        );
+    }
+    for comment in [
+        "#TODO",
+        "#NOC, BERLIN",
+        "# VIA,192.0.2.1",
+        "#FC00::/7,::2",
+        "#OLD,2.0.0.0/8,192.0.2.1",
+    ] {
+        assert_routes(
+            format!("1.0.0.0/8,192.0.2.1\n{comment}\n"),
+            &["1.0.0.0/8 192.0.2.1 0"],
+        );
+    }
+}

@@ -1,5 +1,6 @@
 //! Real node processes that are set up as `docs/deployment.md` describes, without a testnet.
 
+mod backup;
 #[path = "../common/mod.rs"]
 mod common;
 mod epochs;

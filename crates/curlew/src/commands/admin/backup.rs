@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
+use anyhow::Context;
 use clap::Args;
 use curlew_admin::read_backup;
 use curlew_node::NodeConfig;
@@ -12,6 +13,7 @@ use serde_json::json;
 
 use super::{Report, check_absent};
 use crate::commands::block_on;
+use crate::commands::route::read_fresh;
 use crate::{GlobalOptions, output};
 
 #[derive(Args)]
@@ -37,7 +39,15 @@ pub(super) fn write_backup(
 ) -> anyhow::Result<Report> {
     check_absent(&arguments.file)?;
     let (client, _) = options.open_client()?;
-    let view = block_on(async { Ok(client.read_view().await?) })?;
+    let view = block_on(async {
+        Ok(match options.node {
+            None => read_fresh(&client, client.read_view()).await.context(
+                "cannot confirm that the backup holds every saved update; \
+                 --node INDEX saves that node's last view without a quorum",
+            )?,
+            Some(_) => client.read_view().await?,
+        })
+    })?;
     files::write_secret(&arguments.file, encode_backup(&view))?;
     Ok(describe_view("saved", &view))
 }

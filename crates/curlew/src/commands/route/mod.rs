@@ -149,7 +149,7 @@ impl ReadArguments {
 }
 
 /// Runs `read`, which has not been polled yet, at or above a fresh certificate.
-async fn read_fresh<T>(
+pub(super) async fn read_fresh<T>(
     client: &Client,
     read: impl Future<Output = Result<T, Error>>,
 ) -> Result<T, Error> {

@@ -25,9 +25,15 @@ Reply = TypeVar("Reply", bound=Message)
 MAX_PROOF_REPLY_SIZE = 64 << 20
 MAX_FILE_REPLY_SIZE = 4 << 20
 MAX_OTHER_REPLY_SIZE = 64 << 10
-# The window of the connection exceeds that of a stream, so an unread stream blocks no other.
 CHANNEL_CONFIG = Configuration(
-    http2_connection_window_size=16 << 20, http2_stream_window_size=4 << 20
+    # The window of the connection exceeds that of a stream, so an unread stream blocks no other.
+    http2_connection_window_size=16 << 20,
+    http2_stream_window_size=4 << 20,
+    # After a cut, an old connection would wait for TCP's retransmission backoff of up to 120 s.
+    _keepalive_time=1,
+    _keepalive_timeout=8,
+    _http2_max_pings_without_data=0,
+    _http2_min_sent_ping_interval_without_data=1,
 )
 
 # What a call raises if the node refuses, is unreachable or violates the protocol.

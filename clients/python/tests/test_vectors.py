@@ -123,3 +123,33 @@ def test_successor_signed_only_by_its_own_administrator_is_refused():
     assert Cluster.decode(_encode_cluster(fields)).epoch == CLUSTER.epoch + 1
     with pytest.raises(VerificationError, match="0 valid signatures"):
         Cluster.decode(_encode_cluster(fields), CLUSTER)
+
+
+def find_withdrawal(fields):
+    return next(update for update in fields["request"]["updates"] if not update["next_hops"])
+
+
+def append_to_field(fields, name, suffix):
+    fields[name] += suffix
+
+
+@pytest.mark.parametrize(
+    "change_fields",
+    [
+        lambda fields: append_to_field(fields["certificate"]["header"], "root", "ff"),
+        lambda fields: append_to_field(fields["certificate"]["header"], "cluster_hash", "ff"),
+        lambda fields: fields["certificate"]["signers"].extend(fields["certificate"]["signers"]),
+        lambda fields: find_withdrawal(fields).update(metric=5),
+        lambda fields: find_withdrawal(fields).update(outcome="applied"),
+        lambda fields: fields["certificate"]["header"].update(age_ms=0),
+        lambda fields: fields["certificate"].update(age_ms=0),
+        lambda fields: fields["request"].update(operator="noc"),
+        lambda fields: fields.update(outcome="applied"),
+    ],
+)
+def test_changed_receipt_file_is_refused(change_fields, tmp_path):
+    fields, path = json.loads((DOCS / "vectors/receipt.json").read_text()), tmp_path / "receipt"
+    change_fields(fields)
+    path.write_text(json.dumps(fields))
+    with pytest.raises(VerificationError):
+        Receipt.load(path).verify(CLUSTER)

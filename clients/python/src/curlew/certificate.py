@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 from py_arkworks_bls12381 import GT, G1Point, G2Point
 
 from curlew.cluster import Cluster
-from curlew.encoding import VerificationError
+from curlew.encoding import VerificationError, check_field_names, decode_hex
 
 VOTE_TAG = b"CURLEW-V1-VOTE_BLS12381G1_XMD:SHA-256_SSWU_RO_"
 HEADER = struct.Struct("<32sQQQQ32s")
@@ -80,14 +80,18 @@ def _verify_in_epoch(data: bytes, cluster: Cluster) -> Certificate:
 
 def encode_json_certificate(fields: dict[str, Any]) -> bytes:
     """Converts the form that receipt files, `curlew --json` and edge relays use to bytes."""
-    header = fields["header"]
-    bitmap = sum(1 << index for index in set(fields["signers"]))
+    header, signers = fields["header"], fields["signers"]
+    check_field_names("certificate", fields, {"header", "signers", "signature"})
+    check_field_names("header", header, {"cluster_hash", "height", "timestamp_us", "root"})
+    if len(set(signers)) != len(signers):
+        raise VerificationError(f"signers are {signers}, expected each node once")
+    bitmap = sum(1 << index for index in signers)
     return (
         HEADER.pack(
-            bytes.fromhex(header["cluster_hash"]),
+            decode_hex("cluster_hash", header["cluster_hash"], 32),
             *header["height"],
             header["timestamp_us"],
-            bytes.fromhex(header["root"]),
+            decode_hex("root", header["root"], 32),
         )
         + int.to_bytes(bitmap, 32, "little")
         + bytes.fromhex(fields["signature"])

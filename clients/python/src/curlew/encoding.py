@@ -2,7 +2,7 @@
 
 import hashlib
 import struct
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import TypeVar
 
 from cryptography.exceptions import InvalidSignature
@@ -95,3 +95,17 @@ class Reader:
         if first_byte <= MAX_ONE_BYTE_INTEGER:
             return first_byte
         return int.from_bytes(self.read_bytes(first_byte - MAX_ONE_BYTE_INTEGER))
+
+
+def check_field_names(name: str, fields: Mapping[str, object], expected: set[str]) -> None:
+    if unknown := fields.keys() - expected:
+        raise VerificationError(
+            f"{name} has the unknown fields {sorted(unknown)}, expected {sorted(expected)}"
+        )
+
+
+def decode_hex(name: str, text: str, size: int) -> bytes:
+    data = bytes.fromhex(text)
+    if len(data) != size:
+        raise VerificationError(f"{name} has {len(data)} bytes, expected {size}")
+    return data

@@ -8,7 +8,7 @@ from typing import Any, Literal, Self
 
 from curlew.certificate import encode_json_certificate, verify_certificate
 from curlew.cluster import Cluster
-from curlew.encoding import VerificationError, check_format_version
+from curlew.encoding import VerificationError, check_field_names, check_format_version
 from curlew.request import Request, Update
 from curlew.table import Proof, Route
 
@@ -19,8 +19,16 @@ def parse_json_route(fields: dict[str, Any]) -> Route | None:
     next_hops = tuple(map(ip_address, fields["next_hops"]))
     weights, discard = tuple(fields.get("weights", ())), fields.get("discard", False)
     if not (next_hops or weights or discard):
+        if (metric := fields.get("metric")) is not None:
+            raise VerificationError(f"the metric of a withdrawal is {metric}, expected null")
         return None
     return Route(next_hops, fields["metric"], weights, discard)
+
+
+def _parse_update(fields: dict[str, Any]) -> Update:
+    names = {"prefix", "version", "next_hops", "weights", "discard", "metric"}
+    check_field_names("update", fields, names)
+    return Update(ip_network(fields["prefix"]), fields["version"], parse_json_route(fields))
 
 
 @dataclass(frozen=True)
@@ -35,10 +43,9 @@ class Receipt:
         fields = json.loads(path.read_bytes())
         check_format_version("receipt", fields["format_version"])
         request = fields["request"]
-        updates = tuple(
-            Update(ip_network(update["prefix"]), update["version"], parse_json_route(update))
-            for update in request["updates"]
-        )
+        check_field_names("receipt", fields, {"format_version", "request", "certificate", "proof"})
+        check_field_names("request", request, {"epoch", "operator_id", "updates", "signature"})
+        updates = tuple(map(_parse_update, request["updates"]))
         signature = bytes.fromhex(request["signature"])
         return cls(
             Request(request["epoch"], request["operator_id"], updates, signature),

@@ -8,8 +8,6 @@ from contextlib import asynccontextmanager
 from itertools import takewhile
 from pathlib import Path
 
-from curlew.v1.monitor_pb2 import GetStatusRequest, NodeStatus
-
 from audit.deployment import Deployment
 from audit.history import Call, Fault, HealthyPeriod, get_time_us
 from audit.processes import run_curlew, wait_until
@@ -27,6 +25,7 @@ from audit.settings import (
 from audit.workload import Workload
 from curlew.certificate import HEADER
 from curlew.connection import CALL_ERRORS
+from curlew.v1.monitor_pb2 import GetStatusRequest, NodeStatus
 
 # The calls that each node must complete in each step.
 CALL_COUNT = 3

@@ -5,8 +5,6 @@ from dataclasses import replace
 from ipaddress import IPv6Network, ip_address, ip_network
 
 import pytest
-from curlew.v1.monitor_pb2 import GetStatusRequest
-from curlew.v1.updates_pb2 import SubmitRequest
 from grpclib.exceptions import GRPCError
 
 from audit.deployment import Deployment
@@ -16,6 +14,8 @@ from curlew.certificate import Height
 from curlew.connection import Connection
 from curlew.encoding import compute_hash
 from curlew.request import REQUEST_TAG, Update
+from curlew.v1.monitor_pb2 import GetStatusRequest
+from curlew.v1.updates_pb2 import SubmitRequest
 
 pytestmark = pytest.mark.xdist_group("second_worker")
 

@@ -10,7 +10,6 @@ from dataclasses import replace
 from ipaddress import ip_address, ip_network
 
 import pytest
-from curlew.v1.epochs_pb2 import GetClusterFileRequest
 from grpclib import GRPCError, Status
 
 from audit.deployment import Deployment, run_successfully
@@ -19,6 +18,7 @@ from audit.processes import TIMEOUT_S
 from audit.test_api import ROUTE, retry_write
 from curlew import Client, ClientConfig, RequestError, Route, VerificationError
 from curlew.cluster import Cluster
+from curlew.v1.epochs_pb2 import GetClusterFileRequest
 
 pytestmark = pytest.mark.xdist_group("second_worker")
 

@@ -10,8 +10,6 @@ from ipaddress import IPv4Address, IPv4Network, IPv6Address, IPv6Network
 from pathlib import Path
 
 from cryptography import x509
-from curlew.v1.updates_pb2 import SubmitRequest, SubmitResponse
-from curlew.v1.views_pb2 import GetEntriesRequest, ProofResponse
 from grpclib.exceptions import GRPCError
 
 from audit.deployment import Deployment, Relay
@@ -23,6 +21,8 @@ from curlew import ClientConfig, Route
 from curlew.connection import CALL_ERRORS, Connection
 from curlew.request import OperatorKey, Request, Update
 from curlew.table import Address, encode_key
+from curlew.v1.updates_pb2 import SubmitRequest, SubmitResponse
+from curlew.v1.views_pb2 import GetEntriesRequest, ProofResponse
 
 # Each request sets the next pair. So no later update hides its loss, until the pairs are reused.
 PREFIX_PAIRS = [

@@ -18,7 +18,7 @@ use futures::stream::FuturesUnordered;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
-use tonic::transport::Channel;
+use curlew_rpc::transport::Channel;
 
 use super::EpochChangeOptions;
 use super::calls::{

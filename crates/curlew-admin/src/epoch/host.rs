@@ -14,7 +14,7 @@ use curlew_types::{
 use tonic::metadata::BinaryMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
-use tonic::transport::Channel;
+use curlew_rpc::transport::Channel;
 
 use super::calls::retry_call;
 

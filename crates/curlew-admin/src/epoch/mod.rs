@@ -21,7 +21,7 @@ use curlew_storage::files;
 use curlew_types::{
     Cluster, ClusterFile, Height, Seal, decode_proof_height, encode_borsh, verify_starting_root,
 };
-use tonic::transport::Channel;
+use curlew_rpc::transport::Channel;
 
 use self::calls::{RETRY_INTERVAL, collect_quorum, retry_call};
 use self::coordinator::Coordinator;

@@ -16,7 +16,7 @@ mod writer;
 pub use error::{Error, Result};
 pub use history::{History, HistoryEvent};
 pub use reader::{Archive, Coverage, Gap};
-pub use recorder::record_views;
+pub use recorder::{open_writer, record_views};
 pub use revert::{RevertPlan, Selection};
 pub use time::{Time, TimeExpression, parse_duration};
 pub use writer::{ArchiveWriter, ReceivedView};

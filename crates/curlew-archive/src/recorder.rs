@@ -1,9 +1,12 @@
 //! Follows a cluster, and passes its views to an [`ArchiveWriter`].
 
+use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 use std::time::Instant;
 
 use curlew_client::Connector;
+use curlew_client::chain::save_files;
 use curlew_client::follower::{Follower, FollowerConfig};
 use curlew_types::View;
 use tokio::net::TcpListener;
@@ -14,6 +17,28 @@ use crate::{ArchiveWriter, Error, ReceivedView, Result};
 
 /// About 10 s of views, so that the follower merges none while the disk stores a whole table.
 const MAX_QUEUED_VIEW_COUNT: usize = 1024;
+
+/// Like [`ArchiveWriter::open`], but first fetches any cluster file that the archive needs.
+pub async fn open_writer(
+    connector: &Connector,
+    directory: &Path,
+    retention: Duration,
+) -> Result<ArchiveWriter> {
+    let open = || ArchiveWriter::open(directory, &connector.get_chain().get_newest(), retention);
+    connector.complete_chain().await;
+    let writer = match open() {
+        Err(Error::InvalidCertificate { .. }) => {
+            connector.fetch_files_until(|| false).await;
+            open()
+        }
+        result => result,
+    }?;
+    // A full disk must not stop the archiver here, since it frees space as it runs.
+    if let Err(error) = save_files(&connector.get_chain().get_newest(), directory) {
+        tracing::warn!(%error, "cannot repair the archive's cluster files before the next segment");
+    }
+    Ok(writer)
+}
 
 /// Archives each view until `shutdown` completes, a write fails or the credential is refused.
 /// `report_ready` is called once, when the first received view is durable.

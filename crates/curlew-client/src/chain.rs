@@ -1,13 +1,19 @@
 //! The chain of signed cluster files (`docs/protocol.md` section 10): stored, fetched and served.
+//!
+//! Stored data can be of any epoch, and `cluster_file` can be replaced with any later one. So a
+//! process stores every file that it knows, and fetches those that it lacks in both directions.
 
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use curlew_rpc::proto::cluster_files_client::ClusterFilesClient;
 use curlew_rpc::proto::cluster_files_server::ClusterFiles;
 use curlew_rpc::proto::{
     AddClusterFileRequest, AddClusterFileResponse, GetClusterFileRequest, GetClusterFileResponse,
 };
+use curlew_rpc::tls::RetiredKey;
 use curlew_rpc::transport::Channel;
 use curlew_storage::files;
 use curlew_types::{Cluster, ClusterFile, encode_borsh};
@@ -19,14 +25,26 @@ use crate::client::certificates::run_computation;
 use crate::storage_warning::StorageWarning;
 use crate::{Error, Result};
 
+/// Pause before the next attempt to store files in a cache.
+const STORE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+/// What follows a failure to store a file, instead of an error.
+#[derive(Debug)]
+enum FailurePolicy {
+    Retry {
+        warning: StorageWarning,
+        is_retrying: AtomicBool,
+    },
+    Exit(fn(&std::io::Error) -> !),
+}
+
 /// The newest epoch that a process has verified. Clones share it.
 #[derive(Clone, Debug)]
 pub struct ClusterChain {
     newest: watch::Sender<Arc<Cluster>>,
     /// Locked while a file is added.
     directory: Arc<Mutex<Option<PathBuf>>>,
-    /// Set if a failure to store a file is only a warning.
-    cache_warning: Arc<OnceLock<StorageWarning>>,
+    failure_policy: Arc<OnceLock<FailurePolicy>>,
 }
 
 impl ClusterChain {
@@ -35,14 +53,20 @@ impl ClusterChain {
         Self {
             newest: watch::Sender::new(cluster),
             directory: Arc::default(),
-            cache_warning: Arc::default(),
+            failure_policy: Arc::default(),
         }
     }
 
     /// Extends `trusted` with the earlier and later files in `directory`. The chain ends at a file
     /// that is missing or invalid, which a later fetch replaces.
     pub fn load(trusted: Cluster, directory: &Path) -> Self {
-        let mut newest = link_predecessors(trusted, directory);
+        let read_previous = |file: &ClusterFile| {
+            read_file(directory, file.epoch - 1).filter(|previous| is_predecessor(previous, file))
+        };
+        let earlier =
+            std::iter::successors(read_previous(get_oldest_file(&trusted)), read_previous);
+        let mut newest =
+            Arc::new(link_predecessors(&trusted, earlier.collect()).unwrap_or(trusted));
         while let Some(file) = read_file(directory, newest.get_epoch() + 1)
             && let Ok(next) = newest.build_successor(file)
         {
@@ -53,10 +77,56 @@ impl ClusterChain {
         chain
     }
 
-    /// Lets the chain advance while its files cannot be stored. For a process that can fetch them
-    /// again, since it needs the nodes after a restart anyway.
+    /// Stores the known files, and lets the chain advance while they cannot be stored. A thread then
+    /// repeats the attempt.
     pub fn use_directory_as_cache(&self) {
-        self.cache_warning.get_or_init(StorageWarning::default);
+        self.failure_policy.get_or_init(|| FailurePolicy::Retry {
+            warning: StorageWarning::default(),
+            is_retrying: false.into(),
+        });
+        // These files are also in `cluster_file` or were read from the directory, so no warning is due.
+        if self.store_known_files().is_err() {
+            self.retry_storing();
+        }
+    }
+
+    /// Calls `exit` if a verified file cannot be stored, since the process would stay in an ended epoch.
+    pub fn exit_on_storage_failure(&self, exit: fn(&std::io::Error) -> !) {
+        self.failure_policy
+            .get_or_init(|| FailurePolicy::Exit(exit));
+    }
+
+    /// Writes each file of the chain that its directory lacks.
+    pub fn store_known_files(&self) -> std::io::Result<()> {
+        (self.directory.lock().as_ref()).map_or(Ok(()), |directory| {
+            save_files(&self.get_newest(), directory)
+        })
+    }
+
+    fn retry_storing(&self) {
+        let set_retrying = |chain: &Self, value| match chain.failure_policy.get() {
+            Some(FailurePolicy::Retry { is_retrying, .. }) => {
+                is_retrying.swap(value, Ordering::SeqCst)
+            }
+            _ => true,
+        };
+        if set_retrying(self, true) {
+            return;
+        }
+        let chain = self.clone();
+        std::thread::spawn(move || {
+            std::thread::sleep(STORE_RETRY_INTERVAL);
+            set_retrying(&chain, false);
+            let is_in_use = Arc::strong_count(&chain.directory) > 1;
+            if is_in_use && chain.store_known_files().is_err() {
+                chain.retry_storing();
+            }
+        });
+    }
+
+    /// Whether the chain holds the files of all earlier epochs.
+    pub fn is_complete(&self) -> bool {
+        get_oldest_file(&self.get_newest()).previous_hash.is_none()
     }
 
     pub fn get_newest(&self) -> Arc<Cluster> {
@@ -74,22 +144,43 @@ impl ClusterChain {
 
     /// Verifies `file` as the next epoch's and stores it durably. A file in the chain is accepted again.
     pub async fn add_file(&self, file: ClusterFile) -> Result<()> {
+        self.update_chain(move |current| {
+            let hash = file.compute_hash();
+            let is_known = current.select_epoch(hash).get_hash() == hash;
+            (!is_known)
+                .then(|| current.build_successor(file))
+                .transpose()
+        })
+        .await
+    }
+
+    /// Stores and adopts the chain that `extend` builds from the current one.
+    async fn update_chain(
+        &self,
+        extend: impl FnOnce(&Arc<Cluster>) -> curlew_types::Result<Option<Cluster>> + Send + 'static,
+    ) -> Result<()> {
         let chain = self.clone();
         run_computation(move || {
             let directory = chain.directory.lock();
-            let (current, hash) = (chain.get_newest(), file.compute_hash());
-            if current.select_epoch(hash).get_hash() == hash {
+            let next = extend(&chain.get_newest());
+            let Some(next) = next.map_err(|error| Error::VerificationFailed(error.to_string()))?
+            else {
                 return Ok(());
-            }
-            let next = (current.build_successor(file))
-                .map_err(|error| Error::VerificationFailed(error.to_string()))?;
+            };
             if let Some(directory) = &*directory
                 && let Err(error) = save_files(&next, directory)
             {
-                let Some(warning) = chain.cache_warning.get() else {
-                    return Err(error.into());
-                };
-                warning.report_error(&error, "the next start fetches this cluster file again");
+                match chain.failure_policy.get() {
+                    None => return Err(error.into()),
+                    Some(FailurePolicy::Exit(exit)) => exit(&error),
+                    Some(FailurePolicy::Retry { warning, .. }) => {
+                        warning.report_error(
+                            &error,
+                            "this cluster file is stored or fetched again later",
+                        );
+                        chain.retry_storing();
+                    }
+                }
             }
             chain.newest.send_replace(Arc::new(next));
             Ok(())
@@ -97,8 +188,36 @@ impl ClusterChain {
         .await
     }
 
-    /// Adds the later files that the server at `channel` holds.
+    /// Adds the later and the earlier files that the server at `channel` holds.
     pub async fn fetch_files(&self, channel: Channel) -> Result<(), Status> {
+        self.fetch_later_files(channel.clone()).await?;
+        let mut client = ClusterFilesClient::new(channel);
+        while !self.is_complete() {
+            let newest = self.get_newest();
+            let oldest = get_oldest_file(&newest);
+            let request = GetClusterFileRequest {
+                epoch: oldest.epoch - 1,
+            };
+            let bytes = client
+                .get_cluster_file(request)
+                .await?
+                .into_inner()
+                .cluster_file;
+            let Ok(file) = borsh::from_slice(&bytes) else {
+                break;
+            };
+            self.update_chain(move |current| Ok(link_predecessors(current, vec![file])))
+                .await
+                .map_err(|error| Status::failed_precondition(error.to_string()))?;
+            if get_oldest_file(&self.get_newest()).epoch == oldest.epoch {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::fetch_files`], for a caller that must not wait for earlier epochs.
+    pub(crate) async fn fetch_later_files(&self, channel: Channel) -> Result<(), Status> {
         let mut client = ClusterFilesClient::new(channel);
         loop {
             let epoch = self.get_newest().get_epoch() + 1;
@@ -132,7 +251,11 @@ impl ClusterFiles for ClusterChain {
         let newest = self.get_newest();
         let cluster = newest
             .iter_epochs()
-            .find(|cluster| cluster.get_epoch() == request.get_ref().epoch);
+            .find(|cluster| cluster.get_epoch() == request.get_ref().epoch)
+            .filter(|cluster| {
+                let retired_key = request.extensions().get::<RetiredKey>();
+                retired_key.is_none_or(|key| cluster.get_epoch() <= key.removal_epoch)
+            });
         let bytes = cluster.map(|cluster| encode_borsh(cluster.get_file()));
         Ok(Response::new(GetClusterFileResponse {
             cluster_file: bytes.unwrap_or_default().into(),
@@ -148,13 +271,13 @@ impl ClusterFiles for ClusterChain {
     }
 }
 
-/// Writes the files of `cluster`'s epochs that `directory` lacks, up to the first that it has.
+/// Writes the files of `cluster`'s epochs that `directory` lacks or holds damaged.
 pub fn save_files(cluster: &Cluster, directory: &Path) -> std::io::Result<()> {
     files::create_directory(directory)?;
     let is_missing = |cluster: &&Cluster| {
         read_file(directory, cluster.get_epoch()).as_ref() != Some(cluster.get_file())
     };
-    let missing: Vec<_> = cluster.iter_epochs().take_while(is_missing).collect();
+    let missing: Vec<_> = cluster.iter_epochs().filter(is_missing).collect();
     for cluster in missing.into_iter().rev() {
         files::write_atomically(
             &get_file_path(directory, cluster.get_epoch()),
@@ -172,23 +295,20 @@ fn read_file(directory: &Path, epoch: u64) -> Option<ClusterFile> {
     ClusterFile::from_toml(&files::read_text(&get_file_path(directory, epoch)).ok()?).ok()
 }
 
-/// Earlier epochs verify old receipts and stored views. `previous_hash` authenticates their files.
-fn link_predecessors(trusted: Cluster, directory: &Path) -> Arc<Cluster> {
-    let read_previous = |file: &ClusterFile| {
-        let previous_hash = file.previous_hash?;
-        read_file(directory, file.epoch - 1)
-            .filter(|previous| previous.compute_hash() == previous_hash)
-    };
-    let mut earlier: Vec<_> =
-        std::iter::successors(read_previous(trusted.get_file()), read_previous).collect();
-    let linked = earlier.pop().and_then(|oldest| {
-        let mut later = earlier
-            .into_iter()
-            .rev()
-            .chain([trusted.get_file().clone()]);
-        later.try_fold(Cluster::new(oldest).ok()?, |previous, file| {
-            Arc::new(previous).build_successor(file).ok()
-        })
-    });
-    Arc::new(linked.unwrap_or(trusted))
+fn get_oldest_file(cluster: &Cluster) -> &ClusterFile {
+    cluster.iter_epochs().last().unwrap_or(cluster).get_file()
+}
+
+/// `previous_hash` authenticates the files of earlier epochs.
+fn is_predecessor(previous: &ClusterFile, file: &ClusterFile) -> bool {
+    file.previous_hash == Some(previous.compute_hash())
+}
+
+/// Returns `cluster` with the `earlier` files, newest first, unless they do not extend its chain.
+fn link_predecessors(cluster: &Cluster, mut earlier: Vec<ClusterFile>) -> Option<Cluster> {
+    let oldest = Cluster::new(earlier.pop()?).ok()?;
+    let known = cluster.iter_epochs().map(|epoch| epoch.get_file().clone());
+    (Vec::from_iter(known.chain(earlier)).into_iter().rev()).try_fold(oldest, |previous, file| {
+        Arc::new(previous).build_successor(file).ok()
+    })
 }

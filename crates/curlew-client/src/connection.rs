@@ -114,6 +114,11 @@ impl Connector {
         }
     }
 
+    /// Adds the cluster files that this connector fetches to `chain`.
+    pub fn with_chain(self, chain: ClusterChain) -> Self {
+        Self { chain, ..self }
+    }
+
     pub fn with_region(self, region: RegionIndex) -> Self {
         Self { region, ..self }
     }
@@ -239,6 +244,12 @@ impl Connector {
         Ok(self.build_lazy_channel(dialer))
     }
 
+    /// Like [`Self::connect_node`], but accepts any server. Only for data that authenticates itself.
+    pub(crate) fn connect_unverified(&self, address: SocketAddr) -> Result<Channel> {
+        let dialer = self.build_dialer(address.to_string(), ServerIdentity::Unverified)?;
+        Ok(self.build_lazy_channel(dialer))
+    }
+
     /// Like [`Self::connect_node`], but completes the handshakes first.
     pub(crate) async fn dial_node(&self, node: NodeIndex) -> Result<Channel, tonic::Status> {
         let dialer = self
@@ -274,7 +285,24 @@ impl Connector {
 
     fn build_node_dialer(&self, node: NodeIndex) -> Result<Dialer> {
         let identity = ServerIdentity::Node(self.cluster.get_node(node).identity_key);
-        self.build_dialer(self.addresses[usize::from(node)].to_string(), identity)
+        let (address, connector) = (self.addresses[usize::from(node)], self.clone());
+        let mut dialer = self.build_dialer(address.to_string(), identity)?;
+        Ok(BoxService::new(tower::service_fn(move |uri| {
+            let (handshakes, connector) = (dialer.call(uri), connector.clone());
+            async move {
+                let result = handshakes.await;
+                let cause =
+                    (result.as_ref().err()).and_then(|error| error.get_ref()?.downcast_ref());
+                // A later epoch may have given this address another key.
+                if matches!(cause, Some(rustls::Error::InvalidCertificate(_))) {
+                    // The task completes even if the caller is cancelled.
+                    tokio::spawn(async move { connector.fetch_files_from(address).await })
+                        .await
+                        .ok();
+                }
+                result
+            }
+        })))
     }
 
     fn build_dialer(&self, address: String, server: ServerIdentity) -> Result<Dialer> {

@@ -4,6 +4,7 @@ pub mod chain;
 mod client;
 mod config;
 pub mod connection;
+mod discovery;
 mod error;
 pub mod follower;
 mod storage_warning;

@@ -21,7 +21,7 @@ use tokio::sync::broadcast;
 use crate::api::{ApiServer, EpochsService, Participant, PendingReplies};
 use crate::clock::Clock;
 use crate::driver::Driver;
-use crate::epoch_poller::{POLL_INTERVAL, poll_cluster_files};
+use crate::epoch_poller::{EpochPoller, POLL_INTERVAL};
 use crate::handover::Handover;
 use crate::inbox::Inbox;
 use crate::jobs::JobThreads;
@@ -51,7 +51,7 @@ pub(crate) struct StopSignals {
 
 impl StopSignals {
     pub fn install() -> io::Result<Self> {
-        let runtime = Builder::new_current_thread().enable_io().build()?;
+        let runtime = Builder::new_current_thread().enable_all().build()?;
         let [terminate, interrupt] = [SignalKind::terminate(), SignalKind::interrupt()]
             .map(|kind| runtime.block_on(async { signal(kind) }));
         Ok(Self {
@@ -85,17 +85,31 @@ pub(crate) struct Host {
     pub metrics: Arc<Metrics>,
     pub publisher: ViewPublisher,
     pub boot_nonce: BootNonce,
-}
-
-fn build_connector(cluster: &Arc<Cluster>, keys: &NodeKeys) -> Result<Connector, Error> {
-    Ok(Connector::new(
-        cluster.clone(),
-        Credential::from_node_keys(keys)?,
-        None,
-    )?)
+    /// The epoch in which the process has started.
+    pub initial_epoch: u64,
 }
 
 impl Host {
+    fn build_poller(&self, cluster: &Arc<Cluster>, keys: &NodeKeys) -> Result<EpochPoller, Error> {
+        let connector = Connector::new(cluster.clone(), Credential::from_node_keys(keys)?, None)?;
+        Ok(EpochPoller {
+            connector: connector.with_chain(self.chain.clone()),
+            data_directory: self.config.data_directory.clone(),
+            is_starting: cluster.get_epoch() == self.initial_epoch,
+        })
+    }
+
+    /// Asks the other nodes for the cluster files that the chain lacks. Returns whether it has grown.
+    pub fn fetch_missing_files(&mut self) -> Result<bool, Error> {
+        let cluster = self.chain.get_newest();
+        let keys = Membership::load(&self.config.key_file, &cluster)?.keys;
+        let connector = self.build_poller(&cluster, &keys)?.connector;
+        self.signals
+            .runtime
+            .block_on(connector.fetch_files_until(|| false));
+        Ok(self.chain.get_newest().iter_epochs().count() > cluster.iter_epochs().count())
+    }
+
     /// Runs until the chain holds a later epoch than `cluster`. Returns `None` after a stop signal.
     pub fn run_epoch(
         &mut self,
@@ -123,21 +137,20 @@ impl Host {
         if epoch > 1 && cluster.get_file().minimum_request_epoch == epoch {
             runtime.spawn(release_collected_memory(self.publisher.clone(), epoch));
         }
-        let connector = build_connector(&cluster, &keys)?;
-        runtime.spawn(fetch_starting_table(shared.clone(), connector.clone()));
+        let poller = self.build_poller(&cluster, &keys)?;
+        runtime.spawn(fetch_starting_table(
+            shared.clone(),
+            poller.connector.clone(),
+        ));
         runtime.spawn(previous_view::remove_when_replaced(
             shared.clone(),
             self.config.clone(),
         ));
         let poller_shared = shared.clone();
-        runtime.spawn(poll_cluster_files(
-            connector,
-            self.chain.clone(),
-            move || {
-                (poller_shared.publisher.get_view())
-                    .is_none_or(|view| poller_shared.get_view_age(&view) >= POLL_INTERVAL)
-            },
-        ));
+        runtime.spawn(poller.poll_cluster_files(move || {
+            (poller_shared.publisher.get_view())
+                .is_none_or(|view| poller_shared.get_view_age(&view) >= POLL_INTERVAL)
+        }));
 
         let end = self
             .signals
@@ -167,11 +180,10 @@ impl Host {
         let runtime = self.start_http(http::build_standby_router(epoch))?;
         // Members accept this node's key only once they hold a file that lists it. That may be
         // so already, if the node has lost the later files with its disk.
-        runtime.spawn(poll_cluster_files(
-            build_connector(&cluster, keys)?,
-            self.chain.clone(),
-            || true,
-        ));
+        runtime.spawn(
+            self.build_poller(&cluster, keys)?
+                .poll_cluster_files(|| true),
+        );
         let end = self
             .signals
             .run_until_signal(self.chain.wait_for_epoch_after(epoch));

@@ -1,34 +1,66 @@
 //! Finds the cluster files that a node missed while it was down or cut off.
 
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use curlew_client::Connector;
-use curlew_client::chain::ClusterChain;
-use rand::seq::IteratorRandom;
-use tokio::time::{sleep, timeout};
+use curlew_storage::files;
+use curlew_types::ClusterFile;
+use futures::future::join_all;
+use rand::seq::IndexedRandom;
+use tokio::time::sleep;
 
 /// A node that may have missed a file asks one random member at this interval.
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_secs(1);
-const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+/// Any other node asks after this many intervals: the nodes that a forced recovery has removed
+/// can certify views among themselves.
+const IDLE_INTERVAL_COUNT: u64 = 10;
+/// The last plan that the node has accepted. Its members may be the only ones left to ask.
+const PLAN_FILE_NAME: &str = "accepted-plan.toml";
 
-/// Polls while `may_be_outdated` holds. Uses the gRPC API, because the mesh connects only nodes of
-/// one epoch.
-pub(crate) async fn poll_cluster_files(
-    connector: Connector,
-    chain: ClusterChain,
-    may_be_outdated: impl Fn() -> bool,
-) {
-    loop {
-        sleep(POLL_INTERVAL).await;
-        if !may_be_outdated() {
-            continue;
+pub(crate) fn store_plan(directory: &Path, plan: &ClusterFile) -> io::Result<()> {
+    files::write_atomically(&directory.join(PLAN_FILE_NAME), plan.to_toml())
+}
+
+/// Uses the gRPC API, because the mesh connects only nodes of one epoch.
+pub(crate) struct EpochPoller {
+    pub connector: Connector,
+    pub data_directory: PathBuf,
+    /// Whether the process has just started. It then asks all nodes at once, ahead of a cold start.
+    pub is_starting: bool,
+}
+
+impl EpochPoller {
+    pub async fn poll_cluster_files(self, may_be_outdated: impl Fn() -> bool) {
+        if self.is_starting {
+            let addresses = self.list_addresses().into_iter();
+            join_all(addresses.map(|address| self.connector.fetch_files_from(address))).await;
         }
-        let peer = connector.get_nodes().iter().choose(&mut rand::rng());
-        let channel = peer.and_then(|peer| connector.connect_node(peer).ok());
-        if let Some(channel) = channel
-            && let Ok(Err(error)) = timeout(FETCH_TIMEOUT, chain.fetch_files(channel)).await
-        {
-            tracing::debug!(peer, %error, "cannot fetch cluster files");
+        for interval_count in 1.. {
+            sleep(POLL_INTERVAL).await;
+            if may_be_outdated() || interval_count % IDLE_INTERVAL_COUNT == 0 {
+                let address = self.list_addresses().choose(&mut rand::rng()).copied();
+                if let Some(address) = address {
+                    self.connector.fetch_files_from(address).await;
+                }
+            }
         }
+    }
+
+    fn list_addresses(&self) -> Vec<SocketAddr> {
+        let path = self.data_directory.join(PLAN_FILE_NAME);
+        let plan = (files::parse_file("plan", &path, ClusterFile::from_toml).ok())
+            .filter(|plan| plan.epoch > self.connector.get_cluster().get_epoch());
+        let mut addresses = self.connector.get_node_addresses().to_vec();
+        addresses.extend(
+            plan.iter()
+                .flat_map(|plan| &plan.nodes)
+                .map(|node| node.api_address),
+        );
+        addresses.sort();
+        addresses.dedup();
+        addresses
     }
 }

@@ -16,7 +16,7 @@ use crate::mesh::address::bind_peer_socket;
 use crate::metrics::Metrics;
 use crate::standby::Standby;
 use crate::storage::{FileDisk, Storage, StorageOptions};
-use crate::threads::install_panic_hook;
+use crate::threads::{exit_with_failure, install_panic_hook};
 use crate::{Error, Membership, NodeConfig, storage};
 
 type WrapReplica = dyn Fn(Replica, ReplicaConfig) -> Box<dyn StateMachine>;
@@ -84,8 +84,9 @@ pub fn run_node_with(config: NodeConfig, hooks: Hooks) -> Result<(), Error> {
     ConnectionLimits::from_descriptor_limit().map_err(Error::ApiServer)?;
     let directory = &config.data_directory;
     let chain = config.load_chain()?;
-    let mut cluster = chain.get_newest();
-    let mut membership = Membership::load(&config.key_file, &cluster)?;
+    chain.exit_on_storage_failure(|error| exit_with_failure(error));
+    // A wrong key is reported before anything is bound or written.
+    Membership::load(&config.key_file, &chain.get_newest())?;
     let mut host = Host {
         socket: bind_address("peer_listen", config.peer_listen, bind_peer_socket)?,
         api_listener: bind_address("api_listen", config.api_listen, TcpListener::bind)?,
@@ -93,12 +94,28 @@ pub fn run_node_with(config: NodeConfig, hooks: Hooks) -> Result<(), Error> {
         signals: StopSignals::install().map_err(Error::Signal)?,
         config: Arc::new(config.clone()),
         hooks,
+        initial_epoch: chain.get_newest().get_epoch(),
         chain,
         metrics: Arc::new(Metrics::new()),
         publisher: ViewPublisher::new(),
         boot_nonce: rand::random(),
     };
-    let (mut storage, mut state) = open_storage(directory, &cluster)?;
+    let (mut storage, mut state) = loop {
+        let result = open_storage(directory, &host.chain.get_newest());
+        // The file of the log's epoch may be damaged, or `cluster_file` may have skipped an epoch.
+        let is_unknown = matches!(
+            &result,
+            Err(Error::Storage {
+                cause: storage::Error::OtherCluster(_),
+                ..
+            })
+        );
+        if !is_unknown || !host.fetch_missing_files()? {
+            break result?;
+        }
+    };
+    let mut cluster = host.chain.get_newest();
+    let mut membership = Membership::load(&config.key_file, &cluster)?;
     // The log needs its epoch's file even if `cluster_file` is replaced with a later one.
     save_cluster_files(&cluster, directory)?;
     announce_addresses(&config);

@@ -41,15 +41,18 @@ CALL_ERRORS = (GRPCError, OSError, StreamTerminatedError, ProtocolError, H2Error
 
 
 def build_tls_context(
-    credential_file: Path, identity_key: CertificatePublicKeyTypes
+    credential_file: Path, identity_key: CertificatePublicKeyTypes | None
 ) -> ssl.SSLContext:
-    """Builds a context that accepts only a server that holds `identity_key` (docs/api.md)."""
+    """Builds a context that accepts only a server that holds `identity_key` (docs/api.md).
+
+    `None` accepts any server, which is only for data that authenticates itself.
+    """
 
     class PinnedSslObject(ssl.SSLObject):
         def do_handshake(self) -> None:
             super().do_handshake()
             certificate = x509.load_der_x509_certificate(self.getpeercert(binary_form=True) or b"")
-            if certificate.public_key() != identity_key:
+            if identity_key is not None and certificate.public_key() != identity_key:
                 key = identity_key.public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
                 raise ssl.SSLError(f"the server's key is not identity_key {key.hex()} (DER)")
 
@@ -104,7 +107,7 @@ class Connection:
     """Connects on the first call and after a failure. Create it inside an event loop."""
 
     def __init__(
-        self, address: str, identity_key: CertificatePublicKeyTypes, credential_file: Path
+        self, address: str, identity_key: CertificatePublicKeyTypes | None, credential_file: Path
     ) -> None:
         context = build_tls_context(credential_file, identity_key)
         self._channel = channel = Channel(

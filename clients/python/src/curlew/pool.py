@@ -48,8 +48,9 @@ async def cancel_tasks(tasks: Iterable[asyncio.Task[Any]]) -> None:
 
 
 class NodePool:
-    def __init__(self, config: ClientConfig) -> None:
+    def __init__(self, config: ClientConfig, *, checks_identity: bool = True) -> None:
         self._config = config
+        self._checks_identity = checks_identity
         nodes = config.cluster.nodes
         self.connections = [self.open_connection(node) for node in range(len(nodes))]
         self._remote_nodes = {i for i, node in enumerate(nodes) if node.region != config.region}
@@ -62,7 +63,7 @@ class NodePool:
 
     def open_connection(self, node: int) -> Connection:
         config = self._config
-        identity_key = config.cluster.nodes[node].identity_key
+        identity_key = config.cluster.nodes[node].identity_key if self._checks_identity else None
         return Connection(config.node_addresses[node], identity_key, config.credential_file)
 
     async def close(self) -> None:

@@ -42,13 +42,14 @@ class Session:
         self.pool = NodePool(self.config)
         # Calls may still be using these. The nodes close their connections at an epoch change.
         self._earlier_pools: list[NodePool] = []
+        self._cluster_file_pools: dict[int, NodePool] = {}
 
     @property
     def connections(self) -> list[Connection]:
         return self.pool.connections
 
     async def close(self) -> None:
-        for pool in (*self._earlier_pools, self.pool):
+        for pool in (*self._earlier_pools, *self._cluster_file_pools.values(), self.pool):
             await pool.close()
 
     async def verify_certificate(
@@ -172,9 +173,12 @@ class Session:
     async def poll_epoch(self) -> None:
         """Nodes that have left the cluster serve no view, but hold the next cluster file."""
         cluster = self.config.cluster
+        # Cluster files authenticate themselves, and the next epoch may have rotated every key.
+        if cluster.epoch not in self._cluster_file_pools:
+            self._cluster_file_pools[cluster.epoch] = NodePool(self.config, checks_identity=False)
         with suppress(RequestError, TimeoutError):
             async with asyncio.timeout(EPOCH_POLL_TIMEOUT_S):
-                await self.pool.call_with_failover(
+                await self._cluster_file_pools[cluster.epoch].call_with_failover(
                     lambda connection: self._fetch_next_epoch(connection, cluster),
                     self.timeout_s,
                     failover_delay_s=0,

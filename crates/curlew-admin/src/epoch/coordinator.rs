@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::Context;
 use curlew_client::{Client, ViewWatch};
 use curlew_rpc::proto::{self, CertifiedDelta};
+use curlew_rpc::transport::Channel;
 use curlew_table::Table;
 use curlew_types::{
     BootNonce, Cluster, ClusterFile, Decided, Height, NodeIndex, Seal, SealReplies, SealReply,
@@ -18,7 +19,6 @@ use futures::stream::FuturesUnordered;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
-use curlew_rpc::transport::Channel;
 
 use super::EpochChangeOptions;
 use super::calls::{
@@ -270,7 +270,7 @@ impl Coordinator {
             && let Some(index) = results.iter().position(Option::is_none)
         {
             return Err(build_input_error(format!(
-                "node {:?} did not accept a plan with format_version {}: start or upgrade it, or assemble the plan again without --format-version",
+                "node {:?} did not accept a plan with format_version {}: start or upgrade it first, or assemble the plan again without --format-version",
                 self.plan.nodes[index].name, self.plan.format_version
             )));
         }

@@ -6,6 +6,7 @@ use curlew_client::chain::ClusterChain;
 use curlew_rpc::proto::cluster_files_client::ClusterFilesClient;
 use curlew_rpc::proto::epochs_client::EpochsClient;
 use curlew_rpc::proto::{self, COORDINATOR_TOKEN_KEY, MAX_RESPONSE_BYTES};
+use curlew_rpc::transport::Channel;
 use curlew_table::{KeyRange, Table};
 use curlew_types::{
     AdministratorKey, Certificate, Cluster, CoordinatorToken, Decided, Height, NodeInfo,
@@ -14,7 +15,6 @@ use curlew_types::{
 use tonic::metadata::BinaryMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
-use curlew_rpc::transport::Channel;
 
 use super::calls::retry_call;
 

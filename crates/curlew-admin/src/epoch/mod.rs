@@ -17,11 +17,11 @@ use anyhow::Context;
 use curlew_client::Client;
 use curlew_rpc::proto::AddClusterFileRequest;
 use curlew_rpc::proto::cluster_files_client::ClusterFilesClient;
+use curlew_rpc::transport::Channel;
 use curlew_storage::files;
 use curlew_types::{
     Cluster, ClusterFile, Height, Seal, decode_proof_height, encode_borsh, verify_starting_root,
 };
-use curlew_rpc::transport::Channel;
 
 use self::calls::{RETRY_INTERVAL, collect_quorum, retry_call};
 use self::coordinator::Coordinator;

@@ -91,7 +91,7 @@ impl Client {
         // A caller of `verify_certificate` may hold an index of an earlier epoch.
         (connector.get_cluster().check_node(node)).map_err(NodeFailure::from_invalid_response)?;
         let chain = connector.get_chain();
-        let call = |channel| async { chain.fetch_files(channel).await.map(Response::new) };
+        let call = |channel| async { chain.fetch_later_files(channel).await.map(Response::new) };
         self.0.pool.call_node(node, call).await
     }
 }

@@ -40,7 +40,7 @@ pub async fn measure_fan_out(
     )?;
     let mut options = ServerOptions::default();
     options.update_interval = update_interval.unwrap_or(options.update_interval);
-    let server = fixture.start_server(0, options);
+    let server = fixture.start_server(0, options.clone());
     let metrics = server.publisher.get_metrics();
     let _load = Workload::new(prefix_count).start_publishing(fixture, server.publisher.clone());
     sleep(Duration::from_secs(1)).await;

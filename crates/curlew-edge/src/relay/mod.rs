@@ -153,8 +153,13 @@ impl Relay {
         let connector = config.follower.get_connector().clone();
         let http_listener = bind_listener("HTTP", config.http_listen).await?;
         let grpc_listener = bind_listener("gRPC", config.grpc_listen).await?;
-        let cluster = Arc::clone(connector.get_cluster());
+        connector.complete_chain().await;
+        let chain = connector.get_chain().clone();
+        let cluster = chain.get_newest();
         let open_files = move || {
+            if let Err(error) = chain.store_known_files() {
+                tracing::warn!(%error, "cannot store cluster_file in state_directory");
+            }
             let directory = &config.data_directory;
             let store = ViewStore::open(directory, &cluster)?;
             Ok::<_, Error>((

@@ -17,6 +17,7 @@ use tonic::service::Routes;
 use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Response, Status};
 
+use crate::epoch_poller::store_plan;
 use crate::handover::{StoredStart, decode_delta};
 use crate::membership::check_plan_keys;
 use crate::shared::Shared;
@@ -195,8 +196,12 @@ impl Epochs for EpochsService {
         let message = request.into_inner();
         self.run_step(move |service| {
             let plan: ClusterFile = borsh::from_slice(&message.plan)?;
+            // A plan that TOML cannot hold must not reach `store_plan`.
+            plan.check_contents()?;
             check_plan_keys(&service.config.key_file, &plan, message.node as usize)?;
             (service.config).check_address_families(&plan, message.node as usize)?;
+            store_plan(&service.config.data_directory, &plan)
+                .unwrap_or_else(|error| exit_with_failure(&error));
             Ok(proto::CheckPlanResponse {
                 boot_nonce: service.store_start(Delta::default())?,
             })

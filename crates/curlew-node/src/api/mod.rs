@@ -20,7 +20,7 @@ use curlew_rpc::proto::cluster_files_server::ClusterFilesServer;
 use curlew_rpc::proto::monitor_server::MonitorServer;
 use curlew_rpc::proto::updates_server;
 use curlew_rpc::proto::views_server;
-use curlew_rpc::tls::build_node_server_config;
+use curlew_rpc::tls::{build_node_server_config, list_retired_keys};
 use curlew_server::{GrpcServer, ServerOptions, ViewPublisher, add_health_service};
 use tokio::runtime::Runtime;
 
@@ -72,7 +72,10 @@ impl ApiServer {
             tls_config,
             &publisher,
             routes,
-            ServerOptions::default(),
+            ServerOptions {
+                retired_keys: list_retired_keys(&epochs.cluster),
+                ..ServerOptions::default()
+            },
         );
         Ok(Self {
             _server: server.map_err(Error::ApiServer)?,

@@ -7,6 +7,7 @@ mod credential;
 mod signing_request;
 mod verifier;
 
+use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 
 pub use credential::{ClientAuthority, Credential};
@@ -46,6 +47,27 @@ pub enum ServerIdentity {
     Node(NodeKey),
     /// Any holder of a valid credential.
     Relay,
+    /// Anyone. Only for data that authenticates itself.
+    Unverified,
+}
+
+/// A node key of an earlier epoch. It may only fetch the cluster files up to the one that removed it.
+#[derive(Clone, Copy, Debug)]
+pub struct RetiredKey {
+    pub removal_epoch: u64,
+}
+
+pub fn list_retired_keys(cluster: &Cluster) -> HashMap<NodeKey, RetiredKey> {
+    let mut keys = HashMap::new();
+    for epoch in cluster.iter_epochs() {
+        let removal_epoch = epoch.get_epoch() + 1;
+        for node in &epoch.get_file().nodes {
+            keys.entry(node.identity_key)
+                .or_insert(RetiredKey { removal_epoch });
+        }
+    }
+    keys.retain(|_, key| key.removal_epoch <= cluster.get_epoch());
+    keys
 }
 
 /// Builds the gRPC server side, which presents `credential` and requires one from each client.
@@ -61,6 +83,7 @@ pub fn build_server_config(
 }
 
 /// Like [`build_server_config`], for a node. Its peers may connect too, to fetch cluster files.
+/// So may the keys of [`list_retired_keys`], which the server must restrict.
 pub fn build_node_server_config(
     cluster: &Cluster,
     keys: &NodeKeys,
@@ -69,7 +92,8 @@ pub fn build_node_server_config(
         .get_file()
         .nodes
         .iter()
-        .map(|node| node.identity_key);
+        .map(|node| node.identity_key)
+        .chain(list_retired_keys(cluster).into_keys());
     build_server_config_with(
         PeerVerifier::for_credentials_and_nodes(cluster.get_file(), node_keys.collect())?,
         &Credential::from_node_keys(keys)?,
@@ -85,6 +109,7 @@ pub fn build_client_config(
 ) -> Result<rustls::ClientConfig, Error> {
     let verifier = match server {
         ServerIdentity::Node(identity_key) => PeerVerifier::for_nodes([identity_key]),
+        ServerIdentity::Unverified => PeerVerifier::for_any_peer(),
         ServerIdentity::Relay => PeerVerifier::for_credentials(cluster)?,
     };
     build_client_config_with(verifier, credential, HTTP2_PROTOCOL)

@@ -32,6 +32,7 @@ pub struct PeerVerifier(Policy);
 
 #[derive(Debug)]
 enum Policy {
+    Any,
     Pinned(Vec<NodeKey>),
     Issued {
         chain_verifier: Arc<dyn ClientCertVerifier>,
@@ -42,6 +43,10 @@ enum Policy {
 }
 
 impl PeerVerifier {
+    pub(super) fn for_any_peer() -> Arc<Self> {
+        Arc::new(Self(Policy::Any))
+    }
+
     /// Accepts a peer that proves possession of one of `identity_keys`.
     pub fn for_nodes(identity_keys: impl IntoIterator<Item = NodeKey>) -> Arc<Self> {
         Arc::new(Self(Policy::Pinned(identity_keys.into_iter().collect())))
@@ -83,6 +88,7 @@ impl PeerVerifier {
         now: UnixTime,
     ) -> Result<(), rustls::Error> {
         match &self.0 {
+            Policy::Any => Ok(()),
             Policy::Pinned(keys) => match get_identity_key(certificate) {
                 Some(key) if keys.contains(&key) => Ok(()),
                 _ => Err(CertificateError::UnknownIssuer.into()),

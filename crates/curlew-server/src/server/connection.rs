@@ -3,6 +3,7 @@
 //! An established connection starts on the reader threads, and moves to the writers' runtime at its first call
 //! outside the `Views` service. `Views` calls always run on the reader threads.
 
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::io;
 use std::net::IpAddr;
@@ -12,7 +13,9 @@ use std::task::Poll;
 use std::time::Duration;
 
 use curlew_rpc::proto::views_server::ViewsServer;
+use curlew_rpc::tls::{RetiredKey, get_identity_key};
 use curlew_rpc::transport::{Repoll, TaskGroup};
+use curlew_types::NodeKey;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use hyper::body::Incoming;
@@ -43,6 +46,7 @@ use super::{Caller, Runtimes, ServerMetrics};
 use crate::limits::{Account, Budget, Charge, Listener, Overflow, Peer};
 
 const VIEWS_PATH_PREFIX: &str = "/curlew.v1.Views/";
+const GET_CLUSTER_FILE_PATH: &str = "/curlew.v1.ClusterFiles/GetClusterFile";
 const SUBSCRIBE_PATH: &str = "/curlew.v1.Views/Subscribe";
 /// This service bounds the requests that it has decoded. Its methods stream, except [`SUBMIT_PATH`].
 const UPDATES_PATH_PREFIX: &str = "/curlew.v1.Updates/";
@@ -102,6 +106,7 @@ impl Budgets {
 pub(super) struct Acceptor {
     pub handshaker: Arc<Handshaker>,
     pub budgets: Budgets,
+    pub retired_keys: HashMap<NodeKey, RetiredKey>,
     pub routes: Routes,
     pub views: ViewsServer<ViewService>,
     pub feed: Arc<Feed>,
@@ -147,12 +152,18 @@ impl Acceptor {
         peer: Arc<Peer>,
         permit: (Charge, OwnedSemaphorePermit),
     ) {
+        let retired_key = (stream.get_ref().1.peer_certificates()).and_then(|chain| {
+            self.retired_keys
+                .get(&get_identity_key(chain.first()?)?)
+                .copied()
+        });
         // The connection's task runs its reads, so they wake no thread and their responses leave together.
         let (reader_calls, mut call_driver) = TaskGroup::new();
         let stream = BatchedStream::new(stream);
         stream.register_socket(&self.reader_runtime);
         let executor = Executor(Arc::new(ConnectionState {
             reader_calls,
+            retired_key,
             acceptor: Arc::clone(self),
             calls: self.budgets.calls.open_account(&peer),
             caller: Arc::new(RemoteCaller {
@@ -225,6 +236,7 @@ impl Acceptor {
 struct Executor(Arc<ConnectionState>);
 
 struct ConnectionState {
+    retired_key: Option<RetiredKey>,
     acceptor: Arc<Acceptor>,
     caller: Arc<RemoteCaller>,
     calls: Arc<Account>,
@@ -242,8 +254,15 @@ impl Executor {
     /// Charges the call, its request and its response to this connection.
     fn admit_call(
         &self,
-        request: Request<Incoming>,
+        mut request: Request<Incoming>,
     ) -> Result<impl Future<Output = Result<Response<Body>, Infallible>> + use<>, Status> {
+        if let Some(key) = self.0.retired_key {
+            if request.uri().path() != GET_CLUSTER_FILE_PATH {
+                let message = format!("epoch {} has removed this node key", key.removal_epoch);
+                return Err(Status::permission_denied(message));
+            }
+            request.extensions_mut().insert(key);
+        }
         let (state, path) = (&self.0, request.uri().path());
         let call = Arc::new(state.calls.charge_amount(1)?);
         let caller = &state.caller;

@@ -18,11 +18,14 @@ mod service;
 mod subscriber;
 mod transfers;
 
+use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_rpc::proto::FILE_DESCRIPTOR_SET;
+use curlew_rpc::tls::RetiredKey;
+use curlew_types::NodeKey;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
@@ -43,7 +46,7 @@ const READER_NICE_INCREMENT: i32 = 5;
 /// A reflection request holds a host name and a symbol.
 const MAX_REFLECTION_REQUEST_BYTES: usize = 4 << 10;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct ServerOptions {
     /// Most authenticated connections. The descriptor limit may lower this value.
     pub max_connection_count: usize,
@@ -55,6 +58,8 @@ pub struct ServerOptions {
     pub update_interval: Duration,
     /// Threads that serve readers' connections. As many again build chunks and large proofs.
     pub reader_thread_count: usize,
+    /// Keys that TLS accepts, but that may only fetch cluster files.
+    pub retired_keys: HashMap<NodeKey, RetiredKey>,
 }
 
 impl Default for ServerOptions {
@@ -65,6 +70,7 @@ impl Default for ServerOptions {
             max_transfer_count: 4,
             update_interval: Duration::from_millis(100),
             reader_thread_count: 2,
+            retired_keys: HashMap::new(),
         }
     }
 }
@@ -123,8 +129,9 @@ impl GrpcServer {
         let handshake_handle = handshake_runtime.handle().clone();
         let runtimes = Arc::new(Runtimes(vec![reader_runtime, handshake_runtime]));
         let (metrics, shutdown) = (publisher.get_metrics(), CancellationToken::new());
-        let feed = Feed::start(publisher, options, &reader_handle);
+        let feed = Feed::start(publisher, options.clone(), &reader_handle);
         let acceptor = Acceptor {
+            retired_keys: options.retired_keys,
             handshaker: Handshaker::new(
                 tls_config,
                 reader_handle.clone(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use clap::Args;
-use curlew_archive::{Archive, ArchiveWriter, Coverage, Gap, parse_duration, record_views};
+use curlew_archive::{Archive, Coverage, Gap, open_writer, parse_duration, record_views};
 use curlew_client::{ClientConfig, Connector};
 use curlew_types::{Cluster, View};
 use serde_json::{Value, json};
@@ -33,11 +33,9 @@ pub fn run_archive(arguments: ArchiveArguments, options: &GlobalOptions) -> anyh
     output::start_logging(json)?;
     let config = ClientConfig::load(options.get_config_path()?)?;
     let connector = Connector::from_config(&config, options.node)?;
-    let writer = ArchiveWriter::open(
-        &arguments.data_directory,
-        connector.get_cluster(),
-        arguments.retention,
-    )?;
+    let writer = super::block_on(async {
+        Ok(open_writer(&connector, &arguments.data_directory, arguments.retention).await?)
+    })?;
     let report_ready = move |view: &View| {
         let route_count = view.get_table().get_route_count();
         let text = format!("archiving the changes to {route_count} routes");

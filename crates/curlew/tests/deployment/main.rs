@@ -8,6 +8,7 @@ mod fixture;
 mod forced_changes;
 mod history;
 mod load;
+mod missed_epochs;
 mod monitoring;
 mod recovery;
 mod review;

@@ -45,7 +45,11 @@ impl RequestStream {
         let start_call = |channel: Channel| async move {
             let mut updates =
                 UpdatesClient::new(channel.clone()).max_decoding_message_size(MAX_RESPONSE_BYTES);
-            tokio::join!(updates.submit_stream(requests), chain.fetch_files(channel)).0
+            tokio::join!(
+                updates.submit_stream(requests),
+                chain.fetch_later_files(channel)
+            )
+            .0
         };
         let responses = async move {
             let responses = connection.run_call(start_call).await?;

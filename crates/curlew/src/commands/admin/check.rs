@@ -187,6 +187,7 @@ fn check_client(config: &ClientConfig) -> anyhow::Result<String> {
     check_cluster(cluster)?;
     check_credential(connector.get_credential(), cluster.get_file())?;
     check_secret_mode("credential_file", &config.credential_file)?;
+    crate::commands::block_on(async { Ok(connector.check_credential_with_nodes().await?) })?;
     let epoch = cluster.get_epoch();
     let Some(key_file) = &config.operator_key_file else {
         return Ok(format!("valid: a read-only client of epoch {epoch}"));

@@ -1,7 +1,8 @@
 //! Announces the certified table to the peer. A slow peer skips views, so no backlog builds up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -41,6 +42,26 @@ impl Exporter {
             exclusions: Exclusions::default(),
             sent_paths: BTreeMap::new(),
         }
+    }
+
+    /// An address without a known route gets the strictest protection.
+    fn find_protected_addresses(
+        &self,
+        nodes: &BTreeSet<IpAddr>,
+        state: &SharedState,
+    ) -> ProtectedAddresses {
+        let mut known_routes = state.known_routes.lock();
+        let addresses = ProtectedAddresses::new(nodes, &self.parameters, |address| {
+            let found = find_host_route(address).ok().flatten();
+            known_routes.select_route(address, found, |prefix| {
+                self.sent_paths.contains_key(prefix)
+            })
+        });
+        if let Err(error) = known_routes.finish_round() {
+            tracing::error!(%error, "cannot store the host's routes to the nodes");
+            state.monitor.metrics.storage_errors.inc();
+        }
+        addresses
     }
 
     /// Returns the messages that bring the peer to `table`, announcements before withdrawals.
@@ -152,15 +173,12 @@ pub async fn export_routes(
         if parameters.config.export {
             let state = state.clone();
             let build_updates = move || {
+                let nodes = state.source_addresses.borrow().to_set();
+                let addresses = (looked_up_nodes.as_ref() != Some(&nodes))
+                    .then(|| exporter.find_protected_addresses(&nodes, &state));
                 // A view that is older than the claims could hold a route whose claim has ended.
                 let claims = &mut *state.claims.lock();
                 let table = state.views.borrow().get_table().clone();
-                let nodes = state.source_addresses.borrow().to_set();
-                let addresses = (looked_up_nodes.as_ref() != Some(&nodes)).then(|| {
-                    // An address without a known route gets the strictest protection.
-                    let find_route = |address| find_host_route(address).ok().flatten();
-                    ProtectedAddresses::new(&nodes, &exporter.parameters, find_route)
-                });
                 let messages = exporter.build_updates(table, claims, addresses, is_refresh);
                 let metrics = &state.monitor.metrics;
                 metrics

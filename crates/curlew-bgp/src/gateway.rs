@@ -20,6 +20,7 @@ use crate::GatewayConfig;
 use crate::claims::{ClaimLog, Claims};
 use crate::handshake::{Connection, HANDSHAKE_TIMEOUT, Parameters, has_notification, open_session};
 use crate::import::{Importer, wait_for_fresh_view};
+use crate::known_routes::KnownRoutes;
 use crate::monitor::{Monitor, build_router};
 use crate::retry::RETRY_INTERVAL;
 use crate::rib::Rib;
@@ -76,7 +77,11 @@ pub async fn run_gateway(
         claims.iter_announced_prefixes(),
         Instant::now() + config.grace_period,
     );
+    let routes_path = directory.join(format!("routes-{}", config.router_id));
     let state = SharedState {
+        known_routes: Arc::new(Mutex::new(block_in_place(|| {
+            KnownRoutes::load(routes_path)
+        }))),
         rib: monitor.rib.get_or_init(|| Arc::new(rib)).clone(),
         claims: Arc::new(Mutex::new(claims)),
         views,

@@ -1,8 +1,9 @@
 //! Asks the kernel which of the host's routes matches an address.
 
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, UdpSocket};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use curlew_table::Prefix;
 use netlink_packet_core::{Emitable, NLM_F_REQUEST, NetlinkBuffer, NetlinkMessage, NetlinkPayload};
 use netlink_packet_route::route::{
@@ -14,7 +15,8 @@ use netlink_sys::Socket;
 
 const MAX_RESPONSE_BYTES: usize = 8 << 10;
 
-#[derive(Clone, Debug, Default)]
+/// Its fields are part of the format of the file `routes-ROUTER_ID`.
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct HostRoute {
     pub prefix_length: u8,
     /// The address is one of the host's own.
@@ -24,6 +26,9 @@ pub struct HostRoute {
     /// No routing daemon manages this route, and its metric leaves room for a better one. So a
     /// daemon's route for the same prefix can displace it, whatever its preference.
     pub is_displaceable: bool,
+    pub is_from_daemon: bool,
+    /// The source address of the host's connections.
+    pub source: Option<IpAddr>,
 }
 
 /// Returns `None` if the host has no route that forwards to `address`.
@@ -49,13 +54,23 @@ pub fn find_host_route(address: IpAddr) -> io::Result<Option<HostRoute>> {
     let response = NetlinkMessage::parse_buffer(&buffer).map_err(io::Error::other)?;
     Ok(match response.payload {
         NetlinkPayload::InnerMessage(RouteNetlinkMessage::NewRoute(route)) => {
-            Some(parse_route(route))
+            Some(parse_route(route, find_source_address(address).ok()))
         }
         _ => None,
     })
 }
 
-fn parse_route(message: RouteMessage) -> HostRoute {
+/// Connecting a UDP socket selects its source address, and sends nothing.
+fn find_source_address(address: IpAddr) -> io::Result<IpAddr> {
+    let socket = match address {
+        IpAddr::V4(_) => UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?,
+        IpAddr::V6(_) => UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0))?,
+    };
+    socket.connect((address, 0))?;
+    Ok(socket.local_addr()?.ip())
+}
+
+fn parse_route(message: RouteMessage, source: Option<IpAddr>) -> HostRoute {
     let (mut metric, mut path_attributes) = (0, Vec::new());
     for attribute in message.attributes {
         match attribute {
@@ -91,5 +106,7 @@ fn parse_route(message: RouteMessage) -> HostRoute {
         is_local: message.header.kind == RouteType::Local,
         gateways: gateways.collect(),
         is_displaceable: !is_from_daemon && metric > 0,
+        is_from_daemon,
+        source,
     }
 }

@@ -10,6 +10,7 @@ mod gateway;
 mod handshake;
 mod host_route;
 mod import;
+mod known_routes;
 mod monitor;
 mod ownership;
 mod protection;

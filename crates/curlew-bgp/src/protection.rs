@@ -17,7 +17,7 @@ struct OwnRoute {
     prefix_length: u8,
     /// Otherwise the router may have a more specific route.
     is_exact: bool,
-    /// See [`HostRoute::is_displaceable`].
+    /// The router may prefer an announcement of the same prefix.
     is_displaceable: bool,
 }
 
@@ -53,9 +53,10 @@ impl ProtectedAddresses {
     pub fn new(
         nodes: &BTreeSet<IpAddr>,
         parameters: &Parameters,
-        find_route: impl Fn(IpAddr) -> Option<HostRoute>,
+        mut find_route: impl FnMut(IpAddr) -> Option<HostRoute>,
     ) -> Self {
-        let peer_route = find_route(parameters.config.peer.ip().to_canonical());
+        let peer = parameters.config.peer.ip().to_canonical();
+        let peer_route = find_route(peer);
         let is_on_router = peer_route.as_ref().is_some_and(|route| route.is_local);
         let describe_route = |address, host_route: Option<HostRoute>| {
             let known_route = host_route.filter(|route| is_on_router || route.gateways.is_empty());
@@ -68,27 +69,43 @@ impl ProtectedAddresses {
             OwnRoute {
                 prefix_length: length.unwrap_or(0),
                 is_exact: length.is_some(),
-                is_displaceable: is_on_router
-                    && known_route.is_some_and(|route| route.is_displaceable),
+                is_displaceable: known_route.filter(|_| is_on_router).is_none_or(|route| {
+                    route.is_displaceable
+                        || route.is_from_daemon && parameters.config.local_preference > 0
+                }),
             }
         };
         let (mut own_routes, mut gateways) = (BTreeMap::new(), BTreeSet::new());
+        let mut return_addresses = BTreeSet::from([parameters.local_address]);
         for &node in nodes.iter().filter(|node| !node.is_loopback()) {
             let route = find_route(node);
             if route.as_ref().is_none_or(|route| !route.is_local) {
-                gateways.extend(route.iter().flat_map(|route| route.gateways.clone()));
+                if let Some(route) = route.as_ref().filter(|route| !route.gateways.is_empty()) {
+                    gateways.extend(route.gateways.iter().copied());
+                    return_addresses.extend(route.source);
+                }
                 own_routes.insert(node, describe_route(node, route));
             }
         }
+        // No route decides the link of a link-local gateway.
+        gateways.retain(
+            |gateway| !matches!(gateway, IpAddr::V6(address) if address.is_unicast_link_local()),
+        );
         if is_on_router {
-            // Reverse-path filtering would drop the ARP requests of a gateway that is routed elsewhere.
-            for gateway in gateways.into_iter().filter(IpAddr::is_ipv4) {
+            // If a gateway is routed elsewhere, a recursive route cannot resolve, and reverse-path
+            // filtering drops its ARP requests.
+            for gateway in gateways {
                 own_routes.insert(gateway, describe_route(gateway, find_route(gateway)));
             }
-        } else if !gateways.is_empty() {
-            // The nodes' answers return through the router.
-            let address = parameters.local_address;
-            own_routes.insert(address, describe_route(address, peer_route));
+        } else {
+            // The nodes' answers return through the router, which shares the peer's subnet.
+            for address in return_addresses {
+                let subnet_route = peer_route.clone().filter(|route| {
+                    Prefix::new_truncated(peer, route.prefix_length)
+                        .is_ok_and(|subnet| subnet.contains_address(address))
+                });
+                own_routes.insert(address, describe_route(address, subnet_route));
+            }
         }
         Self(own_routes)
     }

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::claims::Claims;
+use crate::known_routes::KnownRoutes;
 use crate::monitor::Monitor;
 use crate::rib::Rib;
 
@@ -17,5 +18,6 @@ pub struct SharedState {
     pub claims: Arc<Mutex<Claims>>,
     pub views: watch::Receiver<View>,
     pub source_addresses: watch::Receiver<SourceAddresses>,
+    pub known_routes: Arc<Mutex<KnownRoutes>>,
     pub monitor: Arc<Monitor>,
 }

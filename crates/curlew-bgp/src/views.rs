@@ -51,7 +51,18 @@ impl ViewFollower {
             if let Some(damage) = damage {
                 tracing::error!(damage, "the stored view is unusable; waiting for a node");
             }
-            retry_read(|| client.watch_views()).await?
+            // The client's height file may lack the heights that could not be written to it.
+            let minimum_height =
+                (store.as_ref().map(ViewStore::get_served_height)).unwrap_or_default();
+            let mut view_watch = retry_read(|| client.watch_views()).await?;
+            while view_watch.get_view().get_height() < minimum_height {
+                match view_watch.wait_for_view().await {
+                    Err(error) if is_permanent(&error) => return Err(error.into()),
+                    Err(error) => tracing::warn!(%error, "waiting for the cluster"),
+                    Ok(()) => {}
+                }
+            }
+            view_watch
         };
         let mut follower = Self {
             view_watch,

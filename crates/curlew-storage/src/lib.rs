@@ -5,4 +5,5 @@ pub mod chunk_file;
 pub mod disk;
 pub mod files;
 pub mod height_file;
+pub mod value_file;
 pub mod view_store;

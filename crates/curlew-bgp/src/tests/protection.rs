@@ -4,6 +4,7 @@ use curlew_table::{Prefix, Route};
 
 use super::{build_parameters, build_route, build_table, parse_prefix};
 use crate::host_route::HostRoute;
+use crate::known_routes::KnownRoutes;
 use crate::protection::{Exclusions, ProtectedAddresses};
 
 /// The gateway is on the router's host, in 10.0.0.0/24. It reaches the nodes 172.16.0.1 and 172.16.0.9
@@ -23,7 +24,7 @@ fn compute_exclusions(
                 prefix_length: [own_length, 30][index],
                 gateways: vec![[10, 0, 0, 1].into()],
                 is_displaceable,
-                is_local: false,
+                ..HostRoute::default()
             },
             None => HostRoute {
                 prefix_length: 24,
@@ -81,4 +82,71 @@ fn split_nested_routes_without_changing_longest_match() {
     ]
     .map(|(fragment, prefix)| (parse_prefix(fragment), parse_prefix(prefix)));
     assert_eq!(found.fragments, expected.into());
+}
+
+const NODE: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(172, 16, 0, 1));
+
+fn build_daemon_route(prefix_length: u8, gateway: &str) -> HostRoute {
+    HostRoute {
+        prefix_length,
+        gateways: vec![gateway.parse().unwrap()],
+        is_from_daemon: true,
+        source: Some([192, 0, 2, 9].into()),
+        ..HostRoute::default()
+    }
+}
+
+#[test]
+fn announce_whole_route_only_if_it_is_known_to_be_safe() {
+    let default = &Some(build_daemon_route(0, "fd00::1"));
+    let cases = [
+        ("backup", true, 0, default, "0.0.0.0/0", true),
+        ("remote router", false, 0, default, "0.0.0.0/0", false),
+        ("local preference", true, 200, default, "0.0.0.0/0", false),
+        ("no own route", true, 0, &None, "0.0.0.0/0", false),
+        ("IPv6 next hop", true, 0, default, "fd00::/120", false),
+        ("return address", false, 0, default, "192.0.0.0/16", false),
+        ("unrelated", false, 0, default, "203.0.113.0/24", true),
+    ];
+    let mut failed_names = Vec::new();
+    for (name, is_on_router, local_preference, node_route, prefix, expected) in cases {
+        let mut parameters = build_parameters(65000);
+        parameters.config.local_preference = local_preference;
+        let find_route = |address| match address {
+            NODE => node_route.clone(),
+            _ => Some(HostRoute {
+                prefix_length: 24,
+                is_local: is_on_router && address == parameters.config.peer.ip(),
+                ..HostRoute::default()
+            }),
+        };
+        let table = build_table(1, &[(parse_prefix(prefix), Some(build_route("fd01::1")))]);
+        let found = ProtectedAddresses::new(&[NODE].into(), &parameters, find_route)
+            .compute_exclusions(&table, |prefix| table.get_entry(prefix)?.route);
+        failed_names.extend(((found == Exclusions::default()) != expected).then_some(name));
+    }
+    assert!(failed_names.is_empty(), "{failed_names:?}");
+}
+
+#[test]
+fn remember_own_route_while_it_is_absent_or_replaced_by_export() {
+    let directory = tempfile::tempdir().unwrap();
+    let [own, export, other] =
+        [24, 16, 20].map(|length| Some(build_daemon_route(length, "10.0.0.1")));
+    for (found, expected) in [
+        (&export, &None),
+        (&own, &own),
+        (&None, &own),
+        (&export, &own),
+        (&other, &other),
+    ] {
+        // Each round is that of a restarted gateway.
+        let mut routes = KnownRoutes::load(directory.path().join("routes"));
+        let is_exported = |prefix: &Prefix| *prefix == parse_prefix("172.16.0.0/16");
+        assert_eq!(
+            routes.select_route(NODE, found.clone(), is_exported),
+            *expected
+        );
+        routes.finish_round().unwrap();
+    }
 }

@@ -4,11 +4,12 @@
 //! is never held during an fsync, and concurrent callers share one write.
 //! The file has a record from its creation on, so an empty or zeroed one has lost it.
 
-use std::fs::{File, OpenOptions};
+use std::fs::{File, OpenOptions, TryLockError};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use curlew_storage::files;
 use curlew_storage::height_file::HeightRecord;
@@ -17,6 +18,9 @@ use parking_lot::Mutex;
 
 /// The record fits in this many bytes, which a disk writes atomically.
 const SECTOR_BYTES: usize = 512;
+/// Longest wait for the lock. A process holds it for microseconds, unless it is suspended.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const LOCK_RETRY_DELAY: Duration = Duration::from_micros(200);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Durability {
@@ -31,6 +35,8 @@ struct Progress {
     requested: Height,
     written: Height,
     synced: Height,
+    /// The first of the consecutive failed attempts to lock the file. Later callers share its timeout.
+    blocked_since: Option<Instant>,
 }
 
 pub struct HeightFile {
@@ -128,7 +134,24 @@ impl HeightFile {
     /// Locks a new descriptor, since `flock` does not exclude threads that share one.
     fn lock_file(&self) -> io::Result<File> {
         let lock = File::open(&self.path)?;
-        lock.lock()?;
+        while let Err(error) = lock.try_lock() {
+            if let TryLockError::Error(error) = error {
+                return Err(error);
+            }
+            let blocked_since = *self
+                .progress
+                .lock()
+                .blocked_since
+                .get_or_insert_with(Instant::now);
+            if blocked_since.elapsed() >= LOCK_TIMEOUT {
+                let message = format!(
+                    "another process has held its lock for {LOCK_TIMEOUT:?}: resume or end that process"
+                );
+                return Err(io::Error::new(io::ErrorKind::TimedOut, message));
+            }
+            std::thread::sleep(LOCK_RETRY_DELAY);
+        }
+        self.progress.lock().blocked_since = None;
         Ok(lock)
     }
 
@@ -143,6 +166,7 @@ impl HeightFile {
         if self.file.try_lock().is_err() {
             return Ok(false);
         }
+        self.progress.lock().blocked_since = None;
         let result = self.write_locked_record().and(self.file.unlock());
         (result.map(|()| true)).map_err(|error| files::add_path(error, "write", &self.path))
     }

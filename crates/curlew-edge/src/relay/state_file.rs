@@ -6,9 +6,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use curlew_storage::files::{read_durable, write_atomically};
+use curlew_storage::value_file::{read_value, write_value};
 use curlew_types::encode_borsh;
-use curlew_types::frame::{FileFormat, Framing};
+use curlew_types::frame::FileFormat;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
@@ -38,17 +38,7 @@ impl<T: StoredValue> StateFile<T> {
     /// An unusable file gives the default value, so that forwarding goes on.
     pub fn load(directory: &Path) -> Arc<Self> {
         let path = directory.join(T::FILE_NAME);
-        let read_value = || {
-            let bytes = read_durable(&path)?;
-            let frames = T::FORMAT.strip_header(&bytes).map_err(io::Error::other)?;
-            borsh::from_slice(&Framing::PACKED.scan(frames).payloads.concat())
-        };
-        let value = read_value().unwrap_or_else(|error| {
-            if error.kind() != io::ErrorKind::NotFound {
-                tracing::error!(path = %path.display(), %error, "starting without {}", T::SUBJECT);
-            }
-            T::default()
-        });
+        let value = read_value(&path, &T::FORMAT);
         Arc::new(Self {
             stored: Arc::new(Some(encode_borsh(&value)).into()),
             value: Mutex::new(value),
@@ -64,11 +54,10 @@ impl<T: StoredValue> StateFile<T> {
         if stored.as_ref() == Some(&encoded) {
             return true;
         }
-        let bytes = [T::FORMAT.encode_header(), Framing::PACKED.encode(&encoded)].concat();
-        let (path, subject, state) = (self.path.clone(), T::SUBJECT, Arc::clone(state));
+        let (path, state) = (self.path.clone(), Arc::clone(state));
         let write_file = move || {
-            *stored =
-                (state.record_write(subject, write_atomically(&path, bytes))).then_some(encoded);
+            *stored = (state.record_write(T::SUBJECT, write_value(&path, &T::FORMAT, &encoded)))
+                .then_some(encoded);
             stored.is_some()
         };
         spawn_blocking(write_file).await.unwrap_or(false)

@@ -18,8 +18,9 @@ fn announce_no_route_that_outranks_path_to_node() {
     addresses[2] = "[fd00::9]:1".parse().unwrap();
     addresses[3] = "198.51.100.1:1".parse().unwrap();
     cluster.write_file("gateway.toml", toml::to_string(&config).unwrap());
-    let mut expected = build_routes(&[("0.0.0.0/0", "10.0.0.51", 0), ("fd00::/48", "fd00::51", 0)]);
+    let mut expected = build_routes(&[("fd00::/48", "fd00::51", 0)]);
     let covering = build_routes(&[
+        ("0.0.0.0/0", "10.0.0.51", 0),
         ("198.51.0.0/16", "10.0.0.52", 0),
         ("fd00::8/127", "fd00::52", 0),
     ]);
@@ -32,10 +33,11 @@ fn announce_no_route_that_outranks_path_to_node() {
     let gateway = Gateway::start(&cluster, 1, 65000, "--export --config gateway.toml");
     expected.extend(build_routes(&[("fd00::8/128", "fd00::52", 0)]));
     router.wait_for_routes(&expected);
-    gateway.wait_for_metric("withheld_routes", 2);
+    gateway.wait_for_metric("withheld_routes", 3);
 
     run_ip("address add 198.51.100.100/24 dev b0");
     expected.extend(build_routes(&[
+        ("0.0.0.0/0", "10.0.0.51", 0),
         ("198.51.0.0/16", "10.0.0.52", 0),
         ("198.51.100.0/32", "192.0.2.1", 0),
         ("198.51.100.2/31", "192.0.2.1", 0),

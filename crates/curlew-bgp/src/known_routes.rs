@@ -1,0 +1,77 @@
+//! The host's last known routes to the protected addresses. A route is absent while its link is down,
+//! also at a boot, and what the gateway announces in that time must not prevent its return.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::IpAddr;
+use std::path::PathBuf;
+
+use curlew_storage::value_file::{read_value, write_value};
+use curlew_table::Prefix;
+use curlew_types::encode_borsh;
+use curlew_types::frame::FileFormat;
+
+use crate::host_route::HostRoute;
+
+const FORMAT: FileFormat = FileFormat {
+    name: "gateway route file",
+    magic: *b"CURLEWGR",
+    version: 1,
+};
+
+pub struct KnownRoutes {
+    path: PathBuf,
+    previous: BTreeMap<IpAddr, HostRoute>,
+    /// The results of the running round of lookups.
+    current: BTreeMap<IpAddr, HostRoute>,
+    is_stored: bool,
+}
+
+impl KnownRoutes {
+    pub fn load(path: PathBuf) -> Self {
+        Self {
+            previous: read_value(&path, &FORMAT),
+            current: BTreeMap::new(),
+            is_stored: true,
+            path,
+        }
+    }
+
+    /// Returns the host's own route to `address`, for which the kernel has answered `found`.
+    pub fn select_route(
+        &mut self,
+        address: IpAddr,
+        found: Option<HostRoute>,
+        is_exported: impl Fn(&Prefix) -> bool,
+    ) -> Option<HostRoute> {
+        let previous = self.previous.get(&address).cloned();
+        let may_be_export = |route: &HostRoute| {
+            let prefix = Prefix::new_truncated(address, route.prefix_length);
+            route.is_from_daemon && prefix.is_ok_and(|prefix| is_exported(&prefix))
+        };
+        let route = match found {
+            // It may also be the daemon's own route, with the export as its backup.
+            Some(found) if may_be_export(&found) => {
+                let mut route = previous?;
+                route.gateways.extend(found.gateways);
+                route.gateways.sort();
+                route.gateways.dedup();
+                route
+            }
+            found => found.or(previous)?,
+        };
+        self.current.insert(address, route.clone());
+        Some(route)
+    }
+
+    /// Forgets the addresses that this round has not looked up, and stores the others.
+    pub fn finish_round(&mut self) -> io::Result<()> {
+        self.is_stored &= self.current == self.previous;
+        self.previous = std::mem::take(&mut self.current);
+        if !self.is_stored {
+            write_value(&self.path, &FORMAT, &encode_borsh(&self.previous))?;
+            self.is_stored = true;
+        }
+        Ok(())
+    }
+}

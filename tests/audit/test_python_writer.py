@@ -271,3 +271,21 @@ async def test_only_change_from_before_collection_expires(deployment, config):
         results = await asyncio.gather(*calls, return_exceptions=True)
     assert [type(result) for result in results[:2]] == [RequestError] * 2
     assert results[-1].outcome == "applied"
+
+
+@run_in_event_loop
+async def test_write_that_was_decided_before_collection_is_applied(deployment, config):
+    async with Client(config, TIMEOUT_S) as client:
+        submit_request = client.submit_request
+
+        async def lose_first_receipt(request):
+            await retry_write(lambda: submit_request(request))
+            await deployment.change_epoch(
+                f"{deployment.cluster.epoch:064}", collects_tombstones=True
+            )
+            await retry_write(client.read_fresh_certificate)
+            return await submit_request(request)
+
+        client.submit_request = lose_first_receipt
+        commit = await client.submit_changes({next(PREFIXES): ROUTE, next(PREFIXES): None})
+    assert commit.outcomes == ["applied"] * 2

@@ -33,7 +33,8 @@ FreshRead = Callable[[Sequence[Prefix]], Awaitable[tuple[list[Entry | None], Cer
 class Commit:
     """`receipt` covers the changes, and `later_receipts` those that were signed again.
 
-    No receipt covers the withdrawal of a prefix that a full table is proven to lack.
+    No receipt covers the withdrawal of a prefix that a full table is proven to lack, or a request
+    that was decided just before an epoch that refuses it.
     """
 
     receipt: Receipt | None
@@ -182,16 +183,25 @@ class Writer:
         try:
             commit = await self._submit_request(request)
         except RequestError as error:
-            if self._is_refusal(error):
-                self._undecided.remove_request(request)
-            raise
+            if not self._is_refusal(error):
+                raise
+            proven = await self._read_outcomes(request)
+            self._undecided.remove_request(request)
+            if proven is None:
+                raise
+            return proven
         self._undecided.remove_request(request)
         minimum_epoch = self._session.config.cluster.minimum_request_epoch
         self._undecided.remove_dominated(request.build_entries(), minimum_epoch)
         indexes = self._find_outdated_updates(commit)
         if not indexes:
             return commit
-        later = await self._commit_updates([request.updates[index] for index in indexes])
+        try:
+            later = await self._commit_updates([request.updates[index] for index in indexes])
+        except RequestError as error:
+            if self._is_refusal(error):
+                return commit
+            raise
         outcomes = dict(enumerate(commit.outcomes)) | dict(
             zip(indexes, later.outcomes, strict=True)
         )
@@ -261,6 +271,31 @@ class Writer:
         if remaining_indexes := [i for i in blocked_indexes if i not in absent_indexes]:
             await commit_indexes(remaining_indexes)
         return results
+
+    async def _read_outcomes(self, request: Request) -> Commit | None:
+        """An epoch's nodes refuse a revoked or expired request, even if their table holds it."""
+        if self._session.config.cluster.epoch == request.epoch:
+            return None
+        prefixes = [update.prefix for update in request.updates]
+        held_entries, certificate = await self._read_fresh_entries(prefixes)
+        pairs = [
+            (Entry(request.epoch, update.version, request.operator_id, update.route), held)
+            for update, held in zip(request.updates, held_entries, strict=True)
+        ]
+        has_expired = request.epoch < self._session.config.cluster.minimum_request_epoch
+        is_decided = any(entry == held for entry, held in pairs)
+        outcomes: list[Outcome] = []
+        for entry, held in pairs:
+            # A collection may have removed its tombstone, or that of a later withdrawal.
+            if held == entry or (has_expired and held is None and entry.route is None):
+                outcomes.append("applied")
+            elif is_decided or (
+                held and held.epoch >= entry.epoch and held.version > entry.version
+            ):
+                outcomes.append("superseded")
+            else:
+                return None
+        return Commit(None, outcomes, certificate)
 
     def _is_blocked_withdrawal(self, change: Change, result: ChangeResult | Exception) -> bool:
         """Whether a full table may be the only reason that `change` has failed with `result`."""

@@ -92,7 +92,8 @@ pub struct WriteCommit {
     /// One per change, in their order.
     pub outcomes: Vec<Outcome>,
     /// The first covers the changes, and each later one those that were signed again. None covers
-    /// the withdrawal of a prefix that a full table is proven to lack.
+    /// the withdrawal of a prefix that a full table is proven to lack, or a request that was
+    /// decided just before an epoch that refuses it.
     pub receipts: Vec<Receipt>,
     /// Its view holds every change.
     pub certificate: Certificate,

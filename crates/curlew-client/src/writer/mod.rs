@@ -10,6 +10,7 @@ mod isolation;
 mod pipeline;
 mod queue_lock;
 mod ranks;
+mod refusal;
 mod undecided;
 mod write;
 
@@ -30,7 +31,7 @@ use self::ranks::{RankAssigner, Synchronization};
 use self::undecided::{RecordDirectory, UndecidedRequests, iter_entries};
 pub use self::write::Write;
 use crate::client::clock::Clock;
-use crate::{Client, Commit, Error, Result, SUBMIT_TIMEOUT};
+use crate::{Client, Error, Result, SUBMIT_TIMEOUT};
 
 /// Signs and submits for one operator key.
 pub struct Writer {
@@ -187,7 +188,13 @@ impl Writer {
         let assigner = self.rank_write(write, deadline).await?;
         loop {
             let signed_at = write.attempt.request.is_none().then(Instant::now);
-            let commit = self.submit_pending_changes(write, deadline.take()).await?;
+            let commit = match self.submit_pending_changes(write, deadline.take()).await {
+                // The receipt of an earlier signature stands.
+                Err(error) if error.is_refusal() => {
+                    return write.attempt.commit.take().ok_or(error);
+                }
+                result => result?,
+            };
             let assigner = &mut *assigner.lock();
             // Only a view that holds an update of this request is known to be newer than it.
             if let Some(signed_at) = signed_at
@@ -312,7 +319,7 @@ impl Writer {
         &self,
         write: &mut Write,
         deadline: Option<Instant>,
-    ) -> Result<Commit> {
+    ) -> Result<WriteCommit> {
         let is_first_submission = write.attempt.request.is_none();
         let request = match write.attempt.request.clone() {
             Some(request) => request,
@@ -325,6 +332,18 @@ impl Writer {
         let result = match deadline {
             Some(deadline) => (self.client.submit_request_until(request.clone(), deadline)).await,
             None => self.client.submit_request(request.clone()).await,
+        };
+        let result = match result {
+            Ok(commit) => Ok(WriteCommit {
+                outcomes: commit.outcomes,
+                receipts: vec![commit.receipt],
+                certificate: commit.certificate,
+                node: commit.node,
+            }),
+            Err(error) if error.is_refusal() => {
+                Box::pin(self.resolve_refusal(&request, error)).await
+            }
+            Err(error) => Err(error),
         };
         match &result {
             Ok(_) => {
@@ -353,14 +372,21 @@ impl Writer {
 
 /// Applies [`RankAssigner::correct_rank`] to the changes of `commit`, and returns the indexes of
 /// those that need another request.
-fn correct_ranks(assigner: &mut RankAssigner, write: &mut Write, commit: &Commit) -> Vec<usize> {
+fn correct_ranks(
+    assigner: &mut RankAssigner,
+    write: &mut Write,
+    commit: &WriteCommit,
+) -> Vec<usize> {
+    let Some(receipt) = commit.receipts.first() else {
+        return Vec::new();
+    };
     let (receipt_epoch, now) = (commit.certificate.get_height().epoch, Instant::now());
-    let is_final = receipt_epoch == commit.receipt.request.get_epoch()
+    let is_final = receipt_epoch == receipt.request.get_epoch()
         && !commit.outcomes.contains(&Outcome::Superseded);
     if is_final {
         return Vec::new();
     }
-    let proven = commit.receipt.verify_proof();
+    let proven = receipt.verify_proof();
     let superseding_entries: HashMap<_, _> = (proven.into_iter())
         .flat_map(|proven| proven.superseding_entries)
         .collect();

@@ -8,7 +8,6 @@ use parking_lot::Mutex;
 
 use super::change::{PlannedChange, VersionPolicy, WriteCommit};
 use super::ranks::{Rank, RankAssigner};
-use crate::Commit;
 
 /// Changes that one request commits together. After a failure it may be submitted again, and keeps
 /// its ranks.
@@ -78,7 +77,7 @@ impl Attempt {
     /// the result if none does.
     pub fn add_commit(
         &mut self,
-        commit: Commit,
+        commit: WriteCommit,
         corrected_indexes: Vec<usize>,
     ) -> Option<WriteCommit> {
         let (outcomes, mut receipts) = match self.commit.take() {
@@ -90,7 +89,7 @@ impl Attempt {
                 (earlier.outcomes, earlier.receipts)
             }
         };
-        receipts.push(commit.receipt);
+        receipts.extend(commit.receipts);
         (self.pending_indexes, self.request) = (corrected_indexes, None);
         self.commit = Some(WriteCommit {
             outcomes,

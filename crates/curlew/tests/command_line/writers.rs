@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use curlew_client::{Pipeline, PlannedChange, VersionPolicy, Write, Writer};
+use curlew_client::{Error, Pipeline, PlannedChange, VersionPolicy, Write, WriteCommit, Writer};
 use curlew_table::{Route, Update};
 use curlew_types::{Hash, Outcome, WireRequest, sign_request};
 use serde_json::{Value, json};
@@ -88,6 +88,16 @@ fn count_records(cluster: &TestCluster) -> usize {
     cluster
         .list_files(get_record_directory(cluster), "request")
         .len()
+}
+
+async fn retry_write(writer: &Writer, write: &mut Write) -> Result<WriteCommit, Error> {
+    let started_at = tokio::time::Instant::now();
+    loop {
+        match writer.submit_write(write, None).await {
+            Err(Error::Unavailable(_)) if started_at.elapsed() < TIMEOUT => {}
+            result => return result,
+        }
+    }
 }
 
 async fn deliver_requests(cluster: &TestCluster, requests: impl IntoIterator<Item = WireRequest>) {
@@ -265,6 +275,47 @@ async fn sign_again_for_new_epoch_unless_later_write_has_superseded() {
     let requests = (commit.receipts.iter().map(|receipt| &receipt.request))
         .map(|request| (request.get_epoch(), request.get_update_count()));
     assert_eq!(Vec::from_iter(requests), [(1, 2), (2, 1)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn report_write_that_was_decided_before_its_refusal_as_applied() {
+    let cluster = TestCluster::start("--nodes 4");
+    cluster.retry_json("route add 10.0.0.0/16 --next-hop 192.0.2.1");
+    let key = cluster.load_config().load_operator_key().unwrap();
+    let route = Route::new(&["192.0.2.1".parse().unwrap()], 0).ok();
+    let issue_write = async |octet| {
+        let writer = Writer::open(cluster.open_client(), key.clone()).unwrap();
+        let prefix = format!("10.{octet}.0.0/16").parse().unwrap();
+        let change = PlannedChange::new(prefix, route.clone(), None);
+        writer.synchronize(change.issued_at).await.unwrap();
+        (writer, Write::new(vec![change], VersionPolicy::Timestamp))
+    };
+    for (octet, is_revoked) in [(1, false), (2, true)] {
+        let (other_writer, mut unsent_write) = issue_write(9).await;
+        let (writer, mut write) = issue_write(octet).await;
+        let now = tokio::time::Instant::now;
+        writer
+            .submit_write(&mut write, Some(now()))
+            .await
+            .unwrap_err();
+        let paths = cluster.list_files(get_record_directory(&cluster), "request");
+        let request = WireRequest::decode(&fs::read(&paths[0]).unwrap()).unwrap();
+        deliver_requests(&cluster, [request]).await;
+        change_cluster_file(&cluster, |plan| match is_revoked {
+            true => plan
+                .operators
+                .retain(|operator| operator.id != key.get_operator_id()),
+            false => plan.minimum_request_epoch = plan.epoch,
+        });
+
+        let commit = retry_write(&writer, &mut write).await.unwrap();
+        assert_eq!(commit.outcomes, [Outcome::Applied]);
+        let result = retry_write(&other_writer, &mut unsent_write).await;
+        assert!(
+            matches!(result, Err(Error::Refused(_) | Error::Unauthorized(_))),
+            "{result:?}"
+        );
+    }
 }
 
 #[test]

@@ -79,7 +79,7 @@ fn check_receipt_path(path: &Path) -> Result<(), files::InvalidFile> {
 
 fn save_receipt(receipt: Option<&Receipt>, path: &Path) -> anyhow::Result<()> {
     let receipt =
-        receipt.context("the table is full and lacks the prefix, so no request was needed")?;
+        receipt.context("a fresh read proves the result: the table is full and lacks the prefix, or a new epoch refuses the request")?;
     check_receipt_path(path)?;
     Ok(files::write_atomically(path, receipt.to_json()?)?)
 }

@@ -8,6 +8,7 @@ from dataclasses import replace
 from ipaddress import ip_address, ip_network
 
 import pytest
+from grpclib import GRPCError, Status
 
 from audit.deployment import Deployment, run_successfully
 from audit.processes import TIMEOUT_S, wait_until
@@ -188,6 +189,22 @@ async def test_withdrawal_needs_no_disk_space(config, monkeypatch, caplog):
     async with Client(config) as client:
         assert (await write_routes(client, {next(PREFIXES): None})).outcomes == ["applied"]
     assert "without a record" in caplog.text
+
+
+@run_in_event_loop
+async def test_refused_write_keeps_record_while_one_node_holds_it(config):
+    async def refuse_request(_):
+        errors = dict.fromkeys(range(1, 8), GRPCError(Status.FAILED_PRECONDITION))
+        raise RequestError({0: TimeoutError()} | errors)
+
+    directory = config.state_directory / f"{config.cluster.cluster_id.hex()}.undecided"
+    directory.mkdir()
+    (directory / "damaged.request").touch()
+    async with Client(config, TIMEOUT_S) as client:
+        client.submit_request = refuse_request
+        with pytest.raises(RequestError):
+            await client.submit_changes({next(PREFIXES): ROUTE})
+    assert len(list(directory.iterdir())) == 2
 
 
 @run_in_event_loop

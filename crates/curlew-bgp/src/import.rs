@@ -185,7 +185,13 @@ impl Importer {
                 .collect();
             changes.sort_by_key(get_kind);
             for batch in changes.chunk_by(|first, second| get_kind(first) == get_kind(second)) {
-                self.push_batch(batch, claims);
+                let (fitting, excess) = batch.split_at(self.count_fitting_changes(batch));
+                for part in [fitting, excess]
+                    .into_iter()
+                    .filter(|part| !part.is_empty())
+                {
+                    self.push_batch(part, claims);
+                }
             }
         }
         if let Err(error) = self.log.save_changes(claims) {
@@ -193,6 +199,17 @@ impl Importer {
             self.state.monitor.metrics.storage_errors.inc();
         }
         Ok(())
+    }
+
+    /// A full table refuses a whole request, so the new prefixes that still fit need their own.
+    fn count_fitting_changes(&self, batch: &[PlannedChange]) -> usize {
+        let cluster = self.pipeline.get_writer().get_client().get_cluster();
+        let free_count = (cluster.get_file().max_entry_count as usize)
+            .saturating_sub(self.view.get_table().get_entry_count());
+        match get_kind(&batch[0]).is_new_prefix {
+            true => batch.len().min(free_count),
+            false => batch.len(),
+        }
     }
 
     fn plan_change(

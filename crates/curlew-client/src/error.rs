@@ -3,6 +3,8 @@ use curlew_types::Height;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
+const PARTIAL_REFUSAL: &str = "a node that has not refused the request may still commit it";
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("invalid {parameter}: {reason}")]
@@ -62,6 +64,15 @@ impl Error {
             self,
             Self::Unauthorized(_) | Self::InvalidRequest(_) | Self::Refused(_)
         )
+    }
+
+    /// Only a request's first node checks the table's size, so a `refusal` by others is not final.
+    pub(crate) fn from_partial_refusal(refusal: Self) -> Self {
+        Self::Unavailable(format!("{PARTIAL_REFUSAL}; {refusal}"))
+    }
+
+    pub(crate) fn is_partial_refusal(&self) -> bool {
+        matches!(self, Self::Unavailable(reason) if reason.starts_with(PARTIAL_REFUSAL))
     }
 
     /// Converts the reason why a request is invalid in the cluster file.

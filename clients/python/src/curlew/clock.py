@@ -42,14 +42,19 @@ class _Sample(NamedTuple):
 
 
 async def _fetch_sample(connection: Connection) -> _Sample | None:
-    """Repeats a slow call once, since it may have included the connection's handshake."""
-    for _ in range(2):
+    """Repeats a slow call, since its answer confirms any error up to its delay."""
+    samples: dict[int, _Sample] = {}
+    # The first call may include the connection's handshake.
+    for max_round_trip_us in (MAX_ERROR_US, MAX_OFFSET_US, 0):
         sent_at_us = get_monotonic_us()
         time_us = (await connection.get_certificate(GetCertificateRequest())).unix_time_us
-        received_at_us = get_monotonic_us()
-        if received_at_us - sent_at_us <= MAX_ERROR_US:
+        now_us = get_monotonic_us()
+        if not time_us:
+            return None
+        samples[now_us - sent_at_us] = _Sample(time_us - now_us, time_us - sent_at_us)
+        if min(samples) <= max_round_trip_us:
             break
-    return _Sample(time_us - received_at_us, time_us - sent_at_us) if time_us else None
+    return samples[min(samples)]
 
 
 class Clock:

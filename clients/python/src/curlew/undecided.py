@@ -22,12 +22,14 @@ class UndecidedRequests:
 
     def find_entries(self, prefixes: Collection[Prefix]) -> list[tuple[Prefix, Entry]]:
         """Returns the undecided updates of `prefixes`, of any process."""
-        paths = self._own_paths.union(self._directory.glob("*.request"))
+        paths, consequence = set(self._own_paths), "a recorded write may still be decided"
+        with warn_of_storage_error(consequence):
+            paths.update(self._directory.glob("*.request"))
         for path in self._entries.keys() - paths:
             del self._entries[path]
         for path in paths - self._entries.keys():
             # Another process may have just received its receipt.
-            with suppress(FileNotFoundError):
+            with warn_of_storage_error(consequence), suppress(FileNotFoundError):
                 self._entries[path] = Request.load(path).build_entries()
         return [
             (prefix, entries[prefix])

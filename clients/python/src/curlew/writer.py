@@ -186,7 +186,8 @@ class Writer:
             if not self._is_refusal(error):
                 raise
             proven = await self._read_outcomes(request)
-            self._undecided.remove_request(request)
+            if proven or not self._may_be_admitted(error):
+                self._undecided.remove_request(request)
             if proven is None:
                 raise
             return proven
@@ -379,6 +380,13 @@ class Writer:
 
     def _get_time_us(self) -> int:
         return self._clock.get_time_us(get_monotonic_us())
+
+    def _may_be_admitted(self, error: RequestError) -> bool:
+        """Only a request's first node checks the table's size, so a refusal binds no other."""
+        errors = error.errors_by_node.values()
+        reached_count = sum(not isinstance(cause, ConnectionError) for cause in errors)
+        refusal_count = error.count_refusals([Status.FAILED_PRECONDITION])
+        return self._session.config.cluster.max_faulty_count < refusal_count < reached_count
 
     def _is_refusal(self, error: RequestError) -> bool:
         return error.count_refusals() > self._session.config.cluster.max_faulty_count

@@ -64,6 +64,7 @@ impl Clock {
 #[derive(Clone, Copy, Debug)]
 pub struct ClockSample {
     sent_at: Instant,
+    round_trip: Duration,
     /// `None` if the node reported no time.
     clock: Option<Clock>,
 }
@@ -82,7 +83,7 @@ impl ClockSample {
     /// Assumes that the node read its clock in the middle of the round trip.
     fn estimate_clock(&self) -> Option<Clock> {
         self.clock.map(|clock| Clock {
-            instant: self.sent_at + (clock.instant - self.sent_at) / 2,
+            instant: self.sent_at + self.round_trip / 2,
             ..clock
         })
     }
@@ -92,6 +93,21 @@ impl Client {
     /// Learns the current epoch, and returns a clock that agrees with the nodes'. `previous`, an
     /// earlier result, spares a host with a wrong clock the calls to all nodes.
     pub(crate) async fn read_clock(&self, previous: Option<Clock>) -> Result<Clock> {
+        let (clock, round_trip) = self.compare_clocks(previous).await?;
+        if round_trip <= MAX_OFFSET {
+            return Ok(clock);
+        }
+        // A delayed answer confirms any error up to its delay.
+        let (second, second_round_trip) = self.compare_clocks(previous).await?;
+        Ok(if second_round_trip < round_trip {
+            second
+        } else {
+            clock
+        })
+    }
+
+    /// Also returns the round trip of the answer that has decided.
+    async fn compare_clocks(&self, previous: Option<Clock>) -> Result<(Clock, Duration)> {
         let read = self.search_nodes(self.0.floor.get_height()?, Self::fetch_certificate);
         let (sample, local) = (read.await?.value, Clock::read_local());
         let mut candidates = previous.into_iter().chain([local]);
@@ -102,19 +118,23 @@ impl Client {
             sample.confirms(clock, if is_compared { MAX_OFFSET } else { MAX_ERROR })
         };
         if let Some(clock) = candidates.clone().find(is_confirmed) {
-            return Ok(clock);
+            return Ok((clock, sample.round_trip));
         }
         let usable = candidates.find(|clock| sample.confirms(clock, MAX_OFFSET));
         let timeout = usable.map_or(READ_TIMEOUT, |_| CORRECTION_TIMEOUT);
         let median = self.get_newest().read_median_clock(local, timeout).await;
-        Ok(Clock {
-            compared_at: Some(local.instant),
-            ..median.or_else(|error| usable.ok_or(error))?
-        })
+        let fallback = usable.map(|clock| (clock, sample.round_trip));
+        let (mut clock, round_trip) = median.or_else(|error| fallback.ok_or(error))?;
+        clock.compared_at = Some(local.instant);
+        Ok((clock, round_trip))
     }
 
     /// At most f of a quorum's clocks are faulty, so their median is between two honest ones.
-    async fn read_median_clock(&self, local: Clock, timeout: Duration) -> Result<Clock> {
+    async fn read_median_clock(
+        &self,
+        local: Clock,
+        timeout: Duration,
+    ) -> Result<(Clock, Duration)> {
         let cluster = self.0.connector.get_cluster();
         let quorum = cluster.get_quorum();
         let calls: FuturesUnordered<_> = (cluster.get_all_nodes().iter())
@@ -136,10 +156,11 @@ impl Client {
         let estimate_clock = |sample: &ClockSample| sample.estimate_clock().unwrap_or(local);
         samples.sort_by_key(|sample| estimate_clock(sample).get_time_us(local.instant));
         let median = samples[quorum / 2];
-        Ok(match median.confirms(&local, MAX_ERROR) {
+        let clock = match median.confirms(&local, MAX_ERROR) {
             true => local,
             false => estimate_clock(&median),
-        })
+        };
+        Ok((clock, median.round_trip))
     }
 
     pub(super) async fn fetch_certificate(
@@ -175,6 +196,13 @@ impl Client {
             unix_time_us: response.unix_time_us,
             compared_at: None,
         });
-        Ok((ClockSample { sent_at, clock }, response.certificate))
+        Ok((
+            ClockSample {
+                sent_at,
+                round_trip: sent_at.elapsed(),
+                clock,
+            },
+            response.certificate,
+        ))
     }
 }

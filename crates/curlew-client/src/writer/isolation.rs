@@ -1,12 +1,16 @@
 //! Keeps one caller's refused change from failing the others that shared its request.
 
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use curlew_table::Prefix;
 use curlew_types::{DELTA, Outcome};
+use tokio::time::Instant;
 
 use super::Writer;
 use super::change::{BatchCommit, BatchResult, WriteCommit};
+use super::undecided::iter_entries;
 use super::write::{Attempt, Write};
 use crate::{Error, Result};
 
@@ -27,7 +31,8 @@ impl Writer {
         result: Result<WriteCommit>,
         change_counts: impl IntoIterator<Item = usize>,
     ) -> Vec<BatchResult> {
-        let is_refused = result.as_ref().is_err_and(Error::is_refusal);
+        let is_undecided = result.as_ref().is_err_and(Error::is_partial_refusal);
+        let is_refused = is_undecided || result.as_ref().is_err_and(Error::is_refusal);
         let (shared, mut end) = (result.map(Arc::new).map_err(Arc::new), 0);
         let mut calls = Vec::new();
         for change_count in change_counts {
@@ -39,13 +44,20 @@ impl Writer {
             });
         }
         if is_refused {
-            self.resubmit_valid_calls(&mut write, &mut calls).await;
+            self.resubmit_valid_calls(&mut write, &mut calls, is_undecided)
+                .await;
         }
         calls.into_iter().map(|call| call.result).collect()
     }
 
-    /// A call keeps its result unless this function finds a better one.
-    async fn resubmit_valid_calls(&self, write: &mut Write, calls: &mut [Call]) -> Option<()> {
+    /// A call keeps its result unless this function finds a better one. If the refused request
+    /// `is_undecided`, another refusal would not prove that a call has failed.
+    async fn resubmit_valid_calls(
+        &self,
+        write: &mut Write,
+        calls: &mut [Call],
+        is_undecided: bool,
+    ) -> Option<()> {
         // This read also learns an epoch that has changed the operator's policy.
         let prefixes = Vec::from_iter(write.changes.iter().map(|change| change.prefix));
         let read = self.client.read_prefixes(&prefixes).await.ok()?;
@@ -63,11 +75,14 @@ impl Writer {
         if !replacing_calls.is_empty() {
             self.submit_calls(write, &mut replacing_calls).await;
         }
-        self.submit_calls_that_fit(write, &mut inserting_calls)
-            .await;
+        if !is_undecided {
+            self.submit_calls_that_fit(write, &mut inserting_calls)
+                .await;
+        }
         inserting_calls.retain(|call| {
-            (call.result.as_ref()).is_err_and(|error| matches!(**error, Error::Refused(_)))
-                && (write.changes[call.indexes.clone()].iter()).all(|change| change.route.is_none())
+            (call.result.as_ref()).is_err_and(|error| {
+                matches!(**error, Error::Refused(_)) || error.is_partial_refusal()
+            }) && (write.changes[call.indexes.clone()].iter()).all(|change| change.route.is_none())
         });
         self.withdraw_from_full_table(write, inserting_calls).await
     }
@@ -95,7 +110,7 @@ impl Writer {
     }
 
     /// A full table has no room for the tombstone of a prefix that it lacks. None is needed if a
-    /// fresh read proves that absence, and no undecided request of this writer announces the prefix.
+    /// fresh read proves that absence, and no earlier undecided request announces the prefix.
     async fn withdraw_from_full_table(
         &self,
         write: &mut Write,
@@ -105,12 +120,12 @@ impl Writer {
         while (write.assigner.as_ref()?.lock()).has_earlier_write(write.ranks[0]) {
             tokio::time::sleep(DELTA).await;
         }
+        let announced_prefixes = self.find_undecided_announcements(write)?;
         self.client.read_fresh_certificate().await.ok()?;
         let prefixes = Vec::from_iter(write.changes.iter().map(|change| change.prefix));
         let read = self.client.read_prefixes(&prefixes).await.ok()?;
         let needs_tombstone = |index: &usize| {
-            read.value[*index].is_some()
-                || (self.undecided.lock().get_highest_entries()).contains_key(&prefixes[*index])
+            read.value[*index].is_some() || announced_prefixes.contains(&prefixes[*index])
         };
         for call in calls {
             let mut commit = WriteCommit {
@@ -138,6 +153,31 @@ impl Writer {
             call.result = select_part(&Ok(commit), 0..call.indexes.len());
         }
         Some(())
+    }
+
+    /// Returns the prefixes for which any process has recorded a route before its change in `write`.
+    fn find_undecided_announcements(&self, write: &Write) -> Option<HashSet<Prefix>> {
+        let issue_times: HashMap<_, _> = (write
+            .changes
+            .iter()
+            .map(|change| (change.prefix, change.issued_at)))
+        .collect();
+        let mut entries = self.undecided.lock().list_entries();
+        let (requests, now) = (self.records.read_all_requests(), Instant::now());
+        let assigner = write.assigner.as_ref()?.lock();
+        entries.extend(
+            requests
+                .iter()
+                .flat_map(iter_entries)
+                .filter(|(prefix, entry)| {
+                    (issue_times.get(prefix))
+                        .is_some_and(|time| !assigner.is_later_record(entry, *time, now))
+                }),
+        );
+        let announcements = entries
+            .into_iter()
+            .filter(|(_, entry)| entry.route.is_some());
+        Some(announcements.map(|(prefix, _)| prefix).collect())
     }
 
     /// Submits `calls` as one request, sets their results, and returns its error.

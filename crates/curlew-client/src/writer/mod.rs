@@ -51,7 +51,7 @@ impl Writer {
     pub fn open(client: Client, key: OperatorKey) -> Result<Self> {
         let records = RecordDirectory::new(client.get_state_directory(), client.get_cluster());
         let mut undecided = UndecidedRequests::default();
-        for request in records.read_new_requests()? {
+        for request in records.read_new_requests() {
             undecided.add_request(request);
         }
         Ok(Self {
@@ -113,7 +113,7 @@ impl Writer {
     /// read or in [`Self::find_undecided_entries`], or will never be sent.
     pub async fn wait_for_writes(&self, writes: EarlierWrites, issued_at: Instant) -> Result<()> {
         writes.wait_for_results().await?;
-        let (requests, now) = (self.records.read_new_requests()?, Instant::now());
+        let (requests, now) = (self.records.read_new_requests(), Instant::now());
         for request in requests {
             let assigner = self.get_assigner(issued_at).await?.lock();
             let is_later = |(_, entry)| assigner.is_later_record(&entry, issued_at, now);
@@ -260,7 +260,7 @@ impl Writer {
         // For a write that has waited, a new record may be that of a later command.
         let recorded_requests = match issued_at {
             Some(issued_at) if issued_at.elapsed() > SUBMIT_TIMEOUT => Vec::new(),
-            _ => self.records.poll_new_requests(),
+            _ => self.records.read_new_requests(),
         };
         let (mut assigner, now) = (shared.lock(), Instant::now());
         assigner.observe_epoch(self.client.get_cluster().get_epoch(), now);

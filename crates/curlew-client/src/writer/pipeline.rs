@@ -25,7 +25,7 @@ const TARGET_LATENCY: Duration = Duration::from_millis(600);
 /// Pause after a refusal. It doubles with each consecutive refusal, up to `MAX_BACKOFF`.
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
-/// A request fails at a refusal that comes this long after its batch was pushed and the last receipt.
+/// While requests fail, a batch fails this long after its issue and the last receipt.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Congestion control: the number of requests in flight, and when the next may be sent.
@@ -60,7 +60,7 @@ impl Window {
 struct Submission<T> {
     write: Write,
     tag: T,
-    pushed_at: Instant,
+    issued_at: Instant,
     _queue_lock: Option<QueueLock>,
 }
 
@@ -71,7 +71,7 @@ pub struct Pipeline<T> {
     unranked: VecDeque<Submission<T>>,
     /// At most one task, so that batches are ranked in their order.
     ranking: JoinSet<(Submission<T>, Result<()>)>,
-    /// Why the last attempt to rank a batch has failed.
+    /// Why the last attempt to rank or submit a batch has found the nodes unavailable.
     unavailable_reason: Option<String>,
     queued: VecDeque<Submission<T>>,
     /// Each task also returns the time at which it sent its request.
@@ -120,7 +120,8 @@ impl<T: Send + 'static> Pipeline<T> {
             _queue_lock: self.writer.lock_queue_for(&write),
             write,
             tag,
-            pushed_at: Instant::now(),
+            issued_at: (batch.iter().map(|change| change.issued_at).min())
+                .unwrap_or_else(Instant::now),
         });
     }
 
@@ -135,9 +136,9 @@ impl<T: Send + 'static> Pipeline<T> {
         let (submission, result) = loop {
             // Without this, each stalled batch would wait for a timeout of its own.
             if let Some(reason) = self.unavailable_reason.clone()
-                && (self.unranked.front()).is_some_and(|first| self.is_stalled(first))
+                && let Some(submission) = self.take_stalled_submission()
             {
-                break (self.unranked.pop_front()?, Err(Error::Unavailable(reason)));
+                break (submission, Err(Error::Unavailable(reason)));
             }
             let is_paused = Instant::now() < self.window.paused_until;
             if !is_paused {
@@ -178,8 +179,20 @@ impl<T: Send + 'static> Pipeline<T> {
         }
     }
 
+    fn take_stalled_submission(&mut self) -> Option<Submission<T>> {
+        if let Some(index) = self
+            .queued
+            .iter()
+            .position(|queued| self.is_stalled(queued))
+        {
+            return self.queued.remove(index);
+        }
+        let is_stalled = self.is_stalled(self.unranked.front()?);
+        self.unranked.pop_front_if(|_| is_stalled)
+    }
+
     fn is_stalled(&self, submission: &Submission<T>) -> bool {
-        self.progressed_at.max(submission.pushed_at).elapsed() >= STALL_TIMEOUT
+        self.progressed_at.max(submission.issued_at).elapsed() >= STALL_TIMEOUT
     }
 
     fn handle_ranking(
@@ -187,10 +200,7 @@ impl<T: Send + 'static> Pipeline<T> {
         (submission, result): (Submission<T>, Result<()>),
     ) -> Option<Completion<T>> {
         match result {
-            Ok(()) => {
-                self.unavailable_reason = None;
-                self.queued.push_back(submission);
-            }
+            Ok(()) => self.queued.push_back(submission),
             Err(Error::Overloaded(reason) | Error::Unavailable(reason)) => {
                 self.unavailable_reason = Some(reason);
                 self.unranked.push_front(submission);
@@ -205,6 +215,12 @@ impl<T: Send + 'static> Pipeline<T> {
         &mut self,
         (submission, sent_at, result): (Submission<T>, Instant, Result<WriteCommit>),
     ) -> Option<Completion<T>> {
+        match &result {
+            // A retry does not make room in the table, and would delay the batch's other changes.
+            Err(error) if error.is_partial_refusal() => return Some((submission, result)),
+            Err(Error::Unavailable(reason)) => self.unavailable_reason = Some(reason.clone()),
+            _ => self.unavailable_reason = None,
+        }
         match result {
             Ok(_) => {
                 self.progressed_at = Instant::now();

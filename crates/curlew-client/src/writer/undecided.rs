@@ -34,34 +34,44 @@ impl RecordDirectory {
     }
 
     /// Returns the requests that other writers have recorded since the last call.
-    pub fn read_new_requests(&self) -> io::Result<Vec<WireRequest>> {
-        let listing = match fs::read_dir(&self.path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-            result => result.map_err(|error| files::add_path(error, "list", &self.path))?,
-        };
+    pub fn read_new_requests(&self) -> Vec<WireRequest> {
         let mut known_paths = self.known_paths.lock();
-        let mut paths =
-            (listing.map(|file| Ok(file?.path()))).collect::<io::Result<HashSet<_>>>()?;
-        paths.retain(|path| path.extension().is_some_and(|name| name == FILE_EXTENSION));
-        let mut requests = Vec::new();
-        for path in paths.difference(&known_paths) {
-            match read_request(path) {
-                Ok(request) => requests.push(request),
-                // Another process has just received its receipt.
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                Err(error) => return Err(files::add_path(error, "read", path)),
-            }
-        }
+        let paths = self.list_paths();
+        let requests = self.read_requests(paths.difference(&known_paths));
         *known_paths = paths;
-        Ok(requests)
+        requests
     }
 
-    /// Like [`Self::read_new_requests`], for a running writer, which an error must not stop.
-    pub fn poll_new_requests(&self) -> Vec<WireRequest> {
-        self.read_new_requests().unwrap_or_else(|error| {
-            (self.warning).report_error(&error, "the records of other processes are ignored");
-            Vec::new()
-        })
+    pub fn read_all_requests(&self) -> Vec<WireRequest> {
+        self.read_requests(self.list_paths().iter())
+    }
+
+    fn list_paths(&self) -> HashSet<PathBuf> {
+        let result = fs::read_dir(&self.path)
+            .and_then(|listing| listing.map(|file| Ok(file?.path())).collect());
+        let mut paths: HashSet<_> = self.check_read(result, &self.path).unwrap_or_default();
+        paths.retain(|path: &PathBuf| path.extension().is_some_and(|name| name == FILE_EXTENSION));
+        paths
+    }
+
+    fn read_requests<'a>(&self, paths: impl Iterator<Item = &'a PathBuf>) -> Vec<WireRequest> {
+        paths
+            .filter_map(|path| self.check_read(read_request(path), path))
+            .collect()
+    }
+
+    /// An unreadable record is like one that could not be written. A missing one has its receipt.
+    fn check_read<T>(&self, result: io::Result<T>, path: &Path) -> Option<T> {
+        match result {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                let consequence = "the write that it records may still be decided, so check the \
+                                   routes of the last failed command";
+                self.warning
+                    .report_error(&files::add_path(error, "read", path), consequence);
+                None
+            }
+            result => result.ok(),
+        }
     }
 
     /// A failure is only a warning: a route must be changeable while the local disk is full, and
@@ -154,7 +164,7 @@ fn get_file_name(request: &WireRequest) -> String {
 }
 
 fn read_request(path: &Path) -> io::Result<WireRequest> {
-    let message = "its hash differs from its name; delete it, and check the routes of the last failed command";
+    let message = "its hash differs from its name, so delete it";
     (WireRequest::decode(&fs::read(path)?).ok())
         .filter(|request| path.ends_with(get_file_name(request)))
         .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, message))

@@ -28,6 +28,8 @@ use tonic::{Code, Request, Response, Status, Streaming};
 pub enum Behavior {
     Honest,
     Silent,
+    /// Answers after this delay, and then all nodes are honest.
+    DelayedOnce(Duration),
     Refuse(Code),
     /// Refuses a whole request stream, not each of its requests.
     RefuseStream(Code),
@@ -177,6 +179,10 @@ impl MockNode {
         match self.get_behavior() {
             Behavior::Honest => {}
             Behavior::Silent => std::future::pending().await,
+            Behavior::DelayedOnce(delay) => {
+                tokio::time::sleep(delay).await;
+                self.mock.set_behavior(0..16, Behavior::Honest);
+            }
             Behavior::Refuse(code) | Behavior::RefuseStream(code) => {
                 return Err(Status::new(code, "mock \u{1b}[2J refusal"));
             }

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use curlew_client::{
-    Error, PlannedChange, Result, VersionPolicy, VersionTag, Write, Writer, get_unix_time_us,
+    Error, Pipeline, PlannedChange, Result, VersionPolicy, VersionTag, Write, Writer,
+    get_unix_time_us,
 };
 use curlew_table::{Entry, Route};
 
@@ -223,4 +224,46 @@ async fn continue_version_of_earlier_epoch_unless_it_is_in_future() {
             expected
         );
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn confirm_no_wrong_clock_by_delayed_answer() {
+    let mock = MockCluster::start().await;
+    let (writer, change) = (open_writer(&mock), build_withdrawal());
+    let local_us = get_unix_time_us();
+    mock.set_clock_offset(0..16, -900_000);
+    mock.set_behavior(0..16, Behavior::DelayedOnce(Duration::from_secs(1)));
+    let lag_us = local_us.abs_diff(writer.read_time_us(change.issued_at).await.unwrap());
+    assert!(lag_us > 400_000, "lag_us is {lag_us}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_record_of_refused_write_that_one_node_holds() {
+    let mock = MockCluster::start().await;
+    let (writer, change) = (open_writer(&mock), build_withdrawal());
+    writer.synchronize(change.issued_at).await.unwrap();
+    mock.set_behavior(0..16, Behavior::Refuse(tonic::Code::FailedPrecondition));
+    mock.set_behavior([0, 8], Behavior::Silent);
+    let error = submit_change(&writer, change).await.unwrap_err();
+    assert!(
+        matches!(&error, Error::Unavailable(reason) if reason.contains("has not refused")),
+        "{error}"
+    );
+    assert!(open_writer(&mock).has_undecided_update(&get_prefix()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fail_batch_that_has_waited_behind_stalled_one_without_attempt() {
+    let mock = MockCluster::start().await;
+    let (writer, changes) = (open_writer(&mock), [build_withdrawal()]);
+    writer.synchronize(changes[0].issued_at).await.unwrap();
+    mock.set_behavior(0..16, Behavior::Refuse(tonic::Code::Unavailable));
+    let mut pipeline = Pipeline::new(writer);
+    for _ in 0..2 {
+        pipeline.push_batch(&changes, VersionPolicy::Timestamp, ());
+        let (_, result) = pipeline.receive_result().await.unwrap();
+        assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+    }
+    let submissions = mock.submissions.lock();
+    assert!(submissions.iter().all(|(_, id)| *id == submissions[0].1));
 }

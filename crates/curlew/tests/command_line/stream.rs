@@ -162,3 +162,24 @@ fn keep_submitting_and_warn_while_results_are_unread() {
     assert_eq!(exit_status.code(), Some(1));
     wait_for_notice("cannot write results");
 }
+
+#[test]
+fn fail_withdrawal_from_full_table_after_new_record_of_its_prefix() {
+    let cluster = TestCluster::start("--nodes 4 --max-entry-count 1");
+    let mut stream = Stream::start(&cluster);
+    wait_until("every node to hold the full table", || {
+        let has_route = |node| {
+            let output = cluster.run_command(&format!("route get 10.0.0.0/16 --node {node}"));
+            output.status.success()
+        };
+        (0..4).all(has_route).then_some(())
+    });
+    let request = sign_route(&cluster, 1, "192.0.2.9", Duration::ZERO);
+    let directory = cluster.list_files("stream", "undecided").remove(0);
+    let path = directory.join(format!("{}.request", request.get_id()));
+    std::fs::write(path, request.get_bytes()).unwrap();
+    assert_eq!(
+        stream.submit_lines(&[(1, false), (2, false)]),
+        ["other", "applied"]
+    );
+}

@@ -138,6 +138,19 @@ async fn drain_undecided_routes_and_remove_decided_records() {
     assert_eq!(count_records(&cluster), 0);
 }
 
+#[test]
+fn drain_no_cancelled_route_into_table_despite_damaged_record() {
+    let cluster = TestCluster::start("--nodes 4");
+    cluster.retry_json("route add 10.0.0.0/16 --next-hop 192.0.2.1");
+    record_route(&cluster, 1, "192.0.2.9");
+    record_route(&cluster, 1, "192.0.2.2");
+    let drain = "route drain 192.0.2.9 --to 192.0.2.3";
+    cluster.retry_json(drain);
+    assert_eq!(get_next_hops(&cluster, 1), json!([]));
+    fs::write(get_record_directory(&cluster).join("0.request"), "").unwrap();
+    cluster.retry_json(drain);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn wait_for_queued_changes_of_earlier_command() {
     let cluster = TestCluster::start("--nodes 4");

@@ -588,7 +588,9 @@ impl Dispatcher {
                 });
             let was_queued = pending.holders.is_empty()
                 || (!pending.is_hedged && pending.sent_at > pending.submitted_at + HEDGE_TIMEOUT);
-            let error = if has_quorum && was_queued {
+            let error = if let Some(refusal) = pending.find_refusal() {
+                refusal
+            } else if has_quorum && was_queued {
                 Error::Overloaded("no node had capacity for the request before its deadline".into())
             } else {
                 (tallies[usize::from(has_quorum)]

@@ -36,6 +36,8 @@ pub struct PendingRequest {
     pub denying_nodes: NodeSet,
     /// The nodes that were unavailable or sent an invalid answer.
     failed_nodes: NodeSet,
+    /// Those of `failed_nodes` that have answered, and so may have admitted the request.
+    reached_nodes: NodeSet,
     failures: Option<Box<FailureTally>>,
 }
 
@@ -61,7 +63,7 @@ impl PendingRequest {
         self.probed_nodes.remove(node);
         if failure.kind == FailureKind::Overloaded {
             self.is_retry = true;
-            return None;
+            return self.find_final_refusal();
         }
         let tally = (self.failures).get_or_insert_with(|| Box::new(FailureTally::new(connector)));
         tally.add_failure(node, failure.clone());
@@ -72,11 +74,32 @@ impl PendingRequest {
             self.denying_nodes.insert(node);
             let own_error = (self.denying_nodes.len() == 1)
                 .then(|| find_request_error(&self.request, connector));
-            own_error.flatten().or_else(|| tally.find_permanent_error())
+            own_error.flatten().or_else(|| self.find_final_refusal())
         } else {
             self.failed_nodes.insert(node);
-            (self.failed_nodes == connector.get_nodes()).then(|| tally.build_error())
+            if failure.kind != FailureKind::Unreachable {
+                self.reached_nodes.insert(node);
+            }
+            let error = (self.failed_nodes == connector.get_nodes()).then(|| tally.build_error());
+            error.or_else(|| self.find_final_refusal())
         }
+    }
+
+    /// Returns the refusal that an honest node has confirmed.
+    pub fn find_refusal(&self) -> Option<Error> {
+        let may_be_admitted = !self.holders.is_empty()
+            || self
+                .reached_nodes
+                .iter()
+                .any(|node| !self.denying_nodes.contains(node));
+        Some(match self.failures.as_ref()?.find_permanent_error()? {
+            refusal @ Error::Refused(_) if may_be_admitted => Error::from_partial_refusal(refusal),
+            error => error,
+        })
+    }
+
+    fn find_final_refusal(&self) -> Option<Error> {
+        (self.find_refusal()).filter(|error| self.holders.is_empty() || !error.is_partial_refusal())
     }
 }
 
@@ -142,6 +165,7 @@ impl PendingRequests {
             probed_nodes: NodeSet::default(),
             denying_nodes: NodeSet::default(),
             failed_nodes: NodeSet::default(),
+            reached_nodes: NodeSet::default(),
             failures: None,
         };
         self.requests.insert(tag, pending);

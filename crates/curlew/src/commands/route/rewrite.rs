@@ -86,7 +86,12 @@ impl Rewrite {
             let route = (routes.entry(*prefix)).or_insert_with(|| table.get_entry(prefix)?.route);
             for entry in &entries[..=last_index] {
                 if is_selected(entry) {
-                    let derived = entry.route.as_ref().map_or(Ok(None), &derive_route)?;
+                    // A higher update was meant to cancel this one, so its route stays out.
+                    let base = entry
+                        .route
+                        .as_ref()
+                        .filter(|_| entries.last() == Some(entry));
+                    let derived = base.map_or(Ok(None), &derive_route)?;
                     *route = derived.or(route.take());
                 } else if VersionTag::from_entry(entry).is_none() {
                     route.clone_from(&entry.route);

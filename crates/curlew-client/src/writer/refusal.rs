@@ -27,8 +27,9 @@ impl Writer {
     }
 
     async fn read_outcomes(&self, request: &WireRequest) -> Result<Option<WriteCommit>> {
-        self.client.read_certificate().await?;
-        if self.client.get_cluster().get_epoch() == request.get_epoch() {
+        let is_current = || self.client.get_cluster().get_epoch() == request.get_epoch();
+        // The read learns a new epoch.
+        if is_current() && self.client.read_certificate().await.is_ok() && is_current() {
             return Ok(None);
         }
         self.client.read_fresh_certificate().await?;

@@ -99,7 +99,7 @@ impl PendingRequest {
     }
 
     fn find_final_refusal(&self) -> Option<Error> {
-        (self.find_refusal()).filter(|error| self.holders.is_empty() || !error.is_partial_refusal())
+        (self.find_refusal()).filter(|error| !error.is_partial_refusal())
     }
 }
 

@@ -78,8 +78,10 @@ fn check_receipt_path(path: &Path) -> Result<(), files::InvalidFile> {
 }
 
 fn save_receipt(receipt: Option<&Receipt>, path: &Path) -> anyhow::Result<()> {
-    let receipt =
-        receipt.context("a fresh read proves the result: the table is full and lacks the prefix, or a new epoch refuses the request")?;
+    let receipt = receipt.context(
+        "a fresh read proves the result: the table is full and lacks the prefix, or the \
+         request expired or lost its authorization after it was decided",
+    )?;
     check_receipt_path(path)?;
     Ok(files::write_atomically(path, receipt.to_json()?)?)
 }

@@ -1,0 +1,20 @@
+# Routes that a gateway forgot (K31)
+
+**Found by** the BGP tester and the recovery tester (models). Routes stayed after the router had withdrawn them, if a revert or a recovery had restored them.
+After a collection, a gateway wrote 900 tombstones for prefixes that the table had refused.
+
+**Cause.** The claim dropped routes without a receipt and those beyond the last few, and did not expect its own earlier entry to return. It treated a refused
+request like an undecided one.
+
+**Fix.** A claim remembers every route that it has submitted, the oldest in a Bloom filter of 256 bits. It also holds the highest rank that it has seen: a lower
+tagged entry comes from a recovery, and a higher one from another gateway. An absent prefix gets a tombstone only for a recorded request.
+
+Cost: version 3 of the import log, with 48 more bytes per prefix. Versions 1 and 2 are converted. A false positive of the filter replaces another gateway's
+restored route until that gateway writes it again. Without a bound, a router could grow the log without limit.
+
+**What remains.** A `revert` of 0.2.0 set no tag, and a log of 0.2.0 also claims a manual route that merely equals the router's. The table and the log are the
+same in both cases, so withdrawing one would withdraw the other. We keep the route. A backup from before a collection can also restore a prefix whose claim the
+collection has ended.
+
+**Tests.** `own_restored_route_without_receipt_or_after_many_changes`, `own_earlier_import_only_if_recovery_has_restored_it`, `read_claims_of_version_2`,
+`end_claims_of_overridden_and_refused_routes`.

@@ -1,0 +1,13 @@
+# A refused write was decided (K62)
+
+**Found by** the history tester (a model). A lagging node admitted a route that the others refused for a full table. The command exited with 1, a withdrawal
+succeeded without a tombstone, and the route appeared.
+
+**Cause.** The client believed f + 1 refusals and deleted its record, but only a request's first node checks the table's size.
+
+**Fix.** That refusal is final only if every node that was reached has given it. Otherwise the write ends as `unavailable` at its deadline, and keeps its
+record. The other changes of its batch are still submitted alone. A faulty node can still refuse a request and pass it on.
+
+Cost: while a node is silent, a full table's refusal takes 3.3 s and has exit code 4.
+
+**Tests.** `keep_record_of_refused_write_that_one_node_holds`, `test_refused_write_keeps_record_while_one_node_holds_it`.

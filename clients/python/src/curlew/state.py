@@ -5,6 +5,7 @@ import logging
 import os
 import struct
 import tempfile
+import time
 import zlib
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -18,6 +19,9 @@ from curlew.encoding import FORMAT_VERSION, VerificationError
 HEIGHT = struct.Struct("<QQQ")
 HEIGHT_OFFSET = 40
 RECORD_SIZE = HEIGHT_OFFSET + HEIGHT.size
+# A process holds the lock for microseconds, unless it is suspended.
+LOCK_TIMEOUT_S = 2.0
+LOCK_RETRY_DELAY_S = 0.0002
 
 
 @contextmanager
@@ -78,6 +82,8 @@ class StateDirectory:
     def __init__(self, path: Path, cluster_id: bytes) -> None:
         self._path = path
         self._height_path = path / f"{cluster_id.hex()}.height"
+        # The first of the consecutive failed attempts to lock. Later callers share its timeout.
+        self._blocked_since_s: float | None = None
         with warn_of_storage_error("reads fail until it exists"):
             path.mkdir(mode=0o700, parents=True, exist_ok=True)
 
@@ -85,13 +91,16 @@ class StateDirectory:
         if not self._height_path.exists():
             create_file(self._height_path, HeightRecord(Height(), True).encode())
         with self._height_path.open("rb", buffering=0) as file:
-            fcntl.flock(file, fcntl.LOCK_SH)
-            return self._decode_record(file.read(RECORD_SIZE))
+            if record := HeightRecord.decode(file.read(RECORD_SIZE)):
+                return record
+            # A read that overlaps a write fails its checksum.
+            self._lock_file(file.fileno())
+            return self._decode_record(os.pread(file.fileno(), RECORD_SIZE, 0))
 
     def raise_height(self, height: Height, *, is_durable: bool, is_fresh: bool = False) -> None:
         self.read_height()
         with self._height_path.open("r+b", buffering=0) as file:
-            fcntl.flock(file, fcntl.LOCK_EX)
+            self._lock_file(file.fileno())
             record = self._decode_record(file.read(RECORD_SIZE))
             record = HeightRecord(max(record.height, height), record.is_complete or is_fresh)
             os.pwrite(file.fileno(), record.encode(), 0)
@@ -113,6 +122,20 @@ class StateDirectory:
 
     def _get_cluster_path(self, epoch: int) -> Path:
         return self._path / f"epoch-{epoch}.borsh"
+
+    def _lock_file(self, descriptor: int) -> None:
+        while True:
+            with suppress(BlockingIOError):
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                self._blocked_since_s = None
+                return
+            blocked_since_s = self._blocked_since_s = self._blocked_since_s or time.monotonic()
+            if time.monotonic() - blocked_since_s >= LOCK_TIMEOUT_S:
+                raise OSError(
+                    f"another process has held the lock of {self._height_path} for "
+                    f"{LOCK_TIMEOUT_S} s: resume or end that process"
+                )
+            time.sleep(LOCK_RETRY_DELAY_S)
 
     def _decode_record(self, data: bytes) -> HeightRecord:
         if record := HeightRecord.decode(data):

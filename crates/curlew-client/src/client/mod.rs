@@ -115,8 +115,8 @@ impl Client {
         )
     }
 
-    /// Like [`Self::from_config`], for a program that only writes. It shows no read to anyone, so a
-    /// height file that cannot be written, as on a full disk, causes only a warning.
+    /// Like [`Self::from_config`], for a program that only writes, or that records the heights of its
+    /// reads itself. A height file that cannot be written, as on a full disk, causes only a warning.
     pub fn from_config_for_writes(
         config: &ClientConfig,
         pinned_node: Option<NodeIndex>,

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use clap::{ArgGroup, Args, value_parser};
 use curlew_bgp::{GatewayConfig, MAX_GRACE_PERIOD, TABLE_AS};
+use curlew_client::{Client, ClientConfig};
 use curlew_table::Prefix;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -110,7 +111,8 @@ pub fn run_bgp(arguments: BgpArguments, options: &GlobalOptions) -> anyhow::Resu
         grace_period: Duration::from_secs(arguments.grace_period_s),
     };
     super::block_on(async {
-        let (client, client_config) = options.open_client()?;
+        let client_config = ClientConfig::load(options.get_config_path()?)?;
+        let client = Client::from_config_for_writes(&client_config, options.node)?;
         let mut terminate = signal(SignalKind::terminate())?;
         tokio::select! {
             result = curlew_bgp::run_gateway(config, client, &client_config) => match result? {},

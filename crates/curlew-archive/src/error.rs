@@ -42,7 +42,8 @@ pub enum Error {
     },
     #[error(
         "{parameter} is {time}, inside the archive's {gap}, whose changes have no known time; \
-         expected one of its ends or a time outside it"
+         expected {} or earlier, or {} or later",
+        gap.start, Time(gap.end.0.saturating_add(1))
     )]
     InsideGap {
         parameter: &'static str,

@@ -59,10 +59,15 @@ pub async fn record_views(
 }
 
 async fn forward_views(mut follower: Follower, sender: &mpsc::Sender<ReceivedView>) -> Result<()> {
+    let (status, mut subscription_count) = (follower.watch_status(), 0);
     while let Ok(permit) = sender.reserve().await {
         match follower.receive_adoption().await {
             Ok(adoption) => permit.send(ReceivedView {
                 is_transfer: adoption.base == adoption.view.get_height(),
+                is_first_of_subscription: {
+                    let count = status.borrow().subscription_count;
+                    std::mem::replace(&mut subscription_count, count) != count
+                },
                 view: adoption.view,
                 received_at: Instant::now(),
             }),

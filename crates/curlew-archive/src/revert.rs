@@ -3,9 +3,10 @@
 //! A prefix is reverted if its newest change is selected. It gets the route of its newest change
 //! that is not selected.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::hash::BuildHasher;
 
-use curlew_client::{RouteChange, VersionTag};
+use curlew_client::{PlannedChange, RouteChange, VersionTag};
 use curlew_table::{Entry, Prefix, Route, Table};
 use curlew_types::{Cluster, Header, OperatorId, View, WireCertificate};
 
@@ -36,8 +37,11 @@ impl Selection {
     }
 
     fn check_outside_gap(&self, gap: Gap) -> Result<()> {
-        for (parameter, time) in [("since", Some(self.since)), ("until", self.until)] {
-            if let Some(time) = time.filter(|time| gap.start < *time && *time < gap.end) {
+        // Both ends of the period are included, and the view at `gap.end` holds all of the gap's changes.
+        let since = Some(self.since).filter(|since| *since <= gap.end);
+        let until = self.until.filter(|until| *until < gap.end);
+        for (parameter, time) in [("since", since), ("until", until)] {
+            if let Some(time) = time.filter(|time| gap.start < *time) {
                 return Err(Error::InsideGap {
                     parameter,
                     time,
@@ -63,6 +67,9 @@ pub struct RevertPlan {
     /// Routes whose withdrawal may be the selected operator's: its tombstone was collected before
     /// the archiver saw it. They are not in `routes`.
     pub unattributed_routes: BTreeMap<Prefix, Route>,
+    /// The earlier routes of prefixes in which a `revert` or `drain` of an unselected change has
+    /// produced the route of a selected one. Which of them it was is unknown, so they are not in `routes`.
+    pub reinstated_routes: BTreeMap<Prefix, Option<Route>>,
     /// The gaps that end at or after `since`.
     pub gaps: Vec<Gap>,
 }
@@ -116,6 +123,11 @@ impl Archive {
             unclaimed_routes,
             overwritten_count: planner.overwritten_prefixes.len(),
             unattributed_routes: planner.unattributed_routes,
+            reinstated_routes: planner
+                .reinstated_routes
+                .into_iter()
+                .filter(is_difference)
+                .collect(),
             gaps: coverage.gaps,
         })
     }
@@ -129,6 +141,9 @@ struct Planner<'a> {
     routes: BTreeMap<Prefix, Option<Route>>,
     /// Each prefix's runs, oldest first. A rollback may return to any of them.
     runs: BTreeMap<Prefix, Vec<SelectedRun>>,
+    /// By the hash of a prefix and a route, the index of the run that wrote that route last, if any did.
+    run_indexes: HashMap<u64, usize>,
+    reinstated_routes: BTreeMap<Prefix, Option<Route>>,
     imported_prefixes: BTreeSet<Prefix>,
     /// The prefixes that may have had no entry at some time since their route in `routes`.
     collected_prefixes: BTreeSet<Prefix>,
@@ -152,6 +167,8 @@ impl<'a> Planner<'a> {
             selection,
             cluster,
             runs: BTreeMap::new(),
+            run_indexes: HashMap::new(),
+            reinstated_routes: BTreeMap::new(),
             previous: None,
             routes: BTreeMap::new(),
             imported_prefixes: BTreeSet::new(),
@@ -212,6 +229,11 @@ impl<'a> Planner<'a> {
             if let Some(gap) = gap.filter(|_| matches_author) {
                 self.selection.check_outside_gap(gap)?;
             }
+            is_used |= self.reinstated_routes.remove(&prefix).is_some();
+            let route_hash = self
+                .run_indexes
+                .hasher()
+                .hash_one((prefix, get_route(table, &prefix)));
             if matches_author && is_in_period {
                 if !self.routes.contains_key(&prefix) {
                     self.start_run(prefix, previous_table.get_entry(&prefix), entry);
@@ -220,6 +242,21 @@ impl<'a> Planner<'a> {
                 {
                     run.last = entry;
                 }
+                self.run_indexes
+                    .insert(route_hash, self.runs[&prefix].len() - 1);
+                is_used = true;
+            } else if let Some(&index) = self.run_indexes.get(&route_hash)
+                && is_undo(prefix, previous_table.get_entry(&prefix), entry.as_ref())
+            {
+                let base = self.runs[&prefix][index].base.clone();
+                if self.routes.contains_key(&prefix) {
+                    // Only selected changes have led to this route, so their run continues.
+                    self.start_run(prefix, base, entry);
+                } else {
+                    self.overwritten_prefixes.remove(&prefix);
+                    self.reinstated_routes
+                        .insert(prefix, base.and_then(|base| base.route));
+                }
                 is_used = true;
             } else if entry.is_none() && may_be_in_period {
                 let route = self.routes.remove(&prefix).unwrap_or(previous_route);
@@ -227,6 +264,7 @@ impl<'a> Planner<'a> {
                     .extend(route.map(|route| (prefix, route)));
                 is_used = true;
             } else {
+                is_used |= self.run_indexes.remove(&route_hash).is_some();
                 is_used |= self.unattributed_routes.remove(&prefix).is_some();
                 if self.routes.remove(&prefix).is_some() {
                     self.overwritten_prefixes.insert(prefix);
@@ -264,6 +302,7 @@ impl<'a> Planner<'a> {
         self.routes.remove(&prefix);
         self.overwritten_prefixes.remove(&prefix);
         self.unattributed_routes.remove(&prefix);
+        self.reinstated_routes.remove(&prefix);
         let mut runs = self.runs.get(&prefix).into_iter().flatten();
         if let Some(run) = runs.rfind(|run| run.base < entry && entry <= run.last)
             && self.selection.matches_author(entry.as_ref())
@@ -317,4 +356,18 @@ impl<'a> Planner<'a> {
 
 fn get_route(table: &Table, prefix: &Prefix) -> Option<Route> {
     table.get_entry(prefix)?.route
+}
+
+/// Whether `entry` replaces the route of `previous` with the version that `revert` and `drain` choose.
+fn is_undo(prefix: Prefix, previous: Option<Entry>, entry: Option<&Entry>) -> bool {
+    let Some((previous, entry)) = previous.zip(entry) else {
+        return false;
+    };
+    let change = PlannedChange {
+        version_tag: VersionTag::from_entry(entry).filter(|tag| *tag == VersionTag::Restored),
+        ..PlannedChange::new(prefix, entry.route.clone(), None)
+    };
+    let has_base = |base| entry.version == change.compute_derived_version(base);
+    entry.route != previous.route
+        && (has_base(Some(&previous)) || entry.epoch > previous.epoch && has_base(None))
 }

@@ -30,6 +30,8 @@ pub struct ReceivedView {
     pub view: View,
     /// Whether it came from a table transfer instead of deltas.
     pub is_transfer: bool,
+    /// Its delta merges all views that were certified while the archiver had no source.
+    pub is_first_of_subscription: bool,
     pub received_at: Instant,
 }
 
@@ -158,9 +160,15 @@ impl ArchiveWriter {
         let ReceivedView {
             view,
             is_transfer,
+            is_first_of_subscription,
             received_at,
         } = received;
-        let follows_gap = self.view_count == 0 || is_transfer || self.open_segment.is_none();
+        let follows_gap = self.view_count == 0
+            || is_transfer
+            || self.get_view().is_none_or(|newest| {
+                is_first_of_subscription
+                    && !(view.get_table().list_changed_prefixes(newest.get_table())).is_empty()
+            });
         let timestamp = get_timestamp(&view);
         self.advance_time(timestamp, received_at);
         let is_redundant = self.get_view().is_some_and(|newest| {

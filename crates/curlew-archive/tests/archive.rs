@@ -126,6 +126,7 @@ impl Fixture {
         let received = ReceivedView {
             view: view.clone(),
             is_transfer: false,
+            is_first_of_subscription: false,
             received_at: self.started_at + Duration::from_secs(time_s),
         };
         let writer = self.writer.take().unwrap();
@@ -598,6 +599,43 @@ fn start_segment_once_the_open_one_is_moved_away() {
     assert_eq!(fixture.read_history(0).unwrap(), [(11, Some(10))]);
     let coverage = fixture.open_archive().verify_views().unwrap();
     assert_eq!(coverage.gaps, [build_gap(9, 11)]);
+}
+
+#[test]
+fn refuse_period_that_starts_at_the_end_of_a_gap() {
+    let mut fixture = Fixture::new();
+    fixture.archive_view(1, &[]);
+    fixture.archive_view(9, &[(2, 0, Some(20))]);
+    let current = fixture.archive_view(10, &[(2, 1, Some(21))]);
+    let plan_revert = |period| fixture.plan_revert(period, Some(2), &current);
+    assert!(matches!(
+        plan_revert((9, None)),
+        Err(Error::InsideGap { .. })
+    ));
+    assert_eq!(
+        list_metrics(&plan_revert((1, Some(9))).unwrap()),
+        [(0, None)]
+    );
+    assert_eq!(list_metrics(&plan_revert((10, None)).unwrap()), [(1, None)]);
+}
+
+#[test]
+fn find_selected_routes_that_another_revert_has_restored() {
+    let mut fixture = Fixture::new();
+    fixture.archive_view(1, &[0, 1, 2].map(|index| (1, index, Some(10))));
+    fixture.archive_view(2, &[0, 1, 2].map(|index| (2, index, Some(66))));
+    fixture.archive_view(3, &[(2, 0, Some(30)), (3, 1, Some(31)), (2, 2, Some(32))]);
+    // The next version is that of an undo, and any later one that of an ordinary write.
+    fixture.archive_view(4, &[(1, 0, Some(66)), (1, 1, Some(66))]);
+    let current = fixture.archive_view(5, &[(1, 2, Some(66))]);
+    let plan = fixture.plan_revert((2, None), Some(2), &current).unwrap();
+    assert_eq!(list_metrics(&plan), [(0, Some(10))]);
+    assert_eq!(
+        Vec::from_iter(plan.reinstated_routes.into_keys()),
+        [build_prefix(1)]
+    );
+    let plan = fixture.plan_revert((3, None), Some(2), &current).unwrap();
+    assert_eq!(list_metrics(&plan), []);
 }
 
 #[test]

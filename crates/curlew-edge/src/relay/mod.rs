@@ -323,7 +323,8 @@ pub async fn run_edge(config: RelayConfig) -> Result<()> {
         .into_iter()
         .filter_map(|(name, address)| Some(format!(" {name}={}", address?)))
         .collect();
-    writeln!(io::stdout(), "listening{addresses}").ok();
+    // Standard output may be a full pipe.
+    std::thread::spawn(move || writeln!(io::stdout(), "listening{addresses}"));
     tokio::select! {
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}

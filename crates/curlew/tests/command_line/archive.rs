@@ -5,6 +5,8 @@ use std::net::TcpListener;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+use nix::sys::signal::Signal;
+
 use crate::common::fetch_http;
 use crate::support::{ChildGuard, TestCluster, wait_until};
 
@@ -128,8 +130,7 @@ fn keep_archiving_and_stop_while_output_pipe_is_full() {
     let mut duplicate = ChildGuard(command.spawn().unwrap());
     let exit_status = wait_until("the failure", || duplicate.0.try_wait().unwrap());
     assert_eq!(exit_status.code(), Some(1));
-    let process_id = nix::unistd::Pid::from_raw(archiver.0.id() as i32);
-    nix::sys::signal::kill(process_id, nix::sys::signal::SIGTERM).unwrap();
+    send_signal(&archiver, Signal::SIGTERM);
     assert!(wait_until("the exit", || archiver.0.try_wait().unwrap()).success());
 }
 
@@ -179,4 +180,24 @@ fn change_nothing_in_second_revert_with_the_same_age() {
     std::thread::sleep((age * 2 - Duration::from_secs(6)).saturating_sub(started_at.elapsed()));
     cluster.retry_json(&revert);
     cluster.run_json("route get 10.1.0.0/16", 3);
+}
+
+#[test]
+fn mark_changes_during_a_change_of_source_as_gap() {
+    let cluster = TestCluster::start("--nodes 4");
+    let archiver = start_archiver(&cluster, "--node 0");
+    send_signal(&archiver, Signal::SIGSTOP);
+    cluster.run_testnet("kill 0");
+    cluster.run_testnet("restart 0");
+    cluster.retry_json("route add 10.1.0.0/16 --next-hop 192.0.2.1 --node 1");
+    send_signal(&archiver, Signal::SIGCONT);
+    let change = wait_until("the archived change", || {
+        let history = cluster.run_json("route history 10.1.0.0/16 --archive archive", 0);
+        history["changes"].get(0).cloned()
+    });
+    assert_eq!(change["follows_gap"], true);
+}
+
+fn send_signal(child: &ChildGuard, signal: Signal) {
+    nix::sys::signal::kill(nix::unistd::Pid::from_raw(child.0.id() as i32), signal).unwrap();
 }

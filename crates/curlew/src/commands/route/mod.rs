@@ -8,6 +8,7 @@ mod import;
 mod plan;
 mod read;
 mod revert;
+mod revert_period;
 mod rewrite;
 mod stream;
 mod watch;

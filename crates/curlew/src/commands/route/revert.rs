@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use clap::Args;
-use curlew_archive::{Archive, Selection, Time, TimeExpression};
+use curlew_archive::{Archive, Time, TimeExpression};
+use curlew_client::ClientConfig;
 use curlew_table::{Prefix, Route};
 use curlew_types::{Cluster, OperatorId};
 use serde_json::json;
 
+use super::revert_period::RevertPeriod;
 use super::rewrite::Rewrite;
 use super::{describe_route, format_prefixes};
 use crate::commands::archive::describe_gaps;
@@ -40,11 +42,11 @@ pub async fn revert_changes(
 ) -> anyhow::Result<()> {
     let mut rewrite = Rewrite::read_table(options).await?;
     let now = Time(rewrite.get_read_time_us());
-    let selection = Selection {
-        since: arguments.since.resolve_time(now),
-        until: arguments.until.map(|until| until.resolve_time(now)),
-        operator_id: arguments.operator,
-    };
+    let config = ClientConfig::load(options.get_config_path()?)?;
+    let times = (arguments.since, arguments.until);
+    let period =
+        RevertPeriod::resolve_times(times, arguments.operator, now, &config.state_directory)?;
+    let selection = period.selection;
     let archive = Archive::open(&arguments.archive, Cluster::clone(rewrite.get_cluster()))?;
     let plan = archive.plan_revert(selection, rewrite.get_view())?;
     for gap in &plan.gaps {
@@ -73,7 +75,17 @@ pub async fn revert_changes(
             format_prefixes(&Vec::from_iter(plan.unclaimed_routes.keys().copied()))
         ));
     }
+    if !plan.reinstated_routes.is_empty() {
+        output::print_notice(format!(
+            "warning: a later revert or drain has given {} the route of a selected change, which stays; \
+             `reinstated_routes` of the --json output lists the routes before those changes",
+            format_prefixes(&Vec::from_iter(plan.reinstated_routes.keys().copied()))
+        ));
+    }
+    let reinstated_routes = (plan.reinstated_routes.iter())
+        .map(|(prefix, route)| describe_route(Some(*prefix), route.as_ref()));
     let mut fields = json!({
+        "reinstated_routes": Vec::from_iter(reinstated_routes),
         "overwritten_count": overwritten_count,
         "gaps": describe_gaps(&plan.gaps),
         "unattributed_routes": describe_routes(&plan.unattributed_routes),
@@ -85,8 +97,10 @@ pub async fn revert_changes(
     rewrite.plan_undecided_routes(&mut routes, is_selected, |_| Ok(None))?;
     let is_in_scope = rewrite.build_scope_filter()?;
     let out_of_scope_count = routes.keys().filter(|prefix| !is_in_scope(prefix)).count();
-    let unrestored_count =
-        out_of_scope_count + plan.unattributed_routes.len() + plan.unclaimed_routes.len();
+    let unrestored_count = out_of_scope_count
+        + plan.unattributed_routes.len()
+        + plan.unclaimed_routes.len()
+        + plan.reinstated_routes.len();
     let completeness = match unrestored_count {
         1.. if !arguments.dry_run => {
             fields["outcome"] = json!("superseded");
@@ -106,6 +120,9 @@ pub async fn revert_changes(
         });
         prefixes
     };
+    if !arguments.dry_run {
+        period.record_start();
+    }
     rewrite
         .write_routes(
             routes,
@@ -115,6 +132,9 @@ pub async fn revert_changes(
             list_remaining,
         )
         .await?;
+    if !arguments.dry_run {
+        period.record_completion();
+    }
     completeness
 }
 

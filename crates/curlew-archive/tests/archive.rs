@@ -34,6 +34,7 @@ struct Fixture {
     /// How far the clocks of all nodes are ahead.
     clock_offset_s: u64,
     started_at: Instant,
+    has_new_source: bool,
     writer: Option<ArchiveWriter>,
     directory: TempDir,
 }
@@ -74,6 +75,7 @@ impl Fixture {
             sequence: 0,
             clock_offset_s: 0,
             started_at: Instant::now(),
+            has_new_source: false,
             writer: None,
             directory: tempfile::tempdir().unwrap(),
         };
@@ -126,7 +128,7 @@ impl Fixture {
         let received = ReceivedView {
             view: view.clone(),
             is_transfer: false,
-            is_first_of_subscription: false,
+            is_first_of_subscription: std::mem::take(&mut self.has_new_source),
             received_at: self.started_at + Duration::from_secs(time_s),
         };
         let writer = self.writer.take().unwrap();
@@ -636,6 +638,18 @@ fn find_selected_routes_that_another_revert_has_restored() {
     );
     let plan = fixture.plan_revert((3, None), Some(2), &current).unwrap();
     assert_eq!(list_metrics(&plan), []);
+}
+
+#[test]
+fn mark_changes_during_a_change_of_source_as_gap() {
+    let mut fixture = Fixture::new();
+    fixture.archive_view(1, &[(1, 0, Some(10))]);
+    fixture.has_new_source = true;
+    fixture.archive_view(2, &[(2, 0, Some(20))]);
+    fixture.has_new_source = true;
+    let current = fixture.archive_view(3, &[]);
+    let plan = fixture.plan_revert((1, None), Some(2), &current).unwrap();
+    assert_eq!(plan.gaps, [build_gap(1, 2)]);
 }
 
 #[test]

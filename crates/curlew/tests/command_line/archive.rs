@@ -182,22 +182,6 @@ fn change_nothing_in_second_revert_with_the_same_age() {
     cluster.run_json("route get 10.1.0.0/16", 3);
 }
 
-#[test]
-fn mark_changes_during_a_change_of_source_as_gap() {
-    let cluster = TestCluster::start("--nodes 4");
-    let archiver = start_archiver(&cluster, "--node 0");
-    send_signal(&archiver, Signal::SIGSTOP);
-    cluster.run_testnet("kill 0");
-    cluster.run_testnet("restart 0");
-    cluster.retry_json("route add 10.1.0.0/16 --next-hop 192.0.2.1 --node 1");
-    send_signal(&archiver, Signal::SIGCONT);
-    let change = wait_until("the archived change", || {
-        let history = cluster.run_json("route history 10.1.0.0/16 --archive archive", 0);
-        history["changes"].get(0).cloned()
-    });
-    assert_eq!(change["follows_gap"], true);
-}
-
 fn send_signal(child: &ChildGuard, signal: Signal) {
     nix::sys::signal::kill(nix::unistd::Pid::from_raw(child.0.id() as i32), signal).unwrap();
 }

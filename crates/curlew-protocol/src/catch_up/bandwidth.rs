@@ -23,6 +23,11 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(300);
 const PROBE_DELAY: Duration = Duration::from_millis(750);
 /// The pause after a probe, per square of the number of recent probes.
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// While the quorum may need this node, the oldest probe is repeated this many times per chunk
+/// timeout, since a link may have recovered. That takes half of one link.
+const REPEAT_COUNT_PER_TIMEOUT: u32 = CHUNK_SIZE_FACTOR * QUEUE_FACTOR / 2;
+/// A probe that is this many times faster than all others shows that the links have recovered.
+const RECOVERY_FACTOR: u32 = 8;
 /// A probe is forgotten after this long, or after the timeout that it implies if that is longer.
 const MIN_PROBE_LIFETIME: Duration = Duration::from_secs(30);
 
@@ -49,15 +54,27 @@ impl Bandwidth {
         if remote.is_empty() {
             return Duration::ZERO;
         }
+        self.find_best_timeout().unwrap_or(MAX_TIMEOUT)
+    }
+
+    fn find_best_timeout(&self) -> Option<Duration> {
         let timeouts = self.probes.values().filter_map(|probe| probe.chunk_timeout);
-        timeouts.fold(MAX_TIMEOUT, Duration::min)
+        timeouts.min()
     }
 
     pub fn record_wait(&mut self, wait: Duration) {
         self.longest_wait = self.longest_wait.max(wait);
     }
 
-    pub fn handle_reply(&mut self, context: &Context, from: NodeIndex, id: u64, reply: &Reply) {
+    /// Returns whether `reply` shows that the links have recovered.
+    pub fn handle_reply(
+        &mut self,
+        context: &Context,
+        from: NodeIndex,
+        id: u64,
+        reply: &Reply,
+    ) -> bool {
+        let previous_timeout = self.find_best_timeout();
         let is_awaited = |probe: &&mut Probe| probe.id == id && probe.chunk_timeout.is_none();
         match (self.probes.get_mut(&from).filter(is_awaited), reply) {
             (Some(probe), Reply::Pending) if !probe.is_acknowledged => {
@@ -70,10 +87,13 @@ impl Bandwidth {
             }
             _ => {}
         }
+        self.find_best_timeout()
+            .map(|timeout| RECOVERY_FACTOR * timeout.max(PROBE_DELAY))
+            < previous_timeout
     }
 }
 
-/// Probes another remote node if a chunk is late and none is known to be fast.
+/// Probes a remote node if a chunk is late and none is known to be fast.
 pub(super) fn poll_probes(step: &mut Step) {
     let Context { now, peers, .. } = *step.context;
     let (remote, bandwidth) = (peers - step.sources.region, &mut step.sources.bandwidth);
@@ -82,11 +102,17 @@ pub(super) fn poll_probes(step: &mut Step) {
         peers.contains(peer) && now < probe.started_at + lifetime
     });
     let interval = PROBE_INTERVAL * (bandwidth.probes.len() as u32).pow(2);
+    let chunk_timeout = bandwidth.get_chunk_timeout(remote);
     let is_due = std::mem::take(&mut bandwidth.longest_wait) >= PROBE_DELAY
-        && bandwidth.get_chunk_timeout(remote) > 2 * PROBE_DELAY
+        && chunk_timeout > 2 * PROBE_DELAY
         && now >= bandwidth.probed_at + interval;
     let probed: NodeSet = bandwidth.probes.keys().copied().collect();
-    if is_due && let Some(peer) = step.sources.select_random(remote - probed) {
+    let oldest = (probed
+        .iter()
+        .min_by_key(|peer| bandwidth.probes[peer].started_at))
+    .filter(|_| step.context.is_urgent)
+    .filter(|_| now >= bandwidth.probed_at + chunk_timeout / REPEAT_COUNT_PER_TIMEOUT);
+    if is_due && let Some(peer) = step.sources.select_random(remote - probed).or(oldest) {
         let id = step.sources.generate_id();
         let probe = Probe {
             id,

@@ -193,9 +193,9 @@ impl CatchUp {
         match message {
             Message::Request(request) => self.server.handle_request(step, from, request),
             Message::Reply { id, reply } => {
-                step.sources
-                    .bandwidth
-                    .handle_reply(context, from, id, &reply);
+                if (step.sources.bandwidth).handle_reply(context, from, id, &reply) {
+                    step.sources.answer_timeout = Default::default();
+                }
                 self.server.handle_reply(step, from, id, &reply);
                 self.follower.handle_reply(step, from, id, &reply);
                 if let Some(transfer) = &mut self.transfer {

@@ -5,7 +5,7 @@ mod network;
 
 use std::time::Duration;
 
-use curlew_protocol::catch_up::{Message, Query, Request};
+use curlew_protocol::catch_up::{Message, Query, Reply, Request};
 use curlew_table::{KeyRange, Table};
 use curlew_types::{Height, NodeSet};
 use faults::FAULTS;
@@ -328,4 +328,27 @@ fn catch_up_while_faulty_members_spend_allowance_through_relay() {
         second_count.is_some_and(|count| count <= 12),
         "second_count is {second_count:?}"
     );
+}
+
+#[test]
+fn request_lost_chunks_again_soon_after_slow_links_recover() {
+    let mut network = Network::new(4, 4, 150_000, 1);
+    network.make_region_stale(1);
+    network.is_urgent = true;
+    let fast_rate = std::mem::replace(&mut network.link_bytes_per_second, 2e3);
+    network.wait_until(30 * SECOND, |network| {
+        (network.nodes[0].catch_up.get_progress()).is_some_and(|progress| progress.is_bulk)
+    });
+    // The mesh discards the chunks that wait too long for a slow link.
+    for node in &mut network.nodes[1..] {
+        node.fault = Some(|reply| match &reply {
+            Reply::Answer(answer) if answer.payload.len() > 10_000 => None,
+            _ => Some(reply),
+        });
+    }
+    network.advance_time(15 * SECOND);
+    assert_eq!(get_fraction(&network), 0.0);
+    (network.nodes.iter_mut()).for_each(|node| node.fault = None);
+    network.link_bytes_per_second = fast_rate;
+    network.wait_until_current(6 * SECOND);
 }

@@ -132,7 +132,8 @@ impl Driver {
             Action::Publish(adoption) => {
                 let latency = self.shared.get_view_age(&adoption.view);
                 self.shared.metrics.view_latency.observe(latency);
-                self.shared.metrics.writes.record_view(latency);
+                let lag = self.shared.get_status().protocol.timestamp_lag;
+                (self.shared.metrics.writes).record_view(latency.saturating_sub(lag));
                 self.storage.publish(&adoption.view);
                 self.shared.publisher.publish(self.link_epochs(adoption));
             }

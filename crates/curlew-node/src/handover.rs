@@ -161,7 +161,8 @@ impl Handover {
         let bytes = has_file.then(|| disk.read_durable(FILE_NAME)).transpose()?;
         let stored = decode_stored_starts(&bytes.unwrap_or_default())?;
         let (record, state) = self.build_epoch_record(stored, cluster, node);
-        storage.commit_records(&[record])?;
+        // The new rates must not apply to the time before this record.
+        storage.commit_records(&[record, LogRecord::RateLimits(state.rate_limits.clone())])?;
         // Its boot nonce must not vouch for this disk again after a later loss.
         if has_file {
             disk.remove_file(FILE_NAME)?;

@@ -22,13 +22,15 @@ pub fn get_voter_state_name(state: VoterState) -> &'static str {
         VoterState::Sealed => "sealed",
         VoterState::Unreachable => "unreachable",
         VoterState::Lost => "lost",
+        VoterState::Stalled => "stalled",
     }
 }
 
-fn convert_role(role: Role, is_sealed: bool) -> VoterState {
+fn convert_role(role: Role, is_sealed: bool, is_stalled: bool) -> VoterState {
     match role {
         Role::Lost => VoterState::Lost,
         _ if is_sealed => VoterState::Sealed,
+        _ if is_stalled => VoterState::Stalled,
         Role::Fenced => VoterState::Fenced,
         Role::Voting => VoterState::Voting,
     }
@@ -43,9 +45,11 @@ impl<'a> Voters<'a> {
     pub(crate) fn from_status(shared: &'a Shared, status: &Status) -> Self {
         let mut voters = Self::new(&shared.cluster, |_| VoterState::Unreachable);
         for peer in status.peers.iter().chain(&status.indirect_peers) {
-            voters.states[usize::from(peer.node)] = convert_role(peer.role, peer.is_sealed);
+            voters.states[usize::from(peer.node)] =
+                convert_role(peer.role, peer.is_sealed, peer.is_stalled);
         }
-        voters.states[usize::from(shared.node)] = convert_role(status.role, status.is_sealed);
+        voters.states[usize::from(shared.node)] =
+            convert_role(status.role, status.is_sealed, status.is_stalled);
         voters
     }
 
@@ -74,8 +78,10 @@ impl<'a> Voters<'a> {
     /// sealed ones in the next epoch. Returns `None` if none is needed, or if all would not suffice.
     fn describe_missing_nodes(&self) -> Option<String> {
         let unreachable = self.filter_nodes(VoterState::Unreachable);
-        let intact =
-            self.cluster.get_all_nodes() - unreachable - self.filter_nodes(VoterState::Lost);
+        let intact = self.cluster.get_all_nodes()
+            - unreachable
+            - self.filter_nodes(VoterState::Lost)
+            - self.filter_nodes(VoterState::Stalled);
         let missing_count = self.cluster.get_quorum().saturating_sub(intact.len());
         let (node_count, nodes) = (unreachable.len(), format_nodes(unreachable));
         let subject = match missing_count {
@@ -114,13 +120,14 @@ impl<'a> Voters<'a> {
         let spare_count = cluster.get_node_count() - cluster.get_quorum();
         let lost_remedy = if self.filter_nodes(VoterState::Lost).len() > spare_count {
             " The other nodes are fewer than a quorum, so writes cannot resume by themselves. Put \
-             their current data directories back, or run \
+             their current data directories back, or intact files that a node has renamed to `*.damaged`, or run \
              `curlew admin change-epoch --force` as in the runbook \"Recover from the loss of a quorum\"."
         } else {
             " They vote again once a quorum of other nodes commits."
         };
         let fence_remedy = " If that lasts while they reach a quorum, read their logs.";
         let seal_remedy = " If `curlew admin change-epoch` was interrupted, run it again.";
+        let stall_remedy = " They vote again once their disks sync and their clocks are right.";
         #[rustfmt::skip]
         let reasons = [
             (VoterState::Unreachable, "Unreachable nodes", ""),
@@ -128,6 +135,7 @@ impl<'a> Voters<'a> {
             (VoterState::Fenced, "Nodes that have restarted and do not vote yet", fence_remedy),
             (VoterState::Sealed, "Nodes that have sealed the epoch", seal_remedy),
             (VoterState::Lost, "Nodes with a lost disk", lost_remedy),
+            (VoterState::Stalled, "Nodes with a hung disk or a slow clock", stall_remedy),
         ];
         for (state, subject, remedy) in reasons {
             let nodes = self.filter_nodes(state);

@@ -50,7 +50,7 @@ pub(crate) struct WriteMonitor {
 }
 
 impl WriteMonitor {
-    /// `latency` is the view's age at its publication.
+    /// `latency` is the view's age at its publication, without the offset of the proposer's clock.
     pub fn record_view(&self, latency: Duration) {
         let mut latencies = self.view_latencies.lock();
         latencies.rotate_right(1);

@@ -151,6 +151,8 @@ pub struct Status {
     pub role: Role,
     /// Whether the node has stopped voting in this epoch.
     pub is_sealed: bool,
+    /// Whether a hung disk or a slow clock keeps the node from voting.
+    pub is_stalled: bool,
     /// Height of the decided table.
     pub height: Height,
     /// The decided table.
@@ -170,6 +172,8 @@ pub struct Status {
     pub reachable: NodeSet,
     /// This node's wall clock minus the median of its peers' clocks.
     pub clock_offset_ms: i64,
+    /// The part of the newest proposal's age at its arrival that no delay on its path explains.
+    pub timestamp_lag: Duration,
     pub catch_up: Option<Progress>,
     pub pending_request_count: usize,
     pub forwarded_request_count: usize,
@@ -183,9 +187,10 @@ pub struct Status {
 pub struct PeerStatus {
     pub node: NodeIndex,
     pub round_trip: Option<Duration>,
-    /// The peer's claim in its last heartbeat, like `is_sealed`.
+    /// The peer's claim in its last heartbeat, like `is_sealed` and `is_stalled`.
     pub role: Role,
     pub is_sealed: bool,
+    pub is_stalled: bool,
 }
 
 /// Totals since the node started.

@@ -70,6 +70,11 @@ impl Outbox {
         self.push_action(Action::Unpublish);
     }
 
+    /// Returns the index of the oldest record that waits for its sync.
+    pub fn get_first_unsynced_index(&self) -> Option<u64> {
+        (self.synced_count < self.persisted_count).then_some(self.synced_count)
+    }
+
     /// Returns whether the node should add no records until the log has caught up.
     pub fn is_disk_behind(&self) -> bool {
         self.persisted_count - self.synced_count >= MAX_UNSYNCED_RECORD_COUNT
@@ -93,6 +98,11 @@ impl Transmissions {
         let added = peers - self.first;
         self.first |= peers;
         added
+    }
+
+    /// Allows each of `peers` one more fetch.
+    pub fn renew_fetch(&mut self, peers: NodeSet) {
+        self.second -= peers;
     }
 
     /// Records a copy that `peer` has asked for. Returns `false` if it has had two.

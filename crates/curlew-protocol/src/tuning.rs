@@ -60,6 +60,15 @@ pub const RETENTION_TIMEOUT: Duration = multiply_delta(20.0);
 pub const FRESHNESS_TIMEOUT: Duration = multiply_delta(20.0);
 /// A precaution stays in force at least this long, and this much progress halves the delay bound.
 pub const HOLD_INTERVAL: Duration = multiply_delta(20.0);
+/// A node reports that it cannot vote once a sync of its log has taken this long.
+pub const STALLED_SYNC_INTERVAL: Duration = multiply_delta(30.0);
+/// After this many uncertified proposals, the proposer starts again from its decided view. A node
+/// that returns must fetch and build them all.
+pub const MAX_UNCERTIFIED_PROPOSAL_COUNT: usize = 128;
+/// A link that has been congested this long may have dropped messages.
+pub const LOSSY_CONGESTION_INTERVAL: Duration = multiply_delta(7.5);
+/// A request counts toward the proposer's window with at least one unit of cost for this many bytes.
+pub const WINDOW_BYTES_PER_COST: usize = 16;
 /// The delay bound doubles after this many failed terms.
 pub const FAILED_TERMS_PER_DOUBLING: u32 = 3;
 /// Mean interval at which one more node of a region begins to verify single term votes.

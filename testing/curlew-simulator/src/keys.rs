@@ -27,6 +27,8 @@ const FIRST_OPERATOR_AUTHOR: u32 = 1 << 16;
 pub struct Operators {
     pub count: OperatorId,
     pub max_updates_per_second: u32,
+    /// The limit on all operators' entries together.
+    pub max_entry_count: u64,
 }
 
 impl Default for Operators {
@@ -34,6 +36,7 @@ impl Default for Operators {
         Self {
             count: 4,
             max_updates_per_second: DEFAULT_MAX_UPDATES_PER_SECOND,
+            max_entry_count: curlew_types::genesis::DEFAULT_MAX_ENTRY_COUNT,
         }
     }
 }
@@ -165,6 +168,7 @@ fn generate_cached_cluster(node_count: usize, operators: Operators) -> Result<Ar
     let spec = Spec {
         operator_count: operators.count as usize + 1,
         max_updates_per_second: operators.max_updates_per_second,
+        max_entry_count: operators.max_entry_count,
         operator_scopes: vec!["0.0.0.0/0".parse()?],
         ..Spec::new(node_count)
     };

@@ -51,6 +51,9 @@ pub(crate) fn check_writes(shared: &Shared, status: &Status) -> Result<(), Strin
     if status.role != Role::Voting {
         return Err("the node has not passed its restart fence".to_owned());
     }
+    if status.is_stalled {
+        return Err("the node's disk hangs, or its clock is behind".to_owned());
+    }
     let latency = shared.metrics.writes.get_health(status).latency;
     if latency > MAX_WRITE_LATENCY {
         return Err(format!(

@@ -26,8 +26,9 @@ pub(super) const CONGESTED_BACKLOG_BYTES: usize = 32 << 10;
 /// A class whose oldest message has been unacknowledged for this long is discarded.
 const SEND_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The oldest bulk message alone is kept this long, so that a chunk crosses a slow link.
-const BULK_SEND_TIMEOUT: Duration = Duration::from_secs(120);
+/// Except in the control class, the oldest message alone is kept this long. It is the one in
+/// transmission, and a large request or chunk would otherwise never cross a slow link.
+const TRANSMISSION_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// A class is written to QUIC only while the unacknowledged bytes are below this many sixteenths of
 /// the peer's flow-control window. QUIC returns credit in eighths of it, and the rest is reserved
@@ -240,8 +241,8 @@ impl Outbox {
         let mut expired_count = 0;
         for (queue, class) in self.queues.iter_mut().zip(Class::ALL) {
             if queue.is_older_than(SEND_TIMEOUT, now) {
-                let is_bulk = matches!(class, Class::Bulk);
-                expired_count += if is_bulk && !queue.is_older_than(BULK_SEND_TIMEOUT, now) {
+                let is_control = matches!(class, Class::Control);
+                expired_count += if !is_control && !queue.is_older_than(TRANSMISSION_TIMEOUT, now) {
                     queue.discard_later_messages(connection)
                 } else {
                     queue.discard_messages(connection)

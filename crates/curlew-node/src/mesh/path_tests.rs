@@ -366,3 +366,14 @@ fn send_few_datagrams_besides_frequent_messages() {
     assert_eq!(report.get_latency_ms(Stream, 100.0), ONE_WAY_DELAY_MS);
     assert!(report.datagram_counts.iter().sum::<usize>() < 5000 * 115 / 100);
 }
+
+#[test]
+fn deliver_stream_message_that_needs_longer_than_send_timeout() {
+    let path = Path {
+        bytes_per_ms: 125.0,
+        ..FAST_PATH
+    };
+    let mut simulation = Simulation::new(path, 1, get_default_window_bytes(4));
+    let report = simulation.run_loads(20_000, &[(Stream, 1_500_000, 20_000)]);
+    assert_eq!(report.payload_bytes, 1_500_000);
+}

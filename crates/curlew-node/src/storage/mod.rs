@@ -33,6 +33,13 @@ pub enum Error {
     Io(#[from] io::Error),
     #[error(transparent)]
     UnknownVersion(HeaderError),
+    #[error(
+        "{file_name} in data_directory has an intact frame that this release cannot decode ({cause}): start the newer release that wrote it"
+    )]
+    Undecodable {
+        file_name: &'static str,
+        cause: String,
+    },
     #[error("data_directory belongs to another cluster file: {0}")]
     OtherCluster(Box<RecoveryError>),
     #[error("data_directory already contains {file_name}, expected no node data")]
@@ -189,8 +196,10 @@ impl Storage {
     }
 
     /// Returns whether the log has reached its threshold for a table with `entry_count` entries.
+    /// A checkpoint holds all pending requests, so it is repeated only after as many other bytes.
     pub fn is_log_full(&self, entry_count: usize) -> bool {
-        self.segment.length >= self.get_log_limit(entry_count) * self.threshold_percent / 100
+        let threshold = self.get_log_limit(entry_count) * self.threshold_percent / 100;
+        self.segment.length >= threshold.max(2 * self.segment.first_batch_bytes)
     }
 
     /// Returns `true` once per segment, when `Event::CheckpointRequested` is due.

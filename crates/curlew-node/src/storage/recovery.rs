@@ -9,7 +9,9 @@ use curlew_types::frame::Tail;
 use curlew_types::{Cluster, Height};
 
 use super::segment::{Batch, LOG_FILE_NAMES, Segment, SegmentId};
-use super::snapshot::{SNAPSHOT_FILE_NAME, decode_snapshot, encode_preamble, get_temporary_name};
+use super::snapshot::{
+    SNAPSHOT_FILE_NAME, decode_snapshot, encode_preamble, get_temporary_name, upgrade_header,
+};
 use super::{Disk, Error, StorageOptions};
 
 /// An intact data directory always has all of these files.
@@ -25,6 +27,12 @@ pub(super) enum LoadError {
 impl LoadError {
     pub fn new_damaged(file_name: &str, cause: impl Display) -> Self {
         Self::Damaged(format!("{file_name}: {cause}"))
+    }
+
+    /// A frame with a valid checksum holds what a node wrote, so it is no damage.
+    pub fn new_undecodable(file_name: &'static str, cause: impl Display) -> Self {
+        let cause = cause.to_string();
+        Self::Fatal(Error::Undecodable { file_name, cause })
     }
 }
 
@@ -66,7 +74,10 @@ pub(super) fn get_checkpoint_height(record: &LogRecord) -> Option<Height> {
 pub(super) fn load_files(disk: &dyn Disk, cluster: &Arc<Cluster>) -> Result<Loaded, LoadError> {
     // The previous process may have ended between a rename and its directory sync.
     disk.sync_directory()?;
-    let (first_id, table) = decode_snapshot(&read_required(disk, SNAPSHOT_FILE_NAME)?)?;
+    let mut snapshot = read_required(disk, SNAPSHOT_FILE_NAME)?;
+    let is_upgraded = upgrade_header(&mut snapshot);
+    let (first_id, table) = decode_snapshot(&snapshot)?;
+    let upgraded_snapshot = is_upgraded.then_some(snapshot);
     let mut replay = Replay {
         recovery: Recovery::new(cluster.clone(), table),
         next_batch_index: None,
@@ -86,19 +97,32 @@ pub(super) fn load_files(disk: &dyn Disk, cluster: &Arc<Cluster>) -> Result<Load
     if disk.has_file(&temporary_name)? {
         disk.remove_file(&temporary_name)?;
     }
+    // An older release must refuse the directory before the log gets a record that it cannot decode.
+    if let Some(bytes) = upgraded_snapshot {
+        write_temporary_file(disk, SNAPSHOT_FILE_NAME, &bytes)?;
+        disk.rename_file(&temporary_name, SNAPSHOT_FILE_NAME)?;
+        disk.sync_directory()?;
+    }
     let last = second.unwrap_or(first);
     let file = disk.open_file(last.id.get_file_name())?;
-    let segment = Segment::open(
+    let mut segment = Segment::open(
         file,
         last.id,
         last.length,
         replay.next_batch_index.unwrap_or_default(),
     )?;
+    segment.first_batch_bytes = last.first_batch_bytes;
     Ok(Loaded {
         state,
         segment,
         unfinished_snapshot_height: second.map(|second| second.checkpoint_height),
     })
+}
+
+fn write_temporary_file(disk: &dyn Disk, file_name: &str, bytes: &[u8]) -> io::Result<()> {
+    let mut file = disk.create_file(&get_temporary_name(file_name))?;
+    file.write_at(0, bytes)?;
+    file.sync_data()
 }
 
 fn read_required(disk: &dyn Disk, file_name: &str) -> Result<Vec<u8>, LoadError> {
@@ -117,6 +141,7 @@ struct Replay {
 struct ReplayedSegment {
     id: SegmentId,
     length: u64,
+    first_batch_bytes: u64,
     checkpoint_height: Height,
 }
 
@@ -143,9 +168,10 @@ impl Replay {
             }
         }
         let mut checkpoint_height = None;
+        let first_batch_bytes = scan.payloads.first().map_or(0, |first| first.len() as u64);
         for payload in scan.payloads {
-            let Batch::<Vec<LogRecord>> { index, records } =
-                borsh::from_slice(payload).map_err(|error| report_damage(error.to_string()))?;
+            let Batch::<Vec<LogRecord>> { index, records } = borsh::from_slice(payload)
+                .map_err(|error| LoadError::new_undecodable(id.get_file_name(), error))?;
             if let Some(expected) = self.next_batch_index.filter(|expected| *expected != index) {
                 return Err(report_damage(format!(
                     "batch index is {index}, expected {expected}"
@@ -164,6 +190,7 @@ impl Replay {
         Ok(checkpoint_height.map(|checkpoint_height| ReplayedSegment {
             id,
             length,
+            first_batch_bytes,
             checkpoint_height,
         }))
     }
@@ -188,9 +215,7 @@ pub(super) fn replace_files(
         (id.get_next().get_file_name(), vec![0; options.block_bytes]),
         (SNAPSHOT_FILE_NAME, encode_preamble(id)?),
     ] {
-        let mut file = disk.create_file(&get_temporary_name(file_name))?;
-        file.write_at(0, &bytes)?;
-        file.sync_data()?;
+        write_temporary_file(disk, file_name, &bytes)?;
     }
     for file_name in FILE_NAMES {
         if disk.has_file(file_name)? {

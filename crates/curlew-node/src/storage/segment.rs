@@ -60,6 +60,8 @@ pub(super) struct Segment {
     pub id: SegmentId,
     /// The offset of the next frame.
     pub length: u64,
+    /// The size of the batch that holds the segment's checkpoint.
+    pub first_batch_bytes: u64,
     next_batch_index: u64,
     file: Box<dyn DiskFile>,
     file_length: u64,
@@ -84,6 +86,7 @@ impl Segment {
         Ok(Self {
             id,
             length,
+            first_batch_bytes: 0,
             next_batch_index,
             file,
             file_length,
@@ -117,7 +120,13 @@ impl Segment {
             index: self.next_batch_index,
             records,
         };
-        let frame = self.id.get_framing().encode(&borsh::to_vec(&batch)?);
+        let frame = {
+            let payload = borsh::to_vec(&batch)?;
+            if self.length == 0 {
+                self.first_batch_bytes = payload.len() as u64;
+            }
+            self.id.get_framing().encode(&payload)
+        };
         let end = self.length + frame.len() as u64;
         if end + self.id.block_bytes as u64 > self.file_length {
             self.file.write_at(end, &vec![0; options.growth_bytes])?;

@@ -16,11 +16,17 @@ use super::{Disk, DiskFile, Error, Result, StorageOptions};
 
 pub const SNAPSHOT_FILE_NAME: &str = "snapshot";
 
-/// The version covers the log files too, which cannot be read without the snapshot.
+/// The version covers the log files too, which cannot be read without the snapshot. So it must rise
+/// with each change to `LogRecord`.
 const FORMAT: FileFormat = FileFormat {
     name: "data directory",
     magic: *b"CURLEWDB",
+    version: 2,
+};
+/// Has the same layout, but its oldest readers take a `LogRecord::RateLimits` for damage.
+const PREVIOUS_FORMAT: FileFormat = FileFormat {
     version: 1,
+    ..FORMAT
 };
 
 /// The writer syncs after this many bytes, which bounds the dirty data that a log sync can queue behind.
@@ -42,6 +48,16 @@ pub(super) fn encode_preamble(segment_id: SegmentId) -> io::Result<Vec<u8>> {
     .concat())
 }
 
+/// Converts the snapshot `bytes` from `PREVIOUS_FORMAT`, and returns whether it had that format.
+pub(super) fn upgrade_header(bytes: &mut [u8]) -> bool {
+    let is_previous = PREVIOUS_FORMAT.strip_header(bytes).is_ok();
+    if is_previous {
+        let header = FORMAT.encode_header();
+        bytes[..header.len()].copy_from_slice(&header);
+    }
+    is_previous
+}
+
 /// A missing chunk is not detected here, but by the root check after replay.
 pub(super) fn decode_snapshot(bytes: &[u8]) -> Result<(SegmentId, Table), LoadError> {
     let frames = FORMAT.strip_header(bytes).map_err(|error| match error {
@@ -56,11 +72,11 @@ pub(super) fn decode_snapshot(bytes: &[u8]) -> Result<(SegmentId, Table), LoadEr
         ));
     };
     let segment_id = borsh::from_slice(preamble)
-        .map_err(|error| LoadError::new_damaged(SNAPSHOT_FILE_NAME, error))?;
+        .map_err(|error| LoadError::new_undecodable(SNAPSHOT_FILE_NAME, error))?;
     let mut table = Table::default();
     for chunk in chunks {
         let delta = Delta::decode(chunk, MAX_CHUNK_RECORD_COUNT)
-            .map_err(|error| LoadError::new_damaged(SNAPSHOT_FILE_NAME, error))?;
+            .map_err(|error| LoadError::new_undecodable(SNAPSHOT_FILE_NAME, error))?;
         table = table.join_delta(&delta);
     }
     Ok((segment_id, table))

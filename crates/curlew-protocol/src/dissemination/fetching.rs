@@ -146,7 +146,10 @@ impl Dissemination {
                 {
                     proposal.is_for_region = self.proposer.is_some();
                     context.outbox.send(peer, Message::Proposal(proposal));
-                    if !serve_batches(context, &stored.batch_ids) {
+                    // The peer probably holds the batches of a term's first proposal.
+                    if stored.signed.parent.term == height.term
+                        && !serve_batches(context, &stored.batch_ids)
+                    {
                         return Ok(());
                     }
                 }

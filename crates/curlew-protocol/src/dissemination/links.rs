@@ -11,8 +11,10 @@ use rand::{Rng, RngExt};
 use crate::context::Context;
 use crate::interface::{PeerStatus, Role};
 use crate::message::{Heartbeat, LinkReport};
+use crate::safety::MAX_CLOCK_OFFSET_US;
 use crate::tuning::{
-    DELTA, FORWARDER_COUNT, HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, STEADY_HEARTBEAT_COUNT,
+    DELTA, FORWARDER_COUNT, HEARTBEAT_INTERVAL, LOSSY_CONGESTION_INTERVAL, SILENCE_TIMEOUT,
+    STEADY_HEARTBEAT_COUNT,
 };
 
 /// A link's round trip is the minimum of this many samples.
@@ -40,6 +42,7 @@ struct Link {
     /// Unanswered probes: nonce and send time.
     probes: VecDeque<(u64, Duration)>,
     probed_at: Duration,
+    congested_since: Option<Duration>,
     is_probe_due: bool,
     /// The send time of the latest answered probe.
     echoed_probe_at: Option<Duration>,
@@ -49,6 +52,7 @@ struct Link {
     reported_fenced_peers: NodeSet,
     reported_lost_peers: NodeSet,
     reported_sealed_peers: NodeSet,
+    reported_stalled_peers: NodeSet,
     reported_round_trips_ms: Vec<Option<u16>>,
 }
 
@@ -75,6 +79,7 @@ pub(crate) struct Links {
     fenced_nodes: NodeSet,
     lost_nodes: NodeSet,
     sealed_nodes: NodeSet,
+    stalled_nodes: NodeSet,
 }
 
 impl Links {
@@ -103,6 +108,7 @@ impl Links {
             fenced_nodes: NodeSet::default(),
             lost_nodes: NodeSet::default(),
             sealed_nodes: NodeSet::default(),
+            stalled_nodes: NodeSet::default(),
         }
     }
 
@@ -161,7 +167,23 @@ impl Links {
 
     /// Returns the connected peers that say that they vote, and are not about to exit.
     pub fn get_voting_peers(&self) -> NodeSet {
-        self.peers - self.get_restarting_peers() - self.sealed_nodes - self.stopping_peers
+        self.peers
+            - self.get_restarting_peers()
+            - self.sealed_nodes
+            - self.stalled_nodes
+            - self.stopping_peers
+    }
+
+    /// Returns the connected peers that say that their disk or clock keeps them from voting.
+    pub fn get_stalled_peers(&self) -> NodeSet {
+        self.peers & self.stalled_nodes
+    }
+
+    /// Returns whether this node would refuse the timestamps of an honest peer.
+    pub fn is_clock_behind(&self) -> bool {
+        let ahead =
+            self.filter_peers(|link| link.clock_offset_us < -MAX_CLOCK_OFFSET_US.cast_signed());
+        ahead.len() > self.cluster.get_max_faulty_count()
     }
 
     /// Returns the latest time since which `q - 1` peers have each built a heartbeat for this node.
@@ -178,8 +200,31 @@ impl Links {
         }
     }
 
+    /// Records the answer to a probe that went around the link, and so says nothing about the link.
+    pub fn record_echo(&mut self, peer: NodeIndex, probe: u64) {
+        let link = &mut self.links[usize::from(peer)];
+        if let Some((_, sent_at)) = link.probes.iter().find(|(nonce, _)| *nonce == probe) {
+            link.echoed_probe_at = link.echoed_probe_at.max(Some(*sent_at));
+        }
+    }
+
     pub fn record_message(&mut self, peer: NodeIndex, now: Duration) {
         self.links[usize::from(peer)].received_at = Some(now);
+    }
+
+    /// Returns the peers whose congestion has just ended, and may have dropped messages.
+    pub fn take_relieved_peers(&mut self, context: &Context) -> NodeSet {
+        let mut relieved = NodeSet::default();
+        for (peer, link) in (0..).zip(&mut self.links) {
+            if context.congested_peers.contains(peer) {
+                link.congested_since.get_or_insert(context.now);
+            } else if let Some(since) = link.congested_since.take()
+                && context.now >= since + LOSSY_CONGESTION_INTERVAL
+            {
+                relieved.insert(peer);
+            }
+        }
+        relieved
     }
 
     pub fn mark_down(&mut self, peer: NodeIndex) {
@@ -245,6 +290,7 @@ impl Links {
             fenced_peers: self.peers & self.fenced_nodes,
             lost_peers: self.get_lost_peers(),
             sealed_peers: self.peers & self.sealed_nodes,
+            stalled_peers: self.get_stalled_peers(),
             round_trips_ms,
             unix_us: context.unix_us,
         }
@@ -262,6 +308,7 @@ impl Links {
             (&mut self.fenced_nodes, heartbeat.role == Role::Fenced),
             (&mut self.lost_nodes, heartbeat.role == Role::Lost),
             (&mut self.sealed_nodes, heartbeat.is_sealed),
+            (&mut self.stalled_nodes, heartbeat.is_stalled),
         ] {
             nodes.remove(peer);
             *nodes |= NodeSet::from_iter(is_member.then_some(peer));
@@ -289,6 +336,7 @@ impl Links {
         link.reported_fenced_peers = report.fenced_peers;
         link.reported_lost_peers = report.lost_peers;
         link.reported_sealed_peers = report.sealed_peers;
+        link.reported_stalled_peers = report.stalled_peers;
         link.reported_round_trips_ms = report
             .round_trips_ms
             .iter()
@@ -426,6 +474,7 @@ impl Links {
                     self.fenced_nodes.contains(node),
                 ),
                 is_sealed: self.sealed_nodes.contains(node),
+                is_stalled: self.stalled_nodes.contains(node),
             })
             .collect()
     }
@@ -448,6 +497,7 @@ impl Links {
                     is_reported(|link| link.reported_lost_peers | link.reported_fenced_peers),
                 ),
                 is_sealed: is_reported(|link| link.reported_sealed_peers),
+                is_stalled: is_reported(|link| link.reported_stalled_peers),
             }
         };
         nodes.iter().map(build_status).collect()

@@ -83,6 +83,11 @@ impl Dissemination {
     ) -> Vec<(NodeSet, BatchBody)> {
         let store_batch = |batch: &Batch| {
             store.insert_verified(batch, context.now);
+            // Most voters hold the batches of earlier proposals, and the others fetch them. Sending
+            // them again in each term would keep slow links full.
+            if store.is_named(&batch.get_id()) {
+                return None;
+            }
             take_unsent(
                 store,
                 &batch.get_id(),
@@ -121,6 +126,9 @@ impl Dissemination {
         stored.transmissions.record_first(recipients);
         let mut proposal = build_message(context, safety, stored)?;
         let mut unsent = self.store_own_batches(context, store, batches);
+        for batch in batches {
+            store.name_batch(batch.get_id(), context.now);
+        }
         let last = unsent.pop_if(|(to, _)| *to == suppliers);
         proposal.batches.extend(last.map(|(_, body)| body));
         send_unsent(context, &unsent);

@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
-use curlew_table::{Record, Table};
+use curlew_table::{Prefix, Record, Table};
 use curlew_types::{Author, Height, Request, View};
+use foldhash::HashSet;
 
 use super::Batch;
 use super::announcer::{Announcer, get_late_timeout};
 use super::deadline::Deadline;
 use super::rate_limits::RateLimits;
 use super::tracker::{RequestTracker, Tracked};
+use crate::IdMap;
 use crate::context::Context;
 use crate::hold_timer::HoldTimer;
 use crate::interface::{Action, Refusal};
@@ -28,6 +30,8 @@ pub(super) struct Ingress {
     /// Admitted requests that wait for `next_forward_at`.
     unforwarded: Vec<Request>,
     next_forward_at: Duration,
+    /// Requests that fit `max_entry_count` only if some unproposed ones fail, each with its arrival.
+    deferred: IdMap<(Request, Duration)>,
     adopted_at: Duration,
     pub deadline: Deadline,
     announcer: Announcer,
@@ -48,6 +52,7 @@ impl Ingress {
         mut requests: Vec<Request>,
         obstacle: Option<String>,
     ) {
+        requests.retain(|request| !self.deferred.contains_key(&request.get_id()));
         if let Some(view) = safety.get_decided().get_view() {
             let decided =
                 requests.extract_if(.., |request| request.is_dominated_by(view.get_table()));
@@ -58,10 +63,15 @@ impl Ingress {
             return send_reply(context, requests, Err(Refusal::Unavailable(obstacle)));
         }
         let table = safety.get_chain().get_tip_table();
+        let mut reserved_prefixes = None;
         requests.retain(|request| {
             let result = self.check_limits(context, table, rate_limits, request);
             if let Err(refusal) = result {
                 send_reply(context, [request.clone()], Err(refusal));
+                return false;
+            }
+            if !self.try_reserve_entries(context, table, request, &mut reserved_prefixes) {
+                (self.deferred.entry(request.get_id())).or_insert((request.clone(), context.now));
                 return false;
             }
             let height = proposed_heights.get(&request.get_id()).copied();
@@ -71,6 +81,52 @@ impl Ingress {
                 .is_proposed()
         });
         self.unforwarded.append(&mut requests);
+    }
+
+    /// Returns whether `table` has room for `request` and the unproposed requests. `reserved` holds
+    /// their new prefixes, once the table is nearly full.
+    fn try_reserve_entries(
+        &self,
+        context: &Context,
+        table: &Table,
+        request: &Request,
+        reserved: &mut Option<HashSet<Prefix>>,
+    ) -> bool {
+        let max_entry_count = context.cluster.get_file().max_entry_count;
+        let has_room = |count: usize| (table.get_entry_count() + count) as u64 <= max_entry_count;
+        if has_room(self.tracker.get_cost() + request.get_update_count()) {
+            return true;
+        }
+        let mut prefixes: HashSet<_> = iter_new_prefixes(table, request).collect();
+        if prefixes.is_empty() {
+            return true;
+        }
+        let reserved = reserved.get_or_insert_with(|| {
+            (self.tracker.iter().filter(|entry| !entry.is_proposed()))
+                .flat_map(|entry| iter_new_prefixes(table, &entry.request))
+                .collect()
+        });
+        prefixes.retain(|prefix| !reserved.contains(prefix));
+        let is_reserved = has_room(reserved.len() + prefixes.len());
+        if is_reserved {
+            reserved.extend(prefixes);
+        }
+        is_reserved
+    }
+
+    /// Returns the deferred requests whose predecessors are all proposed or refused.
+    pub fn take_due_deferred(&mut self) -> Vec<Request> {
+        if self.deferred.is_empty() {
+            return Vec::new();
+        }
+        let oldest = self.tracker.iter().find(|entry| !entry.is_proposed());
+        let due_count = (self.deferred)
+            .partition_point(|_, (_, time)| oldest.is_none_or(|entry| entry.added_at > *time));
+        Vec::from_iter(
+            self.deferred
+                .drain(..due_count)
+                .map(|(_, (request, _))| request),
+        )
     }
 
     /// Returns when [`Self::forward_admitted`] has requests to send.
@@ -101,8 +157,7 @@ impl Ingress {
         }
         let max_entry_count = context.cluster.get_file().max_entry_count;
         if (table.get_entry_count() + request.get_update_count()) as u64 > max_entry_count {
-            let is_new = |record: &Record| matches!(record, Record::Route(prefix, _) if table.get_entry(prefix).is_none());
-            let new_count = request.iter_records().filter(is_new).count();
+            let new_count = iter_new_prefixes(table, request).count();
             let entry_count = (table.get_entry_count() + new_count) as u64;
             if new_count > 0 && entry_count > max_entry_count {
                 return Err(Refusal::TableFull {
@@ -233,6 +288,13 @@ impl Ingress {
         }
         self.announcer.poll(context, &self.tracker, &self.deadline);
     }
+}
+
+fn iter_new_prefixes(table: &Table, request: &Request) -> impl Iterator<Item = Prefix> {
+    request.iter_records().filter_map(|record| match record {
+        Record::Route(prefix, _) if table.get_entry(&prefix).is_none() => Some(prefix),
+        _ => None,
+    })
 }
 
 fn list_requests(entries: Vec<Tracked<()>>) -> impl Iterator<Item = Request> {

@@ -18,6 +18,7 @@ use crate::message::{BatchBody, MAX_LIST_LENGTH, MAX_PROPOSAL_BYTES};
 use crate::safety::{ProposalChain, Safety};
 use crate::tuning::{
     EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, MAX_PROPOSAL_COST, PEAK_REQUEST_RATE, RETRY_TIMEOUT,
+    WINDOW_BYTES_PER_COST,
 };
 
 #[derive(Default)]
@@ -44,9 +45,11 @@ impl Intake {
         &self,
         context: &Context,
         load_meter: &LoadMeter,
+        verifying_bytes: usize,
     ) -> &'static [Class] {
         let window = (self.decided_cost).max(load_meter.compute_min_proposer_window());
-        match (self.tracker.get_cost() < window, self.is_stalled(context)) {
+        let cost = self.tracker.get_cost() + verifying_bytes / WINDOW_BYTES_PER_COST;
+        match (cost < window, self.is_stalled(context)) {
             (true, _) if !self.is_proposal_full() => Class::ALL,
             (true, true) => &[Class::Announced, Class::Nacked],
             (false, true) => &[Class::Nacked],

@@ -127,6 +127,8 @@ impl Mempool {
                     && self.retrieval.add_nacked(sender, *id, context.now)
             });
             self.fetch_batches(context, sender, ids, &nack.batches);
+        } else {
+            (nack.batches.iter()).for_each(|body| self.keep_late_body(context, sender, body));
         }
         Ok(())
     }
@@ -157,8 +159,22 @@ impl Mempool {
 
     /// Queues `body` if an offer or a nack has named it.
     pub fn retrieve_body(&mut self, context: &Context, peer: NodeIndex, body: &BatchBody) {
-        for origin in self.retrieval.take_origins(context, peer, body) {
+        let origins = self.retrieval.take_origins(context, peer, body);
+        if origins.is_empty() {
+            self.keep_late_body(context, peer, body);
+        }
+        for origin in origins {
             self.enqueue_batch(context, origin, body.clone());
+        }
+    }
+
+    /// On a slow link, a nacked body can outlast this node's term. A later term will need it too.
+    fn keep_late_body(&mut self, context: &Context, peer: NodeIndex, body: &BatchBody) {
+        if self.has_proposed_since_adoption
+            && self.store.get_body(&body.get_id()).is_none()
+            && self.retrieval.try_charge_body(peer, body, context.now)
+        {
+            self.store.insert_body(body, context.now);
         }
     }
 }

@@ -22,6 +22,7 @@ mod store;
 mod tracker;
 mod verification;
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use curlew_table::Table;
@@ -38,7 +39,7 @@ use self::ingress::Ingress;
 use self::intake::Intake;
 pub use self::load::Load;
 use self::load::LoadMeter;
-use self::queue::VerificationQueue;
+use self::queue::{Class, VerificationQueue};
 pub(crate) use self::rate_limits::DeficitReport;
 use self::rate_limits::RateLimits;
 use self::retrieval::Retrieval;
@@ -67,6 +68,8 @@ pub(crate) struct Mempool {
     pub load_meter: LoadMeter,
     /// This node is the proposer of a term that it entered since it started.
     is_proposing: bool,
+    /// This node has begun a term as the proposer, and has adopted no view since.
+    has_proposed_since_adoption: bool,
     ingress: Ingress,
     censorship: CensorshipMonitor,
     boot_requests: BootRequests,
@@ -78,7 +81,8 @@ pub(crate) struct Mempool {
     /// The heights at which the chain took its most recent requests.
     proposed_heights: RecentIds<Height>,
     store_job_count: usize,
-    queue_job_count: usize,
+    /// The input size of each running job of `queue`.
+    queue_job_bytes: VecDeque<usize>,
     next_queue_job_at: Duration,
 }
 
@@ -98,6 +102,7 @@ impl Mempool {
             intake: Intake::default(),
             load_meter: LoadMeter::default(),
             is_proposing: false,
+            has_proposed_since_adoption: false,
             ingress: Ingress::default(),
             censorship: CensorshipMonitor::new(cluster),
             boot_requests: BootRequests::default(),
@@ -108,7 +113,7 @@ impl Mempool {
             cache: VerifiedCache::new(),
             proposed_heights: RecentIds::new(PROPOSED_ID_COUNT),
             store_job_count: 0,
-            queue_job_count: 0,
+            queue_job_bytes: VecDeque::new(),
             next_queue_job_at: Duration::ZERO,
         }
     }
@@ -174,8 +179,9 @@ impl Mempool {
         self.queue.remove_peer(peer);
     }
 
-    /// Restarts every timer. A new proposer begins with the requests that were announced to it.
-    pub fn enter_term(&mut self, context: &mut Context) {
+    /// Restarts every timer. A new proposer begins with its undecided batches, which count toward its
+    /// window, and the requests that were announced to it.
+    pub fn enter_term(&mut self, context: &mut Context, safety: &Safety) {
         let previous = std::mem::replace(
             &mut self.censorship,
             CensorshipMonitor::new(&context.cluster),
@@ -183,7 +189,11 @@ impl Mempool {
         self.is_proposing = context.get_proposer() == Some(context.node);
         self.intake = Intake::default();
         if self.is_proposing {
-            let mut window = self.load_meter.compute_min_proposer_window() / 2;
+            self.has_proposed_since_adoption = true;
+            self.intake.restart(safety, context.now);
+            let min_window = self.load_meter.compute_min_proposer_window();
+            let mut window =
+                (min_window / 2).min(min_window.saturating_sub(self.intake.tracker.get_cost()));
             let announced =
                 (previous.tracker.iter().map(|entry| &entry.request)).take_while(|request| {
                     let is_open = window > 0;
@@ -244,6 +254,8 @@ impl Mempool {
         previous: &Table,
         change: &Change,
     ) {
+        self.has_proposed_since_adoption = false;
+        self.store.record_adoption(context.now);
         self.ingress.record_adoption(context, safety);
         self.censorship.tracker.remove_decided(safety.get_chain());
         self.intake.remove_decided(context, safety.get_chain());
@@ -259,6 +271,10 @@ impl Mempool {
         let (chain, now) = (safety.get_chain(), context.now);
         self.rate_limits
             .apply_reports(context, safety.get_decided().get_height());
+        let deferred = self.ingress.take_due_deferred();
+        if !deferred.is_empty() {
+            self.submit_requests(context, safety, deferred, None);
+        }
         if !has_quorum {
             self.ingress.restart_deadline(context);
         }
@@ -287,11 +303,13 @@ impl Mempool {
         deadlines.into_iter().flatten().min()
     }
 
+    fn get_open_classes(&self, context: &Context) -> &'static [Class] {
+        (self.intake).get_open_classes(context, &self.load_meter, self.queue_job_bytes.iter().sum())
+    }
+
     fn get_job_deadline(&self, context: &Context) -> Option<Duration> {
-        let may_start = self.queue_job_count < MAX_JOB_COUNT
-            && self
-                .queue
-                .has_batch(self.intake.get_open_classes(context, &self.load_meter));
+        let may_start = self.queue_job_bytes.len() < MAX_JOB_COUNT
+            && self.queue.has_batch(self.get_open_classes(context));
         let is_efficient = self.queue.get_byte_count() >= EFFICIENT_BATCH_BYTES;
         may_start.then_some(self.next_queue_job_at * u32::from(!is_efficient))
     }
@@ -307,15 +325,17 @@ impl Mempool {
         self.start_jobs(context, chain);
         let is_busy = self.store_job_count > 0
             || has_unbuilt_proposal
-            || (self.is_proposing && self.queue_job_count == MAX_JOB_COUNT);
+            || (self.is_proposing && self.queue_job_bytes.len() == MAX_JOB_COUNT);
         self.load_meter.record_state(is_busy, context.now);
     }
 
     fn start_jobs(&mut self, context: &mut Context, chain: &ProposalChain) {
         while self.store_job_count < MAX_JOB_COUNT
-            && self.start_job(context, chain, |mempool| {
-                Some((Origin::Proposed, mempool.store.take_unverified()?))
-            })
+            && self
+                .start_job(context, chain, |mempool| {
+                    Some((Origin::Proposed, mempool.store.take_unverified()?))
+                })
+                .is_some()
         {
             self.store_job_count += 1;
         }
@@ -325,24 +345,24 @@ impl Mempool {
             .is_some_and(|deadline| now >= deadline)
         {
             self.next_queue_job_at = now + VERIFICATION_INTERVAL;
-            let classes = self.intake.get_open_classes(context, &self.load_meter);
-            let has_started = self.start_job(context, chain, |mempool| {
+            let classes = self.get_open_classes(context);
+            let byte_count = self.start_job(context, chain, |mempool| {
                 // The ingress has already refused the requests of an older batch.
                 std::iter::from_fn(|| mempool.queue.pop(classes))
                     .find(|queued| now < queued.queued_at + REQUEST_LIFETIME)
                     .map(|queued| (queued.origin, queued.body))
             });
-            self.queue_job_count += usize::from(has_started);
+            self.queue_job_bytes.extend(byte_count);
         }
     }
 
-    /// Returns `false` if `take_input` has none.
+    /// Returns the size of the input, if `take_input` has any.
     fn start_job(
         &mut self,
         context: &mut Context,
         chain: &ProposalChain,
         take_input: impl Fn(&mut Self) -> Option<(Origin, BatchBody)>,
-    ) -> bool {
+    ) -> Option<usize> {
         let (mut inputs, mut byte_count) = (Vec::new(), 0);
         while byte_count < MAX_BATCH_BYTES
             && let Some((origin, body)) = take_input(self)
@@ -351,7 +371,7 @@ impl Mempool {
             inputs.push((origin, body));
         }
         if inputs.is_empty() {
-            return false;
+            return None;
         }
         let mut dropped_operators =
             (self.shares).list_excess_operators(self.is_proposing, context.now);
@@ -366,7 +386,7 @@ impl Mempool {
             cache: self.cache.clone(),
             inputs,
         }));
-        true
+        Some(byte_count)
     }
 
     /// Returns the peers whose batches have added requests to the intake.
@@ -377,7 +397,7 @@ impl Mempool {
     ) -> NodeSet {
         match results[0].0 {
             Origin::Proposed => self.store_job_count -= 1,
-            _ => self.queue_job_count -= 1,
+            _ => drop(self.queue_job_bytes.pop_front()),
         }
         let mut sources = NodeSet::default();
         for (origin, id, mut result) in results {

@@ -32,7 +32,7 @@ pub(crate) struct DeficitReport {
 
 pub(crate) struct RateLimits {
     buckets: HashMap<Author, TokenBucket>,
-    /// Includes every operator whose balance is below `MIN_PROPOSAL_BALANCE_S`.
+    /// Includes every operator whose balance is below `MIN_PROPOSAL_BALANCE_S`, and those of the last log record.
     deficit_operator_ids: BTreeSet<OperatorId>,
     /// A report waits until this node has adopted its height, or a request would be charged twice.
     pending_reports: BTreeMap<NodeIndex, DeficitReport>,
@@ -62,8 +62,8 @@ impl RateLimits {
                 && let Some(remaining) = bucket.get_refill_duration(deficit).checked_sub(age)
             {
                 bucket.exhaust_for(remaining, context.now);
-                self.deficit_operator_ids.insert(operator_id);
             }
+            self.deficit_operator_ids.insert(operator_id);
         }
     }
 
@@ -79,11 +79,11 @@ impl RateLimits {
         }
     }
 
-    /// Logs the deficits, if there are any.
+    /// Logs the deficits, or that they have ended: a later epoch's rate or a slow clock would restore them.
     pub fn persist_state(&mut self, context: &mut Context) {
         let state = self.get_state(context);
-        self.deficit_operator_ids = state.deficits.keys().copied().collect();
-        if !state.deficits.is_empty() {
+        if !self.deficit_operator_ids.is_empty() {
+            self.deficit_operator_ids = state.deficits.keys().copied().collect();
             context.outbox.persist_record(LogRecord::RateLimits(state));
         }
     }
@@ -147,7 +147,8 @@ impl RateLimits {
                 }
             }
         }
-        if has_new_deficit {
+        let has_ended = |id: &OperatorId| self.may_propose(Author::Operator(*id), 0, now);
+        if has_new_deficit || self.deficit_operator_ids.iter().any(has_ended) {
             self.persist_state(context);
         }
     }
@@ -173,6 +174,8 @@ impl RateLimits {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Action;
+    use crate::outbox::Effect;
     use crate::test_requests::{build_context, sign_withdrawal};
 
     const SECOND: Duration = Duration::from_secs(1);
@@ -240,6 +243,27 @@ mod tests {
             limits.record_report(peer, report);
             limits.apply_reports(&mut context, build_height(decided_sequence));
             assert_eq!(get_balance_s(&limits, &context), expected_balance_s);
+        }
+    }
+
+    #[test]
+    fn log_end_of_deficit_once() {
+        let mut context = build_context(0);
+        let mut limits = RateLimits::new(&context.cluster);
+        let state = RateLimitState {
+            unix_us: 0,
+            deficits: build_deficits(&context, 30),
+        };
+        limits.restore_state(&context, &state);
+        for (time_s, is_record_expected) in [(10, false), (30, true), (31, false)] {
+            context.now = time_s * SECOND;
+            limits.apply_reports(&mut context, Height::default());
+            let has_empty_record = matches!(
+                context.outbox.pop_ready(),
+                Some(Effect::Action(Action::Persist(LogRecord::RateLimits(state))))
+                    if state.deficits.is_empty()
+            );
+            assert_eq!(has_empty_record, is_record_expected, "time_s {time_s}");
         }
     }
 }

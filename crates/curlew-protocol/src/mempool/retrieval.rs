@@ -106,13 +106,19 @@ impl Retrieval {
         }
         if !needed.is_queued_as_nacked
             && needed.nackers.contains(peer)
-            && self.nack_buckets[usize::from(peer)]
-                .try_take(body.get_byte_count() + BATCH_OVERHEAD_BYTES, context.now)
+            && self.try_charge_body(peer, body, context.now)
         {
-            needed.is_queued_as_nacked = true;
+            self.get_needed(body.get_id(), context.now)
+                .is_queued_as_nacked = true;
             origins.push(Origin::Nacked(peer));
         }
         origins
+    }
+
+    /// Returns whether `body` is within `peer`'s rate of nacked batches.
+    pub fn try_charge_body(&mut self, peer: NodeIndex, body: &BatchBody, now: Duration) -> bool {
+        self.nack_buckets[usize::from(peer)]
+            .try_take(body.get_byte_count() + BATCH_OVERHEAD_BYTES, now)
     }
 
     pub fn remove_expired(&mut self, context: &Context) {

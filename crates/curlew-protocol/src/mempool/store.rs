@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use curlew_types::NodeIndex;
+use curlew_types::{NodeIndex, NodeSet};
 use foldhash::HashMap;
 
 use super::Batch;
@@ -70,6 +70,7 @@ pub(crate) struct BatchStore {
     /// Nobody answers for a body that no proposal names. So after one invalid body, the rest of the
     /// term verifies only named ones, or forged signatures could saturate this node.
     has_invalid_body: bool,
+    adopted_at: Duration,
 }
 
 impl BatchStore {
@@ -142,6 +143,10 @@ impl BatchStore {
         entry.body.is_none()
     }
 
+    pub fn is_named(&self, id: &BatchId) -> bool {
+        self.entries.get(id).is_some_and(|entry| entry.is_named)
+    }
+
     pub(super) fn get_body(&self, id: &BatchId) -> Option<&BatchBody> {
         self.entries.get(id)?.body.as_ref()
     }
@@ -192,9 +197,19 @@ impl BatchStore {
         }
     }
 
+    pub fn renew_fetches(&mut self, peers: NodeSet) {
+        (self.entries.values_mut()).for_each(|entry| entry.transmissions.renew_fetch(peers));
+    }
+
+    pub(super) fn record_adoption(&mut self, now: Duration) {
+        self.adopted_at = now;
+    }
+
+    /// What has arrived since the last adoption stays, so that a stall transmits no body again.
     pub(super) fn remove_expired(&mut self, context: &Context) {
         while let Some((used_at, id)) = self.expiry_queue.pop_front_if(|(used_at, _)| {
-            self.byte_count > MAX_STORED_BYTES || context.has_expired(*used_at, RETENTION_TIMEOUT)
+            self.byte_count > MAX_STORED_BYTES
+                || (*used_at <= self.adopted_at && context.has_expired(*used_at, RETENTION_TIMEOUT))
         }) {
             let mut entry = self
                 .entries

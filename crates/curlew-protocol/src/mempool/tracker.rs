@@ -10,7 +10,7 @@ use foldhash::HashMap;
 
 use super::Batch;
 use crate::safety::ProposalChain;
-use crate::tuning::RETRY_TIMEOUT;
+use crate::tuning::{RETRY_TIMEOUT, WINDOW_BYTES_PER_COST};
 
 /// Upper bound on the table lookups of one poll that find nothing.
 const MAX_FAILED_LOOKUP_COUNT: usize = 256;
@@ -41,6 +41,7 @@ pub(super) struct RequestTracker<T> {
     lookups: VecDeque<(Duration, u64)>,
     update_counts: HashMap<Author, usize>,
     cost: usize,
+    byte_count: usize,
 }
 
 impl<T> Default for RequestTracker<T> {
@@ -53,6 +54,7 @@ impl<T> Default for RequestTracker<T> {
             lookups: VecDeque::new(),
             update_counts: HashMap::default(),
             cost: 0,
+            byte_count: 0,
         }
     }
 }
@@ -62,8 +64,9 @@ impl<T: Default> RequestTracker<T> {
         self.entries.len()
     }
 
+    /// Returns the requests' load on the processors or on the links, whichever is greater.
     pub fn get_cost(&self) -> usize {
-        self.cost
+        self.cost.max(self.byte_count / WINDOW_BYTES_PER_COST)
     }
 
     pub fn get_update_count(&self, author: Author) -> usize {
@@ -111,6 +114,7 @@ impl<T: Default> RequestTracker<T> {
             *self.update_counts.entry(request.get_author()).or_default() +=
                 request.get_update_count();
             self.cost += request.get_cost();
+            self.byte_count += request.get_bytes().len();
             match proposed_height {
                 Some(height) => self.proposed.entry(height).or_default().push(sequence),
                 None => self.lookups.push_back((now + RETRY_TIMEOUT, sequence)),
@@ -134,6 +138,7 @@ impl<T: Default> RequestTracker<T> {
             self.update_counts.remove(&request.get_author());
         }
         self.cost -= request.get_cost();
+        self.byte_count -= request.get_bytes().len();
         Some(entry)
     }
 

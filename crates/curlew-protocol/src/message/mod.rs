@@ -68,6 +68,13 @@ pub enum Message {
     Evidence(Box<Evidence>),
     CatchUp(Box<crate::catch_up::Message>),
     Envelope(Envelope),
+    /// A heartbeat's probe, from a node that needs a report across a cut link for its cold start.
+    Probe(u64),
+    /// The answer to [`Self::Probe`], with the newest certificate that the sender has verified.
+    Echo {
+        probe: u64,
+        certificate: Option<WireCertificate>,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -119,6 +126,8 @@ pub struct Heartbeat {
     /// For placement, monitoring and error messages only.
     pub role: Role,
     pub is_sealed: bool,
+    /// See [`crate::Status::is_stalled`].
+    pub is_stalled: bool,
     /// The sender is about to exit, and gives up its roles as proposer and aggregator.
     pub is_stopping: bool,
     /// Empty unless the heartbeat echoes a probe, which dates it.
@@ -138,6 +147,7 @@ pub struct LinkReport {
     pub fenced_peers: NodeSet,
     pub lost_peers: NodeSet,
     pub sealed_peers: NodeSet,
+    pub stalled_peers: NodeSet,
     /// The sender's median round trip to each region.
     pub round_trips_ms: Vec<Option<u16>>,
     pub unix_us: u64,
@@ -169,7 +179,7 @@ impl Message {
     }
 
     /// Returns whether the message may travel in an [`Envelope`]. The forwarder can delay an
-    /// envelope, so messages whose arrival time matters, such as complaints, may not.
+    /// envelope, so messages whose arrival time matters, such as heartbeats, may not.
     pub fn may_bypass(&self) -> bool {
         matches!(
             self,
@@ -183,6 +193,11 @@ impl Message {
                 | Self::Vote { .. }
                 | Self::Nack(_)
                 | Self::Partial(_)
+                | Self::Complaint { .. }
+                | Self::TermVote(_)
+                | Self::TermCertificate(_)
+                | Self::Probe(_)
+                | Self::Echo { .. }
         )
     }
 }

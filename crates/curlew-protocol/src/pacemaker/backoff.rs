@@ -1,6 +1,9 @@
 //! The delay bound that all timeouts are multiples of.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
+
+use curlew_types::{NodeIndex, NodeSet};
 
 use crate::tuning::{DELTA, FAILED_TERMS_PER_DOUBLING, HOLD_INTERVAL};
 
@@ -9,6 +12,11 @@ use crate::tuning::{DELTA, FAILED_TERMS_PER_DOUBLING, HOLD_INTERVAL};
 #[derive(Default)]
 pub(super) struct DelayBound {
     failed_term_count: u32,
+    voters: NodeSet,
+    /// `failed_term_count` when each peer last left `voters`.
+    departure_counts: BTreeMap<NodeIndex, u32>,
+    /// Until the next halving, each peer's return lowers `failed_term_count` only from above this.
+    return_counts: BTreeMap<NodeIndex, u32>,
     /// The start of the current run of progress, or the last halving within it.
     progressing_since: Option<Duration>,
     /// The `(f + 1)`-th longest round trip to a peer.
@@ -28,10 +36,29 @@ impl DelayBound {
         self.progressing_since = None;
     }
 
+    /// Discounts the terms that failed while one of `voters` was absent, since they may have lacked a
+    /// quorum. A peer repeats that only from a higher count, so faulty ones cannot limit the bound.
+    pub fn record_voters(&mut self, voters: NodeSet) {
+        let (previous, count) = (
+            std::mem::replace(&mut self.voters, voters),
+            self.failed_term_count,
+        );
+        (self.departure_counts).extend((previous - voters).iter().map(|peer| (peer, count)));
+        for peer in (voters - previous).iter() {
+            let departure_count = self.departure_counts.remove(&peer).unwrap_or(0);
+            if Some(&count) > self.return_counts.get(&peer) {
+                self.return_counts
+                    .insert(peer, count + FAILED_TERMS_PER_DOUBLING);
+                self.failed_term_count = self.failed_term_count.min(departure_count);
+            }
+        }
+    }
+
     pub fn record_progress(&mut self, now: Duration) {
         let since = self.progressing_since.get_or_insert(now);
         if now >= *since + HOLD_INTERVAL {
             *since = now;
+            self.return_counts.clear();
             self.failed_term_count = self
                 .failed_term_count
                 .saturating_sub(FAILED_TERMS_PER_DOUBLING);
@@ -54,5 +81,16 @@ mod tests {
             bound.record_progress(HOLD_INTERVAL * interval_count);
             assert_eq!(bound.get_duration(), DELTA * expected_factor);
         }
+    }
+
+    #[test]
+    fn grow_although_peer_returns_in_every_term() {
+        let mut bound = DelayBound::default();
+        assert!((0..200).any(|_| {
+            bound.record_voters(NodeSet::default());
+            bound.record_term_entry(true);
+            bound.record_voters(NodeSet::from_node(1));
+            bound.get_duration() >= DELTA * 64
+        }));
     }
 }

@@ -114,6 +114,7 @@ impl Pacemaker {
     }
 
     pub fn poll(&mut self, context: &mut Context, links: &Links, observations: &Observations) {
+        self.delay_bound.record_voters(links.get_voting_peers());
         context.delay_bound = self.delay_bound.get_duration();
         let settled_at = if observations.is_saturated {
             context.now
@@ -141,6 +142,11 @@ impl Pacemaker {
                 context.cluster.get_all_nodes(),
                 Message::Complaint { term, height },
             );
+            // Heartbeats repeat the term votes, but only over direct links.
+            let relayed = (links.get_reachable() & context.get_other_nodes()) - links.get_peers();
+            for vote in self.list_own_votes(context) {
+                context.outbox.multicast(relayed, Message::TermVote(vote));
+            }
         }
     }
 

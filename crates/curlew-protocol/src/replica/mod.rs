@@ -18,7 +18,7 @@ use crate::mempool::Mempool;
 use crate::outbox::Effect;
 use crate::pacemaker::{Observations, Pacemaker};
 use crate::safety::{Safety, StartupInput};
-use crate::tuning::POLL_INTERVAL;
+use crate::tuning::{POLL_INTERVAL, STALLED_SYNC_INTERVAL};
 
 pub struct Replica {
     context: Context,
@@ -31,6 +31,10 @@ pub struct Replica {
     next_poll_at: Duration,
     is_checkpoint_requested: bool,
     is_stopping: bool,
+    /// See [`Status::is_stalled`].
+    is_stalled: bool,
+    /// The index of the oldest unsynced record, and the first poll at which it was that.
+    awaited_sync: Option<(u64, Duration)>,
 }
 
 impl Replica {
@@ -58,6 +62,8 @@ impl Replica {
             next_poll_at: now.monotonic,
             is_checkpoint_requested: false,
             is_stopping: false,
+            is_stalled: false,
+            awaited_sync: None,
             context,
         }
     }
@@ -145,6 +151,7 @@ impl Replica {
         // First, so that the role changes only for adoptions that earlier events gave to the log.
         if is_poll_due {
             self.poll_startup();
+            self.poll_stall();
         }
         if self.pacemaker.check_next_share(&mut self.context) {
             self.advance_elections();
@@ -188,6 +195,21 @@ impl Replica {
         }
     }
 
+    fn poll_stall(&mut self) {
+        let (now, index) = (
+            self.context.now,
+            self.context.outbox.get_first_unsynced_index(),
+        );
+        if self.awaited_sync.map(|(index, _)| index) != index {
+            self.awaited_sync = index.zip(Some(now));
+        }
+        let is_stalled = self.dissemination.links.is_clock_behind()
+            || (self.awaited_sync).is_some_and(|(_, since)| now >= since + STALLED_SYNC_INTERVAL);
+        if std::mem::replace(&mut self.is_stalled, is_stalled) != is_stalled {
+            self.send_heartbeats(self.context.get_other_nodes(), None);
+        }
+    }
+
     fn get_lost_nodes(&self) -> NodeSet {
         let own = (self.safety.get_role() == Role::Lost).then_some(self.context.node);
         self.dissemination.links.get_lost_peers() | NodeSet::from_iter(own)
@@ -199,16 +221,19 @@ impl Replica {
     }
 
     /// Returns whether a certificate could form. Faulty nodes can vote while they claim to be
-    /// restarting, so such claims count only in a term without a certificate, and the proposer's
+    /// restarting or stalled, so such claims count only in a term without a certificate, and the proposer's
     /// only just after this node's own cold start.
     fn has_voting_quorum(&self) -> bool {
         let (context, links) = (&self.context, &self.dissemination.links);
         let term_start = Height::new(context.cluster.get_epoch(), context.get_term(), 0);
         let restarting = self.get_restarting_nodes();
+        let stalled =
+            links.get_stalled_peers() | NodeSet::from_iter(self.is_stalled.then_some(context.node));
         links.has_quorum()
             && context.get_proposer().is_none_or(|proposer| {
                 self.dissemination.certificates.get_newest_height() > term_start
-                    || ((links.get_reachable() - restarting).len() >= context.cluster.get_quorum()
+                    || ((links.get_reachable() - restarting - stalled).len()
+                        >= context.cluster.get_quorum()
                         && !(restarting.contains(proposer)
                             && self.safety.is_starting_cold(context.now)))
             })
@@ -229,6 +254,11 @@ impl Replica {
         if (self.dissemination.proposer.iter()).any(|proposer| proposer.is_congested(&self.context))
         {
             self.mempool.load_meter.record_congestion(self.context.now);
+        }
+        let relieved_peers = self.dissemination.links.take_relieved_peers(&self.context);
+        if !relieved_peers.is_empty() && !self.pacemaker.is_progressing(&self.context) {
+            self.mempool.store.renew_fetches(relieved_peers);
+            self.dissemination.proposals.renew_fetches(relieved_peers);
         }
         let has_quorum = self.has_voting_quorum();
         self.mempool
@@ -330,6 +360,7 @@ impl StateMachine for Replica {
         Status {
             role: self.safety.get_role(),
             is_sealed: self.safety.is_sealed(),
+            is_stalled: self.is_stalled,
             height: decided.get_height(),
             table: decided.get_table().clone(),
             view: decided.get_view().cloned(),
@@ -341,6 +372,7 @@ impl StateMachine for Replica {
             indirect_peers: links.list_indirect_peer_statuses(),
             reachable: links.get_reachable(),
             clock_offset_ms: links.get_clock_offset_ms(),
+            timestamp_lag: self.dissemination.proposals.measure_timestamp_lag(context),
             catch_up: self.catch_up.get_progress(),
             pending_request_count: self.safety.iter_pending_requests().count(),
             forwarded_request_count: self.mempool.get_submitted_count(),

@@ -96,6 +96,19 @@ impl Replica {
             Message::CatchUp(message) => self.run_catch_up(|catch_up, context| {
                 catch_up.handle_message(context, sender, *message)
             }),
+            Message::Probe(probe) => {
+                let certificate = dissemination
+                    .certificates
+                    .get_newest()
+                    .map(Certificate::to_wire);
+                (context.outbox).send(sender, Message::Echo { probe, certificate });
+            }
+            Message::Echo { probe, certificate } => {
+                dissemination.links.record_echo(sender, probe);
+                if let Some(certificate) = certificate {
+                    self.handle_certificate(sender, certificate);
+                }
+            }
             Message::Envelope(envelope) => {
                 if let Some(envelope) = dissemination.handle_envelope(context, sender, envelope)?
                     && let Err(misbehavior) =
@@ -164,7 +177,7 @@ impl Replica {
         ));
         self.pacemaker.enter_term(context, certificate);
         self.dissemination.enter_term(context);
-        self.mempool.enter_term(context);
+        self.mempool.enter_term(context, &self.safety);
     }
 
     pub(super) fn handle_connection(&mut self, peer: NodeIndex) {
@@ -198,10 +211,17 @@ impl Replica {
                 preferred_term: pacemaker.placement.get_preferred_term(),
                 role: safety.get_role(),
                 is_sealed: safety.is_sealed(),
+                is_stalled: self.is_stalled,
                 is_stopping: self.is_stopping,
                 deficits: (echo.map(|_| self.mempool.rate_limits.get_state(context).deficits))
                     .unwrap_or_default(),
             };
+            if let Some(probe) = heartbeat.link.probe
+                && safety.needs_reports(context.now)
+                && !dissemination.links.get_peers().contains(peer)
+            {
+                context.outbox.send(peer, Message::Probe(probe));
+            }
             context
                 .outbox
                 .send(peer, Message::Heartbeat(Box::new(heartbeat)));

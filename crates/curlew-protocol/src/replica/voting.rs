@@ -13,6 +13,7 @@ use crate::message::{MAX_PROPOSAL_BYTES, Proposal, is_direct_height};
 use crate::misbehavior::Misbehavior;
 use crate::safety::Rejection;
 use crate::token_bucket::TokenBucket;
+use crate::tuning::MAX_UNCERTIFIED_PROPOSAL_COUNT;
 
 /// Beyond this many uncertified bytes, a node accepts more only at a quarter of it per second.
 /// The total has no limit, since a quorum may need the union of all honest pending sets.
@@ -219,9 +220,10 @@ impl Replica {
             proposer.pacing.skip_tick(now);
             return None;
         }
-        // The chain restarts from the decided view at the start of a term, and after the adoption
-        // of a view that the proposed table does not dominate.
+        // The chain restarts from the decided view at the start of a term, during a long stall, and
+        // after the adoption of a view that the proposed table does not dominate.
         if chain.get_tip_height() != proposer.get_height()
+            || chain.get_entry_count() >= MAX_UNCERTIFIED_PROPOSAL_COUNT
             || (chain.get_tip()).is_some_and(|tip| tip.table.get_root() != tip.header.root)
         {
             self.mempool.intake.restart(&self.safety, now);

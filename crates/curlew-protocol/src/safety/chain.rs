@@ -53,6 +53,10 @@ impl ProposalChain {
         self.base_height
     }
 
+    pub fn get_entry_count(&self) -> usize {
+        self.entries.len()
+    }
+
     pub fn get_base_table(&self) -> &Table {
         &self.base_table
     }

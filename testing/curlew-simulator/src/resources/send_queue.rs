@@ -15,6 +15,10 @@ const CLASSES: [(Priority, usize); 3] = [
 ];
 /// A message of a higher priority overtakes a partly sent one after this many bytes.
 const SEGMENT_BYTES: usize = 4 << 10;
+/// As in the mesh: once its oldest message has this age, a class with this backlog refuses messages.
+const CONGESTED_BACKLOG: (Duration, usize) = (Duration::from_secs(1), 32 << 10);
+/// As in the mesh: once its oldest message has this age, a class discards the later ones.
+const SEND_TIMEOUT: Duration = Duration::from_secs(5);
 /// A queue that is not empty is polled at this interval.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -35,6 +39,12 @@ struct ClassQueue {
     sent_bytes: usize,
 }
 
+impl ClassQueue {
+    fn is_older_than(&self, age: Duration, now: Duration) -> bool {
+        (self.messages.front()).is_some_and(|(time, _)| now > *time + age)
+    }
+}
+
 #[derive(Default)]
 pub struct SendQueue {
     classes: [ClassQueue; CLASSES.len()],
@@ -48,7 +58,9 @@ pub struct SendQueue {
 impl SendQueue {
     pub fn push_message(&mut self, priority: Priority, bytes: &Bytes, now: Duration) {
         for (queue, (class, max_backlog_bytes)) in self.classes.iter_mut().zip(CLASSES) {
-            if class == priority && queue.backlog_bytes < max_backlog_bytes {
+            let is_congested = queue.is_older_than(CONGESTED_BACKLOG.0, now)
+                && queue.backlog_bytes >= CONGESTED_BACKLOG.1;
+            if class == priority && queue.backlog_bytes < max_backlog_bytes && !is_congested {
                 queue.backlog_bytes += bytes.len();
                 queue.messages.push_back((now, bytes.clone()));
             }
@@ -58,8 +70,7 @@ impl SendQueue {
     /// Whether the bandwidth, and not the window, delays stream messages by more than Δ.
     pub fn is_congested(&self, now: Duration) -> bool {
         let [_, stream, _] = &self.classes;
-        self.busy_until >= now
-            && (stream.messages.front()).is_some_and(|(time, _)| now > *time + DELTA)
+        self.busy_until >= now && stream.is_older_than(DELTA, now)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -74,6 +85,12 @@ impl SendQueue {
     ) -> Option<(Priority, Bytes, Duration)> {
         while let Some((_, size)) = self.segments.pop_front_if(|(time, _)| *time <= now) {
             self.in_flight_bytes -= size;
+        }
+        for queue in &mut self.classes {
+            if queue.is_older_than(SEND_TIMEOUT, now) {
+                queue.messages.truncate(1);
+                queue.backlog_bytes = queue.messages[0].1.len();
+            }
         }
         while self.busy_until < now + POLL_INTERVAL && self.in_flight_bytes < limits.window_bytes {
             let (queue, (priority, _)) = (self.classes.iter_mut().zip(CLASSES))

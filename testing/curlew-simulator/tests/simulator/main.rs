@@ -2,11 +2,13 @@
 
 mod aggregators;
 mod attacks;
+mod cuts;
 mod deficits;
 mod failures;
 mod forwarding;
 mod latency_promise;
 mod load;
+mod narrow_links;
 mod peer_states;
 mod rate_limits;
 mod restarts;

@@ -51,3 +51,32 @@ fn limit_operator_that_submits_through_all_nodes() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn count_concurrent_requests_toward_max_entry_count() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config {
+        operators: Operators {
+            max_entry_count: 250,
+            ..Operators::default()
+        },
+        ..Config::new(4, 1)
+    })?;
+    let mut requests = Vec::new();
+    for first_index in [0, 100, 200] {
+        let updates = (first_index..first_index + 100).map(|index| build_update(index, 1, None));
+        let request = simulator.sign_updates(&Vec::from_iter(updates))?;
+        simulator.submit_request((proposer + 1) % 4, &request);
+        requests.push(request);
+    }
+    simulator.run_for(SECOND)?;
+    let replies = Vec::from_iter(requests.iter().map(|request| simulator.get_reply(request)));
+    assert!(matches!(
+        replies[..],
+        [
+            Some(Ok(_)),
+            Some(Ok(_)),
+            Some(Err(curlew_protocol::Refusal::TableFull { .. }))
+        ]
+    ));
+    Ok(())
+}

@@ -12,7 +12,7 @@ use curlew_node::storage::{
 use curlew_protocol::{Decided, DurableState, LogRecord, LoggedChange};
 use curlew_simulator::{Keys, SimulatedDisk, build_update};
 use curlew_table::{Entry, Record, Table};
-use curlew_types::frame::FileFormat;
+use curlew_types::frame::{FileFormat, Framing};
 use curlew_types::{Change, Height, View};
 
 const FILE_NAMES: [&str; 3] = [LOG_FILE_NAMES[0], LOG_FILE_NAMES[1], SNAPSHOT_FILE_NAME];
@@ -31,6 +31,15 @@ fn build_options(seed: u64) -> StorageOptions {
         chunk_record_count: 3,
         ..SimulatedDisk::build_storage_options(seed)
     }
+}
+
+fn encode_snapshot_header(version: u32) -> Vec<u8> {
+    FileFormat {
+        name: "",
+        magic: *b"CURLEWDB",
+        version,
+    }
+    .encode_header()
 }
 
 fn get_round_count(state: &DurableState) -> usize {
@@ -232,17 +241,12 @@ fn refuse_other_cluster_unknown_version_and_second_genesis() -> Result<()> {
     assert!(matches!(result, Err(storage::Error::NotEmpty { .. })));
     assert_eq!(get_round_count(&workload.recover_state(disk.clone())?), 3);
 
-    let header = FileFormat {
-        name: "",
-        magic: *b"CURLEWDB",
-        version: 99,
-    }
-    .encode_header();
+    let header = encode_snapshot_header(99);
     disk.edit_file(SNAPSHOT_FILE_NAME, |bytes| *bytes = header.clone());
     let error = workload.recover_state(disk.clone()).unwrap_err();
     assert_eq!(
         error.to_string(),
-        "data directory format version is 99, expected 1"
+        "data directory format version is 99, expected 2"
     );
     assert_eq!(disk.read_durable(SNAPSHOT_FILE_NAME)?, header);
     Ok(())
@@ -405,5 +409,68 @@ fn recover_compressed_change_of_transfer() -> Result<()> {
         workload.recover_state(disk)?.decided.get_table(),
         view.get_table()
     );
+    Ok(())
+}
+
+#[test]
+fn upgrade_version_1_despite_power_loss_at_each_operation() -> Result<()> {
+    let (workload, old_header) = (Workload::new(30)?, encode_snapshot_header(1));
+    for operation_count in 0.. {
+        let disk = workload.create_disk(operation_count as u64)?;
+        workload.run_rounds(disk.clone(), &mut 0)?;
+        disk.edit_file(SNAPSHOT_FILE_NAME, |bytes| {
+            bytes[..old_header.len()].copy_from_slice(&old_header)
+        });
+        disk.set_failure_countdown(Some(operation_count));
+        let is_opened = workload.recover_state(disk.clone()).is_ok();
+        disk.lose_power();
+        disk.set_failure_countdown(None);
+        let snapshot = disk.read_durable(SNAPSHOT_FILE_NAME)?;
+        assert_eq!(get_round_count(&workload.recover_state(disk)?), 30);
+        if is_opened {
+            assert!(snapshot.starts_with(&encode_snapshot_header(2)));
+            break;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn refuse_and_keep_log_with_unknown_record() -> Result<()> {
+    let workload = Workload::new(0)?;
+    let disk = workload.create_disk(0)?;
+    let snapshot = disk.read_durable(SNAPSHOT_FILE_NAME)?;
+    let preamble = (Framing::PACKED.scan(&snapshot[encode_snapshot_header(1).len()..])).payloads[0];
+    let framing = Framing {
+        salt: u64::from_le_bytes(preamble[..8].try_into()?),
+        alignment: workload.options.block_bytes,
+    };
+    let file_name = LOG_FILE_NAMES[(framing.salt % 2) as usize];
+    // Batch index 1, with one record whose tag is 255.
+    let frame = framing.encode(&[1, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 255]);
+    disk.edit_file(file_name, |bytes| {
+        let offset = framing.scan(bytes).valid_length;
+        bytes.splice(offset..offset, frame.clone());
+    });
+    let log = disk.read_durable(file_name)?;
+    let error = workload.recover_state(disk.clone()).unwrap_err();
+    assert!(error.to_string().contains("newer release"), "{error}");
+    assert_eq!(disk.read_durable(file_name)?, log);
+    Ok(())
+}
+
+#[test]
+fn request_no_checkpoint_for_size_of_previous_checkpoint() -> Result<()> {
+    let workload = Workload::new(0)?;
+    let (disk, cluster) = (workload.create_disk(0)?, &workload.keys.cluster);
+    let (mut storage, mut state) = Storage::open(disk.clone(), cluster, workload.options)?;
+    let request = (workload.keys).sign_request(0, &crate::build_large_updates(0, 1, 100))?;
+    state.pending = vec![curlew_types::verify_request(request, cluster)?];
+    storage.commit_records(&[state.to_checkpoint()])?;
+    assert!(!storage.is_log_full(0));
+    let (mut storage, _) = Storage::open(disk, cluster, workload.options)?;
+    assert!(!storage.is_log_full(0));
+    storage.commit_records(&[state.to_checkpoint()])?;
+    assert!(storage.is_log_full(0));
     Ok(())
 }

@@ -1,0 +1,110 @@
+//! Progress while links stay cut, and right after a long cut.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use curlew_protocol::message::Message;
+use curlew_simulator::{Config, Fault, Simulator, build_update};
+use curlew_types::{NodeIndex, NodeSet};
+
+use crate::{
+    COMMIT_TIMEOUT, SECOND, TIMEOUT, commit_update, restart_nodes, select_others, start_cluster,
+};
+
+/// Cuts one link, and kills the proposer or the fourth node. Returns a node at the cut.
+fn start_with_cut_link(seed: u64, kills_proposer: bool) -> Result<(Simulator, NodeIndex)> {
+    let (mut simulator, proposer) = start_cluster(Config::new(4, seed))?;
+    let [left, right, other] = select_others(&simulator, proposer);
+    for (from, to) in [(left, right), (right, left)] {
+        simulator.apply_fault(
+            NodeSet::from_node(from),
+            Fault::CutTo(NodeSet::from_node(to)),
+        )?;
+    }
+    simulator.run_for(5 * SECOND)?;
+    let killed = if kills_proposer { proposer } else { other };
+    simulator.apply_fault(NodeSet::from_node(killed), Fault::Kill)?;
+    Ok((simulator, left))
+}
+
+#[test]
+fn elect_proposer_across_cut_link() -> Result<()> {
+    for seed in 0..3 {
+        let (mut simulator, node) = start_with_cut_link(seed, true)?;
+        commit_update(&mut simulator, node, COMMIT_TIMEOUT)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn start_cold_across_cut_link() -> Result<()> {
+    for seed in 0..3 {
+        let (mut simulator, node) = start_with_cut_link(seed, false)?;
+        restart_nodes(&mut simulator, NodeSet::from_node(node), Fault::Kill)?;
+        commit_update(&mut simulator, node, TIMEOUT)?;
+    }
+    Ok(())
+}
+
+/// Returns a faulty node, and an honest one on its side of the cut. Together they lack one vote.
+fn start_long_cut(
+    apply_fault: impl Fn(&mut Simulator, NodeIndex) -> Result<()>,
+) -> Result<(Simulator, NodeIndex, NodeIndex)> {
+    let (mut simulator, honest) = start_cluster(Config::new(4, 1))?;
+    let [faulty, isolated] = select_others(&simulator, honest);
+    apply_fault(&mut simulator, faulty)?;
+    simulator.run_for(5 * SECOND)?;
+    simulator.apply_fault(NodeSet::from_node(isolated), Fault::Isolate)?;
+    let request = simulator.sign_updates(&[build_update(1, 1, None)])?;
+    simulator.submit_request(honest, &request);
+    simulator.run_for(150 * SECOND)?;
+    Ok((simulator, faulty, honest))
+}
+
+#[test]
+fn report_hung_disk_or_slow_clock_and_commit_in_time_after_long_cut() -> Result<()> {
+    for fault in [
+        Fault::SetSyncDelay(None),
+        Fault::SetClockOffset {
+            offset_us: -1_000_000,
+        },
+    ] {
+        let (mut simulator, faulty, honest) = start_long_cut(|simulator, node| {
+            simulator.apply_fault(NodeSet::from_node(node), fault)
+        })?;
+        let status = simulator.get_status(honest).expect("the node runs");
+        let stalled = status.peers.iter().filter(|peer| peer.is_stalled);
+        assert_eq!(Vec::from_iter(stalled.map(|peer| peer.node)), [faulty]);
+        simulator.run_for(60 * SECOND)?;
+        assert_eq!(get_term(&simulator), status.term);
+        simulator.apply_fault(simulator.get_all_processes(), Fault::Heal)?;
+        commit_update(&mut simulator, honest, COMMIT_TIMEOUT)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn commit_in_time_after_long_cut_under_proposer_that_signs_only_term_votes() -> Result<()> {
+    let (mut simulator, faulty, honest) = start_long_cut(|simulator, node| {
+        simulator.set_message_filter(move |from, _, message| {
+            let may_hold_header = matches!(
+                message,
+                Message::Vote { .. }
+                    | Message::Partial(_)
+                    | Message::Proposal(_)
+                    | Message::Envelope(_)
+            );
+            (from != node || !may_hold_header).then_some(Duration::ZERO)
+        });
+        simulator.mark_faulty(node)
+    })?;
+    for is_proposer_expected in [false, true] {
+        simulator.wait_until(2_000 * SECOND, |simulator| {
+            let status = simulator.get_status(honest).expect("the node runs");
+            (status.proposer == Some(faulty)) == is_proposer_expected
+        })?;
+    }
+    simulator.apply_fault(simulator.get_all_processes(), Fault::Heal)?;
+    commit_update(&mut simulator, honest, COMMIT_TIMEOUT)?;
+    Ok(())
+}

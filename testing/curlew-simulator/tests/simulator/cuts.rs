@@ -8,7 +8,8 @@ use curlew_simulator::{Config, Fault, Simulator, build_update};
 use curlew_types::{NodeIndex, NodeSet};
 
 use crate::{
-    COMMIT_TIMEOUT, SECOND, TIMEOUT, commit_update, restart_nodes, select_others, start_cluster,
+    COMMIT_TIMEOUT, SECOND, TIMEOUT, commit_update, get_term, restart_nodes, select_others,
+    start_cluster,
 };
 
 /// Cuts one link, and kills the proposer or the fourth node. Returns a node at the cut.

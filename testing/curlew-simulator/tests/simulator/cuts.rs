@@ -87,7 +87,7 @@ fn report_hung_disk_or_slow_clock_and_commit_in_time_after_long_cut() -> Result<
 #[test]
 fn commit_in_time_after_long_cut_under_proposer_that_signs_only_term_votes() -> Result<()> {
     let (mut simulator, faulty, honest) = start_long_cut(|simulator, node| {
-        simulator.set_message_filter(move |from, _, message| {
+        simulator.set_message_filter(move |from, to, message| {
             let may_hold_header = matches!(
                 message,
                 Message::Vote { .. }
@@ -95,7 +95,7 @@ fn commit_in_time_after_long_cut_under_proposer_that_signs_only_term_votes() -> 
                     | Message::Proposal(_)
                     | Message::Envelope(_)
             );
-            (from != node || !may_hold_header).then_some(Duration::ZERO)
+            (![from, to].contains(&node) || !may_hold_header).then_some(Duration::ZERO)
         });
         simulator.mark_faulty(node)
     })?;

@@ -35,6 +35,22 @@ def get_text(page):
     return page.eval("Object.values(elements).map((element) => element.textContent).join()")
 
 
+def look_up_address(page, address):
+    page.eval(f"""
+        document.getElementById("address").value = {json.dumps(address)};
+        listeners.submit({{ preventDefault() {{}} }});
+    """)
+    while page.execute_pending_job():
+        pass
+
+
+def test_name_invalid_address_and_clear_answer_during_next_lookup(page):
+    look_up_address(page, ".")
+    assert "expected an IPv4 or IPv6 address" in get_text(page)
+    look_up_address(page, "192.0.2.1")
+    assert "expected" not in get_text(page)
+
+
 @pytest.mark.parametrize(
     ("body", "expected_text"),
     [(ROUTE, "192.0.2.0/24 via 10.0.0.1"), ({"error": "no route"}, "no route")],
@@ -43,27 +59,31 @@ def test_advance_age_of_lookup(page, body, expected_text):
     page.eval(f"""
         var body = {json.dumps(body | {"age_ms": 300})};
         responses["v1/lookup/192.0.2.1"] = {{ ok: !body.error, json: async () => body }};
-        document.getElementById("address").value = "192.0.2.1";
-        listeners.submit({{ preventDefault() {{}} }});
     """)
-    while page.execute_pending_job():
-        pass
+    look_up_address(page, "192.0.2.1")
     assert expected_text in get_text(page)
     assert "300 ms" in get_text(page)
     page.eval("nowMs += 5000; intervalCallbacks.forEach((callback) => callback())")
     assert "5.3 s" in get_text(page)
 
 
-def test_name_unreachable_region_in_banner(page):
+@pytest.mark.parametrize(
+    ("fields", "expected_text"),
+    [
+        ({"problems": ["region east is unreachable"]}, "region east is unreachable"),
+        ({"problems": [], "entry_count": 9, "max_entry_count": 9}, "The table is full"),
+    ],
+)
+def test_name_problem_in_banner(page, fields, expected_text):
     status = {
         "node": 0,
         "nodes": [{"name": "north-0", "region": 0}],
         "regions": ["north"],
         "state": "voting",
-        "problems": ["region east is unreachable"],
+        **fields,
     }
     page.eval(f"renderHeader({json.dumps(status)})")
-    assert "region east is unreachable" in page.eval("elements.banner.textContent")
+    assert expected_text in page.eval("elements.banner.textContent")
     assert page.eval("elements.banner.className") == "warning"
 
 

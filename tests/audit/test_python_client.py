@@ -17,6 +17,7 @@ from audit.faulty_proxy import run_proxy, wait_forever
 from audit.processes import TIMEOUT_S
 from audit.test_api import ROUTE, retry_write
 from curlew import Client, ClientConfig, RequestError, Route, VerificationError
+from curlew.certificate import Height
 from curlew.cluster import Cluster
 from curlew.v1.epochs_pb2 import GetClusterFileRequest
 
@@ -112,6 +113,15 @@ async def test_client_fails_over_after_malformed_reply(proxy, answer_call):
         replay = await retry_write(lambda: client.submit_request(commit.receipt.request))
     assert commit.outcomes == replay.outcomes == ["applied"]
     assert proxy.call_counts["get_entries"] and proxy.call_counts["submit"]
+
+
+@run_in_event_loop
+async def test_client_refuses_receipt_below_height_that_no_node_serves(proxy):
+    async with Client(proxy.config) as client:
+        commit = await write_routes(client, {next(PREFIXES): ROUTE})
+        client.minimum_height = Height(commit.certificate.height.epoch, 2**40, 0)
+        with pytest.raises(RequestError):
+            await client.submit_request(commit.receipt.request)
 
 
 @run_in_event_loop

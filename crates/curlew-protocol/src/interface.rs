@@ -177,6 +177,8 @@ pub struct Status {
     pub catch_up: Option<Progress>,
     pub pending_request_count: usize,
     pub forwarded_request_count: usize,
+    /// A request has recently timed out at this node, and none has been decided here since.
+    pub has_timed_out_request: bool,
     pub load: Load,
     pub evidence: Vec<Evidence>,
     pub rate_limits: RateLimitState,

@@ -113,7 +113,14 @@ class Client(Session):
             )
             return Commit(receipt, outcomes, certificate)
 
+        known_height = self.minimum_height
         commit = await self.call_with_failover(call_node)
+        if commit.certificate.height < known_height:
+            # A lagging node can answer a repeated or superseded request from an older view. But if
+            # no node has the newer one, the cluster may have lost it.
+            await self.call_with_failover(
+                lambda connection: self.fetch_certificate(connection, known_height)
+            )
         with warn_of_storage_error("another process's read may lack this write"):
             await self.record_height(commit.certificate.height, is_durable=False)
         return commit

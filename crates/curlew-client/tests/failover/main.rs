@@ -297,3 +297,24 @@ async fn never_read_backward_after_restart() {
     let result = read_sequence().await;
     assert!(matches!(result, Err(Error::Behind { .. })), "{result:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_receipt_below_height_that_no_node_serves() {
+    let (mock, directory) = (MockCluster::start().await, tempfile::tempdir().unwrap());
+    let record = curlew_storage::height_file::HeightRecord {
+        height: curlew_types::Height::new(1, 2, 0),
+        is_complete: true,
+    };
+    let cluster_id = mock.generated.cluster.get_file().cluster_id;
+    std::fs::write(
+        directory.path().join(format!("{cluster_id}.height")),
+        record.encode(),
+    )
+    .unwrap();
+    let client = Client::new(mock.build_connector(&mock.credential), directory.path()).unwrap();
+    let result = submit_route(&client, &mock.generated.operator_keys[0], 1).await;
+    assert!(
+        matches!(&result, Err(Error::Unavailable(cause)) if cause.contains("old disks")),
+        "{result:?}"
+    );
+}

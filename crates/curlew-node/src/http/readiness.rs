@@ -62,7 +62,11 @@ pub(crate) fn check_writes(shared: &Shared, status: &Status) -> Result<(), Strin
             MAX_WRITE_LATENCY.as_secs()
         ));
     }
-    check_reads(shared, Some(MAX_WRITABLE_VIEW_AGE_MS))
+    check_reads(shared, Some(MAX_WRITABLE_VIEW_AGE_MS))?;
+    if status.has_timed_out_request {
+        return Err("the last write has timed out".to_owned());
+    }
+    Ok(())
 }
 
 fn build_response(result: Result<(), String>) -> (StatusCode, String) {

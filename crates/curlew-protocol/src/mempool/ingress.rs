@@ -33,6 +33,8 @@ pub(super) struct Ingress {
     /// Requests that fit `max_entry_count` only if some unproposed ones fail, each with its arrival.
     deferred: IdMap<(Request, Duration)>,
     adopted_at: Duration,
+    /// When a request last exceeded `REQUEST_LIFETIME`, unless another has been decided since.
+    pub timed_out_at: Option<Duration>,
     pub deadline: Deadline,
     announcer: Announcer,
     /// Own complaints wait longer after a change of term, for twice as long after each repeated
@@ -212,6 +214,7 @@ impl Ingress {
     fn answer_decided(&mut self, context: &mut Context, safety: &Safety) {
         if let Some(view) = safety.get_decided().get_view() {
             let decided = self.tracker.remove_decided(safety.get_chain());
+            self.timed_out_at.take_if(|_| !decided.is_empty());
             send_reply(context, list_requests(decided), Ok(view.clone()));
         }
     }
@@ -278,6 +281,7 @@ impl Ingress {
         self.answer_decided(context, safety);
         let expired = self.tracker.remove_expired(REQUEST_LIFETIME, now);
         if !expired.is_empty() {
+            self.timed_out_at = Some(now);
             let cause =
                 format!("the request is undecided after the timeout of {REQUEST_LIFETIME:?}");
             send_reply(

@@ -123,6 +123,11 @@ impl Mempool {
         self.ingress.tracker.get_request_count()
     }
 
+    /// See [`crate::Status::has_timed_out_request`]. It lasts until a client's retry would time out too.
+    pub fn has_timed_out_request(&self, now: Duration) -> bool {
+        (self.ingress.timed_out_at).is_some_and(|time| now < time + 2 * REQUEST_LIFETIME)
+    }
+
     /// Returns the lowest height whose certificate would answer a client or stop a timer.
     pub fn get_awaited_height(&self) -> Option<Height> {
         let submitted = self.ingress.tracker.get_awaited_height();

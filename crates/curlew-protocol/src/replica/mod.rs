@@ -376,6 +376,7 @@ impl StateMachine for Replica {
             catch_up: self.catch_up.get_progress(),
             pending_request_count: self.safety.iter_pending_requests().count(),
             forwarded_request_count: self.mempool.get_submitted_count(),
+            has_timed_out_request: self.mempool.has_timed_out_request(context.now),
             load: self.mempool.load_meter.get_load(),
             evidence: context.penalties.evidence.values().cloned().collect(),
             rate_limits: self.mempool.rate_limits.get_state(context),

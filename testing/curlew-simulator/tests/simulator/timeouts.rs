@@ -167,3 +167,42 @@ fn commit_in_time_under_proposer_that_releases_requests_in_bursts() -> Result<()
     }
     Ok(())
 }
+
+#[test]
+fn report_timed_out_request_until_next_receipt() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(4, 1))?;
+    let node = (proposer + 1) % 4;
+    simulator.set_message_filter(|_, _, message| {
+        let has_requests = matches!(
+            message,
+            Message::Forward { .. } | Message::Announcement { .. }
+        );
+        (!has_requests).then_some(Duration::ZERO)
+    });
+    for expected in [true, false] {
+        let request = simulator.sign_updates(&[build_update(0, 1, None)])?;
+        simulator.submit_request(node, &request);
+        simulator.run_for(4 * SECOND)?;
+        let status = simulator.get_status(node).expect("the node runs");
+        assert_eq!(status.has_timed_out_request, expected);
+        simulator.clear_faults(simulator.get_all_processes())?;
+    }
+    Ok(())
+}
+
+#[test]
+fn report_timestamp_lag_of_proposer_with_slow_clock() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(4, 1))?;
+    for (offset_us, expected_lags_ms) in [(0, 0..=0), (-1_500_000, 1200..=1500)] {
+        simulator.apply_fault(
+            NodeSet::from_node(proposer),
+            Fault::SetClockOffset { offset_us },
+        )?;
+        simulator.run_for(2 * SECOND)?;
+        let status = simulator
+            .get_status((proposer + 1) % 4)
+            .expect("the node runs");
+        assert!(expected_lags_ms.contains(&status.timestamp_lag.as_millis()));
+    }
+    Ok(())
+}

@@ -95,6 +95,8 @@ impl Client {
                 "this client already runs its maximum of {MAX_SUBMISSION_COUNT} submissions"
             ))
         })?;
+        // A height file that cannot be read does not stop a write.
+        let known_height = self.get_minimum_height().unwrap_or_default();
         let client = self.get_newest();
         let mut result = client.submit_in_epoch(request.clone(), deadline).await;
         // An epoch change closes all connections, and its nodes refuse until they reach a quorum.
@@ -108,7 +110,19 @@ impl Client {
                 .submit_in_epoch(request.clone(), deadline)
                 .await;
         }
-        result
+        let commit = result?;
+        // A lagging node can answer a repeated or superseded request from an older view. But if no
+        // node has the newer one, the cluster may have lost it.
+        let height = commit.certificate.get_height();
+        if height < known_height {
+            let read = Box::pin(tokio::time::timeout_at(deadline, self.read_certificate())).await;
+            if !matches!(read, Ok(Ok(_))) {
+                return Err(Error::Unavailable(format!(
+                    "the receipt's height {height} is below the height {known_height} that this client has seen, and no node serves that: the nodes may have restarted with old disks"
+                )));
+            }
+        }
+        Ok(commit)
     }
 
     async fn submit_in_epoch(&self, request: WireRequest, deadline: Instant) -> Result<Commit> {

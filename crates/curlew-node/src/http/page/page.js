@@ -55,13 +55,17 @@ function renderHeader(status) {
     status.is_sealed ? "sealed" : status.state.replace("_", " "),
     `clock offset ${status.clock_offset_ms} ms`, `version ${status.version}`];
   setText("identity", facts.join(" · "));
-  const setBanner = (text, className) => setText("banner", [text, ...status.problems].join("\n"), className);
+  const problems = [...status.problems];
+  if (status.entry_count >= status.max_entry_count) {
+    problems.push("The table is full, so new prefixes are refused. Collect tombstones, or raise max_entry_count.");
+  }
+  const setBanner = (text, className) => setText("banner", [text, ...problems].join("\n"), className);
   if (status.read_error) {
     setBanner(`Not ready: ${status.read_error}.`, "error");
   } else if (status.write_error) {
     setBanner(`Serving the last certified view. Not ready for writes: ${status.write_error}.`, "error");
   } else {
-    setBanner("Ready for reads and writes.", status.problems.length ? "warning" : "ok");
+    setBanner("Ready for reads and writes.", problems.length ? "warning" : "ok");
   }
 }
 
@@ -184,6 +188,8 @@ async function refreshStatus() {
 
 // The time of the view that answered the displayed lookup, by this browser's clock.
 let lookupViewTimeMs = null;
+// Only the newest lookup may show its answer.
+let lookupCount = 0;
 
 function renderLookupAge() {
   setText("lookup-age", lookupViewTimeMs === null ? "" : `view age ${formatDuration(Date.now() - lookupViewTimeMs)}`);
@@ -198,14 +204,20 @@ async function lookUpAddress(event) {
   event.preventDefault();
   const address = getElement("address").value.trim();
   if (!address) return;
-  const requestTimeMs = Date.now();
+  const [requestTimeMs, lookupIndex] = [Date.now(), ++lookupCount];
+  lookupViewTimeMs = null;
+  setText("lookup-answer", `Looking up ${address}…`, "");
+  renderLookupAge();
   try {
+    // A URL cannot hold these as a path segment.
+    if (/^\.\.?$/.test(address)) throw new Error(`address is "${address}", expected an IPv4 or IPv6 address`);
     const answer = await fetchJson(`v1/lookup/${encodeURIComponent(address)}`);
+    if (lookupIndex !== lookupCount) return;
     lookupViewTimeMs = requestTimeMs - answer.age_ms;
     setText("lookup-answer", answer.error ??
       `${answer.prefix} ${formatNextHops(answer)}\nmetric ${answer.metric}, operator ${answer.operator_id}`, "");
   } catch (error) {
-    lookupViewTimeMs = null;
+    if (lookupIndex !== lookupCount) return;
     setText("lookup-answer", error.message, "error");
   }
   renderLookupAge();

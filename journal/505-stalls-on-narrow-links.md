@@ -1,0 +1,28 @@
+# Stalls on narrow links (K5)
+
+**Found by** the stall tester (a model): on links of 2 Mbit/s, one request of 1.5 MB or one import stopped all commits for minutes.
+
+**Cause.** A transmission that outlasts a term made no lasting progress, and each term added to the work.
+
+**Fix.** Terms still fail while the links are full, but each byte that arrives now counts.
+
+| Before | Now |
+| --- | --- |
+| The mesh discarded a stream message after 5 s, also in transmission | It keeps the oldest for 120 s, as for chunks, and discards only those behind it |
+| Each new proposer sent all undecided bodies again | Voters fetch the bodies of earlier proposals that they lack |
+| Received bodies expired after 2 s, and a nacked one was dropped if the term had ended | They stay until the next adoption |
+| A discarded copy used up one of a peer's two | Congestion without certificates renews one |
+| The proposer's window counted updates, and neither `pending` nor running verifications | It counts bytes too, and both of these |
+
+**Measured** in simulated time, as the longest wait of another operator, with 4 nodes (three seeds) and 10 nodes. The simulator's links now refuse and discard like the fixed mesh,
+so the first column shows that the mesh fix alone is not enough. The protocol's changes were not measured one by one.
+
+| Load | Mesh fix alone | All |
+| --- | --- | --- |
+| One request, 6 s of link time | 25, 32, 26 and 5 s | 5, 6, 5 and 11 s |
+| An import, 12 s of link time at each of four nodes | No commit in 120 s (first seed) | 17, 20, 23 and 12 s |
+
+**Cost.** After a change of proposer, a region that lacks an inherited batch needs one fetch. The smallest window holds 700 KB, which slows the start of an import with over 16 bytes per route.
+Neither was measured on real processes. A peer that stops reading holds one stream message for 120 s. The ingress windows and the clients' credit still count updates, since cost is part of the API.
+
+**Tests.** `narrow_links.rs` in the simulator, and `deliver_stream_message_that_needs_longer_than_send_timeout`.

@@ -8,6 +8,7 @@ from dataclasses import replace
 from ipaddress import ip_address, ip_network
 
 import pytest
+from grpclib import GRPCError, Status
 
 from audit.deployment import Deployment, run_successfully
 from audit.processes import TIMEOUT_S, wait_until
@@ -191,6 +192,22 @@ async def test_withdrawal_needs_no_disk_space(config, monkeypatch, caplog):
 
 
 @run_in_event_loop
+async def test_refused_write_keeps_record_while_one_node_holds_it(config):
+    async def refuse_request(_):
+        errors = dict.fromkeys(range(1, 8), GRPCError(Status.FAILED_PRECONDITION))
+        raise RequestError({0: TimeoutError()} | errors)
+
+    directory = config.state_directory / f"{config.cluster.cluster_id.hex()}.undecided"
+    directory.mkdir()
+    (directory / "damaged.request").touch()
+    async with Client(config, TIMEOUT_S) as client:
+        client.submit_request = refuse_request
+        with pytest.raises(RequestError):
+            await client.submit_changes({next(PREFIXES): ROUTE})
+    assert len(list(directory.iterdir())) == 2
+
+
+@run_in_event_loop
 async def test_refused_change_fails_alone(config):
     existing = next(PREFIXES)
     async with Client(config, TIMEOUT_S) as client:
@@ -271,3 +288,21 @@ async def test_only_change_from_before_collection_expires(deployment, config):
         results = await asyncio.gather(*calls, return_exceptions=True)
     assert [type(result) for result in results[:2]] == [RequestError] * 2
     assert results[-1].outcome == "applied"
+
+
+@run_in_event_loop
+async def test_write_that_was_decided_before_collection_is_applied(deployment, config):
+    async with Client(config, TIMEOUT_S) as client:
+        submit_request = client.submit_request
+
+        async def lose_first_receipt(request):
+            await retry_write(lambda: submit_request(request))
+            await deployment.change_epoch(
+                f"{deployment.cluster.epoch:064}", collects_tombstones=True
+            )
+            await retry_write(client.read_fresh_certificate)
+            return await submit_request(request)
+
+        client.submit_request = lose_first_receipt
+        commit = await client.submit_changes({next(PREFIXES): ROUTE, next(PREFIXES): None})
+    assert commit.outcomes == ["applied"] * 2

@@ -171,7 +171,8 @@ impl Handover {
         {
             previous_view::save_view(&*disk, &view)?;
         }
-        storage.commit_records(&[record])?;
+        // The new rates must not apply to the time before this record.
+        storage.commit_records(&[record, LogRecord::RateLimits(state.rate_limits.clone())])?;
         // Its boot nonce must not vouch for this disk again after a later loss.
         if has_file {
             disk.remove_file(FILE_NAME)?;

@@ -5,6 +5,8 @@ use std::net::TcpListener;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+use nix::sys::signal::Signal;
+
 use crate::common::fetch_http;
 use crate::support::{ChildGuard, TestCluster, wait_until};
 
@@ -128,8 +130,7 @@ fn keep_archiving_and_stop_while_output_pipe_is_full() {
     let mut duplicate = ChildGuard(command.spawn().unwrap());
     let exit_status = wait_until("the failure", || duplicate.0.try_wait().unwrap());
     assert_eq!(exit_status.code(), Some(1));
-    let process_id = nix::unistd::Pid::from_raw(archiver.0.id() as i32);
-    nix::sys::signal::kill(process_id, nix::sys::signal::SIGTERM).unwrap();
+    send_signal(&archiver, Signal::SIGTERM);
     assert!(wait_until("the exit", || archiver.0.try_wait().unwrap()).success());
 }
 
@@ -179,4 +180,8 @@ fn change_nothing_in_second_revert_with_the_same_age() {
     std::thread::sleep((age * 2 - Duration::from_secs(6)).saturating_sub(started_at.elapsed()));
     cluster.retry_json(&revert);
     cluster.run_json("route get 10.1.0.0/16", 3);
+}
+
+fn send_signal(child: &ChildGuard, signal: Signal) {
+    nix::sys::signal::kill(nix::unistd::Pid::from_raw(child.0.id() as i32), signal).unwrap();
 }

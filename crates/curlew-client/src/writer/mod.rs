@@ -37,6 +37,8 @@ use crate::{Client, Error, Result, SUBMIT_TIMEOUT};
 pub struct Writer {
     client: Client,
     key: OperatorKey,
+    /// The newest epoch that the client knew in [`Self::open`].
+    initial_epoch: u64,
     records: RecordDirectory,
     locks: LockDirectory,
     undecided: Mutex<UndecidedRequests>,
@@ -55,6 +57,7 @@ impl Writer {
             undecided.add_request(request);
         }
         Ok(Self {
+            initial_epoch: client.get_cluster().get_epoch(),
             locks: LockDirectory::new(client.get_state_directory(), client.get_cluster()),
             client,
             key,
@@ -232,8 +235,8 @@ impl Writer {
             epoch: self.client.get_cluster().get_epoch(),
             local_clock: Clock::read_local(),
         };
-        let assigner =
-            (self.assigner).get_or_init(|| Arc::new(Mutex::new(RankAssigner::new(&result))));
+        let assigner = (self.assigner)
+            .get_or_init(|| Arc::new(Mutex::new(RankAssigner::new(self.initial_epoch, &result))));
         assigner.lock().handle_synchronization(&result);
         Ok(assigner)
     }

@@ -53,9 +53,8 @@ pub struct RankAssigner {
 
 struct KnownEpoch {
     epoch: u64,
-    learned_at: Instant,
-    /// The previous epoch was current at this time or later.
-    absent_at: Instant,
+    /// A change that was issued earlier may precede the epoch.
+    min_issued_at: Instant,
 }
 
 /// The result of asking the nodes for the epoch and the time.
@@ -68,15 +67,18 @@ pub struct Synchronization {
 }
 
 impl RankAssigner {
-    pub fn new(first: &Synchronization) -> Self {
+    /// `initial_epoch` was known before any change was issued.
+    pub fn new(initial_epoch: u64, first: &Synchronization) -> Self {
+        // The first answer also takes a handshake and the cluster files.
+        let min_issued_at = first.local_clock.instant - SUBMIT_TIMEOUT;
+        let build_epoch = |epoch| KnownEpoch {
+            epoch,
+            min_issued_at,
+        };
         Self {
             clock: first.clock,
             local_clock: first.local_clock,
-            epochs: vec![KnownEpoch {
-                epoch: first.epoch,
-                learned_at: first.local_clock.instant,
-                absent_at: first.started_at,
-            }],
+            epochs: [initial_epoch, first.epoch].map(build_epoch).into(),
             newest_issued_at: None,
             epoch_confirmed_at: first.started_at,
             versions: VersionTracker::default(),
@@ -113,8 +115,7 @@ impl RankAssigner {
         if self.epochs.iter().all(|known| known.epoch < epoch) {
             self.epochs.push(KnownEpoch {
                 epoch,
-                learned_at: now,
-                absent_at: self.epoch_confirmed_at,
+                min_issued_at: self.epoch_confirmed_at.max(now - MAX_EPOCH_DELAY),
             });
             // Rank starts with the epoch, so any version outranks those of an earlier one.
             self.versions.clear_versions();
@@ -314,9 +315,7 @@ impl RankAssigner {
 
     fn get_epoch(&self, issued_at: Instant) -> u64 {
         let mut epochs = self.epochs.iter();
-        let newest = epochs.rfind(|known| {
-            known.absent_at <= issued_at && known.learned_at <= issued_at + MAX_EPOCH_DELAY
-        });
+        let newest = epochs.rfind(|known| known.min_issued_at <= issued_at);
         newest.unwrap_or(&self.epochs[0]).epoch
     }
 }
@@ -363,12 +362,15 @@ mod tests {
                 compared_at: None,
             };
             Self {
-                assigner: RankAssigner::new(&Synchronization {
-                    started_at: clock.instant,
-                    epoch: 1,
-                    clock,
-                    local_clock: clock,
-                }),
+                assigner: RankAssigner::new(
+                    1,
+                    &Synchronization {
+                        started_at: clock.instant,
+                        epoch: 1,
+                        clock,
+                        local_clock: clock,
+                    },
+                ),
                 start: clock.instant,
             }
         }

@@ -7,6 +7,7 @@ use curlew_client::{
     get_unix_time_us,
 };
 use curlew_table::{Entry, Route};
+use tokio::time::Instant;
 
 use crate::mock::{Behavior, MockCluster};
 use crate::{FAULTY_NODES, get_prefix};
@@ -266,4 +267,42 @@ async fn fail_batch_that_has_waited_behind_stalled_one_without_attempt() {
     }
     let submissions = mock.submissions.lock();
     assert!(submissions.iter().all(|(_, id)| *id == submissions[0].1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the earlier change outranks the later one")]
+async fn outrank_no_later_write_above_future_version() {
+    let mock = MockCluster::start().await;
+    let build_change =
+        |version| PlannedChange::new(get_prefix(), None, build_tombstone(1, version));
+    let later = build_change(get_unix_time_us() + HOUR_US as u64);
+    let issued_at = later.issued_at - Duration::from_secs(5);
+    let later_version = submit_change(&open_writer(&mock), later).await.unwrap();
+    let earlier = PlannedChange {
+        issued_at,
+        ..build_change(later_version)
+    };
+    let version = submit_change(&open_writer(&mock), earlier).await.unwrap();
+    assert!(
+        version < later_version,
+        "the earlier change outranks the later one"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the clock is not corrected")]
+async fn correct_clock_error_that_first_node_shares() {
+    let mock = MockCluster::start().await;
+    mock.set_clock_offset(1..16, HOUR_US);
+    let connector = mock
+        .build_connector(&mock.credential)
+        .with_pinned_node(0)
+        .unwrap();
+    let key = mock.generated.operator_keys[0].clone();
+    let writer = Writer::open(mock.open_client_with(connector), key).unwrap();
+    let time_us = writer.read_time_us(Instant::now()).await.unwrap();
+    assert!(
+        time_us > get_unix_time_us() + HOUR_US as u64 / 2,
+        "the clock is not corrected"
+    );
 }

@@ -331,6 +331,21 @@ async fn report_write_that_was_decided_before_its_refusal_as_applied() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_no_collected_route_after_late_first_synchronization() {
+    let cluster = TestCluster::start("--nodes 4");
+    let key = cluster.load_config().load_operator_key().unwrap();
+    let writer = Writer::open(cluster.open_client(), key).unwrap();
+    let route = Route::new(&["192.0.2.1".parse().unwrap()], 0).ok();
+    let change = PlannedChange::new("10.1.0.0/16".parse().unwrap(), route, None);
+    cluster.retry_json("route withdraw 10.1.0.0/16");
+    change_epoch(&cluster, true);
+    tokio::time::sleep_until(change.issued_at + curlew_client::SUBMIT_TIMEOUT).await;
+    let mut write = Write::new(vec![change], VersionPolicy::Timestamp);
+    let result = retry_write(&writer, &mut write).await;
+    assert!(matches!(result, Err(Error::Refused(_))), "{result:?}");
+}
+
 #[test]
 fn drain_other_routes_if_one_does_not_fit_in_table() {
     let cluster = TestCluster::start("--nodes 4 --max-entry-count 1");

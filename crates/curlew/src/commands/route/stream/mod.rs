@@ -35,7 +35,9 @@ pub async fn stream_routes(options: &GlobalOptions) -> anyhow::Result<()> {
         move || input::read_lines(&writer, &sender)
     });
     // A controller learns of a missing quorum or an unknown key before its first line.
-    writer.get_client().read_fresh_certificate().await?;
+    let read = writer.get_client().read_fresh_certificate();
+    // The first lines need their epoch in time. After a failure, the pipeline asks again.
+    tokio::join!(read, writer.synchronize(Instant::now())).0?;
     writer.build_policy_check().map(drop)?;
     tokio::spawn({
         let writer = Arc::clone(&writer);

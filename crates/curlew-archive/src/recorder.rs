@@ -1,6 +1,7 @@
 //! Follows a cluster, and passes its views to an [`ArchiveWriter`].
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use curlew_client::Connector;
 use curlew_client::follower::{Follower, FollowerConfig};
@@ -58,11 +59,17 @@ pub async fn record_views(
 }
 
 async fn forward_views(mut follower: Follower, sender: &mpsc::Sender<ReceivedView>) -> Result<()> {
+    let (status, mut subscription_count) = (follower.watch_status(), 0);
     while let Ok(permit) = sender.reserve().await {
         match follower.receive_adoption().await {
             Ok(adoption) => permit.send(ReceivedView {
                 is_transfer: adoption.base == adoption.view.get_height(),
+                is_first_of_subscription: {
+                    let count = status.borrow().subscription_count;
+                    std::mem::replace(&mut subscription_count, count) != count
+                },
                 view: adoption.view,
+                received_at: Instant::now(),
             }),
             Err(error @ curlew_client::Error::Unauthorized(_)) => return Err(error.into()),
             Err(error) => tracing::warn!(%error, "no view received; still trying"),

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_rpc::tls::{self, Credential, ServerIdentity};
-use curlew_rpc::transport::{Repoll, TaskGroup};
+use curlew_rpc::transport::{Channel, Repoll, TaskGroup, wrap_channel};
 use curlew_types::{Cluster, NodeIndex, NodeKey, NodeSet, RegionIndex};
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::ServerName;
@@ -17,7 +17,7 @@ use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
-use tonic::transport::{Channel, Endpoint, Uri};
+use tonic::transport::{Endpoint, Uri};
 use tower::Service;
 use tower::util::BoxService;
 
@@ -52,6 +52,7 @@ pub struct Connector {
     region: RegionIndex,
     is_low_priority: bool,
     keepalive_factor: u32,
+    connect_timeout: Duration,
 }
 
 impl Connector {
@@ -81,6 +82,7 @@ impl Connector {
             certificates: Arc::default(),
             is_low_priority: false,
             keepalive_factor: 1,
+            connect_timeout: CONNECT_TIMEOUT,
             cluster,
             credential,
             addresses: addresses.into(),
@@ -127,6 +129,13 @@ impl Connector {
     pub(crate) fn with_slow_keepalive(self) -> Self {
         Self {
             keepalive_factor: SLOW_KEEPALIVE_FACTOR,
+            ..self
+        }
+    }
+
+    pub(crate) fn with_connect_timeout(self, connect_timeout: Duration) -> Self {
+        Self {
+            connect_timeout,
             ..self
         }
     }
@@ -215,20 +224,19 @@ impl Connector {
     /// Returns a new channel that connects at its first call, and again after a failure.
     /// Panics if `node` is out of range.
     pub fn connect_node(&self, node: NodeIndex) -> Result<Channel> {
-        Ok(build_endpoint(self.keepalive_factor)
-            .connect_with_connector_lazy(self.build_node_dialer(node)?))
+        Ok(self.build_lazy_channel(self.build_node_dialer(node)?))
     }
 
     /// Like [`Self::connect_node`], for an edge relay at `address` (`HOST:PORT`) that serves other relays.
     pub fn connect_relay(&self, address: impl ToString) -> Result<Channel> {
         let dialer = self.build_dialer(address.to_string(), ServerIdentity::Relay)?;
-        Ok(build_endpoint(self.keepalive_factor).connect_with_connector_lazy(dialer))
+        Ok(self.build_lazy_channel(dialer))
     }
 
     /// Like [`Self::connect_node`], for a node that this epoch need not list.
     pub fn connect_identity(&self, address: SocketAddr, identity_key: NodeKey) -> Result<Channel> {
         let dialer = self.build_dialer(address.to_string(), ServerIdentity::Node(identity_key))?;
-        Ok(build_endpoint(self.keepalive_factor).connect_with_connector_lazy(dialer))
+        Ok(self.build_lazy_channel(dialer))
     }
 
     /// Like [`Self::connect_node`], but completes the handshakes first.
@@ -239,6 +247,7 @@ impl Connector {
         build_endpoint(self.keepalive_factor)
             .connect_with_connector(dialer)
             .await
+            .map(wrap_channel)
             .map_err(|error| tonic::Status::from_error(error.into()))
     }
 
@@ -259,6 +268,10 @@ impl Connector {
         }
     }
 
+    fn build_lazy_channel(&self, dialer: Dialer) -> Channel {
+        wrap_channel(build_endpoint(self.keepalive_factor).connect_with_connector_lazy(dialer))
+    }
+
     fn build_node_dialer(&self, node: NodeIndex) -> Result<Dialer> {
         let identity = ServerIdentity::Node(self.cluster.get_node(node).identity_key);
         self.build_dialer(self.addresses[usize::from(node)].to_string(), identity)
@@ -271,9 +284,9 @@ impl Connector {
                 .alpn_protocols
                 .push(tls::LOW_PRIORITY_PROTOCOL.to_vec());
         }
-        let config = Arc::new(config);
+        let (config, timeout) = (Arc::new(config), self.connect_timeout);
         Ok(BoxService::new(tower::service_fn(move |_: Uri| {
-            open_stream(address.clone(), Arc::clone(&config))
+            open_stream(address.clone(), Arc::clone(&config), timeout)
         })))
     }
 }
@@ -281,7 +294,11 @@ impl Connector {
 type Stream = TokioIo<TlsStream<TcpStream>>;
 type Dialer = BoxService<Uri, Stream, io::Error>;
 
-async fn open_stream(address: String, config: Arc<rustls::ClientConfig>) -> io::Result<Stream> {
+async fn open_stream(
+    address: String,
+    config: Arc<rustls::ClientConfig>,
+    timeout: Duration,
+) -> io::Result<Stream> {
     let handshakes = async {
         let stream = TcpStream::connect(&address).await?;
         stream.set_nodelay(true)?;
@@ -291,10 +308,10 @@ async fn open_stream(address: String, config: Arc<rustls::ClientConfig>) -> io::
             .await
             .map(TokioIo::new)
     };
-    tokio::time::timeout(CONNECT_TIMEOUT, handshakes)
+    tokio::time::timeout(timeout, handshakes)
         .await
         .unwrap_or_else(|_| {
-            let message = format!("no connection to {address} within {CONNECT_TIMEOUT:?}");
+            let message = format!("no connection to {address} within {timeout:?}");
             Err(io::Error::new(io::ErrorKind::TimedOut, message))
         })
 }

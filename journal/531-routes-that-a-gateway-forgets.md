@@ -12,7 +12,7 @@ tagged entry comes from a recovery, and a higher one from another gateway. An ab
 Cost: version 3 of the import log, with 48 more bytes per prefix. Versions 1 and 2 are converted. A false positive of the filter replaces another gateway's
 restored route until that gateway writes it again. Without a bound, a router could grow the log without limit.
 
-**What remains.** A `revert` of 0.2.0 set no tag, and a log of 0.2.0 also claims a manual route that merely equals the router's. The table and the log are the
+**What remains.** A `revert` before the upgrade from 0.2.0 set no tag, and a log of 0.2.0 also claims a manual route that merely equals the router's. The table and the log are the
 same in both cases, so withdrawing one would withdraw the other. We keep the route. A backup from before a collection can also restore a prefix whose claim the
 collection has ended.
 

@@ -71,7 +71,12 @@ impl Claim {
 
     /// Returns the claim while the table holds another writer's route in `entry`. It ends for the
     /// routes other than the `announced` one, unless their request can still replace `entry`.
-    pub fn with_override(&self, announced: Option<&Route>, entry: &Entry) -> Self {
+    pub fn with_override(
+        &self,
+        announced: Option<&Route>,
+        entry: &Entry,
+        operator_id: u32,
+    ) -> Self {
         let may_replace_entry = |route: &Route| {
             VersionTag::from_entry(entry).is_some()
                 || (entry.route.iter()).any(|other| route.get_metric() < other.get_metric())
@@ -82,6 +87,9 @@ impl Claim {
         });
         if claim.iter_routes().next().is_none() {
             claim = claim.with_withdrawal();
+        } else if entry.route != claim.certified {
+            // Any equal route of another writer that a log of version 1 has claimed is gone.
+            claim.operator_id.get_or_insert(operator_id);
         }
         claim
     }

@@ -241,7 +241,11 @@ impl Importer {
                     None => None,
                 };
                 self.overridden_prefixes.extend(announced.map(|_| prefix));
-                claims.update_claim(prefix, claim.with_override(announced, &current?), view);
+                claims.update_claim(
+                    prefix,
+                    claim.with_override(announced, &current?, operator_id),
+                    view,
+                );
             }
             Action::Adopt(route) => {
                 claims.update_claim(prefix, claim.with_certified(route, operator_id), view)

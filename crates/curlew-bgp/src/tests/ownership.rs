@@ -174,6 +174,21 @@ fn write_log(version: u32, record: impl borsh::BorshSerialize) -> tempfile::Temp
 }
 
 #[test]
+fn own_route_of_version_1_that_is_restored_after_upgrade() {
+    let route = build_route("10.0.0.1");
+    let claim = Claim {
+        certified: Some(route.clone()),
+        ..Claim::default()
+    };
+    let restored = build_entry(2, 2, Some(route.clone()));
+    for (next_hop, expected) in [("10.0.0.2", true), ("10.0.0.1", false)] {
+        let entry = build_entry(2, 1, Some(build_route(next_hop)));
+        let claim = claim.with_override(Some(&route), &entry, 1);
+        assert_eq!(claim.owns_entry(&restored, 1), expected);
+    }
+}
+
+#[test]
 fn read_claims_of_version_2() {
     let prefix = parse_prefix("10.1.0.0/16");
     let claim = Claim {

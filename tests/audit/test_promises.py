@@ -132,12 +132,23 @@ def test_promises_hold_with_invalid_signatures(tmp_path):
     check_promises(tmp_path, inject_faults)
 
 
-@pytest.mark.xdist_group("first_worker")
-def test_checker_detects_real_data_loss_beyond_the_fault_bound(tmp_path):
+@pytest.fixture(scope="module")
+def rollback_violations(tmp_path_factory):
     async def inject_faults(scenario):
         await scenario.roll_back_all_disks()
         await scenario.wait_until_voting()
         await scenario.wait_for_calls(ALL_NODES)
 
-    _, checker = run_audit(tmp_path, inject_faults)
-    assert {"saved", "comparable"} <= checker.violations.keys()
+    _, checker = run_audit(tmp_path_factory.mktemp("rollback"), inject_faults)
+    return checker.violations
+
+
+@pytest.mark.xdist_group("first_worker")
+def test_checker_detects_real_data_loss_beyond_the_fault_bound(rollback_violations):
+    assert {"saved", "comparable"} <= rollback_violations.keys()
+
+
+@pytest.mark.xdist_group("first_worker")
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="old disks vote through a cold start")
+def test_saved_updates_survive_rollback_of_all_disks(rollback_violations):
+    assert "saved" not in rollback_violations

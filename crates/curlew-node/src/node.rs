@@ -108,12 +108,15 @@ pub fn run_node_with(config: NodeConfig, hooks: Hooks) -> Result<(), Error> {
             .map_err(|cause| build_storage_error(directory, cause))
     };
     if state.cluster_hash != cluster.get_hash() {
+        let view = state.decided.get_view().or(state.previous_view.as_ref());
+        let previous_view = view.filter(|_| !state.is_lost).cloned();
         state = enter_epoch(
             Handover::from_state(&state),
             &mut storage,
             &cluster,
             membership.node,
         )?;
+        state.previous_view = previous_view;
     }
     while let Some((stopped_storage, handover)) =
         host.run_epoch(cluster, membership, storage, state)?

@@ -129,6 +129,8 @@ pub struct DurableState {
     pub is_sealed: bool,
     pub evidence: Vec<Evidence>,
     pub rate_limits: RateLimitState,
+    /// The last view of an earlier epoch, if `decided` has none and a restart has ended its publication.
+    pub previous_view: Option<View>,
 }
 
 /// The newest decided table that a node holds.
@@ -198,6 +200,7 @@ impl DurableState {
             is_sealed: false,
             evidence: Vec::new(),
             rate_limits: RateLimitState::default(),
+            previous_view: None,
         }
     }
 

@@ -51,7 +51,7 @@ impl Safety {
                 state.signed_height,
             ),
             fence: Fence::new(context.node, state.is_lost, disk_height, context.now),
-            startup: Startup::new(context.now),
+            startup: Startup::new(context.now, state.previous_view),
             is_sealed: state.is_sealed,
             entered_epoch_at: None,
         }
@@ -149,6 +149,7 @@ impl Safety {
             is_sealed: self.is_sealed,
             evidence: context.penalties.evidence.values().cloned().collect(),
             rate_limits: Default::default(),
+            previous_view: None,
         };
         context.outbox.persist_record(state.to_checkpoint());
     }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use curlew_table::{Delta, Table};
 use curlew_types::{
-    Cluster, CompressedChange, Hash, RequestId, View, WireRequest, verify_certificate,
-    verify_requests, verify_term_certificate,
+    Cluster, CompressedChange, Hash, RequestId, View, WireCertificate, WireRequest,
+    verify_certificate, verify_requests, verify_term_certificate,
 };
 use indexmap::IndexMap;
 
@@ -39,6 +39,8 @@ pub struct Recovery {
     pending: IndexMap<RequestId, WireRequest>,
     state: Option<Checkpoint>,
     rate_limits: RateLimitState,
+    /// The view before the last `LogRecord::Epoch`, until the next adoption.
+    previous_view: Option<(WireCertificate, Table)>,
 }
 
 impl Recovery {
@@ -51,6 +53,7 @@ impl Recovery {
             pending: IndexMap::new(),
             state: None,
             rate_limits: RateLimitState::default(),
+            previous_view: None,
         }
     }
 
@@ -83,6 +86,7 @@ impl Recovery {
                 let height = certificate.header.height;
                 let is_reset = height >= state.signed_height;
                 state.certificate = Some(certificate);
+                self.previous_view = None;
                 self.apply_change(change)?;
                 if is_reset {
                     self.pending.clear();
@@ -104,9 +108,13 @@ impl Recovery {
                     change,
                     is_lost,
                 },
-                Some(_),
+                Some(previous),
             ) => {
+                let certificate = previous.certificate.take().filter(|_| !previous.is_lost);
                 self.join_requests();
+                if let Some(certificate) = certificate {
+                    self.previous_view = Some((certificate, self.table.clone()));
+                }
                 self.table = change.apply(&self.table);
                 let state = DurableState {
                     cluster_hash,
@@ -174,6 +182,11 @@ impl Recovery {
             Some(wire) => Decided::Certified(View::new(verify_certificate(wire, cluster)?, table)?),
             None => Decided::new_starting(cluster, table),
         };
+        // A snapshot that was written in the next epoch no longer yields that view's table.
+        let previous_view = self.previous_view.and_then(|(wire, table)| {
+            let cluster = self.cluster.select_epoch(wire.header.cluster_hash);
+            View::new(verify_certificate(wire, cluster).ok()?, table).ok()
+        });
         Ok(DurableState {
             cluster_hash: state.cluster_hash,
             decided,
@@ -187,6 +200,7 @@ impl Recovery {
             is_sealed: state.is_sealed,
             evidence: state.evidence,
             rate_limits: self.rate_limits,
+            previous_view,
         })
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use curlew_types::{
-    Adoption, Certificate, Change, Height, Request, WireCertificate, sign_boot_request,
+    Adoption, Certificate, Change, Height, Request, View, WireCertificate, sign_boot_request,
 };
 
 use super::Safety;
@@ -44,10 +44,12 @@ pub(super) struct Startup {
     /// Until then the running transfer may still deliver a newer view.
     transfer_deadline: Duration,
     cold_started_at: Option<Duration>,
+    /// See [`crate::DurableState::previous_view`].
+    previous_view: Option<View>,
 }
 
 impl Startup {
-    pub fn new(now: Duration) -> Self {
+    pub fn new(now: Duration, previous_view: Option<View>) -> Self {
         Self {
             newer_view_at: now,
             has_published: false,
@@ -55,6 +57,7 @@ impl Startup {
             transferred_bytes: 0,
             transfer_deadline: now,
             cold_started_at: None,
+            previous_view,
         }
     }
 }
@@ -141,11 +144,15 @@ impl Safety {
             }
             Role::Voting => true,
         };
-        if may_publish
-            && !self.startup.has_published
-            && let Some(view) = self.acceptor.get_decided().get_view()
-        {
-            self.startup.has_published = true;
+        let view = if let Some(view) = self.acceptor.get_decided().get_view() {
+            self.startup.previous_view = None;
+            (may_publish && !std::mem::replace(&mut self.startup.has_published, true))
+                .then(|| view.clone())
+        } else {
+            let is_due = may_publish && now >= self.startup.newer_view_at + read_timeout;
+            self.startup.previous_view.take_if(|_| is_due)
+        };
+        if let Some(view) = view {
             let adoption = Adoption {
                 view: view.clone(),
                 base: view.get_height(),

@@ -109,3 +109,23 @@ fn commit_in_time_after_long_cut_under_proposer_that_signs_only_term_votes() -> 
     commit_update(&mut simulator, honest, COMMIT_TIMEOUT)?;
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "a quorum is reported without commits")]
+fn commit_or_report_no_quorum_when_one_link_joins_two_halves() {
+    let (mut simulator, proposer) = start_cluster(Config::new(8, 1)).unwrap();
+    let [remote, half @ ..] = select_others::<5>(&simulator, proposer);
+    simulator
+        .apply_fault(NodeSet::from_iter(half), Fault::Isolate)
+        .unwrap();
+    simulator
+        .apply_fault(NodeSet::from_iter([half[0], remote]), Fault::Heal)
+        .unwrap();
+    simulator.run_for(TIMEOUT).unwrap();
+    let status = simulator.get_status(remote).unwrap();
+    assert!(
+        status.reachable.len() < simulator.get_keys().cluster.get_quorum()
+            || commit_update(&mut simulator, remote, TIMEOUT).is_ok(),
+        "a quorum is reported without commits"
+    );
+}

@@ -52,8 +52,8 @@ fn limit_operator_that_submits_through_all_nodes() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn count_concurrent_requests_toward_max_entry_count() -> Result<()> {
+/// Submits three requests, of which two fit, at the nodes that follow the proposer by `node_offsets`.
+fn check_max_entry_count(node_offsets: [curlew_types::NodeIndex; 3]) -> Result<()> {
     let (mut simulator, proposer) = start_cluster(Config {
         operators: Operators {
             max_entry_count: 250,
@@ -62,21 +62,35 @@ fn count_concurrent_requests_toward_max_entry_count() -> Result<()> {
         ..Config::new(4, 1)
     })?;
     let mut requests = Vec::new();
-    for first_index in [0, 100, 200] {
+    for (first_index, node_offset) in [0, 100, 200].into_iter().zip(node_offsets) {
         let updates = (first_index..first_index + 100).map(|index| build_update(index, 1, None));
         let request = simulator.sign_updates(&Vec::from_iter(updates))?;
-        simulator.submit_request((proposer + 1) % 4, &request);
+        simulator.submit_request((proposer + node_offset) % 4, &request);
         requests.push(request);
     }
     simulator.run_for(SECOND)?;
-    let replies = Vec::from_iter(requests.iter().map(|request| simulator.get_reply(request)));
+    let refusals = Vec::from_iter(requests.iter().filter_map(|request| {
+        simulator
+            .get_reply(request)
+            .expect("the request has no reply")
+            .as_ref()
+            .err()
+    }));
+    assert!(!refusals.is_empty(), "max_entry_count is exceeded");
     assert!(matches!(
-        replies[..],
-        [
-            Some(Ok(_)),
-            Some(Ok(_)),
-            Some(Err(curlew_protocol::Refusal::TableFull { .. }))
-        ]
+        refusals[..],
+        [curlew_protocol::Refusal::TableFull { .. }]
     ));
     Ok(())
+}
+
+#[test]
+fn count_concurrent_requests_toward_max_entry_count() -> Result<()> {
+    check_max_entry_count([1; 3])
+}
+
+#[test]
+#[should_panic(expected = "max_entry_count is exceeded")]
+fn count_requests_of_different_nodes_toward_max_entry_count() {
+    check_max_entry_count([1, 2, 3]).unwrap();
 }

@@ -9,7 +9,10 @@ use curlew_node::storage::{
     self, Disk, FileDisk, LOG_FILE_NAMES, SNAPSHOT_FILE_NAME, SnapshotProgress, Storage,
     StorageEvent, StorageOptions, StorageThread,
 };
-use curlew_protocol::{Decided, DurableState, LogRecord, LoggedChange};
+use curlew_protocol::{
+    Action, Decided, DurableState, EpochChange, Event, LogRecord, LoggedChange, Now, Replica,
+    ReplicaConfig, StateMachine,
+};
 use curlew_simulator::{Keys, SimulatedDisk, build_update};
 use curlew_table::{Entry, Record, Table};
 use curlew_types::frame::{FileFormat, Framing};
@@ -472,5 +475,39 @@ fn request_no_checkpoint_for_size_of_previous_checkpoint() -> Result<()> {
     assert!(!storage.is_log_full(0));
     storage.commit_records(&[state.to_checkpoint()])?;
     assert!(storage.is_log_full(0));
+    Ok(())
+}
+
+#[test]
+fn serve_last_view_after_restart_in_epoch_without_view() -> Result<()> {
+    let workload = Workload::new(3)?;
+    let (disk, cluster) = (workload.create_disk(0)?, workload.keys.cluster.clone());
+    let record = LogRecord::Epoch {
+        cluster_hash: cluster.get_hash(),
+        change: EpochChange::Discard,
+        is_lost: false,
+    };
+    workload
+        .run_rounds(disk.clone(), &mut 0)?
+        .commit_records(&[record])?;
+    let config = ReplicaConfig {
+        cluster,
+        node: 0,
+        signer: workload.keys.get_signer(0),
+        seed: [0; 32],
+    };
+    let get_time = |time_s| Now {
+        monotonic: Duration::from_secs(time_s),
+        unix_us: 0,
+    };
+    let mut replica = Replica::new(config, workload.recover_state(disk)?, get_time(0));
+    for (time_s, expected_sequence) in [(1, None), (2, Some(3))] {
+        let actions = replica.handle_event(get_time(time_s), Event::Timer);
+        let sequence = actions.iter().find_map(|action| match action {
+            Action::Publish(adoption) => Some(adoption.view.get_height().sequence),
+            _ => None,
+        });
+        assert_eq!(sequence, expected_sequence);
+    }
     Ok(())
 }

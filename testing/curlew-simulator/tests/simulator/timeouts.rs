@@ -173,11 +173,11 @@ fn report_timed_out_request_until_next_receipt() -> Result<()> {
     let (mut simulator, proposer) = start_cluster(Config::new(4, 1))?;
     let node = (proposer + 1) % 4;
     simulator.set_message_filter(|_, _, message| {
-        let has_requests = matches!(
+        let may_hold_vote = matches!(
             message,
-            Message::Forward { .. } | Message::Announcement { .. }
+            Message::Vote { .. } | Message::Partial(_) | Message::Envelope(_)
         );
-        (!has_requests).then_some(Duration::ZERO)
+        (!may_hold_vote).then_some(Duration::ZERO)
     });
     for expected in [true, false] {
         let request = simulator.sign_updates(&[build_update(0, 1, None)])?;

@@ -9,7 +9,7 @@
 | Before | Now |
 | --- | --- |
 | The mesh discarded a stream message after 5 s, also in transmission | It keeps the oldest for 120 s, as for chunks, and discards only those behind it |
-| Each new proposer sent all undecided bodies again | Voters fetch the bodies of earlier proposals that they lack |
+| Each new proposer sent all undecided bodies again | Only the first successor sends them, and no large request. Voters fetch what they lack. |
 | Received bodies expired after 2 s, and a nacked one was dropped if the term had ended | They stay until the next adoption |
 | A discarded copy used up one of a peer's two | Congestion without certificates renews one |
 | The proposer's window counted updates, and neither `pending` nor running verifications | It counts bytes too, and both of these |
@@ -20,9 +20,12 @@ so the first column shows that the mesh fix alone is not enough. The protocol's 
 | Load | Mesh fix alone | All |
 | --- | --- | --- |
 | One request, 6 s of link time | 25, 32, 26 and 5 s | 5, 6, 5 and 11 s |
-| An import, 12 s of link time at each of four nodes | No commit in 120 s (first seed) | 17, 20, 23 and 12 s |
+| An import, 12 s of link time at each of four nodes | No commit in 120 s (first seed) | 17, 12, 23 and 12 s |
 
-**Cost.** After a change of proposer, a region that lacks an inherited batch needs one fetch. The smallest window holds 700 KB, which slows the start of an import with over 16 bytes per route.
+**Failed attempt.** The first version sent no inherited batch again, and counted all verifications and `pending` against the announced requests of a new term. Under `collude` at 4,000 requests/s on 0.8 cores,
+two of four seeds then failed 214 and 1,274 updates, against none of five before. Sending every batch again once, also large ones, removed that but gave waits of up to 19 and 34 s above.
+
+**Cost.** After a change of proposer, a region that lacks such a batch needs one fetch. The smallest window holds 700 KB, which slows the start of an import with over 16 bytes per route.
 Neither was measured on real processes. A peer that stops reading holds one stream message for 120 s. The ingress windows and the clients' credit still count updates, since cost is part of the API.
 
 **Tests.** `narrow_links.rs` in the simulator, and `deliver_stream_message_that_needs_longer_than_send_timeout`.

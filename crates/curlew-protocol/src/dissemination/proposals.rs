@@ -83,9 +83,10 @@ impl Dissemination {
     ) -> Vec<(NodeSet, BatchBody)> {
         let store_batch = |batch: &Batch| {
             store.insert_verified(batch, context.now);
-            // Most voters hold the batches of earlier proposals, and the others fetch them. Sending
-            // them again in each term would keep slow links full.
-            if store.is_named(&batch.get_id()) {
+            // The first proposer may have withheld the batch, so its successor sends it again.
+            // Doing so in every term, or for a large request, would keep slow links full. Voters fetch those.
+            let is_small = batch.get_body().get_byte_count() <= MAX_BATCH_BYTES;
+            if store.get_term_count(&batch.get_id()) > u32::from(is_small) {
                 return None;
             }
             take_unsent(

@@ -54,6 +54,7 @@ use crate::recent_ids::RecentIds;
 use crate::safety::{ProposalChain, Safety};
 use crate::tuning::{
     EFFICIENT_BATCH_BYTES, MAX_BATCH_BYTES, REQUEST_LIFETIME, VERIFICATION_INTERVAL,
+    WINDOW_BYTES_PER_COST,
 };
 
 /// Proposed batches and queued ones each have this many jobs, so neither can starve the other.
@@ -196,13 +197,12 @@ impl Mempool {
         if self.is_proposing {
             self.has_proposed_since_adoption = true;
             self.intake.restart(safety, context.now);
-            let min_window = self.load_meter.compute_min_proposer_window();
-            let mut window =
-                (min_window / 2).min(min_window.saturating_sub(self.intake.tracker.get_cost()));
+            let mut window = self.load_meter.compute_min_proposer_window() / 2;
             let announced =
                 (previous.tracker.iter().map(|entry| &entry.request)).take_while(|request| {
                     let is_open = window > 0;
-                    window = window.saturating_sub(request.get_cost());
+                    let byte_cost = request.get_bytes().len() / WINDOW_BYTES_PER_COST;
+                    window = window.saturating_sub(request.get_cost().max(byte_cost));
                     is_open
                 });
             (self.intake).add_requests(announced, Some(&self.rate_limits), context.now);
@@ -309,7 +309,10 @@ impl Mempool {
     }
 
     fn get_open_classes(&self, context: &Context) -> &'static [Class] {
-        (self.intake).get_open_classes(context, &self.load_meter, self.queue_job_bytes.iter().sum())
+        // Only a job with a large request can exceed the window by much.
+        let large_jobs =
+            (self.queue_job_bytes.iter()).filter(|bytes| **bytes > 2 * MAX_BATCH_BYTES);
+        (self.intake).get_open_classes(context, &self.load_meter, large_jobs.sum())
     }
 
     fn get_job_deadline(&self, context: &Context) -> Option<Duration> {

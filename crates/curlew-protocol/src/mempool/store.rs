@@ -33,6 +33,9 @@ struct Entry {
     body: Option<BatchBody>,
     state: State,
     is_named: bool,
+    is_named_in_term: bool,
+    /// The number of ended terms in which a proposal named the batch.
+    term_count: u32,
     /// The peer that sent the body, until a proposal names it.
     charged_peer: Option<NodeIndex>,
     used_at: Duration,
@@ -137,14 +140,16 @@ impl BatchStore {
         self.use_entry(id, now);
         let entry = self.entries.get_mut(&id).expect("use_entry has added it");
         entry.release_charge(&mut self.unnamed_bytes);
+        entry.is_named_in_term = true;
         if !std::mem::replace(&mut entry.is_named, true) && entry.body.is_some() {
             self.verification_queues[0].push_back(id);
         }
         entry.body.is_none()
     }
 
-    pub fn is_named(&self, id: &BatchId) -> bool {
-        self.entries.get(id).is_some_and(|entry| entry.is_named)
+    /// Returns how many earlier terms have proposed the batch `id`.
+    pub fn get_term_count(&self, id: &BatchId) -> u32 {
+        self.entries.get(id).map_or(0, |entry| entry.term_count)
     }
 
     pub(super) fn get_body(&self, id: &BatchId) -> Option<&BatchBody> {
@@ -194,6 +199,7 @@ impl BatchStore {
         for entry in self.entries.values_mut() {
             entry.release_charge(&mut self.unnamed_bytes);
             entry.transmissions = Transmissions::default();
+            entry.term_count += u32::from(std::mem::take(&mut entry.is_named_in_term));
         }
     }
 

@@ -136,8 +136,11 @@ fn keep_latency_promise_for_gateways_after_restart_of_all_nodes() {
 #[test]
 #[should_panic(expected = "P5 is violated")]
 fn keep_latency_promise_behind_backlog_of_partition() {
-    let arguments = format!("partition-half --retry-without-quorum {SCALED_PEAK}");
-    check_recovery_then_promise(&arguments, 7 + RECOVERY_S);
+    for seed in 1..=5 {
+        let arguments =
+            format!("partition-half --retry-without-quorum {SCALED_PEAK} --seed {seed}");
+        check_recovery_then_promise(&arguments, 7 + RECOVERY_S);
+    }
 }
 
 #[test]

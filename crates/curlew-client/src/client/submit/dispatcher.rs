@@ -218,9 +218,14 @@ impl Dispatcher {
                     self.set.demote_stream(index, Health::Late, now);
                 }
             }
-            FailureKind::Unauthorized | FailureKind::Refused if is_confirmed => {}
             FailureKind::Unauthorized | FailureKind::Refused => {
-                self.record_fault(node, Health::Late, failure.clone(), now)
+                // The node judges requests again, even if it admits none.
+                if !stream.is_draining() {
+                    stream.health = stream.health.min(Health::Late);
+                }
+                if !is_confirmed {
+                    self.record_fault(node, Health::Late, failure.clone(), now);
+                }
             }
             _ => self.record_fault(node, Health::Failed, failure.clone(), now),
         }

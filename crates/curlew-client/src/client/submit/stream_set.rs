@@ -30,7 +30,7 @@ pub enum Health {
     Suspected,
     /// Until it commits a new request in time.
     Late,
-    /// Broken or unavailable. It gets only probes, until it commits one.
+    /// Broken or unavailable. It gets only probes, until it commits or denies one.
     Failed,
 }
 

@@ -618,3 +618,20 @@ fn leave_draining_region_without_repeating_requests() {
         );
     }
 }
+
+#[test]
+fn confirm_refusals_after_outage_without_any_receipt() {
+    for seed in 0..20 {
+        let run = Run::simulate(0, seed, 1, 30_000, |sent| match sent.time_ms {
+            ..FAULT_MS => Refuse(FailureKind::Unavailable, 0),
+            _ => Refuse(FailureKind::Refused, 0),
+        });
+        for (_, result) in run.list_results(10_000..30_000) {
+            assert!(
+                matches!(result, Err(Error::Refused(_))),
+                "{}: {result:?}",
+                run.name
+            );
+        }
+    }
+}

@@ -25,6 +25,20 @@ so the first column shows that the mesh fix alone is not enough. The protocol's 
 **Failed attempt.** The first version sent no inherited batch again, and counted all verifications and `pending` against the announced requests of a new term. Under `collude` at 4,000 requests/s on 0.8 cores,
 two of four seeds then failed 214 and 1,274 updates, against none of five before. Sending every batch again once, also large ones, removed that but gave waits of up to 19 and 34 s above.
 
+**Not fixed: sustained overload** (entry 483). It now reproduces in simulated time: `simulate-load healthy --nodes 8 --rate 6000 --link-mbit-s 2 --gateways --duration-s 16`, where the links carry about
+2,300 requests/s. One run each, and none is kept:
+
+| Variant | Receipts/s | Term changes |
+| --- | --- | --- |
+| The fix above | 418 | 13 |
+| A: no announcement over a congested link, or by a congested proposer | 928 | 13 |
+| C: a backoff once f + 1 links have been congested for 750 ms | 963 | 15 |
+| A and C | 909 | 14 |
+| A and C, and no own complaints during a backoff | 1,028 | 7 |
+
+The previous release gives 896 and 15, but its simulated links refuse and discard less. Most terms end by an overdue request, and the ingress minimums admit 16 s of link time. On real processes, 16 nodes
+on such links also failed 50,295 updates, at a load average of over 100. `keep_throughput_under_sustained_overload_of_links` is the expected failure.
+
 **Cost.** After a change of proposer, a region that lacks such a batch needs one fetch. The smallest window holds 700 KB, which slows the start of an import with over 16 bytes per route.
 Neither was measured on real processes. A peer that stops reading holds one stream message for 120 s. The ingress windows and the clients' credit still count updates, since cost is part of the API.
 

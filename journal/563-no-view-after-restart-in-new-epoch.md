@@ -5,7 +5,6 @@
 **Cause.** Recovery replaced the state at the `Epoch` record, so the last certified view existed only in the earlier process.
 
 **Fix.** Recovery keeps that view until the next adoption. A node whose disk is not lost serves it after the usual timeout without catch-up progress.
-It is still missing if a snapshot that began in the old epoch was finished from a view of the new one, but then the log has that view.
 
 **Cost.** One more certificate check at such a start.
 

@@ -4,7 +4,7 @@
 
 **Cause.** One dump replaced the resolver's routes, although Linux skips an IPv6 route for each concurrent deletion. Notifications were applied to a list of paths, which merged distinct IPv4 routes and ignored prepending, which route a replacement hits, and blackhole objects. Nothing read the routes again.
 
-**Fix.** The resolver keeps one record per IPv4 route or IPv6 path, in the kernel's order. Dumps run on their own thread, every 60 s and after silent deletions, and the notifications of that period are replayed on the result. An IPv6 route that a dump omits stays until eight dumps in a row have omitted it. Any IPv6 difference starts another dump after 100 ms.
+**Fix.** The resolver keeps one record per IPv4 route or IPv6 path, in the kernel's order. Dumps run on their own thread, every 60 s and after silent deletions, and the notifications of that period are replayed on the result. An IPv6 route that a dump omits stays until eight dumps in a row have omitted it. Another dump follows after 100 ms if one finds a new IPv6 route, omits one again, or omits one after a silent change. Repeating at every omission, as the first version did, would never stop during churn.
 
 | Rejected | Objection |
 | --- | --- |

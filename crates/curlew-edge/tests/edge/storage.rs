@@ -309,3 +309,17 @@ async fn refuse_view_of_cut_off_source_after_damage_with_slow_clock() {
 async fn refuse_replayed_views_after_damage_with_slow_clock() {
     check_refusal_of_older_views_with_slow_clock(3).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn store_view_after_segment_with_maximum_number() {
+    let (mut fixture, directory, _) = create_data_directory().await;
+    let [first, last] = [0, u64::MAX].map(|number| directory.path().join(format!("log-{number}")));
+    fs::rename(first, last).unwrap();
+    let relay = fixture.start_relay(&directory).await;
+    let server = fixture.start_server(1, build_options());
+    let view = fixture.publish_view(&[&server], generate_routes(5, 0..10));
+    wait_for_install(&relay, &view).await;
+    relay.stop().await;
+    drop(server);
+    check_stored_view(&fixture, &directory, &view).await;
+}

@@ -131,15 +131,16 @@ impl HostRoutes {
     }
 
     /// Adds the IPv6 routes of `previous` that the dump `self` may have skipped. Returns whether
-    /// the IPv6 routes of the two differ, so that another dump must decide.
-    pub fn restore_omitted_routes(&mut self, previous: &Self) -> bool {
+    /// another dump should follow. During churn each dump skips other routes, so a first omission
+    /// counts only if `is_deletion_expected`.
+    pub fn restore_omitted_routes(&mut self, previous: &Self, is_deletion_expected: bool) -> bool {
         let count_routes = |routes: &Self| -> usize {
             routes
                 .iter_ipv6_prefixes()
                 .map(|(_, routes)| routes.len())
                 .sum()
         };
-        let mut has_difference = count_routes(self) != count_routes(previous);
+        let mut has_suspect = false;
         for (key, known) in previous.iter_ipv6_prefixes() {
             for route in known {
                 let listed = self.get_routes(key);
@@ -149,15 +150,15 @@ impl HostRoutes {
                 {
                     continue;
                 }
-                has_difference = true;
                 let mut route = route.clone();
                 route.omission_count += 1;
+                has_suspect |= is_deletion_expected || route.omission_count > 1;
                 if route.omission_count < MAX_OMISSION_COUNT {
                     self.set_routes(*key, [listed, &[route]].concat());
                 }
             }
         }
-        has_difference
+        has_suspect || count_routes(self) != count_routes(previous)
     }
 
     pub fn iter_routes(&self) -> impl Iterator<Item = &HostRoute> {

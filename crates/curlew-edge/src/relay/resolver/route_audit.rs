@@ -20,6 +20,9 @@ pub struct RouteAudit {
     own_protocol: u8,
     due_at: Instant,
     dump: Option<oneshot::Receiver<io::Result<HostRoutes>>>,
+    /// Whether the next dump, and whether the running one, follows a silent change.
+    is_next_requested: bool,
+    is_requested: bool,
     /// The notifications since `dump` started.
     changes: Vec<(RouteChange, KernelRoute)>,
 }
@@ -31,13 +34,15 @@ impl RouteAudit {
             own_protocol,
             due_at: Instant::now(),
             dump: None,
+            is_next_requested: false,
+            is_requested: false,
             changes: Vec::new(),
         }
     }
 
     /// A running dump may be outdated, so another follows it.
     pub fn request_dump(&mut self) {
-        self.due_at = Instant::now();
+        (self.due_at, self.is_next_requested) = (Instant::now(), true);
     }
 
     pub fn record_change(&mut self, change: RouteChange, route: KernelRoute) {
@@ -58,7 +63,7 @@ impl RouteAudit {
                     for (change, route) in changes {
                         routes.apply_change(change, &route);
                     }
-                    if routes.restore_omitted_routes(&host.routes) {
+                    if routes.restore_omitted_routes(&host.routes, self.is_requested) {
                         self.due_at = repeat_at;
                     }
                     return routes;
@@ -77,6 +82,7 @@ impl RouteAudit {
             absent => {
                 sleep_until(self.due_at).await;
                 self.due_at = Instant::now() + AUDIT_INTERVAL;
+                self.is_requested = std::mem::take(&mut self.is_next_requested);
                 let (table_ids, own_protocol) =
                     (host.iter_table_ids().collect(), self.own_protocol);
                 absent.insert(spawn_thread("host-audit", async move || {

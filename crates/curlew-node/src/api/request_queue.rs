@@ -1,5 +1,5 @@
-//! The queue of unverified requests. It forms batches, and serves connections in round-robin order,
-//! since a request's operator is only a claim until its signature is verified.
+//! The queue of unverified requests. It forms batches, and serves credentials, and the connections of
+//! each, in round-robin order, since a request's operator is only a claim until its signature is verified.
 
 use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -16,7 +16,8 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(10);
 /// Charged for each request in addition to its length: the bytes that cost as much as a signature.
 const REQUEST_OVERHEAD_BYTES: usize = 1 << 10;
 const FULL_BATCH_BYTES: usize = MAX_MESSAGE_REQUEST_COUNT * REQUEST_OVERHEAD_BYTES;
-/// A connection may add a message while its queue is shorter than the unused part of this budget.
+/// A connection may add a message while the mean of its queue and its credential's is shorter than
+/// the unused part of this budget.
 const MAX_QUEUED_BYTES: usize = 128 << 20;
 
 /// The requests of one gRPC message.
@@ -42,10 +43,18 @@ struct ConnectionQueue {
 }
 
 #[derive(Default)]
+struct CredentialQueue {
+    /// Its keys of `State::connections`, in the order of service.
+    schedule: VecDeque<ConnectionId>,
+    queued_bytes: usize,
+}
+
+#[derive(Default)]
 struct State {
     connections: HashMap<ConnectionId, ConnectionQueue>,
-    /// The keys of `connections`, in the order of service.
-    schedule: VecDeque<ConnectionId>,
+    credentials: HashMap<u128, CredentialQueue>,
+    /// The keys of `credentials`, in the order of service.
+    schedule: VecDeque<u128>,
     queued_bytes: usize,
     next_batch_at: Option<Instant>,
     /// Whether a thread waits for `next_batch_at`, so that a submission need not wake one.
@@ -55,15 +64,23 @@ struct State {
 
 impl State {
     fn pop_submission(&mut self) -> Option<Submission> {
-        let connection = self.schedule.pop_front()?;
+        let credential_id = self.schedule.pop_front()?;
+        let credential = self.credentials.get_mut(&credential_id)?;
+        let connection = credential.schedule.pop_front()?;
         let queue = self.connections.get_mut(&connection)?;
         let submission = queue.submissions.pop_front()?;
         queue.queued_bytes -= submission.count_bytes();
+        credential.queued_bytes -= submission.count_bytes();
         self.queued_bytes -= submission.count_bytes();
         if queue.submissions.is_empty() {
             self.connections.remove(&connection);
         } else {
-            self.schedule.push_back(connection);
+            credential.schedule.push_back(connection);
+        }
+        if credential.schedule.is_empty() {
+            self.credentials.remove(&credential_id);
+        } else {
+            self.schedule.push_back(credential_id);
         }
         Some(submission)
     }
@@ -87,7 +104,14 @@ impl RequestQueue {
             .connections
             .get(&connection)
             .map(|queue| queue.queued_bytes);
-        if state.queued_bytes + own_bytes.unwrap_or(0) >= MAX_QUEUED_BYTES {
+        let credential_bytes =
+            (state.credentials.get(&connection.credential_id)).map(|queue| queue.queued_bytes);
+        if state.queued_bytes
+            + own_bytes
+                .unwrap_or(0)
+                .midpoint(credential_bytes.unwrap_or(0))
+            >= MAX_QUEUED_BYTES
+        {
             return Err(submission);
         }
         state.queued_bytes += byte_count;
@@ -96,8 +120,16 @@ impl RequestQueue {
         {
             self.batch_ready.notify_one();
         }
+        if credential_bytes.is_none() {
+            state.schedule.push_back(connection.credential_id);
+        }
+        let credential = state
+            .credentials
+            .entry(connection.credential_id)
+            .or_default();
+        credential.queued_bytes += byte_count;
         if own_bytes.is_none() {
-            state.schedule.push_back(connection);
+            credential.schedule.push_back(connection);
         }
         let queue = state.connections.entry(connection).or_default();
         queue.queued_bytes += byte_count;
@@ -148,23 +180,42 @@ mod tests {
     use super::*;
     use crate::api::responses::tests::build_closed_responder;
 
+    /// Pushes a request of the maximum size, whose tag is the `index` of its connection.
+    fn push_request(queue: &RequestQueue, credential_id: u128, index: u64) -> bool {
+        let submission = Submission {
+            requests: vec![TaggedBytes {
+                tag: index,
+                bytes: Bytes::from(vec![0; MAX_REQUEST_BYTES]),
+            }],
+            responder: build_closed_responder(),
+            received_at: Instant::now(),
+        };
+        queue
+            .push_submission(
+                ConnectionId {
+                    credential_id,
+                    index,
+                },
+                submission,
+            )
+            .is_ok()
+    }
+
+    #[test]
+    fn serve_other_credential_beside_many_connections() {
+        let queue = RequestQueue::default();
+        for index in 0..100 {
+            push_request(&queue, 1, index);
+        }
+        assert!(push_request(&queue, 2, 100));
+        let tags = [(); 3].map(|()| queue.pop_batch().unwrap()[0].requests[0].tag);
+        assert_eq!(tags, [0, 100, 1]);
+    }
+
     #[test]
     fn serve_other_connection_beside_full_queue() {
-        let (queue, bytes) = (
-            RequestQueue::default(),
-            Bytes::from(vec![0; MAX_REQUEST_BYTES]),
-        );
-        let push_request = |tag| {
-            let submission = Submission {
-                requests: vec![TaggedBytes {
-                    tag,
-                    bytes: bytes.clone(),
-                }],
-                responder: build_closed_responder(),
-                received_at: Instant::now(),
-            };
-            queue.push_submission(ConnectionId(tag), submission).is_ok()
-        };
+        let queue = RequestQueue::default();
+        let push_request = |index| push_request(&queue, 1, index);
         // Half of 128 MiB, in requests of 1,680,000 bytes and their overhead.
         assert_eq!((0..100).take_while(|_| push_request(1)).count(), 40);
         assert!(push_request(2));
@@ -193,7 +244,15 @@ mod tests {
                     responder: build_closed_responder(),
                     received_at: Instant::now(),
                 };
-                queue.push_submission(ConnectionId(1), submission).is_ok()
+                queue
+                    .push_submission(
+                        ConnectionId {
+                            credential_id: 1,
+                            index: 1,
+                        },
+                        submission,
+                    )
+                    .is_ok()
                     && batches.recv_timeout(Duration::from_secs(10)).is_ok()
             };
             let delivered_count = (0..60).take_while(is_delivered).count();

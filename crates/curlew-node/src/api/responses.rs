@@ -180,7 +180,10 @@ pub(super) mod tests {
 
     impl Caller for ExhaustedCaller {
         fn get_connection_id(&self) -> ConnectionId {
-            ConnectionId(0)
+            ConnectionId {
+                credential_id: 0,
+                index: 0,
+            }
         }
 
         fn charge_request(&self, _: usize) -> Result<Charge, Status> {

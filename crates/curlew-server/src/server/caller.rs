@@ -10,7 +10,10 @@ use crate::limits::{Account, Charge, Peer};
 
 /// Distinguishes open connections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct ConnectionId(pub u64);
+pub struct ConnectionId {
+    pub credential_id: u128,
+    pub index: u64,
+}
 
 /// The connection of a call. Each request outside the `Views` service has an `Arc<dyn Caller>` extension.
 pub trait Caller: Send + Sync {
@@ -36,7 +39,10 @@ pub(super) struct RemoteCaller {
 
 impl Caller for RemoteCaller {
     fn get_connection_id(&self) -> ConnectionId {
-        ConnectionId(Arc::as_ptr(&self.peer).addr() as u64)
+        ConnectionId {
+            credential_id: self.peer.get_credential_id(),
+            index: Arc::as_ptr(&self.peer).addr() as u64,
+        }
     }
 
     fn charge_request(&self, byte_count: usize) -> Result<Charge, Status> {

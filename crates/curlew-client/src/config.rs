@@ -66,15 +66,63 @@ impl ClientConfig {
         )?)
     }
 
-    /// Returns the index of `region` in `cluster`.
+    /// Returns the index of `region` in `cluster`, or 0 if an epoch change may have removed it.
     pub fn find_region(&self, cluster: &Cluster) -> Result<RegionIndex> {
         let regions = &cluster.get_file().regions;
         regions
             .iter()
             .position(|name| *name == self.region)
+            .or_else(|| {
+                let lacks_region =
+                    |epoch: &&Cluster| !epoch.get_file().regions.contains(&self.region);
+                let lacking_count = cluster.iter_epochs().filter(lacks_region).count() as u64;
+                (lacking_count < cluster.get_epoch()).then(|| {
+                    tracing::warn!(
+                        region = self.region,
+                        ?regions,
+                        "the cluster file lacks this region: using its first"
+                    );
+                    0
+                })
+            })
             .ok_or_else(|| Error::InvalidConfig {
                 parameter: "region",
                 reason: format!("{:?}, expected one of {regions:?}", self.region),
             })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use curlew_types::genesis::{Spec, generate_cluster};
+
+    use super::*;
+
+    #[test]
+    fn accept_region_that_an_epoch_change_may_have_removed() {
+        let generated = generate_cluster(&Spec::new(4), &mut rand::rng()).unwrap();
+        let mut cluster = std::sync::Arc::new(generated.cluster);
+        for name in ["removed", "current"] {
+            let mut file = cluster.get_file().clone();
+            (file.epoch, file.previous_hash) = (file.epoch + 1, Some(cluster.get_hash()));
+            file.regions[1] = name.into();
+            file.add_signature(&generated.administrator_keys[0]);
+            cluster = cluster.build_successor(file).unwrap().into();
+        }
+        let find_region = |region: &str, cluster: &Cluster| {
+            let config = ClientConfig {
+                cluster_file: PathBuf::new(),
+                credential_file: PathBuf::new(),
+                operator_key_file: None,
+                state_directory: PathBuf::new(),
+                region: region.into(),
+                node_addresses: None,
+            };
+            config.find_region(cluster).ok()
+        };
+        let indexes = ["current", "removed", "misspelled"].map(|name| find_region(name, &cluster));
+        assert_eq!(indexes, [Some(1), Some(0), None]);
+        let newest_only = Cluster::from_toml(&cluster.to_toml()).unwrap();
+        assert_eq!(find_region("removed", &newest_only), Some(0));
     }
 }

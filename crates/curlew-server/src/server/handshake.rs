@@ -136,3 +136,68 @@ async fn finish_handshake(handshake: Accept<TcpStream>) -> io::Result<TlsStream<
         .ok();
     Err(error)
 }
+
+#[cfg(test)]
+mod tests {
+    use curlew_rpc::tls::{self, ClientAuthority, ServerIdentity};
+    use curlew_types::genesis::{Spec, generate_cluster};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// A client's handshake waits for its second round trip while two others from its address stall.
+    async fn check_handshake_beside_flood(has_flood_cluster_file: bool) {
+        let authority = ClientAuthority::generate().unwrap();
+        let credential = authority.issue_credential("client").unwrap();
+        let spec = Spec {
+            client_ca_certificates: vec![authority.get_certificate_der()],
+            ..Spec::new(4)
+        };
+        let [cluster, other] =
+            [(); 2].map(|()| generate_cluster(&spec, &mut rand::rng()).unwrap().cluster);
+        let flood_cluster = if has_flood_cluster_file {
+            &cluster
+        } else {
+            &other
+        };
+        let config = tls::build_server_config(&cluster, &credential).unwrap();
+        let handshaker = Handshaker::new(config, Handle::current(), 2, &ServerMetrics::default());
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut connections = Vec::new();
+        for cluster in [&cluster, flood_cluster, flood_cluster] {
+            let config = tls::build_client_config(cluster, &credential, ServerIdentity::Relay);
+            let (name, mut hello) = (tls::SERVER_NAME.try_into().unwrap(), Vec::new());
+            let mut session = rustls::ClientConnection::new(config.unwrap().into(), name).unwrap();
+            session.write_tls(&mut hello).unwrap();
+            let mut client = TcpStream::connect(listener.local_addr().unwrap())
+                .await
+                .unwrap();
+            client.write_all(&hello).await.unwrap();
+            let (stream, peer) = (
+                listener.accept().await.unwrap().0,
+                Peer::from_text(0, "::1"),
+            );
+            let (handshaker, closure) = (Arc::clone(&handshaker), peer.closure.clone());
+            tokio::spawn(async move { handshaker.run_handshake(stream, peer).await });
+            client.read_u8().await.unwrap();
+            connections.push((closure, client));
+        }
+        assert!(
+            !connections[0].0.is_cancelled(),
+            "the client's handshake was evicted"
+        );
+        assert!(connections[1].0.is_cancelled());
+    }
+
+    #[tokio::test]
+    async fn keep_handshake_beside_flood_without_cluster_file() {
+        check_handshake_beside_flood(false).await;
+    }
+
+    /// An open bug: before its certificate, nothing distinguishes the client from such a flood.
+    #[tokio::test]
+    #[should_panic(expected = "the client's handshake was evicted")]
+    async fn keep_handshake_beside_flood_with_cluster_file() {
+        check_handshake_beside_flood(true).await;
+    }
+}

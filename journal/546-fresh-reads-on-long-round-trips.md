@@ -7,6 +7,7 @@ although a quorum voted.
 
 **Fix.** Fresh reads have their own connections, with a connect timeout of 4 s. If a quorum is connected after 4 s, the limit becomes four times the handshake
 duration of its slowest member. Without a quorum it stays at 4 s, which was the reason not to raise it before.
+A writer with a wrong clock reads the quorum's time by the same rule, from its limit of 2.5 s.
 
 **Cost.** One more connection to the nearest node. A round trip of 2 s or more still counts as unreachable.
 

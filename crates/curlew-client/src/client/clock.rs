@@ -12,6 +12,7 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 
 use super::failure::NodeFailure;
+use super::pool::ConnectionPool;
 use super::read::{READ_TIMEOUT, build_views_client};
 use super::{Client, Read, get_unix_time_us};
 use crate::{Error, Result};
@@ -121,8 +122,16 @@ impl Client {
             return Ok((clock, sample.round_trip));
         }
         let usable = candidates.find(|clock| sample.confirms(clock, MAX_OFFSET));
-        let timeout = usable.map_or(READ_TIMEOUT, |_| CORRECTION_TIMEOUT);
-        let median = self.get_newest().read_median_clock(local, timeout).await;
+        let client = self.get_newest();
+        let median = if usable.is_some() {
+            client
+                .read_median_clock(local, &client.0.pool, sleep(CORRECTION_TIMEOUT))
+                .await
+        } else {
+            let pool = &client.0.quorum_pool;
+            let timeout = pool.wait_for_quorum_timeout(Instant::now(), READ_TIMEOUT);
+            client.read_median_clock(local, pool, timeout).await
+        };
         let fallback = usable.map(|clock| (clock, sample.round_trip));
         let (mut clock, round_trip) = median.or_else(|error| fallback.ok_or(error))?;
         clock.compared_at = Some(local.instant);
@@ -133,17 +142,18 @@ impl Client {
     async fn read_median_clock(
         &self,
         local: Clock,
-        timeout: Duration,
+        pool: &ConnectionPool,
+        timeout: impl Future<Output = ()>,
     ) -> Result<(Clock, Duration)> {
         let cluster = self.0.connector.get_cluster();
         let quorum = cluster.get_quorum();
         let calls: FuturesUnordered<_> = (cluster.get_all_nodes().iter())
-            .map(|node| self.fetch_clock_sample(node, None))
+            .map(|node| Self::fetch_clock_sample(pool, node, None))
             .collect();
         let mut samples: Vec<_> = calls
             .filter_map(|result| std::future::ready(result.ok().map(|(sample, _)| sample)))
             .take(quorum)
-            .take_until(sleep(timeout))
+            .take_until(timeout)
             .collect()
             .await;
         if samples.len() < quorum {
@@ -168,7 +178,8 @@ impl Client {
         node: NodeIndex,
         minimum_height: Height,
     ) -> Result<Read<ClockSample>, NodeFailure> {
-        let (value, bytes) = self.fetch_clock_sample(node, Some(minimum_height)).await?;
+        let (value, bytes) =
+            Self::fetch_clock_sample(&self.0.pool, node, Some(minimum_height)).await?;
         Ok(Read {
             value,
             certificate: self.decode_certificate(node, &bytes).await?,
@@ -178,7 +189,7 @@ impl Client {
 
     /// Also returns the node's certificate, not yet verified.
     async fn fetch_clock_sample(
-        &self,
+        pool: &ConnectionPool,
         node: NodeIndex,
         minimum_height: Option<Height>,
     ) -> Result<(ClockSample, bytes::Bytes), NodeFailure> {
@@ -190,7 +201,7 @@ impl Client {
             sent_at = Instant::now();
             async move { build_views_client(channel).get_certificate(request).await }
         };
-        let response = self.0.pool.call_node(node, call).await?;
+        let response = pool.call_node(node, call).await?;
         let clock = (response.unix_time_us > 0).then(|| Clock {
             instant: Instant::now(),
             unix_time_us: response.unix_time_us,

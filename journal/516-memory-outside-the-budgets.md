@@ -19,3 +19,6 @@ instead of being blocked. After the fix the repeated requests added 133 MiB in o
 
 **Rejected without building.** Charging each stream for its largest message would let idle, honest writers fill the budget and lock out the next import.
 Building proofs only when the client reads would let it pin old views.
+
+**The queue of unverified requests** had a related fault, which a reader of the code (a model) suspected and `serve_other_credential_beside_many_connections` showed:
+it was fair by connection, so 100 connections of one credential filled it and all others were refused. It now takes turns by credential first, and one credential can fill two thirds of it.

@@ -102,12 +102,7 @@ impl Connector {
             ..Self::new(Arc::new(trusted), credential, addresses)?
         };
         let newest = connector.to_newest_epoch();
-        // A client keeps working after an epoch change has removed its region.
-        let region = (config.find_region(&newest.cluster)).or_else(|_| {
-            config
-                .find_region(&connector.cluster)
-                .map(|_| newest.region)
-        })?;
+        let region = config.find_region(&newest.cluster)?;
         match pinned_node {
             Some(node) => newest.with_pinned_node(node),
             None => Ok(newest.with_region(region)),

@@ -17,6 +17,7 @@ from grpclib.exceptions import GRPCError, ProtocolError, StreamTerminatedError
 from h2.exceptions import H2Error
 
 from curlew.cluster import split_address
+from curlew.encoding import compute_hash
 from curlew.v1 import epochs_pb2, monitor_pb2, updates_pb2, views_pb2
 
 Reply = TypeVar("Reply", bound=Message)
@@ -107,9 +108,16 @@ class Connection:
     """Connects on the first call and after a failure. Create it inside an event loop."""
 
     def __init__(
-        self, address: str, identity_key: CertificatePublicKeyTypes | None, credential_file: Path
+        self,
+        address: str,
+        identity_key: CertificatePublicKeyTypes | None,
+        credential_file: Path,
+        cluster_id: bytes | None = None,
     ) -> None:
         context = build_tls_context(credential_file, identity_key)
+        if cluster_id is not None:
+            # Separates this handshake from those of strangers (docs/security.md, Server limits).
+            context.set_alpn_protocols(["h2", f"curlew-cluster-{compute_hash(cluster_id).hex()}"])
         self._channel = channel = Channel(
             *split_address(address), ssl=context, config=CHANNEL_CONFIG
         )

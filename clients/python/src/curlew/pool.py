@@ -64,7 +64,12 @@ class NodePool:
     def open_connection(self, node: int) -> Connection:
         config = self._config
         identity_key = config.cluster.nodes[node].identity_key if self._checks_identity else None
-        return Connection(config.node_addresses[node], identity_key, config.credential_file)
+        return Connection(
+            config.node_addresses[node],
+            identity_key,
+            config.credential_file,
+            config.cluster.cluster_id,
+        )
 
     async def close(self) -> None:
         await cancel_tasks(self._probes)

@@ -11,7 +11,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 
 pub use credential::{ClientAuthority, Credential};
-use curlew_types::{Cluster, NodeKey, NodeKeys};
+use curlew_types::{Cluster, Hash, NodeKey, NodeKeys};
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::server::{NoServerSessionStorage, VerifierBuilderError};
@@ -25,6 +25,8 @@ pub const SERVER_NAME: &str = "curlew";
 const HTTP2_PROTOCOL: &[u8] = b"h2";
 /// An ALPN name that is never selected. A client that offers it lets other handshakes go first.
 pub const LOW_PRIORITY_PROTOCOL: &[u8] = b"curlew-low-priority";
+/// Starts the ALPN name by which a client shows that it has the cluster file. Servers prefer HTTP/2's.
+pub const CLUSTER_PROTOCOL_PREFIX: &str = "curlew-cluster-";
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -75,11 +77,13 @@ pub fn build_server_config(
     cluster: &Cluster,
     credential: &Credential,
 ) -> Result<rustls::ServerConfig, Error> {
-    build_server_config_with(
+    let mut config = build_server_config_with(
         PeerVerifier::for_credentials(cluster)?,
         credential,
         HTTP2_PROTOCOL,
-    )
+    )?;
+    config.alpn_protocols.push(build_cluster_protocol(cluster));
+    Ok(config)
 }
 
 /// Like [`build_server_config`], for a node. Its peers may connect too, to fetch cluster files.
@@ -94,11 +98,13 @@ pub fn build_node_server_config(
         .iter()
         .map(|node| node.identity_key)
         .chain(list_retired_keys(cluster).into_keys());
-    build_server_config_with(
+    let mut config = build_server_config_with(
         PeerVerifier::for_credentials_and_nodes(cluster.get_file(), node_keys.collect())?,
         &Credential::from_node_keys(keys)?,
         HTTP2_PROTOCOL,
-    )
+    )?;
+    config.alpn_protocols.push(build_cluster_protocol(cluster));
+    Ok(config)
 }
 
 /// Builds the gRPC client side, which presents `credential` and accepts only `server`.
@@ -112,7 +118,15 @@ pub fn build_client_config(
         ServerIdentity::Unverified => PeerVerifier::for_any_peer(),
         ServerIdentity::Relay => PeerVerifier::for_credentials(cluster)?,
     };
-    build_client_config_with(verifier, credential, HTTP2_PROTOCOL)
+    let mut config = build_client_config_with(verifier, credential, HTTP2_PROTOCOL)?;
+    config.alpn_protocols.push(build_cluster_protocol(cluster));
+    Ok(config)
+}
+
+/// It grants no access, and only separates the client's handshake from those of strangers.
+fn build_cluster_protocol(cluster: &Cluster) -> Vec<u8> {
+    let hash = Hash::compute(&cluster.get_file().cluster_id.0);
+    format!("{CLUSTER_PROTOCOL_PREFIX}{hash}").into_bytes()
 }
 
 /// Builds a server side for the ALPN `protocol`. Sessions are never resumed, since a resumed

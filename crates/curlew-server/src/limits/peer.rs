@@ -38,6 +38,16 @@ impl Peer {
         Arc::new(peer)
     }
 
+    /// Returns the same connection in the group of `credential_id`.
+    pub fn with_credential_id(&self, credential_id: u128) -> Arc<Self> {
+        let [_, network, address, connection_id] = self.path;
+        Arc::new(Self {
+            path: [credential_id, network, address, connection_id],
+            closure: self.closure.clone(),
+            active_at_ns: self.get_activity_time().into(),
+        })
+    }
+
     pub fn get_credential_id(&self) -> u128 {
         self.path[0]
     }

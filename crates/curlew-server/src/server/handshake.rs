@@ -2,12 +2,14 @@
 //!
 //! A follower marks its `ClientHello` as low priority, and its handshake waits for its turn on the
 //! reader threads. All other handshakes run on the handshake thread, at normal priority.
+//! Those that show their knowledge of the cluster file share each limit as one credential, and all
+//! others as a second one.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_rpc::tls::{LOW_PRIORITY_PROTOCOL, compute_fingerprint};
+use curlew_rpc::tls::{CLUSTER_PROTOCOL_PREFIX, LOW_PRIORITY_PROTOCOL, compute_fingerprint};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
@@ -66,16 +68,22 @@ impl Handshaker {
         peer: Arc<Peer>,
     ) -> io::Result<(TlsStream<TcpStream>, u128)> {
         let started_at = Instant::now();
-        let charge_peer =
-            |budget: &Arc<Budget>| budget.charge_unit(&peer).map_err(io::Error::other);
+        let charge_peer = |budget: &Arc<Budget>, peer: &Arc<Peer>| {
+            budget.charge_unit(peer).map_err(io::Error::other)
+        };
         let handshake = async {
-            let charge = charge_peer(&self.silent_connections)?;
+            let charge = charge_peer(&self.silent_connections, &peer)?;
             let start = LazyConfigAcceptor::new(Default::default(), stream).await?;
             drop(charge);
-            let _charge = charge_peer(&self.handshakes)?;
-            let is_low_priority = start.client_hello().alpn().is_some_and(|mut protocols| {
-                protocols.any(|protocol| protocol == LOW_PRIORITY_PROTOCOL)
+            let is_offered = |name: &[u8]| {
+                (start.client_hello().alpn().into_iter().flatten()).any(|offered| offered == name)
+            };
+            let is_low_priority = is_offered(LOW_PRIORITY_PROTOCOL);
+            let has_cluster_file = (self.config.alpn_protocols.iter()).any(|name| {
+                name.starts_with(CLUSTER_PROTOCOL_PREFIX.as_bytes()) && is_offered(name)
             });
+            let peer = peer.with_credential_id(has_cluster_file.into());
+            let _charge = charge_peer(&self.handshakes, &peer)?;
             let handshake = Arc::clone(self).answer_hello(
                 start,
                 Arc::clone(&peer),

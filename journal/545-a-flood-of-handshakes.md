@@ -1,0 +1,17 @@
+# Stalled handshakes from a writer's address
+
+**Found** by the author of the server's limits (a model), in entry 330. We repeated it with 6,000 connections from the writer's address, which stall after their `ClientHello`
+and reopen at once: 0 of 5 writes succeeded. With 3,100, all did.
+
+**Cause.** Before its certificate, a client differed from the flood only by its address. It waited behind the flood's key exchanges, and was evicted meanwhile.
+
+**Fix, in part.** The Rust and Python clients offer an ALPN name that is the hash of `cluster_id`, which no unauthenticated port reveals. Such handshakes form their own group
+in the budget and in the queue of key exchanges. With 6,000 connections, the three writes that ran wholly inside the flood then succeeded in 2.2 to 3.1 s, at a load average of 80.
+
+**Still open.** The name is not encrypted, and a revoked client knows it. A flood that offers it is again indistinguishable, and so is a client that omits it, such as a generic tool.
+Any proof in a first message can be copied by someone on the path, and verifying a signature there costs about as much as the key exchange that it would protect.
+All clients also share the kernel's queue of connections.
+
+**Cost.** 80 more bytes in each `ClientHello`. Earlier servers ignore the name.
+
+**Tests.** `keep_handshake_beside_flood_without_cluster_file`. `keep_handshake_beside_flood_with_cluster_file` is expected to fail.

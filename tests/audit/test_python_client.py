@@ -10,6 +10,7 @@ from dataclasses import replace
 from ipaddress import ip_address, ip_network
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from grpclib import GRPCError, Status
 
 from audit.deployment import Deployment, run_successfully
@@ -285,6 +286,19 @@ async def test_client_follows_epoch_changes(proxy, deployment):
         reply = await client.connections[0].get_cluster_file(GetClusterFileRequest(epoch=3))
     with pytest.raises(VerificationError, match="epoch is 3"):
         Cluster.decode(reply.cluster_file, proxy.config.cluster)
+
+
+@run_in_event_loop
+async def test_client_follows_epoch_change_when_every_node_has_another_key(deployment, tmp_path):
+    config, cluster = ClientConfig.load(deployment.config_path), deployment.cluster
+    retired_key = Ed25519PrivateKey.generate().public_key()
+    nodes = [replace(node, identity_key=retired_key) for node in cluster.nodes]
+    await deployment.change_epoch("f" * 64, collects_tombstones=False)
+    config = replace(config, cluster=replace(cluster, nodes=nodes), state_directory=tmp_path)
+    async with Client(config) as client, asyncio.timeout(TIMEOUT_S):
+        while client.config.cluster.epoch == cluster.epoch:
+            with suppress(RequestError):
+                await client.get_entries([ip_network("10.0.0.0/8")])
 
 
 @run_in_event_loop

@@ -50,7 +50,9 @@ pub async fn run_gateway(
         (None, Claims::default())
     };
     let view_directory = directory.join(format!("view-{}", config.router_id));
-    let open_store = || block_in_place(|| ViewStore::open(&view_directory, client.get_cluster()));
+    client.get_connector().complete_chain().await;
+    let cluster = client.get_connector().get_chain().get_newest();
+    let open_store = || block_in_place(|| ViewStore::open(&view_directory, &cluster));
     let store = config.export.then(open_store).transpose()?;
     let stored_time_us = store.as_ref().and_then(ViewStore::estimate_cluster_time_us);
     let monitor = Arc::new(Monitor::new(Freshness::new(stored_time_us)));

@@ -142,9 +142,13 @@ impl ClusterChain {
             .ok();
     }
 
-    /// Verifies `file` as the next epoch's and stores it durably. A file in the chain is accepted again.
+    /// Verifies `file` as the next epoch's or the one before the oldest, and stores it durably.
+    /// A file in the chain is accepted again.
     pub async fn add_file(&self, file: ClusterFile) -> Result<()> {
         self.update_chain(move |current| {
+            if is_predecessor(&file, get_oldest_file(current)) {
+                return Ok(link_predecessors(current, vec![file]));
+            }
             let hash = file.compute_hash();
             let is_known = current.select_epoch(hash).get_hash() == hash;
             (!is_known)
@@ -203,12 +207,9 @@ impl ClusterChain {
                 .await?
                 .into_inner()
                 .cluster_file;
-            let Ok(file) = borsh::from_slice(&bytes) else {
-                break;
-            };
-            self.update_chain(move |current| Ok(link_predecessors(current, vec![file])))
-                .await
-                .map_err(|error| Status::failed_precondition(error.to_string()))?;
+            if !bytes.is_empty() {
+                self.add_bytes(&bytes).await?;
+            }
             if get_oldest_file(&self.get_newest()).epoch == oldest.epoch {
                 break;
             }

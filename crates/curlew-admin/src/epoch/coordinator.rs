@@ -116,6 +116,8 @@ async fn find_newest_table(
     let mut newest = backup.transpose()?.map(Decided::from);
     let reachability = probe_hosts(hosts, client.get_connector().get_chain()).await;
     check_succession(plan, client.get_cluster())?;
+    // The probes may have added the earlier epoch of a survivor's view.
+    let cluster = &client.get_connector().get_chain().get_newest();
     let states = survey_hosts(hosts, reachability, &mut newest, cluster, options.timeout).await;
     for (host, state) in hosts.iter().zip(&states) {
         match state {

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use curlew_client::chain::ClusterChain;
 use curlew_rpc::proto::cluster_files_client::ClusterFilesClient;
 use curlew_rpc::proto::epochs_client::EpochsClient;
 use curlew_rpc::proto::{self, COORDINATOR_TOKEN_KEY, MAX_RESPONSE_BYTES};
@@ -65,26 +64,28 @@ impl Host {
         }
     }
 
-    /// Adds the cluster files that this host holds to `chain`.
-    pub async fn fetch_files(&self, chain: &ClusterChain) -> anyhow::Result<()> {
-        Ok(chain.fetch_files(self.channel.clone()).await?)
+    pub async fn has_cluster_file(&self, epoch: u64) -> anyhow::Result<bool> {
+        let mut client = ClusterFilesClient::new(self.channel.clone());
+        let response = client
+            .get_cluster_file(proto::GetClusterFileRequest { epoch })
+            .await?;
+        Ok(!response.get_ref().cluster_file.is_empty())
     }
 
     /// Sends the cluster files up to `cluster` that this host has missed.
     pub async fn send_missed_files(&self, cluster: &Cluster) -> anyhow::Result<()> {
         let mut client = ClusterFilesClient::new(self.channel.clone());
-        let mut missed_files = Vec::new();
+        let (mut missed_files, mut later_count) = (Vec::new(), None);
         for cluster in Vec::from_iter(cluster.iter_epochs()) {
-            let request = proto::GetClusterFileRequest {
-                epoch: cluster.get_epoch(),
-            };
-            let response = client.get_cluster_file(request).await?;
-            if !response.get_ref().cluster_file.is_empty() {
-                break;
+            if !self.has_cluster_file(cluster.get_epoch()).await? {
+                missed_files.push(encode_borsh(cluster.get_file()).into());
+            } else {
+                later_count.get_or_insert(missed_files.len());
             }
-            missed_files.push(encode_borsh(cluster.get_file()).into());
         }
-        for cluster_file in missed_files.into_iter().rev() {
+        // A host adds later files in ascending order, and earlier ones in descending order.
+        missed_files[..later_count.unwrap_or_default()].reverse();
+        for cluster_file in missed_files {
             client
                 .add_cluster_file(proto::AddClusterFileRequest { cluster_file })
                 .await?;

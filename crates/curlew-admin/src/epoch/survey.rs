@@ -25,9 +25,14 @@ pub enum HostState {
 /// Returns whether each of `hosts` answers, and adds their cluster files to `chain`.
 pub async fn probe_hosts(hosts: &[Host], chain: &ClusterChain) -> Vec<bool> {
     let probes = hosts.iter().map(|host| async {
-        retry_call(UNREACHABLE_TIMEOUT, || host.fetch_files(chain))
+        let is_reachable = retry_call(UNREACHABLE_TIMEOUT, || host.has_cluster_file(1))
             .await
-            .is_ok()
+            .is_ok();
+        if is_reachable {
+            let fetch = chain.fetch_files(host.channel.clone());
+            tokio::time::timeout(UNREACHABLE_TIMEOUT, fetch).await.ok();
+        }
+        is_reachable
     });
     join_all(probes).await
 }

@@ -40,7 +40,9 @@ pub enum Error {
         file_name: &'static str,
         cause: String,
     },
-    #[error("data_directory belongs to another cluster file: {0}")]
+    #[error(
+        "data_directory belongs to another cluster file: {0}; if it is of this cluster, start another node or copy each missing epoch-N.toml into it"
+    )]
     OtherCluster(Box<RecoveryError>),
     #[error("data_directory already contains {file_name}, expected no node data")]
     NotEmpty { file_name: &'static str },

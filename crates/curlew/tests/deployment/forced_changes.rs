@@ -109,6 +109,10 @@ fn recover_from_survivor_that_missed_tombstone_collection() {
     deployment.kill_process(0);
     deployment.assemble_plan_with("--collect-tombstones");
     deployment.run_json(&format!("{CHANGE_EPOCH} --key bob.key"));
+    // The replacements know only epoch 2.
+    deployment.write_file("epoch-1.toml", &deployment.read_file("cluster.toml"));
+    deployment.edit_file("node-0.toml", "cluster.toml", "epoch-1.toml");
+    deployment.write_file("cluster.toml", &deployment.read_file("plan.toml"));
     deployment.plan_recovery();
     deployment.start_node(0);
     deployment.wait_for_route(0, "192.0.2.1");

@@ -11,6 +11,7 @@ mod load;
 mod narrow_links;
 mod peer_states;
 mod rate_limits;
+mod reinstallation;
 mod restarts;
 mod sealing;
 mod seeds;

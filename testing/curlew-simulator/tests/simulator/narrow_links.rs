@@ -82,6 +82,12 @@ fn commit_after_import_fills_windows_of_four_nodes() -> Result<()> {
 fn keep_throughput_under_sustained_overload_of_links() {
     // A link carries about 580 requests/s.
     let arguments = "healthy --nodes 4 --rate 1500 --link-mbit-s 0.5 --gateways --duration-s 10";
-    let rate = crate::load::simulate_load(arguments).unwrap().total.receipts_per_s;
-    assert!(rate >= 450.0, "overloaded links collapse to {rate} receipts/s");
+    let rate = crate::load::simulate_load(arguments)
+        .unwrap()
+        .total
+        .receipts_per_s;
+    assert!(
+        rate >= 450.0,
+        "overloaded links collapse to {rate} receipts/s"
+    );
 }

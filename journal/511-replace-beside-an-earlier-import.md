@@ -16,3 +16,6 @@ Cost: those waits, and one `flock` when a writer stops being idle.
 | Record every queued change | A stream would write each line twice. |
 
 **Tests.** `wait_for_queued_changes_of_earlier_command`, `test_table_follows_order_of_issue`.
+
+At first a drain kept its lock through its final check. In the random test on a loaded machine, repeated drains then made each other exit with 8 for up to 65 s.
+It now releases the lock at its last receipt.

@@ -64,7 +64,8 @@ class Writers:
         self.metrics = itertools.count(1)
         # No write after a drain has its next hop, so the drain commutes with them.
         self.next_hop = ip_address("198.18.0.1")
-        self.stream_lock = asyncio.Lock()
+        self.stream_lock, self.rerun_lock = asyncio.Lock(), asyncio.Lock()
+        self.derived_command_count = 0
         self.initial_routes = dict.fromkeys(PREFIXES)
         # An undecided write may also take effect in a later round.
         self.possible_routes = {prefix: {None} for prefix in PREFIXES}
@@ -104,6 +105,7 @@ class Writers:
 
     async def issue_derived_command(self, *arguments):
         """Runs the command again for as long as it says so."""
+        self.derived_command_count += 1
         exit_code = await self.start_command(*arguments)
 
         async def run_again():
@@ -111,7 +113,9 @@ class Writers:
 
         async def wait_for_result():
             if await exit_code != 0:
-                await wait_until(f"exit code 0 of {arguments}", run_again)
+                async with self.rerun_lock:
+                    await wait_until(f"exit code 0 of {arguments}", run_again)
+            self.derived_command_count -= 1
             return True
 
         return wait_for_result()
@@ -163,6 +167,8 @@ class Writers:
         return drain_route, await self.issue_derived_command("drain", drained)
 
     async def issue_revert(self, since_s):
+        # A drain's second run would be a later command, and drain the restored routes.
+        await wait_until("the end of all drains", lambda: self.derived_command_count == 0)
         archive = self.deployment.directory / "archive"
         result = await self.issue_derived_command(
             "revert", "--archive", archive, "--since", since_s

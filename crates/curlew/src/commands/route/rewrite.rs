@@ -34,7 +34,7 @@ pub struct Rewrite {
     selected_entries: BTreeMap<Prefix, Entry>,
     /// Whether an earlier command of the `state_directory` was still writing at the read.
     has_earlier_writes: bool,
-    _queue_lock: QueueLock,
+    queue_lock: QueueLock,
     json: bool,
 }
 
@@ -59,7 +59,7 @@ impl Rewrite {
             undecided_entries,
             selected_entries: BTreeMap::new(),
             has_earlier_writes,
-            _queue_lock: queue_lock,
+            queue_lock,
             client,
             writer,
             watch,
@@ -217,6 +217,7 @@ impl Rewrite {
             VersionPolicy::Lowest { epoch },
         )
         .await?;
+        drop(self.queue_lock);
         let withdrawals = plan.changes.iter().filter(|change| change.route.is_none());
         if withdrawals.clone().next().is_some() {
             tokio::time::sleep(RESTORATION_DELAY).await;

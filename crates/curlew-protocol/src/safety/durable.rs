@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use curlew_table::{Delta, Table};
 pub use curlew_types::Decided;
 use curlew_types::{
-    Cluster, Evidence, Hash, Height, OperatorId, Request, RequestId, TermCertificate,
+    Cluster, Evidence, Hash, Height, OperatorId, Request, RequestId, TermCertificate, View,
     WireCertificate, WireRequest, WireTermCertificate,
 };
 

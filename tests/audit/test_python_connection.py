@@ -5,6 +5,7 @@ from contextlib import suppress
 from dataclasses import replace
 
 import pytest
+from grpclib import GRPCError
 
 from audit.deployment import Deployment
 from audit.processes import wait_until
@@ -34,7 +35,7 @@ async def check_reconnection(config):
 
     async def is_answered():
         # Like a fresh read, this cancels the call before the call's own timeout.
-        with suppress(Exception):
+        with suppress(GRPCError, TimeoutError):
             return bool(await asyncio.wait_for(pool.call_node(0, get_certificate, 4), 3))
 
     server = await asyncio.start_server(forward_connection, "127.0.0.1", 0)

@@ -88,6 +88,9 @@ class Method(Generic[Reply]):
     async def open_stream(
         self, request: Message, timeout_s: float | None = None
     ) -> AsyncIterator[Stream[Message, Reply]]:
+        # After a keepalive timeout, grpclib reuses the closed connection during its TLS shutdown.
+        if (protocol := self._channel._protocol) and protocol.connection.is_closing():
+            self._channel.close()
         async with self._channel.request(
             self._path, Cardinality.UNARY_STREAM, Message, self._reply_type, timeout=timeout_s
         ) as stream:

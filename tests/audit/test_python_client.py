@@ -15,9 +15,9 @@ from grpclib import GRPCError, Status
 
 from audit.deployment import Deployment, run_successfully
 from audit.faulty_proxy import run_proxy, wait_forever
-from audit.processes import TIMEOUT_S
+from audit.processes import TIMEOUT_S, run_curlew, wait_until
 from audit.test_api import ROUTE, retry_write
-from curlew import Client, ClientConfig, RequestError, Route, VerificationError
+from curlew import Client, ClientConfig, Receipt, RequestError, Route, VerificationError
 from curlew.certificate import Height
 from curlew.cluster import Cluster
 from curlew.v1.epochs_pb2 import GetClusterFileRequest
@@ -286,6 +286,25 @@ async def test_client_follows_epoch_changes(proxy, deployment):
         reply = await client.connections[0].get_cluster_file(GetClusterFileRequest(epoch=3))
     with pytest.raises(VerificationError, match="epoch is 3"):
         Cluster.decode(reply.cluster_file, proxy.config.cluster)
+
+
+@run_in_event_loop
+async def test_client_shares_cluster_files_with_command_line(deployment, tmp_path):
+    await deployment.change_epoch(f"{99:064}", collects_tombstones=False)
+    path, receipt_path = deployment.get_config_path("shares-epochs", 0), tmp_path / "receipt"
+
+    async def add_route():
+        arguments = ("10.255.0.0/24", "--next-hop", "192.0.2.1", "--receipt", receipt_path)
+        return (await run_curlew("route", "add", *arguments, "--config", path))[0] == 0
+
+    await wait_until("a receipt of the new epoch", add_route)
+    async with Client(ClientConfig.load(path)) as client:
+        assert Receipt.load(receipt_path).verify(client.config.cluster) == ["applied"]
+
+    path = deployment.get_config_path("stores-epochs", 0)
+    async with Client(ClientConfig.load(path)) as client:
+        await write_routes(client, {next(PREFIXES): ROUTE})
+    await run_successfully("verify", receipt_path, "--config", path)
 
 
 @run_in_event_loop

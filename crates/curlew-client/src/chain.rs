@@ -292,8 +292,12 @@ fn get_file_path(directory: &Path, epoch: u64) -> PathBuf {
     directory.join(format!("epoch-{epoch}.toml"))
 }
 
+/// The Python client shares `directory`, and stores the canonical bytes.
 fn read_file(directory: &Path, epoch: u64) -> Option<ClusterFile> {
-    ClusterFile::from_toml(&files::read_text(&get_file_path(directory, epoch)).ok()?).ok()
+    let path = get_file_path(directory, epoch);
+    (files::read_text(&path).ok())
+        .and_then(|text| ClusterFile::from_toml(&text).ok())
+        .or_else(|| borsh::from_slice(&std::fs::read(path.with_extension("borsh")).ok()?).ok())
 }
 
 fn get_oldest_file(cluster: &Cluster) -> &ClusterFile {

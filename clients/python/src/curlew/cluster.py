@@ -93,10 +93,10 @@ class Cluster:
         return cluster
 
     @classmethod
-    def load(cls, path: Path) -> Self:
+    def load(cls, path: Path, previous: "Cluster | None" = None) -> Self:
         fields = tomllib.loads(path.read_text(encoding="utf-8"))
         check_format_version("cluster file", fields["format_version"], EXTENDED_FORMAT_VERSION)
-        return cls.decode(_encode_cluster(fields))
+        return cls.decode(_encode_cluster(fields), previous)
 
     @classmethod
     def decode(cls, data: bytes, previous: "Cluster | None" = None) -> Self:

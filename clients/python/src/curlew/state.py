@@ -110,11 +110,18 @@ class StateDirectory:
 
     def load_newest_cluster(self, cluster: Cluster) -> Cluster:
         """The chain ends at a file that is missing or invalid, which a later fetch replaces."""
-        with suppress(FileNotFoundError, VerificationError):
-            while True:
-                data = self._get_cluster_path(cluster.epoch + 1).read_bytes()
-                cluster = Cluster.decode(data, cluster)
+        while successor := self._load_successor(cluster):
+            cluster = successor
         return cluster
+
+    def _load_successor(self, cluster: Cluster) -> Cluster | None:
+        path = self._get_cluster_path(cluster.epoch + 1)
+        with suppress(FileNotFoundError, VerificationError):
+            return Cluster.decode(path.read_bytes(), cluster)
+        # The Rust client stores TOML, in which damage can give a field any type or value.
+        with suppress(Exception):
+            return Cluster.load(path.with_suffix(".toml"), cluster)
+        return None
 
     def store_cluster_file(self, epoch: int, data: bytes) -> None:
         self._get_cluster_path(epoch).unlink(missing_ok=True)

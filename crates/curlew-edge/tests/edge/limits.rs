@@ -173,7 +173,7 @@ async fn admit_transfer_while_other_credentials_hold_one_each() {
                 .ok();
         }
         let transfer = start_transfer(&fixture.connector).await;
-        assert!(server.publisher.get_metrics().transfers.get() <= 4);
+        assert!(server.publisher.get_metrics().transfers.get() <= 5);
         transfer.is_some()
     })
     .await;

@@ -67,8 +67,8 @@ pub struct RevertPlan {
     /// Routes whose withdrawal may be the selected operator's: its tombstone was collected before
     /// the archiver saw it. They are not in `routes`.
     pub unattributed_routes: BTreeMap<Prefix, Route>,
-    /// The earlier routes of prefixes in which a `revert` or `drain` of an unselected change has
-    /// produced the route of a selected one. Which of them it was is unknown, so they are not in `routes`.
+    /// The earlier routes of prefixes in which an unselected `revert` or `drain` has produced the route
+    /// of a selected change. Which of them it was is unknown, so they are not in `routes`.
     pub reinstated_routes: BTreeMap<Prefix, Option<Route>>,
     /// The gaps that end at or after `since`.
     pub gaps: Vec<Gap>,
@@ -229,7 +229,6 @@ impl<'a> Planner<'a> {
             if let Some(gap) = gap.filter(|_| matches_author) {
                 self.selection.check_outside_gap(gap)?;
             }
-            is_used |= self.reinstated_routes.remove(&prefix).is_some();
             let route_hash = self
                 .run_indexes
                 .hasher()
@@ -249,14 +248,10 @@ impl<'a> Planner<'a> {
                 && is_undo(prefix, previous_table.get_entry(&prefix), entry.as_ref())
             {
                 let base = self.runs[&prefix][index].base.clone();
-                if self.routes.contains_key(&prefix) {
-                    // Only selected changes have led to this route, so their run continues.
-                    self.start_run(prefix, base, entry);
-                } else {
-                    self.overwritten_prefixes.remove(&prefix);
-                    self.reinstated_routes
-                        .insert(prefix, base.and_then(|base| base.route));
-                }
+                self.routes.remove(&prefix);
+                self.overwritten_prefixes.remove(&prefix);
+                self.reinstated_routes
+                    .insert(prefix, base.and_then(|base| base.route));
                 is_used = true;
             } else if entry.is_none() && may_be_in_period {
                 let route = self.routes.remove(&prefix).unwrap_or(previous_route);
@@ -264,6 +259,7 @@ impl<'a> Planner<'a> {
                     .extend(route.map(|route| (prefix, route)));
                 is_used = true;
             } else {
+                is_used |= self.reinstated_routes.remove(&prefix).is_some();
                 is_used |= self.run_indexes.remove(&route_hash).is_some();
                 is_used |= self.unattributed_routes.remove(&prefix).is_some();
                 if self.routes.remove(&prefix).is_some() {

@@ -631,10 +631,10 @@ fn find_selected_routes_that_another_revert_has_restored() {
     fixture.archive_view(4, &[(1, 0, Some(66)), (1, 1, Some(66))]);
     let current = fixture.archive_view(5, &[(1, 2, Some(66))]);
     let plan = fixture.plan_revert((2, None), Some(2), &current).unwrap();
-    assert_eq!(list_metrics(&plan), [(0, Some(10))]);
+    assert_eq!(list_metrics(&plan), []);
     assert_eq!(
         Vec::from_iter(plan.reinstated_routes.into_keys()),
-        [build_prefix(1)]
+        [0, 1].map(build_prefix)
     );
     let plan = fixture.plan_revert((3, None), Some(2), &current).unwrap();
     assert_eq!(list_metrics(&plan), []);

@@ -182,6 +182,30 @@ fn change_nothing_in_second_revert_with_the_same_age() {
     cluster.run_json("route get 10.1.0.0/16", 3);
 }
 
+#[test]
+fn select_new_period_long_after_a_failed_revert() {
+    let cluster = TestCluster::start("--nodes 4");
+    let _archiver = start_archiver(&cluster, "");
+    cluster.retry_json("route add 10.1.0.0/16 --next-hop 192.0.2.66");
+    let revert = "route revert --archive archive --since 2s";
+    let mut command = cluster.build_command(revert);
+    assert!(
+        !command
+            .stdout(File::create("/dev/full").unwrap())
+            .status()
+            .unwrap()
+            .success()
+    );
+    cluster.retry_json("route add 10.2.0.0/16 --next-hop 192.0.2.1");
+    wait_until("the archived route", || {
+        let history = cluster.run_json("route history 10.2.0.0/16 --archive archive", 0);
+        history["changes"].get(0).cloned()
+    });
+    std::thread::sleep(Duration::from_secs(4));
+    cluster.run_command(revert);
+    cluster.retry_json("route get 10.2.0.0/16");
+}
+
 fn send_signal(child: &ChildGuard, signal: Signal) {
     nix::sys::signal::kill(nix::unistd::Pid::from_raw(child.0.id() as i32), signal).unwrap();
 }

@@ -120,20 +120,17 @@ pub async fn revert_changes(
         });
         prefixes
     };
-    if !arguments.dry_run {
-        period.record_start();
-    }
-    rewrite
-        .write_routes(
-            routes,
-            &plan.imported_prefixes,
-            arguments.dry_run,
-            fields,
-            list_remaining,
-        )
-        .await?;
-    if !arguments.dry_run {
-        period.record_completion();
+    let writes = rewrite.write_routes(
+        routes,
+        &plan.imported_prefixes,
+        arguments.dry_run,
+        fields,
+        list_remaining,
+    );
+    if arguments.dry_run {
+        writes.await?;
+    } else {
+        period.record_during(writes).await?;
     }
     completeness
 }

@@ -5,7 +5,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use curlew_archive::{Selection, Time, TimeExpression};
 use curlew_storage::files;
@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::output;
 
-/// A run that has not completed is assumed to write for this long.
-const INCOMPLETE_RUN_US: u64 = 600_000_000;
+/// A run renews its record this often, since it may be killed.
+const RECORD_INTERVAL: Duration = Duration::from_millis(500);
 /// The archived time of an update can be this much later than the writer's clock.
 const MAX_ARCHIVE_DELAY_US: u64 = 1_000_000;
 
@@ -79,24 +79,26 @@ impl RevertPeriod {
         })
     }
 
-    /// Must precede the run's first update.
-    pub fn record_start(&self) {
-        self.save_record(INCOMPLETE_RUN_US);
-    }
-
-    /// All updates of the run must be certified.
-    pub fn record_completion(&self) {
-        self.save_record(MAX_ARCHIVE_DELAY_US);
+    /// Records the period before, during and after `writes`, whatever their result.
+    pub async fn record_during<T>(&self, writes: impl Future<Output = T>) -> T {
+        let mut writes = std::pin::pin!(writes);
+        loop {
+            self.save_record();
+            if let Ok(result) = tokio::time::timeout(RECORD_INTERVAL, &mut writes).await {
+                self.save_record();
+                return result;
+            }
+        }
     }
 
     /// A full disk must not prevent an undo.
-    fn save_record(&self, remaining_us: u64) {
+    fn save_record(&self) {
         let Some(path) = &self.path else { return };
         let (time, instant) = self.start;
         let record = RunRecord {
             since_us: self.selection.since.0,
             until_us: self.selection.until.map(|until| until.0),
-            end_us: time.0 + instant.elapsed().as_micros() as u64 + remaining_us,
+            end_us: time.0 + instant.elapsed().as_micros() as u64 + MAX_ARCHIVE_DELAY_US,
         };
         let contents = serde_json::to_vec(&record).map_err(io::Error::from);
         if let Err(error) = contents.and_then(|contents| files::write_atomically(path, contents)) {

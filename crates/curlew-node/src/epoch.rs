@@ -215,6 +215,7 @@ impl Host {
             keys: Arc::new(keys.clone()),
             boot_nonce: self.boot_nonce,
             participant,
+            chain: self.chain.clone(),
             pinned_table: Arc::default(),
         };
         let listener = self.api_listener.try_clone().map_err(Error::ApiServer)?;

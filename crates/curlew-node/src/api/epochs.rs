@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use curlew_client::chain::ClusterChain;
 use curlew_protocol::{Decided, Event, Role};
 use curlew_rpc::proto::epochs_server::{Epochs, EpochsServer};
 use curlew_rpc::proto::{self, COORDINATOR_TOKEN_KEY, CertifiedDelta};
@@ -43,6 +44,7 @@ pub(crate) enum Participant {
 pub(crate) struct EpochsService {
     pub config: Arc<NodeConfig>,
     pub cluster: Arc<Cluster>,
+    pub chain: ClusterChain,
     pub keys: Arc<NodeKeys>,
     pub boot_nonce: BootNonce,
     pub participant: Participant,
@@ -139,8 +141,10 @@ impl EpochsService {
         decided: &Decided,
         message: &CertifiedDelta,
     ) -> StepResult<Option<(Decided, Delta)>> {
-        let (certificate, height) =
-            decode_optional_certificate(&message.certificate, &self.cluster)?;
+        // The chain may have gained earlier epochs since this one began.
+        let newest = self.chain.get_newest();
+        let cluster = newest.select_epoch(self.cluster.get_hash());
+        let (certificate, height) = decode_optional_certificate(&message.certificate, cluster)?;
         if height <= decided.get_height() {
             return Ok(None);
         }

@@ -9,4 +9,4 @@ server.
 
 **Cost.** An archiver that starts during the jump cannot tell it from a long downtime, and still deletes the expired segments.
 
-**Tests.** `keep_times_and_segments_when_clocks_are_ahead_for_a_while`.
+**Tests.** `keep_times_and_segments_when_clocks_are_ahead_for_a_while`. `keep_segments_when_archiver_starts_while_clocks_are_ahead` is expected to fail.

@@ -652,6 +652,21 @@ fn mark_changes_during_a_change_of_source_as_gap() {
     assert_eq!(plan.gaps, [build_gap(1, 2)]);
 }
 
+/// An open bug: at its start, the archiver cannot tell a clock jump from a long downtime.
+#[test]
+#[should_panic(expected = "an unexpired segment was deleted")]
+fn keep_segments_when_archiver_starts_while_clocks_are_ahead() {
+    let mut fixture = Fixture::new();
+    for time_s in 0..=10 {
+        fixture.archive_view(time_s, &[]);
+    }
+    let path = fixture.list_segments().remove(0);
+    fixture.clock_offset_s = 86_400;
+    fixture.restart_writer();
+    fixture.archive_view(11, &[]);
+    assert!(path.exists(), "an unexpired segment was deleted");
+}
+
 #[test]
 fn remove_only_expired_segments_and_report_missing_one() {
     let mut fixture = Fixture::new();

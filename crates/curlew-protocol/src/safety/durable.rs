@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use curlew_table::{Delta, Table};
 pub use curlew_types::Decided;
 use curlew_types::{
-    Cluster, Evidence, Hash, Height, OperatorId, Request, RequestId, TermCertificate,
+    Cluster, Evidence, Hash, Height, OperatorId, Request, RequestId, TermCertificate, View,
     WireCertificate, WireRequest, WireTermCertificate,
 };
 
@@ -130,6 +130,8 @@ pub struct DurableState {
     pub is_sealed: bool,
     pub evidence: Vec<Evidence>,
     pub rate_limits: RateLimitState,
+    /// The last view of an earlier epoch, if `decided` has none and a restart has ended its publication.
+    pub previous_view: Option<View>,
 }
 
 impl DurableState {
@@ -150,6 +152,7 @@ impl DurableState {
             is_sealed: false,
             evidence: Vec::new(),
             rate_limits: RateLimitState::default(),
+            previous_view: None,
         }
     }
 

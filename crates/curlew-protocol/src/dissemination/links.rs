@@ -80,6 +80,7 @@ pub(crate) struct Links {
     lost_nodes: NodeSet,
     sealed_nodes: NodeSet,
     stalled_nodes: NodeSet,
+    hung_disk_nodes: NodeSet,
 }
 
 impl Links {
@@ -109,6 +110,7 @@ impl Links {
             lost_nodes: NodeSet::default(),
             sealed_nodes: NodeSet::default(),
             stalled_nodes: NodeSet::default(),
+            hung_disk_nodes: NodeSet::default(),
         }
     }
 
@@ -174,16 +176,16 @@ impl Links {
             - self.stopping_peers
     }
 
-    /// Returns the connected peers that say that their disk or clock keeps them from voting.
-    pub fn get_stalled_peers(&self) -> NodeSet {
-        self.peers & self.stalled_nodes
+    /// Returns the connected peers that say that their disks hang.
+    pub fn get_hung_disk_peers(&self) -> NodeSet {
+        self.peers & self.hung_disk_nodes
     }
 
-    /// Returns whether this node would refuse the timestamps of an honest peer.
-    pub fn is_clock_behind(&self) -> bool {
+    /// Returns whether this node would refuse the timestamps of `proposer`, and of an honest peer.
+    pub fn is_clock_behind(&self, proposer: NodeIndex) -> bool {
         let ahead =
             self.filter_peers(|link| link.clock_offset_us < -MAX_CLOCK_OFFSET_US.cast_signed());
-        ahead.len() > self.cluster.get_max_faulty_count()
+        ahead.contains(proposer) && ahead.len() > self.cluster.get_max_faulty_count()
     }
 
     /// Returns the latest time since which `q - 1` peers have each built a heartbeat for this node.
@@ -290,7 +292,7 @@ impl Links {
             fenced_peers: self.peers & self.fenced_nodes,
             lost_peers: self.get_lost_peers(),
             sealed_peers: self.peers & self.sealed_nodes,
-            stalled_peers: self.get_stalled_peers(),
+            stalled_peers: self.peers & self.stalled_nodes,
             round_trips_ms,
             unix_us: context.unix_us,
         }
@@ -309,6 +311,7 @@ impl Links {
             (&mut self.lost_nodes, heartbeat.role == Role::Lost),
             (&mut self.sealed_nodes, heartbeat.is_sealed),
             (&mut self.stalled_nodes, heartbeat.is_stalled),
+            (&mut self.hung_disk_nodes, heartbeat.is_disk_hung),
         ] {
             nodes.remove(peer);
             *nodes |= NodeSet::from_iter(is_member.then_some(peer));

@@ -128,6 +128,8 @@ pub struct Heartbeat {
     pub is_sealed: bool,
     /// See [`crate::Status::is_stalled`].
     pub is_stalled: bool,
+    /// The sender is stalled whichever node proposes.
+    pub is_disk_hung: bool,
     /// The sender is about to exit, and gives up its roles as proposer and aggregator.
     pub is_stopping: bool,
     /// Empty unless the heartbeat echoes a probe, which dates it.

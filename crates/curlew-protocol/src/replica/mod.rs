@@ -33,6 +33,7 @@ pub struct Replica {
     is_stopping: bool,
     /// See [`Status::is_stalled`].
     is_stalled: bool,
+    is_disk_hung: bool,
     /// The index of the oldest unsynced record, and the first poll at which it was that.
     awaited_sync: Option<(u64, Duration)>,
 }
@@ -63,6 +64,7 @@ impl Replica {
             is_checkpoint_requested: false,
             is_stopping: false,
             is_stalled: false,
+            is_disk_hung: false,
             awaited_sync: None,
             context,
         }
@@ -203,9 +205,13 @@ impl Replica {
         if self.awaited_sync.map(|(index, _)| index) != index {
             self.awaited_sync = index.zip(Some(now));
         }
-        let is_stalled = self.dissemination.links.is_clock_behind()
-            || (self.awaited_sync).is_some_and(|(_, since)| now >= since + STALLED_SYNC_INTERVAL);
-        if std::mem::replace(&mut self.is_stalled, is_stalled) != is_stalled {
+        let is_disk_hung =
+            (self.awaited_sync).is_some_and(|(_, since)| now >= since + STALLED_SYNC_INTERVAL);
+        let is_stalled = is_disk_hung
+            || (self.context.get_proposer())
+                .is_some_and(|proposer| self.dissemination.links.is_clock_behind(proposer));
+        if (self.is_stalled, self.is_disk_hung) != (is_stalled, is_disk_hung) {
+            (self.is_stalled, self.is_disk_hung) = (is_stalled, is_disk_hung);
             self.send_heartbeats(self.context.get_other_nodes(), None);
         }
     }
@@ -227,8 +233,8 @@ impl Replica {
         let (context, links) = (&self.context, &self.dissemination.links);
         let term_start = Height::new(context.cluster.get_epoch(), context.get_term(), 0);
         let restarting = self.get_restarting_nodes();
-        let stalled =
-            links.get_stalled_peers() | NodeSet::from_iter(self.is_stalled.then_some(context.node));
+        let stalled = links.get_hung_disk_peers()
+            | NodeSet::from_iter(self.is_disk_hung.then_some(context.node));
         links.has_quorum()
             && context.get_proposer().is_none_or(|proposer| {
                 self.dissemination.certificates.get_newest_height() > term_start

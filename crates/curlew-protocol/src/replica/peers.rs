@@ -212,6 +212,7 @@ impl Replica {
                 role: safety.get_role(),
                 is_sealed: safety.is_sealed(),
                 is_stalled: self.is_stalled,
+                is_disk_hung: self.is_disk_hung,
                 is_stopping: self.is_stopping,
                 deficits: (echo.map(|_| self.mempool.rate_limits.get_state(context).deficits))
                     .unwrap_or_default(),

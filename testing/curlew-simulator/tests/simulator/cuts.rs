@@ -73,11 +73,22 @@ fn report_hung_disk_or_slow_clock_and_commit_in_time_after_long_cut() -> Result<
         let (mut simulator, faulty, honest) = start_long_cut(|simulator, node| {
             simulator.apply_fault(NodeSet::from_node(node), fault)
         })?;
+        // A node with a slow clock votes for its own proposals.
+        let (_, proposer) = simulator
+            .get_term_and_proposer()
+            .expect("there is a proposer");
+        if proposer == faulty && !matches!(fault, Fault::SetSyncDelay(_)) {
+            let term = get_term(&simulator);
+            simulator.wait_until(10 * TIMEOUT, |simulator| get_term(simulator) > term)?;
+            simulator.run_for(SECOND)?;
+        }
         let status = simulator.get_status(honest).expect("the node runs");
         let stalled = status.peers.iter().filter(|peer| peer.is_stalled);
         assert_eq!(Vec::from_iter(stalled.map(|peer| peer.node)), [faulty]);
         simulator.run_for(60 * SECOND)?;
-        assert_eq!(get_term(&simulator), status.term);
+        if matches!(fault, Fault::SetSyncDelay(_)) {
+            assert_eq!(get_term(&simulator), status.term);
+        }
         simulator.apply_fault(simulator.get_all_processes(), Fault::Heal)?;
         commit_update(&mut simulator, honest, COMMIT_TIMEOUT)?;
     }

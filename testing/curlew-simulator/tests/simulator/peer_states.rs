@@ -111,3 +111,16 @@ fn report_states_of_nodes_behind_cut_link() -> Result<()> {
             .eq(expected)
     })
 }
+
+#[test]
+fn replace_proposers_whose_clocks_are_ahead_of_half_of_the_nodes() -> Result<()> {
+    for seed in 0..6 {
+        let (mut simulator, proposer) = start_cluster(Config::new(4, seed))?;
+        for (index, offset_us) in (0..).zip([350_000, 350_000, -350_000, -350_000]) {
+            let nodes = NodeSet::from_node((proposer + index) % 4);
+            simulator.apply_fault(nodes, Fault::SetClockOffset { offset_us })?;
+        }
+        crate::commit_update(&mut simulator, proposer, 3 * TIMEOUT)?;
+    }
+    Ok(())
+}

@@ -8,4 +8,4 @@
 
 **Cost.** A collection without `--signer` now writes the proof, which holds the whole table, while writes are stopped. Not measured.
 
-**Test.** `keep_updates_saved_between_runs_of_forced_change`.
+**Test.** `keep_updates_saved_between_runs_of_forced_change`, `refuse_signed_forced_file_that_lacks_saved_updates`. `resume_forced_file_that_key_has_signed` guards the rerun that must still work.

@@ -30,6 +30,16 @@ impl Deployment {
         self.assemble_plan_with("--collect-tombstones");
     }
 
+    /// Returns the command of a recovery that has failed before any key signed its file.
+    fn interrupt_recovery(&mut self) -> String {
+        self.plan_recovery();
+        let change = self.install_interrupting_signer() + " --force";
+        self.edit_file("signer.sh", "sign -", "sign - --force");
+        self.expect_error(1, &change, "--signer");
+        std::fs::remove_file(self.get_path("interrupt")).unwrap();
+        change
+    }
+
     fn force_change(&self, options: &str) {
         self.run_json(&format!("{CHANGE_EPOCH} --key bob.key --force {options}"));
     }
@@ -91,16 +101,31 @@ fn keep_vote_of_restarted_survivor_below_client_height() {
 #[test]
 fn keep_updates_saved_between_runs_of_forced_change() {
     let mut deployment = Deployment::start_with_backup();
-    deployment.plan_recovery();
-    let change = deployment.install_interrupting_signer() + " --force";
-    deployment.edit_file("signer.sh", "sign -", "sign - --force");
-    deployment.expect_error(1, &change, "--signer");
+    let change = deployment.interrupt_recovery();
 
     (1..4).for_each(|host| deployment.start_node(host));
     deployment.add_route("192.0.2.2", "--config noc.toml");
-    std::fs::remove_file(deployment.get_path("interrupt")).unwrap();
     deployment.run_json(&change);
     deployment.expect_route("192.0.2.2");
+}
+
+#[test]
+fn resume_forced_file_that_key_has_signed() {
+    let mut deployment = Deployment::start_with_backup();
+    let change = deployment.interrupt_recovery();
+    let signed = deployment.run_json("admin sign plan.toml --key bob.key --force");
+    assert_eq!(deployment.run_json(&change)["hash"], signed["hash"]);
+}
+
+#[test]
+fn refuse_signed_forced_file_that_lacks_saved_updates() {
+    let mut deployment = Deployment::start_with_backup();
+    let change = deployment.interrupt_recovery();
+    deployment.run_json("admin sign plan.toml --key bob.key --force");
+    (1..4).for_each(|host| deployment.start_node(host));
+    deployment.add_route("192.0.2.2", "--config noc.toml");
+    deployment.expect_error(2, &change, "has sealed no node: the nodes' table");
+    deployment.add_route("192.0.2.3", "--config noc.toml");
 }
 
 #[test]

@@ -142,7 +142,7 @@ fn stop_node_but_not_client_that_cannot_store_cluster_file() {
     let paths = ["data-3", "lab-state"].map(|name| deployment.get_path(name).join("epoch-2.toml"));
     paths
         .iter()
-        .for_each(|path| std::fs::create_dir(path).unwrap());
+        .for_each(|path| std::fs::create_dir_all(path).unwrap());
     deployment.change_epoch();
     deployment.wait_for_log(3, "stopping the node");
     deployment.wait_for_log(ARCHIVER_HOST, "this cluster file");

@@ -97,8 +97,8 @@ async fn export_metrics(State(monitor): State<Arc<Monitor>>) -> Response {
             ("view_age_seconds", "Age of the newest stored view", progress.get_view_age().as_secs_f64()),
             ("routes", "Live routes in the newest stored view", progress.view.get_table().get_route_count() as f64),
             ("period_seconds", "Time from the oldest stored view to the newest", statistics.period.as_secs_f64()),
+            ("last_gap_timestamp_seconds", "Unix time at which the newest gap ended, or 0", statistics.last_gap_end.unwrap_or_default().0 as f64 / 1e6),
         ]);
-        gauges.extend(statistics.last_gap_end.map(|time| ("last_gap_timestamp_seconds", "Unix time at which the newest gap ended", time.0 as f64 / 1e6)));
         gauges.extend(statistics.free_bytes.map(|bytes| ("disk_free_bytes", "Space available on the archive's file system", bytes as f64)));
     }
     for (name, help, value) in gauges {

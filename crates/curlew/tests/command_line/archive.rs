@@ -56,7 +56,11 @@ fn report_archiver_that_stores_no_views() {
     });
     cluster.run_testnet("heal");
     wait_for_response("/ready", 200, "{}");
-    wait_for_response("/metrics", 200, "curlew_archive_last_gap_timestamp_seconds");
+    wait_for_response(
+        "/metrics",
+        200,
+        "curlew_archive_last_gap_timestamp_seconds 1",
+    );
     let (_, metrics) = wait_for_response("/metrics", 200, "curlew_archive_gaps_total");
     assert!(
         !metrics.contains("curlew_archive_gaps_total 0"),
@@ -88,7 +92,7 @@ fn start_archiver_on_full_disk(cluster: &TestCluster, retention: &str) {
         env!("CARGO_BIN_EXE_curlew"),
         retention,
     ]);
-    wait_until_archiving(&cluster, command.current_dir(cluster.get_path("")));
+    wait_until_archiving(cluster, command.current_dir(cluster.get_path("")));
 }
 
 #[test]

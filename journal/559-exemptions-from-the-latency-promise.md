@@ -8,7 +8,7 @@ The epoch scenarios had no latency requirement. The promise has no such exceptio
 **Fix.** The matrix and the simulator grade every request whose client can reach a quorum. The former limits remain as checks of recovery. The product is unchanged.
 Scenarios whose load exceeds the peak or the links (`overload`, `slow-links`, the rejoins) and the matrix's `half-cores` are still graded on their recovery alone.
 
-**What fails now**, in simulated time with the default seed:
+**What failed at that commit**, in simulated time with the default seed:
 
 | Case | Scenario | Window |
 | --- | --- | --- |
@@ -23,3 +23,5 @@ At 500 requests/s on 10 nodes, all 57 attacks with one or two failing proposers 
 **Tests.** `latency_promise.rs` has an expected failure for each row. Each first asserts that no request fails and that the cluster recovers in time, with
 another panic message, so a regression there fails the run. The collusion on 0.8 cores does not recover (4,336 ms from 10 s after its start), so its
 recovery limit is asserted only at the former load of 500 requests/s.
+
+A second reader (a model) found that the first version dropped the recovery check after a single term change, in the simulator and in a matrix run that kept P5. Both are restored.

@@ -9,6 +9,6 @@
 confirm the expiry is `unavailable`. The audit labelled every message that contained "request expired" as a confirmed expiry.
 
 **Fix.** The audit calls that result `unconfirmed_expiry`. It must have code 4, needs a collection, and must have retried for 3 s. A confirmed expiry still
-needs code 1. The product is unchanged.
+needs code 1. The product is unchanged. A second reader (a model) found that the first version also excused an expiry of over f nodes; it no longer does.
 
 **Test.** `test_only_a_timeout_may_leave_an_expiry_unconfirmed`.

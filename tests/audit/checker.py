@@ -48,6 +48,8 @@ EXIT_CODES = {
     "not_found": 3,
     "unavailable": 4,
     "unconfirmed_expiry": 4,
+    # The request has expired, and no quorum could show whether it was decided before that.
+    "unresolved_expiry": 4,
     "overloaded": 5,
     "verification_failed": 7,
     "superseded": 8,
@@ -402,6 +404,7 @@ class Checker:
             has_cause = {
                 "verification_failed": any(attack.overlaps(command) for attack in history.attacks),
                 "expired": has_collected_tombstones,
+                "unresolved_expiry": has_collected_tombstones,
                 "unconfirmed_expiry": has_collected_tombstones
                 and command.end_us - command.start_us >= MIN_RETRY_DURATION_US,
             }.get(command.result, True)

@@ -72,7 +72,7 @@ class Command(Interval):
     # A node of the region in which it ran.
     node: int
     exit_code: int = 0
-    # Its `error` or `outcome`, or "expired", "unconfirmed_expiry", "found" or "not_found".
+    # Its `error` or `outcome`, or another key of the checker's `EXIT_CODES`.
     result: str = ""
 
 

@@ -5,6 +5,7 @@ import http.client
 import itertools
 import json
 import random
+import re
 import sys
 from collections.abc import Callable, Coroutine
 from contextlib import closing, suppress
@@ -31,7 +32,7 @@ from audit.processes import (
     start_process,
     wait_until,
 )
-from audit.settings import ALL_NODES, ALL_REGIONS, SEED
+from audit.settings import ALL_NODES, ALL_REGIONS, NODE_COUNT, SEED
 from audit.timed_writer import TIMED_PREFIXES, TIMED_ROUTE
 from audit.workload import (
     COMMAND_PREFIXES,
@@ -92,9 +93,14 @@ def fetch_lookup(port: int, address: Address) -> Output:
 
 def classify_output(output: Output) -> str:
     """Returns the `Command.result` of a command's JSON output."""
-    if "request expired" in output.get("message", ""):
+    if "request expired" in (message := output.get("message", "")):
+        if "reading its prefixes has failed" in message:
+            return "unresolved_expiry"
         # A timeout quotes the refusal of fewer than f + 1 nodes, which may all be faulty.
-        return "unconfirmed_expiry" if output["error"] == "unavailable" else "expired"
+        match = re.search(r"(\d+) nodes failed this way", message)
+        is_confirmed = match and int(match[1]) > (NODE_COUNT - 1) // 3
+        is_timeout = output["error"] == "unavailable"
+        return "unconfirmed_expiry" if is_timeout and not is_confirmed else "expired"
     read_result = "found" if output.get("found", True) else "not_found"
     return str(output.get("error") or output.get("outcome") or read_result)
 

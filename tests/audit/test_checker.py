@@ -222,6 +222,11 @@ def test_only_a_timeout_may_leave_an_expiry_unconfirmed(error, exit_code, durati
     assert ("exit_code" not in Checker(history).violations) == is_valid
 
 
+def test_expiry_of_more_than_f_nodes_is_confirmed():
+    message = "node 3: request expired: epoch is 1 (40 nodes failed this way)"
+    assert classify_output({"error": "unavailable", "message": message}) == "expired"
+
+
 def test_every_promise_has_a_violation_case():
     assert {promise for promise, _ in VIOLATIONS} == set(PROMISES)
 

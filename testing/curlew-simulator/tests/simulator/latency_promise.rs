@@ -39,7 +39,7 @@ fn check_promise(scenario: &str) -> Result<LoadReport> {
         let recovered_s = match &report.term_changes[..] {
             _ if scenario.ends_with("collude") => 1 + COLLUSION_RECOVERY_S,
             _ if !report.promised_from.is_zero() => report.promised_from.as_secs() + RECOVERY_S,
-            [_, .., last] => last.time.as_secs() + RECOVERY_S,
+            [.., last] => last.time.as_secs() + RECOVERY_S,
             _ => 0,
         };
         let needed_s = recovered_s + 3;
@@ -136,11 +136,14 @@ fn keep_latency_promise_for_gateways_after_restart_of_all_nodes() {
 #[test]
 #[should_panic(expected = "P5 is violated")]
 fn keep_latency_promise_behind_backlog_of_partition() {
-    for seed in 1..=5 {
-        let arguments =
-            format!("partition-half --retry-without-quorum {SCALED_PEAK} --seed {seed}");
-        check_recovery_then_promise(&arguments, 7 + RECOVERY_S);
+    let arguments = format!("partition-half --retry-without-quorum {SCALED_PEAK} --duration-s 15");
+    let reports = Vec::from_iter(
+        (1..=5).map(|seed| simulate_load(&format!("{arguments} --seed {seed}")).unwrap()),
+    );
+    for report in &reports {
+        assert_recovery(report, 7 + RECOVERY_S);
     }
+    reports.iter().for_each(assert_promise);
 }
 
 #[test]

@@ -51,7 +51,7 @@ fn add_attack_targets(mut scenario: Scenario, attack: Attack, start_s: f64) -> S
     }
     scenario
         .with_window_limit(1200)
-        // Shows whether a run that has broken P5 recovers.
+        // A run that keeps P5 may end before the recovery period starts.
         .with_figure_builder(move |report| {
             let from_s = match behavior {
                 Some(Behavior::Collude) => start_s + 10.0,
@@ -59,7 +59,7 @@ fn add_attack_targets(mut scenario: Scenario, attack: Attack, start_s: f64) -> S
             };
             let [window_ms, recovered_ms] =
                 [0.0, from_s].map(|from_s| report.find_worst_window_p99_ms(from_s, |_| true));
-            (!PROMISED_P99_MS.is_met_by(window_ms)).then(|| {
+            (recovered_ms.is_some() || !PROMISED_P99_MS.is_met_by(window_ms)).then(|| {
                 Figure::new("recovered_p99_ms", recovered_ms, Any).with_requirement(PROMISED_P99_MS)
             })
         })

@@ -352,3 +352,15 @@ fn request_lost_chunks_again_soon_after_slow_links_recover() {
     network.link_bytes_per_second = fast_rate;
     network.wait_until_current(6 * SECOND);
 }
+
+#[test]
+#[should_panic(expected = "copy_count is")]
+fn download_delta_once_over_slow_links() {
+    let mut network = Network::new(4, 4, 90_000, 1);
+    network.stop_stream(NodeSet::from_node(0));
+    network.commit_updates(0..90_000, SECOND);
+    network.link_bytes_per_second = network.compute_compressed_table_bytes() as f64 / 7.0;
+    network.wait_until_current(60 * SECOND);
+    assert_eq!(network.counters.plan_count, 0);
+    assert_table_copies(&network, 1.5);
+}

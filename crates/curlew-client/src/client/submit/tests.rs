@@ -635,3 +635,17 @@ fn confirm_refusals_after_outage_without_any_receipt() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "the working node was not tried")]
+fn commit_through_any_single_working_node() {
+    for node in 0..16 {
+        let run = Run::simulate(0, 0, 1, 1, |sent| match sent.node == node {
+            true => Commit(0),
+            false => Refuse(FailureKind::Unavailable, 0),
+        });
+        let is_tried = run.transmissions.iter().any(|sent| sent.node == node);
+        assert!(is_tried, "the working node was not tried: {node}");
+        assert!(run.results[&0].1.is_ok());
+    }
+}

@@ -53,6 +53,16 @@ impl KnownRoutes {
             // It may also be the daemon's own route, with the export as its backup.
             Some(found) if may_be_export(&found) => {
                 let mut route = previous?;
+                if found.prefix_length < route.prefix_length {
+                    // The previous route is gone. The export of this prefix stays announced, since
+                    // it may be the only path, and no more specific export may outrank it.
+                    route = HostRoute {
+                        prefix_length: found.prefix_length,
+                        gateways: route.gateways,
+                        source: route.source,
+                        ..HostRoute::default()
+                    };
+                }
                 route.gateways.extend(found.gateways);
                 route.gateways.sort();
                 route.gateways.dedup();

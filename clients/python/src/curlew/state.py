@@ -3,11 +3,12 @@
 import fcntl
 import logging
 import os
+import re
 import struct
 import tempfile
 import time
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple, Self
@@ -82,12 +83,21 @@ class StateDirectory:
     def __init__(self, path: Path, cluster_id: bytes) -> None:
         self._path = path
         self._height_path = path / f"{cluster_id.hex()}.height"
+        # Heights that wait for the height file's lock. Each is an empty file EPOCH-TERM-SEQUENCE,
+        # which is removed only once an equal or greater height is durable.
+        self._pending_directory = self._height_path.with_suffix(".pending-heights")
         # The first of the consecutive failed attempts to lock. Later callers share its timeout.
         self._blocked_since_s: float | None = None
         with warn_of_storage_error("reads fail until it exists"):
             path.mkdir(mode=0o700, parents=True, exist_ok=True)
 
     def read_height(self) -> HeightRecord:
+        # These come first, since a height moves from them to the record.
+        pending_heights = self._list_pending_heights()
+        record = self._read_record()
+        return record._replace(height=max([record.height, *pending_heights]))
+
+    def _read_record(self) -> HeightRecord:
         if not self._height_path.exists():
             create_file(self._height_path, HeightRecord(Height(), True).encode())
         with self._height_path.open("rb", buffering=0) as file:
@@ -98,15 +108,18 @@ class StateDirectory:
             return self._decode_record(os.pread(file.fileno(), RECORD_SIZE, 0))
 
     def raise_height(self, height: Height, *, is_durable: bool, is_fresh: bool = False) -> None:
-        self.read_height()
+        self._read_record()
         with self._height_path.open("r+b", buffering=0) as file:
-            self._lock_file(file.fileno())
+            if not self._lock_file(file.fileno()):
+                self._add_pending_height(height)
+                return
             record = self._decode_record(file.read(RECORD_SIZE))
             record = HeightRecord(max(record.height, height), record.is_complete or is_fresh)
             os.pwrite(file.fileno(), record.encode(), 0)
             fcntl.flock(file, fcntl.LOCK_UN)
             if is_durable:
                 os.fsync(file)
+                self._remove_pending_heights(lambda other: other <= record.height)
 
     def load_newest_cluster(self, cluster: Cluster) -> Cluster:
         """The chain ends at a file that is missing or invalid, which a later fetch replaces."""
@@ -123,18 +136,33 @@ class StateDirectory:
     def _get_cluster_path(self, epoch: int) -> Path:
         return self._path / f"epoch-{epoch}.borsh"
 
-    def _lock_file(self, descriptor: int) -> None:
+    def _list_pending_heights(self) -> dict[Height, Path]:
+        paths = {}
+        with suppress(FileNotFoundError):
+            for path in self._pending_directory.iterdir():
+                if match := re.fullmatch(r"([0-9]+)-([0-9]+)-([0-9]+)", path.name):
+                    paths[Height(*map(int, match.groups()))] = path
+        return paths
+
+    def _add_pending_height(self, height: Height) -> None:
+        create_file(self._pending_directory / "-".join(map(str, height)), b"")
+        self._remove_pending_heights(lambda other: other < height)
+
+    def _remove_pending_heights(self, is_obsolete: Callable[[Height], bool]) -> None:
+        for height, path in self._list_pending_heights().items():
+            if is_obsolete(height):
+                path.unlink(missing_ok=True)
+
+    def _lock_file(self, descriptor: int) -> bool:
+        """Returns False after `LOCK_TIMEOUT_S`."""
         while True:
             with suppress(BlockingIOError):
                 fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 self._blocked_since_s = None
-                return
+                return True
             blocked_since_s = self._blocked_since_s = self._blocked_since_s or time.monotonic()
             if time.monotonic() - blocked_since_s >= LOCK_TIMEOUT_S:
-                raise OSError(
-                    f"another process has held the lock of {self._height_path} for "
-                    f"{LOCK_TIMEOUT_S} s: resume or end that process"
-                )
+                return False
             time.sleep(LOCK_RETRY_DELAY_S)
 
     def _decode_record(self, data: bytes) -> HeightRecord:

@@ -132,7 +132,7 @@ fn announce_whole_route_only_if_it_is_known_to_be_safe() {
 fn remember_own_route_while_it_is_absent_or_replaced_by_export() {
     let directory = tempfile::tempdir().unwrap();
     let [own, export, other] =
-        [24, 16, 20].map(|length| Some(build_daemon_route(length, "10.0.0.1")));
+        [12, 16, 20].map(|length| Some(build_daemon_route(length, "10.0.0.1")));
     for (found, expected) in [
         (&export, &None),
         (&own, &own),
@@ -148,5 +148,36 @@ fn remember_own_route_while_it_is_absent_or_replaced_by_export() {
             *expected
         );
         routes.finish_round().unwrap();
+    }
+}
+
+#[test]
+fn protect_less_specific_route_after_removal_of_own_route() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut routes = KnownRoutes::load(directory.path().join("routes"));
+    let [backup, wrong] = ["0.0.0.0/0", "172.16.0.0/16"].map(parse_prefix);
+    let [_, node_route] = [(24, "10.0.0.1"), (0, "10.0.0.2")].map(|(length, gateway)| {
+        let found = Some(build_daemon_route(length, gateway));
+        let route = routes.select_route(NODE, found, |prefix| *prefix == backup);
+        routes.finish_round().unwrap();
+        route.unwrap()
+    });
+    assert_eq!(node_route.gateways.len(), 2);
+    let mut parameters = build_parameters(65000);
+    let changes = [backup, wrong].map(|prefix| (prefix, Some(build_route("10.0.0.2"))));
+    let table = build_table(1, &changes);
+    for local_preference in [0, 200] {
+        parameters.config.local_preference = local_preference;
+        let find_route = |address| match address {
+            NODE => Some(node_route.clone()),
+            _ => Some(HostRoute {
+                prefix_length: 24,
+                is_local: address == parameters.config.peer.ip(),
+                ..HostRoute::default()
+            }),
+        };
+        let found = ProtectedAddresses::new(&[NODE].into(), &parameters, find_route)
+            .compute_exclusions(&table, |prefix| table.get_entry(prefix)?.route);
+        assert_eq!((found.withheld, found.split), ([].into(), [wrong].into()));
     }
 }

@@ -3,6 +3,7 @@
 //! The file is one checksummed record inside one disk sector, overwritten under `flock`. The lock
 //! is never held during an fsync, and concurrent callers share one write.
 //! The file has a record from its creation on, so an empty or zeroed one has lost it.
+//! After `LOCK_TIMEOUT`, a height goes to [`PendingHeights`], which needs no lock.
 
 use std::fs::{File, OpenOptions, TryLockError};
 use std::io;
@@ -15,6 +16,8 @@ use curlew_storage::files;
 use curlew_storage::height_file::HeightRecord;
 use curlew_types::{Hash, Height};
 use parking_lot::Mutex;
+
+use super::pending_heights::PendingHeights;
 
 /// The record fits in this many bytes, which a disk writes atomically.
 const SECTOR_BYTES: usize = 512;
@@ -42,6 +45,7 @@ struct Progress {
 pub struct HeightFile {
     path: PathBuf,
     file: File,
+    pending_heights: PendingHeights,
     progress: Mutex<Progress>,
     /// Held during a write, so that the callers behind it share the next one.
     write_turn: tokio::sync::Mutex<()>,
@@ -67,6 +71,9 @@ impl HeightFile {
             .open(&path)
             .map_err(|error| files::add_path(error, "open", &path))?;
         let floor = Self {
+            pending_heights: PendingHeights {
+                directory: path.with_extension("pending-heights"),
+            },
             path,
             file,
             progress: Mutex::default(),
@@ -82,11 +89,14 @@ impl HeightFile {
     }
 
     pub fn get_record(&self) -> io::Result<HeightRecord> {
+        // These come first, since a height moves from them to the record.
+        let pending_heights = self.pending_heights.list_heights()?;
         // A read that overlaps a write fails its checksum, and is repeated under the lock.
         let mut record = (self.read_record())
             .or_else(|_| self.lock_file().and_then(|_lock| self.read_record()))
             .map_err(|error| files::add_path(error, "read", &self.path))?;
         record.height = record.height.max(self.progress.lock().written);
+        record.height = pending_heights.into_iter().fold(record.height, Height::max);
         Ok(record)
     }
 
@@ -119,7 +129,8 @@ impl HeightFile {
     /// Raises the floor to the height of a fresh read, which also covers every lost record.
     pub async fn record_fresh_height(self: &Arc<Self>, height: Height) -> io::Result<()> {
         self.raise_height(height, Durability::Synced).await?;
-        self.run_blocking(|floor| floor.rewrite_record(true)).await
+        self.run_blocking(|floor| floor.rewrite_record(true).map(drop))
+            .await
     }
 
     async fn run_blocking(
@@ -132,7 +143,8 @@ impl HeightFile {
     }
 
     /// Locks a new descriptor, since `flock` does not exclude threads that share one.
-    fn lock_file(&self) -> io::Result<File> {
+    /// Returns `None` after `LOCK_TIMEOUT`.
+    fn lock_file(&self) -> io::Result<Option<File>> {
         let lock = File::open(&self.path)?;
         while let Err(error) = lock.try_lock() {
             if let TryLockError::Error(error) = error {
@@ -144,20 +156,22 @@ impl HeightFile {
                 .blocked_since
                 .get_or_insert_with(Instant::now);
             if blocked_since.elapsed() >= LOCK_TIMEOUT {
-                let message = format!(
-                    "another process has held its lock for {LOCK_TIMEOUT:?}: resume or end that process"
-                );
-                return Err(io::Error::new(io::ErrorKind::TimedOut, message));
+                return Ok(None);
             }
             std::thread::sleep(LOCK_RETRY_DELAY);
         }
         self.progress.lock().blocked_since = None;
-        Ok(lock)
+        Ok(Some(lock))
     }
 
     fn write_record(&self) -> io::Result<()> {
-        let _lock = self.lock_file()?;
-        self.write_locked_record()
+        if let Some(_lock) = self.lock_file()? {
+            return self.write_locked_record();
+        }
+        let height = self.progress.lock().requested;
+        self.pending_heights.add_height(height)?;
+        self.progress.lock().written = height;
+        Ok(())
     }
 
     /// Writes unless the file is locked, which spares each receipt a switch to a blocking thread.
@@ -182,12 +196,16 @@ impl HeightFile {
         Ok(())
     }
 
-    fn rewrite_record(&self, is_fresh: bool) -> io::Result<()> {
-        let _lock = self.lock_file()?;
+    /// Returns `false` if the lock has timed out.
+    fn rewrite_record(&self, is_fresh: bool) -> io::Result<bool> {
+        let Some(_lock) = self.lock_file()? else {
+            return Ok(false);
+        };
         let mut record = self.read_record()?;
         record.height = record.height.max(self.progress.lock().written);
         record.is_complete |= is_fresh;
-        self.file.write_all_at(&record.encode(), 0)
+        self.file.write_all_at(&record.encode(), 0)?;
+        Ok(true)
     }
 
     fn sync_record(&self) -> io::Result<()> {
@@ -195,10 +213,14 @@ impl HeightFile {
             written, synced, ..
         } = *self.progress.lock();
         // After a failed fsync, in any process, Linux marks the page clean without writing it.
-        self.rewrite_record(false)?;
-        self.file.sync_data()?;
-        if synced == Height::default() {
-            files::sync_directory(files::get_parent_directory(&self.path))?;
+        if self.rewrite_record(false)? {
+            self.file.sync_data()?;
+            if synced == Height::default() {
+                files::sync_directory(files::get_parent_directory(&self.path))?;
+            }
+            (self.pending_heights).remove_heights(|height| height <= written)?;
+        } else {
+            self.pending_heights.add_height(written)?;
         }
         let mut progress = self.progress.lock();
         progress.synced = progress.synced.max(written);
@@ -246,6 +268,34 @@ mod tests {
         let read_height = |cluster_id| HeightFile::open(directory.path(), cluster_id)?.get_height();
         assert_eq!(read_height(CLUSTER_ID).unwrap(), build_height(1599));
         assert_eq!(read_height(Hash([2; 32])).unwrap(), Height::default());
+    }
+
+    #[tokio::test]
+    async fn record_height_while_suspended_process_holds_lock() {
+        let directory = tempfile::tempdir().unwrap();
+        let [floor, other] =
+            [(); 2].map(|()| HeightFile::open(directory.path(), CLUSTER_ID).unwrap());
+        let lock = File::open(&floor.path).unwrap();
+        lock.lock().unwrap();
+        for (sequence, durability) in [(2, Durability::Written), (10, Durability::Synced)] {
+            let height = build_height(sequence);
+            floor.raise_height(height, durability).await.unwrap();
+            assert_eq!(other.get_height().unwrap(), height);
+        }
+        drop(lock);
+        for (sequence, expected) in [(3, vec!["1-1-10"]), (10, vec![])] {
+            let height = build_height(sequence);
+            other
+                .raise_height(height, Durability::Synced)
+                .await
+                .unwrap();
+            assert_eq!(other.get_height().unwrap(), build_height(10));
+            let entries = std::fs::read_dir(floor.path.with_extension("pending-heights")).unwrap();
+            assert_eq!(
+                Vec::from_iter(entries.map(|entry| entry.unwrap().file_name())),
+                expected
+            );
+        }
     }
 
     #[tokio::test]

@@ -8,6 +8,7 @@ pub(crate) mod failure;
 mod floor;
 mod fresh;
 mod height_file;
+mod pending_heights;
 mod pool;
 mod read;
 mod selector;

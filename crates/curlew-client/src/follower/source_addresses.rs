@@ -25,6 +25,7 @@ pub struct SourceAddresses {
     upstream_relays: BTreeMap<String, Vec<SocketAddr>>,
     /// Empty unless an upstream relay has a host name.
     name_servers: Vec<IpAddr>,
+    is_name_lookup_failing: bool,
 }
 
 impl SourceAddresses {
@@ -44,23 +45,25 @@ impl SourceAddresses {
         &self.name_servers
     }
 
-    /// Lists the addresses that a connection to `source` needs.
+    /// Lists the addresses of `source` itself, without the name servers.
     pub fn list_addresses(&self, source: &Source) -> Vec<IpAddr> {
-        let addresses = match source {
-            Source::Node(node) => {
-                Vec::from_iter(self.nodes.get(usize::from(*node)).map(SocketAddr::ip))
+        let servers = match source {
+            Source::Node(node) => Vec::from_iter(self.nodes.get(usize::from(*node))),
+            Source::Relay(name) => {
+                Vec::from_iter(self.upstream_relays.get(name).into_iter().flatten())
             }
-            Source::Relay(name) => (self.upstream_relays.get(name).into_iter().flatten())
-                .map(SocketAddr::ip)
-                .chain(self.name_servers.iter().copied())
-                .collect(),
         };
-        addresses.iter().map(IpAddr::to_canonical).collect()
+        (servers.iter().map(|server| server.ip().to_canonical())).collect()
     }
 
-    /// Whether the name of an upstream relay has never resolved.
-    pub fn has_unresolved_name(&self) -> bool {
-        self.upstream_relays.values().any(Vec::is_empty)
+    /// Returns the addresses by `HOST:PORT`. A name has none until it has resolved.
+    pub fn get_upstream_relays(&self) -> &BTreeMap<String, Vec<SocketAddr>> {
+        &self.upstream_relays
+    }
+
+    /// Whether the last lookup of every name has failed.
+    pub fn is_name_lookup_failing(&self) -> bool {
+        self.is_name_lookup_failing
     }
 }
 
@@ -108,13 +111,16 @@ async fn follow_names(names: &[String], addresses: &watch::Sender<SourceAddresse
     while !names.is_empty() {
         let name_servers = read_name_servers().await;
         addresses.send_modify(|addresses| addresses.name_servers = name_servers);
+        let mut is_failing = true;
         for name in names {
             if let Ok(found) = lookup_host(name).await {
+                is_failing = false;
                 addresses.send_modify(|addresses| {
                     (addresses.upstream_relays).insert(name.clone(), found.collect());
                 });
             }
         }
+        addresses.send_modify(|addresses| addresses.is_name_lookup_failing = is_failing);
         sleep(NAME_LOOKUP_INTERVAL).await;
     }
 }

@@ -240,3 +240,30 @@ async fn replace_first_ipv6_host_route_of_same_kind() {
     ];
     check_gateways("fd09::1", &steps).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn forget_lost_subnet_that_working_link_covers() {
+    if !enter_namespace() {
+        return;
+    }
+    let steps = [
+        ("link set v0 down", "10.0.1.1"),
+        ("address flush dev v0", "10.0.1.1"),
+        ("address add 10.0.0.100/16 dev w0", "10.0.0.1"),
+    ];
+    check_gateways("10.0.0.1 10.0.1.1", &steps).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn resolve_link_local_next_hop_on_only_link_with_address() {
+    if !enter_namespace() {
+        return;
+    }
+    let steps = [
+        ("link set v0 down", "fd01::1"),
+        ("address flush dev v0", "fe80::2"),
+    ];
+    check_gateways("fe80::2 fd01::1", &steps).await;
+}

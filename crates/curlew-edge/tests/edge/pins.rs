@@ -18,6 +18,20 @@ async fn start_with_discarded_nodes(router: &mut Router) -> Relay {
     relay
 }
 
+/// Mounts empty files at /etc/hosts and /etc/resolv.conf in the test's mount namespace.
+fn mount_resolver_files() -> [NamedTempFile; 2] {
+    ["/etc/hosts", "/etc/resolv.conf"].map(|target| {
+        let file = NamedTempFile::new().unwrap();
+        let status = Command::new("mount")
+            .arg("--bind")
+            .arg(file.path())
+            .arg(target)
+            .status();
+        assert!(status.unwrap().success());
+        file
+    })
+}
+
 /// Runs `commands`, and returns the kernel's route for connections to a node that a route discards.
 async fn get_pinned_route(commands: &[&str]) -> Value {
     let mut router = Router::new();
@@ -139,16 +153,7 @@ async fn keep_pin_of_upstream_relay_until_its_name_resolves() {
         return;
     }
     let mut router = Router::new();
-    let [hosts, _name_servers] = ["/etc/hosts", "/etc/resolv.conf"].map(|target| {
-        let file = NamedTempFile::new().unwrap();
-        let status = Command::new("mount")
-            .arg("--bind")
-            .arg(file.path())
-            .arg(target)
-            .status();
-        assert!(status.unwrap().success());
-        file
-    });
+    let [hosts, _name_servers] = mount_resolver_files();
     std::fs::write(&hosts, "198.51.100.7 upstream.test\n").unwrap();
     router.config.follower.upstream_relays = vec!["upstream.test:1".into()];
     run_ip("route add default via 10.0.0.1");
@@ -211,4 +216,51 @@ async fn probe_next_hop_through_host_path() {
     // Nothing answers the probe, which must keep the path that the traffic would take.
     wait_for_kernel("192.0.2.1", "10.0.1.1").await;
     assert_eq!(get_kernel_gateway("172.16.0.1"), "10.0.0.1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn unpin_former_source_while_another_name_is_unresolved() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    let _files = mount_resolver_files();
+    router.config.follower.upstream_relays = vec!["absent.test:1".into(), "198.51.100.7:1".into()];
+    run_ip("route add default via 10.0.0.1");
+    start_with_discarded_nodes(&mut router).await.stop().await;
+    assert_eq!(get_kernel_gateway("198.51.100.7"), "10.0.0.1");
+
+    router.config.follower.upstream_relays.pop();
+    let _relay = router.start_relay().await;
+    wait_for_kernel("198.51.100.7", "discard").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn keep_host_path_to_name_server_while_names_resolve() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    let [hosts, name_servers] = mount_resolver_files();
+    std::fs::write(&hosts, "198.51.100.7 upstream.test\n").unwrap();
+    std::fs::write(&name_servers, "nameserver 198.51.100.5\n").unwrap();
+    router.config.follower.upstream_relays = vec!["upstream.test:1".into()];
+    run_commands(&[
+        "route add default via 10.0.0.1",
+        "neighbor add 10.0.0.1 lladdr 02:00:00:00:00:01 dev v0",
+        "neighbor add 10.0.1.9 lladdr 02:00:00:00:00:02 dev w0",
+    ]);
+    router.publish_routes(&["198.51.100.0/24 10.0.1.9"]);
+    let _relay = router.start_relay().await;
+    wait_for_kernel("198.51.100.3", "10.0.1.9").await;
+    wait_for_kernel("198.51.100.7", "10.0.0.1").await;
+    // Pins are written in the order of their addresses, so the name server's comes first.
+    wait_until(async || {
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        get_kernel_gateway("198.51.100.7") == "10.0.1.9"
+    })
+    .await;
+    assert_eq!(get_kernel_gateway("198.51.100.5"), "10.0.0.1");
 }

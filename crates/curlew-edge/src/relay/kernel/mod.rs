@@ -20,7 +20,7 @@ use curlew_client::follower::{FollowerConfig, watch_source_addresses};
 use curlew_table::Prefix;
 use tokio::sync::{mpsc, watch};
 
-use self::pin_paths::PinPaths;
+use self::pin_paths::StoredPins;
 use self::pins::Pins;
 use self::routes::delete_route;
 pub use self::status::KernelStatus;
@@ -114,7 +114,7 @@ pub(super) async fn start_synchronizer(
     config: KernelConfig,
     follower: &FollowerConfig,
     probes: &[std::net::SocketAddr],
-    pin_file: Arc<StateFile<PinPaths>>,
+    pin_file: Arc<StateFile<StoredPins>>,
 ) -> Result<()> {
     config.check_values()?;
     let unroutable_prefix = Prefix::from(IpAddr::V4(Ipv4Addr::UNSPECIFIED));

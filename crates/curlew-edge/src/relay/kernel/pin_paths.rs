@@ -1,9 +1,10 @@
 //! The paths that the pins have had. They are stored, since one may be the only path to a source.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use curlew_client::follower::SourceAddresses;
 use curlew_types::frame::FileFormat;
 
 use crate::relay::netlink::route::ForwardingPath;
@@ -13,7 +14,38 @@ use crate::relay::state_file::StoredValue;
 /// By pinned address, the current path first. A new path is tried before older ones.
 pub type PinPaths = BTreeMap<IpAddr, VecDeque<PinPath>>;
 
-impl StoredValue for PinPaths {
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct StoredPins {
+    pub paths: PinPaths,
+    pub upstreams: UpstreamAddresses,
+}
+
+/// The last known addresses of the configured upstream relays, and of their name servers.
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct UpstreamAddresses {
+    /// By `HOST:PORT`.
+    pub relays: BTreeMap<String, Vec<SocketAddr>>,
+    pub name_servers: Vec<IpAddr>,
+}
+
+impl UpstreamAddresses {
+    /// Keeps the addresses of an earlier run only where `sources` has none yet.
+    pub fn update_addresses(&mut self, sources: &SourceAddresses) {
+        let mut earlier = std::mem::take(self);
+        self.name_servers = sources.get_name_servers().to_vec();
+        self.relays = sources.get_upstream_relays().clone();
+        if self.name_servers.is_empty() && self.relays.values().any(Vec::is_empty) {
+            self.name_servers = earlier.name_servers;
+        }
+        for (name, addresses) in &mut self.relays {
+            if addresses.is_empty() {
+                *addresses = earlier.relays.remove(name).unwrap_or_default();
+            }
+        }
+    }
+}
+
+impl StoredValue for StoredPins {
     const FILE_NAME: &str = "pins";
     const FORMAT: FileFormat = FileFormat {
         name: "pin file",

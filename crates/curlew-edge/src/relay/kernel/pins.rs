@@ -10,7 +10,7 @@ use curlew_client::follower::{SourceAddresses, list_covering_prefixes};
 use curlew_table::Table;
 use netlink_packet_route::IpProtocol;
 
-use super::pin_paths::{PinPath, PinPaths};
+use super::pin_paths::{PinPath, PinPaths, StoredPins, UpstreamAddresses};
 use super::routes::RouteMap;
 use crate::relay::netlink::route::{Action, ForwardingPath, LOCAL_TABLE_ID};
 use crate::relay::netlink::rule::Flow;
@@ -30,9 +30,10 @@ pub(super) struct Pins {
     /// The pinned sources and their gateways.
     flows: Flows,
     paths: PinPaths,
-    file: Arc<StateFile<PinPaths>>,
+    upstreams: UpstreamAddresses,
+    file: Arc<StateFile<StoredPins>>,
     /// Certified paths that replace a host path which looks healthy. Each lasts until the trial
-    /// ends, and then for as long as the relay is subscribed to its address.
+    /// ends, and then for as long as the relay is subscribed to its address and the path is certified.
     trial_paths: BTreeMap<IpAddr, ForwardingPath>,
     is_in_trial: bool,
     trial_count: usize,
@@ -54,16 +55,17 @@ pub(super) struct PinInputs<'a> {
 }
 
 impl Pins {
-    pub fn new(table_id: u32, probes: &[SocketAddr], file: Arc<StateFile<PinPaths>>) -> Self {
+    pub fn new(table_id: u32, probes: &[SocketAddr], file: Arc<StateFile<StoredPins>>) -> Self {
         // The probe of a link-local address names its link.
         let probes = (probes.iter().filter(|probe| !is_link_local(probe.ip())))
             .map(|probe| Flow::new_tcp(probe.ip(), probe.port()));
-        let paths = file.value.lock().clone();
+        let StoredPins { paths, upstreams } = file.value.lock().clone();
         Self {
             table_id,
             probes: probes.collect(),
             flows: Flows::new(),
             paths,
+            upstreams,
             file,
             trial_paths: BTreeMap::new(),
             is_in_trial: false,
@@ -104,7 +106,9 @@ impl Pins {
         self.trial_paths.retain(|address, path| {
             (self.is_in_trial || inputs.subscribed_addresses.contains(address))
                 && inputs.is_working(path)
+                && (inputs.iter_certified_paths(*address)).any(|other| other == *path)
         });
+        self.upstreams.update_addresses(inputs.sources);
         let mut routes = RouteMap::new();
         for (address, flow) in self.add_gateways(self.probes.clone(), inputs.resolver) {
             if inputs.is_covered(address)
@@ -124,25 +128,24 @@ impl Pins {
         self.flows = flows;
         self.paths.retain(|_, paths| !paths.is_empty());
         let mut stored = self.file.value.lock();
-        if *stored != self.paths {
-            stored.clone_from(&self.paths);
+        if stored.paths != self.paths || stored.upstreams != self.upstreams {
+            stored.paths.clone_from(&self.paths);
+            stored.upstreams.clone_from(&self.upstreams);
             self.file.changes.notify_one();
         }
         routes
     }
 
     fn list_source_flows(&self, sources: &SourceAddresses) -> Vec<Flow> {
-        let servers =
-            (sources.iter_servers()).map(|server| Flow::new_tcp(server.ip(), server.port()));
-        let name_servers = sources.get_name_servers().iter().map(|address| Flow {
+        let servers = (self.upstreams.relays.values().flatten())
+            .chain(sources.iter_servers())
+            .map(|server| Flow::new_tcp(server.ip(), server.port()));
+        let name_servers = self.upstreams.name_servers.iter().map(|address| Flow {
             address: address.to_canonical(),
             protocol: IpProtocol::Udp,
             port: NAME_SERVER_PORT,
         });
-        // Any address that an earlier run has pinned may be that of the name.
-        let earlier = (self.paths.keys().filter(|_| sources.has_unresolved_name()))
-            .map(|address| Flow::new_tcp(*address, 0));
-        servers.chain(name_servers).chain(earlier).collect()
+        servers.chain(name_servers).collect()
     }
 
     /// Reverse-path filtering would drop the ARP requests of a gateway that is routed elsewhere.
@@ -218,17 +221,11 @@ impl Pins {
             self.paths.entry(address).or_default(),
             &inputs.resolver.host,
         );
-        let certified = list_covering_prefixes(address).filter_map(|prefix| {
-            let route = inputs.table?.get_entry(&prefix)?.route?;
-            ((inputs.resolver).select_for_prefix(prefix, route.get_next_hops())?).get_path()
-        });
+        let certified = inputs.iter_certified_paths(address);
         if let Some(path) = host_path.filter(|path| inputs.is_working(path)) {
             *paths = [PinPath::new(path, host)].into();
             // A gateway may answer neighbor requests, and yet forward nothing.
-            if self.is_in_trial
-                && path.gateway.is_some()
-                && inputs.unreachable_addresses.contains(&address)
-            {
+            if self.is_in_trial && path.gateway.is_some() && inputs.is_unreachable(address) {
                 let others = certified
                     .filter(|other| other.gateway != path.gateway && inputs.is_working(other));
                 let others = Vec::from_iter(others);
@@ -286,6 +283,23 @@ fn delivers_without_path(route: HostMatch) -> bool {
 }
 
 impl PinInputs<'_> {
+    /// Yields the paths of the routes that cover `address`, the most specific first.
+    fn iter_certified_paths(&self, address: IpAddr) -> impl Iterator<Item = ForwardingPath> {
+        list_covering_prefixes(address).filter_map(|prefix| {
+            let route = self.table?.get_entry(&prefix)?.route?;
+            ((self.resolver).select_for_prefix(prefix, route.get_next_hops())?).get_path()
+        })
+    }
+
+    /// False for a subscribed address, even if an unreachable source shares it.
+    fn is_unreachable(&self, address: IpAddr) -> bool {
+        let mut name_servers = self.sources.get_name_servers().iter();
+        !self.subscribed_addresses.contains(&address)
+            && (self.unreachable_addresses.contains(&address)
+                || self.sources.is_name_lookup_failing()
+                    && name_servers.any(|server| server.to_canonical() == address))
+    }
+
     /// A withdrawn route counts until it has left the kernel.
     fn is_covered(&self, address: IpAddr) -> bool {
         // With a view, a route for exactly `address` is in that view or is the pin itself.

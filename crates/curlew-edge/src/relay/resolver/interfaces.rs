@@ -40,7 +40,7 @@ pub struct Interfaces {
     /// The host's own addresses, each with its interface index.
     addresses: BTreeSet<(IpAddr, u32)>,
     /// Those that are not link-local. A failed link keeps those that it had while it worked, since
-    /// Linux or a network manager may delete its addresses.
+    /// Linux or a network manager may delete its addresses, until a working link's subnet covers them.
     subnets: BTreeSet<(Prefix, u32)>,
     /// The subnets of failed links and the subnets inside those, each with whether its link works.
     down_subnets: Vec<(Prefix, bool)>,
@@ -86,23 +86,30 @@ impl Interfaces {
             self.addresses.insert((address, index));
             self.ipv6_links.extend(address.is_ipv6().then_some(index));
         }
-        let remembered = (previous.subnets.iter()).filter(|(_, index)| !self.is_working(*index));
-        let (link_local, subnets): (BTreeSet<_>, BTreeSet<_>) = (addresses.iter())
+        let (link_local, mut subnets): (BTreeSet<_>, BTreeSet<_>) = (addresses.iter())
             .map(|&(_, subnet, index)| (subnet, index))
-            .chain(remembered.copied())
             .filter(|(_, index)| self.links.contains_key(index))
             .partition(|(subnet, _)| is_link_local(subnet.get_address()));
-        let down = Vec::from_iter(subnets.iter().filter(|(_, index)| !self.is_working(*index)));
-        self.down_subnets = (subnets.iter())
-            .filter(|(subnet, _)| down.iter().any(|(other, _)| other.contains(subnet)))
-            .map(|&(subnet, index)| (subnet, self.is_working(index)))
-            .collect();
         let candidates = if subnets.is_empty() {
             &link_local
         } else {
             &subnets
         };
         self.candidate_links = candidates.iter().map(|(_, index)| *index).collect();
+        for &(subnet, index) in &previous.subnets {
+            if self.links.contains_key(&index)
+                && !self.is_working(index)
+                && !(subnets.iter())
+                    .any(|(other, index)| self.is_working(*index) && other.contains(&subnet))
+            {
+                subnets.insert((subnet, index));
+            }
+        }
+        let down = Vec::from_iter(subnets.iter().filter(|(_, index)| !self.is_working(*index)));
+        self.down_subnets = (subnets.iter())
+            .filter(|(subnet, _)| down.iter().any(|(other, _)| other.contains(subnet)))
+            .map(|&(subnet, index)| (subnet, self.is_working(index)))
+            .collect();
         self.subnets = subnets;
     }
 

@@ -32,6 +32,7 @@ fn write_and_export_while_another_process_holds_height_file_lock() {
 
     // Node 2 is above the height file, and below the announced view.
     drop((gateway, lock));
+    fs::remove_dir_all(&cluster.list_files(state_directory.clone(), "pending-heights")[0]).unwrap();
     let directory = &cluster.list_files(state_directory, "bgp")[0];
     fs::remove_file(directory.join("10.0.0.1-179/view-10.0.1.1/snapshot")).unwrap();
     let gateway = Gateway::start(&cluster, 1, 65000, "--export --node 2");

@@ -631,10 +631,10 @@ fn find_selected_routes_that_another_revert_has_restored() {
     fixture.archive_view(4, &[(1, 0, Some(66)), (1, 1, Some(66))]);
     let current = fixture.archive_view(5, &[(1, 2, Some(66))]);
     let plan = fixture.plan_revert((2, None), Some(2), &current).unwrap();
-    assert_eq!(list_metrics(&plan), [(0, Some(10))]);
+    assert_eq!(list_metrics(&plan), []);
     assert_eq!(
         Vec::from_iter(plan.reinstated_routes.into_keys()),
-        [build_prefix(1)]
+        [0, 1].map(build_prefix)
     );
     let plan = fixture.plan_revert((3, None), Some(2), &current).unwrap();
     assert_eq!(list_metrics(&plan), []);
@@ -650,6 +650,21 @@ fn mark_changes_during_a_change_of_source_as_gap() {
     let current = fixture.archive_view(3, &[]);
     let plan = fixture.plan_revert((1, None), Some(2), &current).unwrap();
     assert_eq!(plan.gaps, [build_gap(1, 2)]);
+}
+
+/// An open bug: at its start, the archiver cannot tell a clock jump from a long downtime.
+#[test]
+#[should_panic(expected = "an unexpired segment was deleted")]
+fn keep_segments_when_archiver_starts_while_clocks_are_ahead() {
+    let mut fixture = Fixture::new();
+    for time_s in 0..=10 {
+        fixture.archive_view(time_s, &[]);
+    }
+    let path = fixture.list_segments().remove(0);
+    fixture.clock_offset_s = 86_400;
+    fixture.restart_writer();
+    fixture.archive_view(11, &[]);
+    assert!(path.exists(), "an unexpired segment was deleted");
 }
 
 #[test]

@@ -56,7 +56,11 @@ fn report_archiver_that_stores_no_views() {
     });
     cluster.run_testnet("heal");
     wait_for_response("/ready", 200, "{}");
-    wait_for_response("/metrics", 200, "curlew_archive_last_gap_timestamp_seconds");
+    wait_for_response(
+        "/metrics",
+        200,
+        "curlew_archive_last_gap_timestamp_seconds 1",
+    );
     let (_, metrics) = wait_for_response("/metrics", 200, "curlew_archive_gaps_total");
     assert!(
         !metrics.contains("curlew_archive_gaps_total 0"),
@@ -88,7 +92,7 @@ fn start_archiver_on_full_disk(cluster: &TestCluster, retention: &str) {
         env!("CARGO_BIN_EXE_curlew"),
         retention,
     ]);
-    wait_until_archiving(&cluster, command.current_dir(cluster.get_path("")));
+    wait_until_archiving(cluster, command.current_dir(cluster.get_path("")));
 }
 
 #[test]
@@ -180,6 +184,30 @@ fn change_nothing_in_second_revert_with_the_same_age() {
     std::thread::sleep((age * 2 - Duration::from_secs(6)).saturating_sub(started_at.elapsed()));
     cluster.retry_json(&revert);
     cluster.run_json("route get 10.1.0.0/16", 3);
+}
+
+#[test]
+fn select_new_period_long_after_a_failed_revert() {
+    let cluster = TestCluster::start("--nodes 4");
+    let _archiver = start_archiver(&cluster, "");
+    cluster.retry_json("route add 10.1.0.0/16 --next-hop 192.0.2.66");
+    let revert = "route revert --archive archive --since 2s";
+    let mut command = cluster.build_command(revert);
+    assert!(
+        !command
+            .stdout(File::create("/dev/full").unwrap())
+            .status()
+            .unwrap()
+            .success()
+    );
+    cluster.retry_json("route add 10.2.0.0/16 --next-hop 192.0.2.1");
+    wait_until("the archived route", || {
+        let history = cluster.run_json("route history 10.2.0.0/16 --archive archive", 0);
+        history["changes"].get(0).cloned()
+    });
+    std::thread::sleep(Duration::from_secs(4));
+    cluster.run_command(revert);
+    cluster.retry_json("route get 10.2.0.0/16");
 }
 
 fn send_signal(child: &ChildGuard, signal: Signal) {

@@ -10,8 +10,6 @@ use parking_lot::Mutex;
 
 use crate::get_unix_time_us;
 
-/// Nodes certify no timestamp that is further ahead of their clocks.
-const MAX_TIMESTAMP_LEAD_US: u64 = 500_000;
 /// At each view, the derived time loses this fraction of the time since the previous one. That
 /// exceeds the drift of a clock, and undoes a timestamp that was ahead.
 const DECAY_DIVISOR: u64 = 1000;
@@ -30,7 +28,7 @@ struct State {
     has_received_view: bool,
     /// An earlier run may have served a later view than any that this one has seen.
     may_be_rolled_back: bool,
-    /// One view that is ahead of the clock may be the last one of a source that is cut off.
+    /// With a slow clock, a single view that looks recent may be the last one of a source that is cut off.
     is_age_unknown: bool,
 }
 
@@ -76,7 +74,7 @@ impl Freshness {
             observed_at: Instant::now(),
             has_received_view: true,
             may_be_rolled_back: state.may_be_rolled_back && !self.is_after_start(view),
-            is_age_unknown: is_first && timestamp_us > (self.read_clock)() + MAX_TIMESTAMP_LEAD_US,
+            is_age_unknown: is_first,
         };
     }
 
@@ -91,7 +89,7 @@ impl Freshness {
         if state.may_be_rolled_back {
             Err("no view that was proposed after this process started has arrived yet")
         } else if state.is_age_unknown {
-            Err("the clock is behind the view's timestamp, and no second view has arrived yet")
+            Err("no second view has arrived yet, so the source may be cut off")
         } else {
             Ok(())
         }

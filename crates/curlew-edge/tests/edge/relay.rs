@@ -89,6 +89,19 @@ async fn answer_with_age_and_keep_answering_while_not_ready() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn report_ready_only_after_second_view() {
+    let ((mut fixture, server), directory) = (start_cluster(), tempdir().unwrap());
+    let mut config = fixture.build_relay_config(&directory);
+    config.max_age = Duration::MAX;
+    let relay = Relay::start(config).await.unwrap();
+    // With a slow clock, the last view of a cut-off source can have the current time too.
+    for expected_status in [503, 200] {
+        wait_for_install(&relay, &fixture.publish_view(&[&server], Delta::default())).await;
+        assert_eq!(get_path(&relay, "/ready").await.0, expected_status);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn report_growing_age_with_slow_clock() {
     let ((mut fixture, server), directory) = (start_cluster(), tempdir().unwrap());
     fixture.view_age_us = -3_600_000_000;

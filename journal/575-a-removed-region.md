@@ -4,8 +4,11 @@
 
 **Cause.** The client looked for its region only in the trusted and the newest cluster file.
 
-**Fix.** A region is refused only if every epoch is known and none has it. Otherwise the client prefers the first region, and a service logs a warning.
+**Fix.** After epoch 1, a client whose region is missing prefers the first region, and a service logs a warning. `admin check` refuses such a region.
 
-**Cost.** A client that lacks earlier cluster files no longer refuses a misspelled region.
+**A failed attempt.** At first a region was refused if every epoch was known and none had it. A reviewing tester (a model) showed that a misspelled region then
+passed `admin check`, and that a relay started once and refused its restart.
+
+**Cost.** After epoch 1, only `admin check` refuses a misspelled region.
 
 **Tests.** `accept_region_that_an_epoch_change_may_have_removed`.

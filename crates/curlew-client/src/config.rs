@@ -66,25 +66,23 @@ impl ClientConfig {
         )?)
     }
 
-    /// Returns the index of `region` in `cluster`, or 0 if an epoch change may have removed it.
+    /// Like [`Self::find_region`], but returns 0 if an epoch change may have removed `region`.
+    pub(crate) fn select_region(&self, cluster: &Cluster) -> Result<RegionIndex> {
+        match self.find_region(cluster) {
+            Err(error) if cluster.get_epoch() > 1 => {
+                tracing::warn!(%error, "using the cluster file's first region");
+                Ok(0)
+            }
+            result => result,
+        }
+    }
+
+    /// Returns the index of `region` in `cluster`.
     pub fn find_region(&self, cluster: &Cluster) -> Result<RegionIndex> {
         let regions = &cluster.get_file().regions;
         regions
             .iter()
             .position(|name| *name == self.region)
-            .or_else(|| {
-                let lacks_region =
-                    |epoch: &&Cluster| !epoch.get_file().regions.contains(&self.region);
-                let lacking_count = cluster.iter_epochs().filter(lacks_region).count() as u64;
-                (lacking_count < cluster.get_epoch()).then(|| {
-                    tracing::warn!(
-                        region = self.region,
-                        ?regions,
-                        "the cluster file lacks this region: using its first"
-                    );
-                    0
-                })
-            })
             .ok_or_else(|| Error::InvalidConfig {
                 parameter: "region",
                 reason: format!("{:?}, expected one of {regions:?}", self.region),
@@ -118,10 +116,14 @@ mod tests {
                 region: region.into(),
                 node_addresses: None,
             };
-            config.find_region(cluster).ok()
+            config.select_region(cluster).ok()
         };
         let indexes = ["current", "removed", "misspelled"].map(|name| find_region(name, &cluster));
-        assert_eq!(indexes, [Some(1), Some(0), None]);
+        assert_eq!(indexes, [Some(1), Some(0), Some(0)]);
+        assert_eq!(
+            find_region("misspelled", cluster.iter_epochs().last().unwrap()),
+            None
+        );
         let newest_only = Cluster::from_toml(&cluster.to_toml()).unwrap();
         assert_eq!(find_region("removed", &newest_only), Some(0));
     }

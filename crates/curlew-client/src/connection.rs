@@ -102,7 +102,7 @@ impl Connector {
             ..Self::new(Arc::new(trusted), credential, addresses)?
         };
         let newest = connector.to_newest_epoch();
-        let region = config.find_region(&newest.cluster)?;
+        let region = config.select_region(&newest.cluster)?;
         match pinned_node {
             Some(node) => newest.with_pinned_node(node),
             None => Ok(newest.with_region(region)),

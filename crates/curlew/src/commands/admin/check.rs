@@ -185,6 +185,7 @@ fn check_client(config: &ClientConfig) -> anyhow::Result<String> {
     let connector = Connector::from_config(config, None)?;
     let cluster = connector.get_cluster();
     check_cluster(cluster)?;
+    config.find_region(cluster)?;
     check_credential(connector.get_credential(), cluster.get_file())?;
     check_secret_mode("credential_file", &config.credential_file)?;
     crate::commands::block_on(async { Ok(connector.check_credential_with_nodes().await?) })?;

@@ -120,7 +120,9 @@ async def test_client_fails_over_after_malformed_reply(proxy, answer_call):
 async def test_client_refuses_receipt_below_height_that_no_node_serves(proxy):
     async with Client(proxy.config) as client:
         commit = await write_routes(client, {next(PREFIXES): ROUTE})
-        client.minimum_height = Height(commit.certificate.height.epoch, 2**40, 0)
+        lost_height = Height(commit.certificate.height.epoch, 2**40, 0)
+        await client.record_height(lost_height, is_durable=True)
+    async with Client(proxy.config) as client:
         with pytest.raises(RequestError):
             await client.submit_request(commit.receipt.request)
 

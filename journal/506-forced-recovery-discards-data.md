@@ -9,3 +9,5 @@
 **Cost.** Two new administrative calls, so a forced change needs nodes of this release. It waits 5 s longer for unreachable nodes, and downloads one chunk at a time. A faulty survivor blocks it until that node is stopped.
 
 **Test.** `prefer_newer_survivor_to_backup`, `keep_vote_of_restarted_survivor_below_client_height`.
+
+The reviewing tester (a model) found that a survivor at the new address of the plan counted as unreachable. The coordinator now uses that address if the old one does not answer.

@@ -9,3 +9,5 @@
 **Cost.** A retired key can open connections, within the limits of any credential. One TLS handshake per node every 10 s, and one per peer at each start.
 
 **Test.** `learn_own_removal_and_nothing_later`.
+
+The reviewing tester (a model) found that replacements lacked the earlier files, and so the retired keys. The coordinator now sends those files to each standby.

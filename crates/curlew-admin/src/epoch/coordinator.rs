@@ -11,10 +11,11 @@ use curlew_rpc::transport::Channel;
 use curlew_table::Table;
 use curlew_types::{
     BootNonce, Cluster, ClusterFile, Decided, Height, NodeIndex, Seal, SealReplies, SealReply,
-    SignedSealReply, StartingTable, encode_borsh, encode_starting_root_proof, verify_requests,
+    SignedSealReply, StartingTable, WireRequest, compute_quorum, encode_borsh,
+    encode_starting_root_proof, verify_requests,
 };
 use futures::StreamExt;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -24,9 +25,10 @@ use super::EpochChangeOptions;
 use super::calls::{
     RETRY_INTERVAL, build_quorum_error, collect_quorum, describe_failure, retry_call,
 };
+use super::collected::load_collected;
 use super::host::Host;
 use super::signers::Signers;
-use super::survey::{HostState, UNREACHABLE_TIMEOUT, probe_hosts, survey_hosts};
+use super::survey::{HostState, UNREACHABLE_TIMEOUT, is_reachable, probe_hosts, survey_hosts};
 use crate::{Error, build_input_error, check_credential, read_backup};
 
 /// Time that members beyond the quorum get to check the plan.
@@ -40,6 +42,7 @@ struct Member {
     host_index: usize,
     /// Of the process that accepted the plan.
     boot_nonce: Option<BootNonce>,
+    is_lost: bool,
     holds_base_table: bool,
 }
 
@@ -55,6 +58,8 @@ pub struct Coordinator {
     views: watch::Sender<Decided>,
     /// A member that already holds this table gets only the difference from it.
     base_table: Table,
+    /// The pending requests that earlier runs of a forced change have collected.
+    collected_requests: Vec<WireRequest>,
     is_forced: bool,
     timeout: Duration,
     report_progress: fn(String),
@@ -104,16 +109,19 @@ fn build_survivor_error(host: &Host, failure: &str) -> anyhow::Error {
     .into()
 }
 
-/// Returns the newest table among `hosts` and the backup, and the state of each host.
+/// Returns the newest table among `hosts`, `collected_table` and the backup, and the state of each host.
 async fn find_newest_table(
     client: &Client,
     plan: &ClusterFile,
     hosts: &[Host],
+    collected_table: Option<Decided>,
     options: &EpochChangeOptions,
 ) -> anyhow::Result<(Option<Decided>, Vec<HostState>)> {
     let cluster = client.get_cluster();
     let backup = (options.backup_file.as_ref()).map(|path| read_backup(path, cluster));
-    let mut newest = backup.transpose()?.map(Decided::from);
+    let mut newest = (backup.transpose()?.map(Decided::from).into_iter())
+        .chain(collected_table)
+        .max_by_key(Decided::get_height);
     let reachability = probe_hosts(hosts, client.get_connector().get_chain()).await;
     check_succession(plan, client.get_cluster())?;
     // The probes may have added the earlier epoch of a survivor's view.
@@ -186,14 +194,28 @@ impl Coordinator {
             members.push(Member {
                 host_index: node.unwrap_or(hosts.len()),
                 boot_nonce: None,
+                is_lost: false,
                 holds_base_table: true,
             });
-            if node.is_none() {
+            let connect_member = || {
                 let channel =
                     connector.connect_identity(member.api_address, member.identity_key)?;
-                hosts.push(Host::new(channel, member, key, &cluster));
+                anyhow::Ok(Host::new(channel, member, key, &cluster))
+            };
+            match node {
+                None => hosts.push(connect_member()?),
+                // The node may have moved to its new address already.
+                Some(node) if cluster.get_file().nodes[node].api_address != member.api_address => {
+                    let moved_host = connect_member()?;
+                    if !is_reachable(&hosts[node]).await && is_reachable(&moved_host).await {
+                        hosts[node] = moved_host;
+                    }
+                }
+                Some(_) => {}
             }
         }
+        let collected = (options.is_forced).then(|| load_collected(&options.plan_file, &cluster));
+        let (collected_table, collected_requests) = collected.transpose()?.flatten().unzip();
         let (views, host_states) = match view_watch {
             Ok(view_watch) if view_watch.get_view().get_height().epoch == cluster.get_epoch() => {
                 let views = watch::Sender::new(view_watch.get_view().clone().into());
@@ -201,7 +223,8 @@ impl Coordinator {
                 (views, None)
             }
             view_watch => {
-                let (newest, states) = find_newest_table(client, plan, &hosts, options).await?;
+                let (newest, states) =
+                    find_newest_table(client, plan, &hosts, collected_table, options).await?;
                 let height = newest.as_ref().map(Decided::get_height);
                 // An epoch that has certified no view ends with its own starting table.
                 if height.is_none()
@@ -221,6 +244,7 @@ impl Coordinator {
             members,
             views,
             base_table: Table::default(),
+            collected_requests: collected_requests.unwrap_or_default(),
             timeout: options.timeout,
             is_forced: options.is_forced,
             report_progress: options.report_progress,
@@ -253,7 +277,11 @@ impl Coordinator {
             let timeout = self.timeout;
             async move {
                 let response = tokio::time::timeout(timeout, client.check_plan(request)).await??;
-                Ok(BootNonce::try_from(&response.get_ref().boot_nonce[..])?)
+                let response = response.into_inner();
+                Ok((
+                    BootNonce::try_from(&response.boot_nonce[..])?,
+                    response.is_lost,
+                ))
             }
         });
         let results = collect_quorum(
@@ -264,8 +292,9 @@ impl Coordinator {
             self.report_progress,
         )
         .await?;
-        for (member, boot_nonce) in self.members.iter_mut().zip(&results) {
-            member.boot_nonce = *boot_nonce;
+        for (member, result) in self.members.iter_mut().zip(&results) {
+            member.boot_nonce = result.map(|(boot_nonce, _)| boot_nonce);
+            member.is_lost = result.is_some_and(|(_, is_lost)| is_lost);
         }
         // A node that cannot read the new format would be left out of the epoch.
         if self.plan.format_version > self.cluster.get_file().format_version
@@ -294,6 +323,14 @@ impl Coordinator {
             );
         }
 
+        if !self.is_forced {
+            self.check_quorum_without_lost_nodes()?;
+        }
+        // A standby cannot fetch the earlier files, whose keys it must know. Earlier releases refuse them.
+        let standbys = self.hosts[self.cluster.get_node_count()..].iter();
+        let deliveries = join_all(standbys.map(|host| host.send_missed_files(&self.cluster)));
+        tokio::time::timeout(self.timeout, deliveries).await.ok();
+
         // The second pass sends what changed during the first.
         for _ in 0..2 {
             let decided = self.views.borrow().clone();
@@ -316,6 +353,24 @@ impl Coordinator {
                 };
             }
             self.base_table = decided.get_table().clone();
+        }
+        Ok(())
+    }
+
+    /// A lost node can accept the plan, but its seal reply does not count.
+    fn check_quorum_without_lost_nodes(&self) -> anyhow::Result<()> {
+        let failures: Vec<_> = (self.members.iter().zip(&self.plan.nodes))
+            .filter(|(member, _)| member.boot_nonce.is_none() || member.is_lost)
+            .map(|(_, node)| format!("{:?} is lost or did not accept", node.name))
+            .collect();
+        let ready_count = self.members.len() - failures.len();
+        if ready_count < compute_quorum(self.members.len()) {
+            return Err(build_quorum_error(
+                "are ready",
+                &self.plan,
+                ready_count,
+                &failures,
+            ));
         }
         Ok(())
     }
@@ -504,7 +559,13 @@ impl Coordinator {
             view.get_height()
         ));
         Ok(SealedEpoch {
-            starting_table: StartingTable::new(view, pending_by_node.values().flatten()),
+            starting_table: StartingTable::new(
+                view,
+                pending_by_node
+                    .values()
+                    .flatten()
+                    .chain(&self.collected_requests),
+            ),
             signed_replies: Vec::from_iter(signed_replies),
         })
     }

@@ -1,9 +1,10 @@
 //! Coordinates an epoch change (`docs/protocol.md` section 10).
 //!
-//! The plan file and the proof beside it are the only state. The plan becomes the next cluster file
+//! The plan file and the files beside it are the only state. The plan becomes the next cluster file
 //! before any signature on that file exists, and a rerun replaces it only while none does.
 
 mod calls;
+mod collected;
 mod coordinator;
 mod host;
 mod signers;
@@ -140,6 +141,9 @@ impl EpochChange {
     ) -> anyhow::Result<ClusterFile> {
         let (coordinator, path) = (&sealing.coordinator, &self.options.plan_file);
         let sealed = coordinator.seal_nodes(&sealing.seal).await?;
+        if self.options.is_forced {
+            collected::store_collected(path, previous, &sealed.starting_table)?;
+        }
         let file = if !sealing.keeps_file {
             coordinator
                 .store_starting_table(&sealed.starting_table)

@@ -22,12 +22,16 @@ pub enum HostState {
     Answered(Option<Height>),
 }
 
+pub async fn is_reachable(host: &Host) -> bool {
+    retry_call(UNREACHABLE_TIMEOUT, || host.has_cluster_file(1))
+        .await
+        .is_ok()
+}
+
 /// Returns whether each of `hosts` answers, and adds their cluster files to `chain`.
 pub async fn probe_hosts(hosts: &[Host], chain: &ClusterChain) -> Vec<bool> {
     let probes = hosts.iter().map(|host| async {
-        let is_reachable = retry_call(UNREACHABLE_TIMEOUT, || host.has_cluster_file(1))
-            .await
-            .is_ok();
+        let is_reachable = is_reachable(host).await;
         if is_reachable {
             let fetch = chain.fetch_files(host.channel.clone());
             tokio::time::timeout(UNREACHABLE_TIMEOUT, fetch).await.ok();

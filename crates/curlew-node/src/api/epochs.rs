@@ -119,17 +119,19 @@ impl EpochsService {
         })
     }
 
+    fn is_lost_member(&self) -> bool {
+        matches!(&self.participant, Participant::Member(shared) if shared.get_status().protocol.role == Role::Lost)
+    }
+
     /// Returns the newest table from which an epoch change can start.
     fn find_newest_table(&self) -> StepResult<Option<Decided>> {
         let (decided, _) = self.get_decided()?;
         if decided.get_height() < self.cluster.get_starting_height() {
-            let view = previous_view::load_view(&self.config.data_directory, &self.cluster)?;
+            let view =
+                previous_view::load_view(&self.config.data_directory, &self.chain.get_newest())?;
             return Ok(view.map(Decided::from));
         }
-        let is_lost = match &self.participant {
-            Participant::Member(shared) => shared.get_status().protocol.role == Role::Lost,
-            Participant::Standby(_) => true,
-        };
+        let is_lost = self.is_lost_member() || matches!(self.participant, Participant::Standby(_));
         // An empty disk equals the starting table of epoch 1, but it is no survivor.
         let is_empty = decided.get_view().is_none() && *decided.get_table() == Table::default();
         Ok((!is_lost || !is_empty).then_some(decided))
@@ -207,6 +209,7 @@ impl Epochs for EpochsService {
             store_plan(&service.config.data_directory, &plan)
                 .unwrap_or_else(|error| exit_with_failure(&error));
             Ok(proto::CheckPlanResponse {
+                is_lost: service.is_lost_member(),
                 boot_nonce: service.store_start(Delta::default())?,
             })
         })

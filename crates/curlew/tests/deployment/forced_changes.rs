@@ -40,6 +40,13 @@ impl Deployment {
         change
     }
 
+    fn replace_disk(&mut self, host: u16) {
+        self.kill_process(host);
+        std::fs::remove_dir_all(self.get_path(&format!("data-{host}"))).unwrap();
+        self.start_node(host);
+        wait_until(|| self.fetch_json(host, "/v1/status")["state"] == "lost");
+    }
+
     fn force_change(&self, options: &str) {
         self.run_json(&format!("{CHANGE_EPOCH} --key bob.key --force {options}"));
     }
@@ -56,6 +63,13 @@ fn prefer_newer_survivor_to_backup() {
     deployment.add_route("192.0.2.2", "--config noc.toml");
     deployment.wait_for_route(0, "192.0.2.2");
     deployment.plan_recovery();
+    // The survivor runs at the new address that the plan lists.
+    let [old, new] = [0, 7].map(|host| deployment.get_addresses(host)[1].clone());
+    for name in ["node-0.toml", "specification.toml"] {
+        deployment.edit_file(name, &old, &new);
+    }
+    deployment.restart_nodes(0..1);
+    deployment.assemble_plan_with("--collect-tombstones");
     deployment.force_change("--backup backup");
     deployment.expect_route("192.0.2.2");
 }
@@ -94,6 +108,10 @@ fn keep_vote_of_restarted_survivor_below_client_height() {
 
     deployment.start_node(0);
     deployment.wait_for_route(0, "192.0.2.1");
+    // The first run collects the vote. The survivor has lost its disk before the second.
+    let change = deployment.install_interrupting_signer() + " --force";
+    deployment.expect_error(1, &change, "--signer");
+    deployment.replace_disk(0);
     deployment.force_change("");
     deployment.expect_route("192.0.2.2");
 }
@@ -176,11 +194,20 @@ fn rerun_format_upgrade_after_loss_of_one_disk() {
     let change = deployment.install_interrupting_signer();
     deployment.expect_error(1, &change, "--signer");
     deployment.write_file("plan.toml", &deployment.read_file("reviewed.toml"));
-    deployment.kill_process(3);
-    std::fs::remove_dir_all(deployment.get_path("data-3")).unwrap();
-    deployment.start_node(3);
-    wait_until(|| deployment.fetch_json(3, "/v1/status")["state"] == "lost");
+    deployment.replace_disk(3);
     std::fs::remove_file(deployment.get_path("interrupt")).unwrap();
     deployment.run_json(&change);
     deployment.wait_until_voting(3, 2);
+}
+
+#[test]
+fn seal_no_node_if_quorum_needs_lost_disk() {
+    let mut deployment = Deployment::start_with_backup();
+    deployment.kill_process(2);
+    deployment.replace_disk(3);
+    deployment.assemble_plan();
+    let change = format!("{CHANGE_EPOCH} --key bob.key --timeout-s 5");
+    let output = deployment.run_once(&change);
+    let message = String::from_utf8_lossy(&output.stdout);
+    assert!(message.contains("has sealed no node"), "{message}");
 }

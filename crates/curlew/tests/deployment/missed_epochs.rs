@@ -120,18 +120,21 @@ fn serve_stored_view_without_nodes_after_cluster_file_is_replaced() {
 #[test]
 fn join_after_crash_when_no_earlier_member_is_left() {
     let mut deployment = Deployment::start();
+    deployment.change_epoch();
+    deployment.write_file("cluster.toml", &deployment.read_file("plan.toml"));
     (4..8).for_each(|host| deployment.start_standby(host));
     deployment.write_specification(&[4, 5, 6, 7], &["noc"]);
     deployment.assemble_plan();
     let change = deployment.install_interrupting_signer();
     deployment.expect_error(1, &change, "--signer");
+    assert!(deployment.get_path("data-7/epoch-1.toml").exists());
     [0, 1, 2, 3, 7]
         .into_iter()
         .for_each(|host| deployment.kill_process(host));
     std::fs::remove_file(deployment.get_path("interrupt")).unwrap();
     deployment.run_json(&change);
     deployment.start_node(7);
-    deployment.wait_until_voting(7, 2);
+    deployment.wait_until_voting(7, 3);
 }
 
 #[test]

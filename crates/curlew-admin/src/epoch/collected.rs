@@ -1,0 +1,76 @@
+//! What the runs of a forced change have collected. The survivors may be gone at the next run.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use curlew_storage::files;
+use curlew_table::{Delta, Table};
+use curlew_types::frame::FileFormat;
+use curlew_types::{
+    Cluster, Decided, Hash, StartingTable, WireRequest, decode_optional_certificate, encode_borsh,
+    verify_requests,
+};
+
+const FORMAT: FileFormat = FileFormat {
+    name: "collected table",
+    magic: *b"CURLEWCT",
+    version: 1,
+};
+
+fn get_collected_path(plan_file: &Path) -> PathBuf {
+    plan_file.with_added_extension("collected")
+}
+
+pub fn store_collected(
+    plan_file: &Path,
+    cluster: &Cluster,
+    collected: &StartingTable,
+) -> io::Result<()> {
+    let StartingTable { view, pending, .. } = collected;
+    let records = view.get_table().diff(&Table::default()).encode();
+    let body = encode_borsh(&(
+        cluster.get_hash(),
+        view.encode_certificate(),
+        records,
+        pending,
+    ));
+    let path = get_collected_path(plan_file);
+    let new_path = path.with_added_extension("new");
+    std::fs::remove_file(&new_path).ok();
+    files::write_secret(&new_path, [FORMAT.encode_header(), body].concat())?;
+    std::fs::rename(&new_path, &path).map_err(|error| files::add_path(error, "replace", &path))
+}
+
+/// Returns the verified table and pending requests, if a run has stored some in `cluster`'s epoch.
+pub fn load_collected(
+    plan_file: &Path,
+    cluster: &Cluster,
+) -> anyhow::Result<Option<(Decided, Vec<WireRequest>)>> {
+    let path = get_collected_path(plan_file);
+    let load = || {
+        let bytes = match std::fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            result => result?,
+        };
+        let (cluster_hash, certificate, records, pending): (
+            Hash,
+            Vec<u8>,
+            Vec<u8>,
+            Vec<WireRequest>,
+        ) = borsh::from_slice(FORMAT.strip_header(&bytes)?)?;
+        if cluster_hash != cluster.get_hash() {
+            return Ok(None);
+        }
+        verify_requests(pending.clone(), cluster)?;
+        let (certificate, _) = decode_optional_certificate(&certificate, cluster)?;
+        let table = Table::default().join_delta(&Delta::decode(&records, u32::MAX as usize)?);
+        anyhow::Ok(Some((Decided::new(certificate, table, cluster)?, pending)))
+    };
+    load().with_context(|| {
+        format!(
+            "cannot use {}: remove it to recover without the earlier run's data",
+            path.display()
+        )
+    })
+}

@@ -17,6 +17,7 @@ from grpclib.exceptions import GRPCError, ProtocolError, StreamTerminatedError
 from h2.exceptions import H2Error
 
 from curlew.cluster import split_address
+from curlew.encoding import compute_hash
 from curlew.v1 import epochs_pb2, monitor_pb2, updates_pb2, views_pb2
 
 Reply = TypeVar("Reply", bound=Message)
@@ -87,6 +88,9 @@ class Method(Generic[Reply]):
     async def open_stream(
         self, request: Message, timeout_s: float | None = None
     ) -> AsyncIterator[Stream[Message, Reply]]:
+        # After a keepalive timeout, grpclib reuses the closed connection during its TLS shutdown.
+        if (protocol := self._channel._protocol) and protocol.connection.is_closing():
+            self._channel.close()
         async with self._channel.request(
             self._path, Cardinality.UNARY_STREAM, Message, self._reply_type, timeout=timeout_s
         ) as stream:
@@ -107,9 +111,16 @@ class Connection:
     """Connects on the first call and after a failure. Create it inside an event loop."""
 
     def __init__(
-        self, address: str, identity_key: CertificatePublicKeyTypes | None, credential_file: Path
+        self,
+        address: str,
+        identity_key: CertificatePublicKeyTypes | None,
+        credential_file: Path,
+        cluster_id: bytes | None = None,
     ) -> None:
         context = build_tls_context(credential_file, identity_key)
+        if cluster_id is not None:
+            # Separates this handshake from those of strangers (docs/security.md, Server limits).
+            context.set_alpn_protocols(["h2", f"curlew-cluster-{compute_hash(cluster_id).hex()}"])
         self._channel = channel = Channel(
             *split_address(address), ssl=context, config=CHANNEL_CONFIG
         )

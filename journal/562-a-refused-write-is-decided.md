@@ -11,3 +11,6 @@ record. The other changes of its batch are still submitted alone. A faulty node 
 Cost: while a node is silent, a full table's refusal takes 3.3 s and has exit code 4.
 
 **Tests.** `keep_record_of_refused_write_that_one_node_holds`, `test_refused_write_keeps_record_while_one_node_holds_it`.
+
+**A regression**, found by the reviewer of this fix (a model): Python counted a node whose handshake had timed out as reached. It now counts established connections
+(`test_refused_write_has_no_record_despite_unanswered_handshake`).

@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import itertools
+import socket
 import time
 from dataclasses import replace
 from ipaddress import ip_address, ip_network
@@ -15,6 +16,7 @@ from audit.processes import TIMEOUT_S, wait_until
 from audit.test_api import ROUTE, retry_write
 from audit.test_python_client import run_in_event_loop, write_routes
 from curlew import Client, ClientConfig, RequestError, Route
+from curlew.certificate import Height
 from curlew.clock import Clock, get_monotonic_us
 from curlew.request import Request, Update
 
@@ -264,6 +266,28 @@ async def test_full_table_proves_absence_of_withdrawn_prefix(config):
         calls = (client.submit_changes({absent: route}) for route in (ROUTE, None))
         error, commit = await asyncio.gather(*calls, return_exceptions=True)
         assert (type(error), commit.outcomes) == (RequestError, ["applied"])
+
+
+@run_in_event_loop
+async def test_refused_write_has_no_record_despite_unanswered_handshake(config):
+    async with Client(config, TIMEOUT_S) as client:
+        entries = dict((await client.read_table(fresh=True)).value.iter_entries())
+        new_prefixes = itertools.islice(PREFIXES, MAX_ENTRY_COUNT - len(entries))
+        commit = await write_routes(client, dict.fromkeys([*entries, *new_prefixes]))
+
+        async def is_full_at_every_node():
+            reads = (client.fetch_certificate(item, Height()) for item in client.connections)
+            return all(
+                read.height >= commit.certificate.height for read in await asyncio.gather(*reads)
+            )
+
+        await wait_until("a full table at every node", is_full_at_every_node)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        addresses = (*config.node_addresses[:-1], f"127.0.0.1:{listener.getsockname()[1]}")
+        async with Client(replace(config, node_addresses=addresses), 10) as client:
+            with pytest.raises(RequestError):
+                await client.submit_changes({next(PREFIXES): ROUTE})
+    assert not list(config.state_directory.glob("*.undecided/*"))
 
 
 @run_in_event_loop

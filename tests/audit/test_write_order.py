@@ -21,6 +21,7 @@ import pytest
 
 from audit.deployment import Deployment
 from audit.processes import TIMEOUT_S, kill_process, run_curlew, start_curlew, wait_until
+from audit.settings import SEED
 from audit.test_api import retry_write
 from curlew import Client, ClientConfig, RequestError, Route
 
@@ -261,6 +262,4 @@ async def run_rounds(deployment, generator):
 
 
 def test_table_follows_order_of_issue(tmp_path):
-    seed = random.randrange(2**32)
-    print(f"seed {seed}")
-    asyncio.run(run_rounds(Deployment(tmp_path / "testnet"), random.Random(seed)))
+    asyncio.run(run_rounds(Deployment(tmp_path / "testnet"), random.Random(SEED)))

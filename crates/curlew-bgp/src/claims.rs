@@ -85,6 +85,12 @@ impl Claim {
             let is_submitted = self.submitted.iter().flatten().any(|other| other == route);
             Some(route) != announced && !(is_submitted && may_replace_entry(route))
         });
+        // The peer has returned to an earlier route, which no other writer has put in the table.
+        if announced != entry.route.as_ref()
+            && announced.is_some_and(|route| claim.earlier.contains(route))
+        {
+            claim.certified = announced.cloned();
+        }
         if claim.iter_routes().next().is_none() {
             claim = claim.with_withdrawal();
         } else if entry.route != claim.certified {

@@ -14,6 +14,7 @@ from curlew.config import ClientConfig
 from curlew.connection import Connection
 from curlew.encoding import T, VerificationError
 from curlew.follower import Follower
+from curlew.pool import RequestError
 from curlew.receipt import Receipt
 from curlew.request import Request
 from curlew.session import Session, encode_height
@@ -102,9 +103,12 @@ class Client(Session):
 
     async def submit_request(self, request: Request) -> Commit:
         request_bytes, attempt_counter = request.encode(), itertools.count()
+        reached_connections: set[Connection] = set()
 
         async def call_node(connection: Connection) -> Commit:
             escalate = next(attempt_counter) > 0
+            await connection.connect()
+            reached_connections.add(connection)
             reply = await connection.submit(SubmitRequest(request=request_bytes, escalate=escalate))
             certificate = await self.verify_certificate(connection, reply.certificate, Height())
             receipt, cluster = Receipt(request, reply.certificate, reply.proof), self.config.cluster
@@ -114,7 +118,14 @@ class Client(Session):
             return Commit(receipt, outcomes, certificate)
 
         known_height = self.minimum_height
-        commit = await self.call_with_failover(call_node)
+        try:
+            commit = await self.call_with_failover(call_node)
+        except RequestError as error:
+            pairs = enumerate(self.connections)
+            error.unreached_nodes = {
+                node for node, item in pairs if item not in reached_connections
+            }
+            raise
         if commit.certificate.height < known_height:
             # A lagging node can answer a repeated or superseded request from an older view. But if
             # no node has the newer one, the cluster may have lost it.

@@ -155,5 +155,8 @@ class Connection:
             channel, "Monitor/GetStatus", monitor_pb2.NodeStatus, MAX_FILE_REPLY_SIZE
         )
 
+    async def connect(self) -> None:
+        await self._channel.__connect__()
+
     def close(self) -> None:
         self._channel.close()

@@ -33,6 +33,8 @@ class RequestError(Exception):
         messages = (f"node {node}: {error!r}" for node, error in errors_by_node.items())
         super().__init__("; ".join(text[:MAX_ERROR_LENGTH] for text in (reason, *messages) if text))
         self.errors_by_node = errors_by_node
+        # The nodes to which a write was never sent.
+        self.unreached_nodes: set[int] = set()
 
     def count_refusals(self, statuses: Collection[Status] = REFUSALS) -> int:
         """Returns the number of nodes that refused the request for its contents."""

@@ -383,8 +383,7 @@ class Writer:
 
     def _may_be_admitted(self, error: RequestError) -> bool:
         """Only a request's first node checks the table's size, so a refusal binds no other."""
-        errors = error.errors_by_node.values()
-        reached_count = sum(not isinstance(cause, ConnectionError) for cause in errors)
+        reached_count = len(error.errors_by_node.keys() - error.unreached_nodes)
         refusal_count = error.count_refusals([Status.FAILED_PRECONDITION])
         return self._session.config.cluster.max_faulty_count < refusal_count < reached_count
 

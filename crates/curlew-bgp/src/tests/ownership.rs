@@ -189,6 +189,19 @@ fn own_route_of_version_1_that_is_restored_after_upgrade() {
 }
 
 #[test]
+fn resume_claim_of_route_that_returns_under_override() {
+    let route = build_route("10.0.0.1");
+    let equal = build_entry(2, 2, Some(route.clone()));
+    let other = build_entry(2, 1, Some(build_route("10.0.0.2")));
+    let withdrawn =
+        (Claim::default().with_certified(route.clone(), 1)).with_override(None, &other, 1);
+    for (entry, expected) in [(&other, true), (&equal, false)] {
+        let claim = withdrawn.with_override(Some(&route), entry, 1);
+        assert_eq!(claim.owns_entry(&equal, 1), expected);
+    }
+}
+
+#[test]
 fn read_claims_of_version_2() {
     let prefix = parse_prefix("10.1.0.0/16");
     let claim = Claim {

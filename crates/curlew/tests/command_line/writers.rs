@@ -347,6 +347,21 @@ async fn restore_no_collected_route_after_late_first_synchronization() {
 }
 
 #[test]
+fn wait_for_no_dry_run_whose_output_is_unread() {
+    let cluster = TestCluster::start("--nodes 4");
+    let rows = (0..4000).map(|index| format!("2001:db8:{index:x}::/48,192.0.2.1\n"));
+    cluster.write_file("routes.csv", String::from_iter(rows));
+    cluster.retry_json("route import routes.csv");
+    let _dry_run = wait_until("the first line of a dry run", || {
+        let mut command = cluster.build_command("route drain 192.0.2.1 --to 192.0.2.2 --dry-run");
+        let mut process = ChildGuard(command.stdout(Stdio::piped()).spawn().unwrap());
+        let line = BufReader::new(process.0.stdout.as_mut()?).lines().next();
+        line.map(|_| process)
+    });
+    cluster.retry_json("route drain 192.0.2.9");
+}
+
+#[test]
 fn drain_other_routes_if_one_does_not_fit_in_table() {
     let cluster = TestCluster::start("--nodes 4 --max-entry-count 1");
     cluster.retry_json("route add 10.1.0.0/16 --next-hop 192.0.2.9");

@@ -79,7 +79,7 @@ pub async fn drain_next_hop(
             .filter(|(_, route)| has_next_hop(route, arguments.next_hop))
             .collect()
     };
-    let mut rewrite = Rewrite::read_table(options).await?;
+    let mut rewrite = Rewrite::read_table(options, arguments.dry_run).await?;
     let table = rewrite.get_view().get_table();
     let mut routes: BTreeMap<_, _> = (find_routes(table).iter())
         .map(|(prefix, route)| Ok((*prefix, arguments.drain_route(route)?)))

@@ -40,7 +40,7 @@ pub async fn revert_changes(
     arguments: RevertArguments,
     options: &GlobalOptions,
 ) -> anyhow::Result<()> {
-    let mut rewrite = Rewrite::read_table(options).await?;
+    let mut rewrite = Rewrite::read_table(options, arguments.dry_run).await?;
     let now = Time(rewrite.get_read_time_us());
     let config = ClientConfig::load(options.get_config_path()?)?;
     let times = (arguments.since, arguments.until);

@@ -34,15 +34,18 @@ pub struct Rewrite {
     selected_entries: BTreeMap<Prefix, Entry>,
     /// Whether an earlier command of the `state_directory` was still writing at the read.
     has_earlier_writes: bool,
-    queue_lock: QueueLock,
+    queue_lock: Option<QueueLock>,
     json: bool,
 }
 
 impl Rewrite {
-    pub async fn read_table(options: &GlobalOptions) -> anyhow::Result<Self> {
+    pub async fn read_table(options: &GlobalOptions, is_dry_run: bool) -> anyhow::Result<Self> {
         let writer = open_writer(options)?;
         let client = writer.get_client().clone();
-        let (earlier_writes, queue_lock) = (writer.find_earlier_writes(), writer.lock_queue());
+        let (earlier_writes, queue_lock) = (
+            writer.find_earlier_writes(),
+            (!is_dry_run).then(|| writer.lock_queue()),
+        );
         // The change is urgent, so it does not wait for the end of a long import.
         let wait = writer.wait_for_writes(earlier_writes, Instant::now());
         let result = tokio::time::timeout(SUBMIT_TIMEOUT, wait).await;

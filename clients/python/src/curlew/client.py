@@ -118,6 +118,8 @@ class Client(Session):
             return Commit(receipt, outcomes, certificate)
 
         known_height = self.minimum_height
+        with warn_of_storage_error("the write continues without the height file"):
+            known_height = max(known_height, self._state.read_height().height)
         try:
             commit = await self.call_with_failover(call_node)
         except RequestError as error:

@@ -285,3 +285,15 @@ fn recover_claims_before_torn_append_and_refuse_damage() {
     let error = ClaimLog::open(directory.path()).err().unwrap();
     assert!(error.to_string().contains("invalid checksum"), "{error}");
 }
+
+#[test]
+#[should_panic(expected = "the restored route stays")]
+fn withdraw_route_of_version_1_that_was_restored_before_upgrade() {
+    let route = Some(build_route("10.0.0.1"));
+    let claim = Claim {
+        certified: route.clone(),
+        ..Claim::default()
+    };
+    let action = select_action(None, &claim, Some(&build_entry(2, 2, route)), 1);
+    assert_eq!(action, Submit(None), "the restored route stays");
+}

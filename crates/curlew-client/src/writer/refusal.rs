@@ -20,7 +20,7 @@ impl Writer {
         match self.read_outcomes(request).await {
             Ok(commit) => commit.ok_or(refusal),
             Err(error) => Err(Error::Unavailable(format!(
-                "the request may have been decided before the nodes rejected it ({refusal}), \
+                "the request may have been decided before the nodes rejected it, \
                  and reading its prefixes has failed ({error})"
             ))),
         }

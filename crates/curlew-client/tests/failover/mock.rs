@@ -31,6 +31,7 @@ pub enum Behavior {
     /// Answers after this delay, and then all nodes are honest.
     DelayedOnce(Duration),
     Refuse(Code),
+    FullTable,
     /// Refuses a whole request stream, not each of its requests.
     RefuseStream(Code),
     /// Answers from the empty first view, whose certificate is valid and a minute old.
@@ -182,6 +183,9 @@ impl MockNode {
             Behavior::DelayedOnce(delay) => {
                 tokio::time::sleep(delay).await;
                 self.mock.set_behavior(0..16, Behavior::Honest);
+            }
+            Behavior::FullTable => {
+                return Err(Status::failed_precondition("above max_entry_count"));
             }
             Behavior::Refuse(code) | Behavior::RefuseStream(code) => {
                 return Err(Status::new(code, "mock \u{1b}[2J refusal"));

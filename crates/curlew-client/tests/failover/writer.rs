@@ -245,6 +245,11 @@ async fn keep_record_of_refused_write_that_one_node_holds() {
     writer.synchronize(change.issued_at).await.unwrap();
     mock.set_behavior(0..16, Behavior::Refuse(tonic::Code::FailedPrecondition));
     mock.set_behavior([0, 8], Behavior::Silent);
+    let request = (writer.get_client()).sign_changes(writer.get_key(), &[(get_prefix(), None)]);
+    let result = mock.open_client().submit_request(request.unwrap()).await;
+    assert!(matches!(result, Err(Error::Refused(_))), "{result:?}");
+
+    mock.set_behavior((1..16).filter(|node| *node != 8), Behavior::FullTable);
     let error = submit_change(&writer, change).await.unwrap_err();
     assert!(
         matches!(&error, Error::Unavailable(reason) if reason.contains("has not refused")),

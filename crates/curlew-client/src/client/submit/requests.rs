@@ -38,6 +38,8 @@ pub struct PendingRequest {
     failed_nodes: NodeSet,
     /// Those of `failed_nodes` that have answered, and so may have admitted the request.
     reached_nodes: NodeSet,
+    /// A node has reported a full table, the only refusal on which honest nodes can differ.
+    is_table_full: bool,
     failures: Option<Box<FailureTally>>,
 }
 
@@ -72,6 +74,7 @@ impl PendingRequest {
             FailureKind::Unauthorized | FailureKind::Refused
         ) {
             self.denying_nodes.insert(node);
+            self.is_table_full |= failure.message.contains("max_entry_count");
             let own_error = (self.denying_nodes.len() == 1)
                 .then(|| find_request_error(&self.request, connector));
             own_error.flatten().or_else(|| self.find_final_refusal())
@@ -93,7 +96,9 @@ impl PendingRequest {
                 .iter()
                 .any(|node| !self.denying_nodes.contains(node));
         Some(match self.failures.as_ref()?.find_permanent_error()? {
-            refusal @ Error::Refused(_) if may_be_admitted => Error::from_partial_refusal(refusal),
+            refusal @ Error::Refused(_) if self.is_table_full && may_be_admitted => {
+                Error::from_partial_refusal(refusal)
+            }
             error => error,
         })
     }
@@ -166,6 +171,7 @@ impl PendingRequests {
             denying_nodes: NodeSet::default(),
             failed_nodes: NodeSet::default(),
             reached_nodes: NodeSet::default(),
+            is_table_full: false,
             failures: None,
         };
         self.requests.insert(tag, pending);

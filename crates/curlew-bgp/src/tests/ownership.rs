@@ -189,6 +189,19 @@ fn own_route_of_version_1_that_is_restored_after_upgrade() {
 }
 
 #[test]
+fn resume_claim_of_route_that_returns_under_override() {
+    let route = build_route("10.0.0.1");
+    let equal = build_entry(2, 2, Some(route.clone()));
+    let other = build_entry(2, 1, Some(build_route("10.0.0.2")));
+    let withdrawn =
+        (Claim::default().with_certified(route.clone(), 1)).with_override(None, &other, 1);
+    for (entry, expected) in [(&other, true), (&equal, false)] {
+        let claim = withdrawn.with_override(Some(&route), entry, 1);
+        assert_eq!(claim.owns_entry(&equal, 1), expected);
+    }
+}
+
+#[test]
 fn read_claims_of_version_2() {
     let prefix = parse_prefix("10.1.0.0/16");
     let claim = Claim {
@@ -271,4 +284,16 @@ fn recover_claims_before_torn_append_and_refuse_damage() {
     std::fs::write(&path, bytes).unwrap();
     let error = ClaimLog::open(directory.path()).err().unwrap();
     assert!(error.to_string().contains("invalid checksum"), "{error}");
+}
+
+#[test]
+#[should_panic(expected = "the restored route stays")]
+fn withdraw_route_of_version_1_that_was_restored_before_upgrade() {
+    let route = Some(build_route("10.0.0.1"));
+    let claim = Claim {
+        certified: route.clone(),
+        ..Claim::default()
+    };
+    let action = select_action(None, &claim, Some(&build_entry(2, 2, route)), 1);
+    assert_eq!(action, Submit(None), "the restored route stays");
 }

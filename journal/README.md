@@ -1,6 +1,6 @@
 # Journal
 
-Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry describes the code of its time, and a later one
+Each entry records one design decision or bug: the problem, the options with their numbers, and what failed. An entry describes the code of its time, and a later one
 may replace it. The [manual](../README.md#manual) describes the present.
 
 ## Goals and design reviews
@@ -230,3 +230,108 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [403](403-resubmitting-after-an-ingress-restart.md) Resubmitting after an ingress restart
 - [461](461-second-reading-of-the-gateway.md) A second reading of the gateway and the writers
 - [470](470-elections-while-nodes-restart.md) Elections while nodes restart
+
+## Bugs
+
+- [499](499-suspected-bugs-of-the-relay.md) Suspected bugs of the relay
+- [501](501-derived-writes-outrank-applied-ones.md) Derived writes outranked applied ones (K1)
+- [502](502-a-slow-read-outranks-a-later-write.md) A slow read outranked a later write (K2)
+- [503](503-malformed-status-details.md) One response header stopped honest nodes
+- [504](504-reused-group-ids.md) Reused ids of deleted nexthop groups
+- [505](505-stalls-on-narrow-links.md) Stalls on narrow links (K5)
+- [506](506-forced-recovery-discards-data.md) K6: A forced recovery discarded data that reachable nodes held
+- [507](507-rerun-of-forced-change.md) K7: The rerun of a forced change rolled a live cluster back
+- [508](508-versions-that-restart-in-an-epoch.md) Versions that restarted in an epoch (K8)
+- [509](509-a-gateway-undoes-a-drain.md) A gateway's delayed change undid a drain (K9)
+- [510](510-claims-that-outlive-their-routes.md) Claims that outlived their routes (K10)
+- [511](511-replace-beside-an-earlier-import.md) `--replace` beside an earlier import (K11)
+- [512](512-clock-errors-below-500-ms.md) Clock errors below 500 ms (K12)
+- [513](513-removed-node-never-learns.md) K13: A removed or rotated node never learned the change
+- [514](514-hung-disk-during-a-cut.md) A hung disk during a long cut (K14)
+- [515](515-elections-across-a-cut-link.md) Elections and cold starts across a cut link (K15)
+- [516](516-memory-outside-the-budgets.md) Memory outside the server's budgets
+- [517](517-transfers-over-time.md) Four credentials held all table transfers
+- [518](518-stored-view-of-earlier-epoch.md) A stored view of an earlier epoch
+- [519](519-incomplete-chain.md) K19: A replaced or damaged cluster file made intact data unreadable
+- [520](520-epoch-without-certificate.md) K20: An epoch without a certificate could not end
+- [521](521-rotation-of-all-keys.md) K21: Rotating all node keys stranded relays and clients
+- [522](522-newer-log-record-as-damage.md) A newer release's log record counted as damage (K22)
+- [523](523-the-times-of-archived-views.md) `revert` trusted forged and future timestamps
+- [524](524-lost-host-routes.md) Host routes that the resolver lost
+- [525](525-next-hops-that-cannot-work.md) Next hops that cannot work
+- [526](526-penalty-at-epoch-change.md) A penalty for an honest source at an epoch change
+- [527](527-a-moved-open-segment.md) The archiver appended to a moved segment
+- [528](528-rollbacks-have-no-author.md) `revert` took a forced recovery for an operator's change
+- [529](529-a-collection-before-the-archive.md) `revert` ignored collected withdrawals before the archive
+- [530](530-a-repeated-revert.md) A repeated `revert` restored the mistake
+- [531](531-routes-that-a-gateway-forgets.md) Routes that a gateway forgot (K31)
+- [532](532-groups-of-stopped-relay.md) The groups of a stopped relay
+- [533](533-start-time-and-wrong-clocks.md) The start time under a wrong clock
+- [534](534-lost-paths-to-sources.md) Six ways to lose the path to the sources
+- [535](535-probe-through-certified-route.md) A probe that followed a certified route
+- [536](536-divided-keys.md) K36: Two runs bound the keys to different files
+- [537](537-hung-signer.md) K37: A hung signer kept all nodes sealed
+- [538](538-a-full-log-pipe.md) A full log pipe stopped services
+- [539](539-checkpoint-loop.md) Checkpoints in a loop (K39)
+- [540](540-expired-deficit.md) An expired deficit returned (K40)
+- [541](541-decided-writes-reported-as-refused.md) Decided writes that were reported as refused (K41)
+- [542](542-an-export-cut-between-rows.md) An export that is cut between rows (K42, open)
+- [543](543-receipt-below-a-read.md) Old disks, and a receipt below a read (K43)
+- [544](544-high-boot-record.md) K44: A high boot record keeps a reinstalled node lost (open)
+- [545](545-a-flood-of-handshakes.md) Stalled handshakes from a writer's address
+- [546](546-fresh-reads-on-long-round-trips.md) Fresh reads failed at round trips of 1 s
+- [547](547-an-expired-segment-on-a-full-disk.md) An expired segment blocked a full disk
+- [548](548-import-beyond-the-entry-limit.md) An import exceeded `max_entry_count` (K48)
+- [549](549-proposer-clock-as-latency.md) The proposer's clock counted as latency (K49)
+- [550](550-green-status-without-writes.md) A green status while writes fail (K50)
+- [551](551-two-wrong-alerts.md) A missed gap alert, and a false one for standbys
+- [552](552-check-accepts-revoked-credential.md) K52: `admin check` accepted a revoked credential
+- [552](552-restart-after-sighup.md) systemd would not restart after SIGHUP
+- [553](553-wrong-statements-in-the-manual.md) Wrong statements in the manual (K53)
+- [559](559-exemptions-from-the-latency-promise.md) Exemptions from the latency promise (K59)
+- [560](560-an-expiry-that-one-node-reports.md) An expiry that one node reports (K60)
+- [561](561-python-refuses-writes-after-a-collection.md) Python refused writes after a collection (K61)
+- [562](562-a-refused-write-is-decided.md) A refused write was decided (K62)
+- [563](563-no-view-after-restart-in-new-epoch.md) No view after a restart in a new epoch (K63)
+- [564](564-full-disk-ignores-revocation.md) K64: A node with a full disk ignored a revocation
+- [565](565-python-keeps-silent-connections.md) Python keeps silent connections (K65)
+- [566](566-a-delayed-answer-confirms-a-wrong-clock.md) A delayed answer confirmed a wrong clock (K66)
+- [567](567-refusals-that-wait-for-each-other.md) Refusals that waited for each other (K67)
+- [568](568-survivor-one-epoch-behind.md) K68: A survivor that had missed an epoch could not be recovered from
+- [569](569-since-at-the-end-of-a-gap.md) `--since` at a gap's end undid the gap
+- [570](570-a-wider-revert.md) A wider `revert` kept the wrong route
+- [571](571-a-gap-in-a-failover.md) A change of source left no gap
+- [572](572-interrupted-upgrade.md) K72: An interrupted format upgrade could not be run again
+- [573](573-a-removed-last-change.md) `history` missed a removed change
+- [574](574-retention-after-a-clock-jump.md) A clock jump deleted the archive
+- [575](575-a-removed-region.md) A relay of a removed region did not restart
+- [576](576-crashed-standby-never-joins.md) K76: A new member that missed the cluster file never joined
+- [577](577-a-backup-that-lacks-saved-updates.md) A backup that lacks saved updates (K77)
+- [578](578-a-backup-that-expands.md) A backup that expands (K78, open)
+- [579](579-gateway-cut-off-by-its-export.md) Six ways for an export to cut its gateway off
+- [580](580-bgpdump-output-cut-inside-a-line.md) `bgpdump -m` output that is cut inside a line (K80)
+- [581](581-a-drain-announces-a-cancelled-route.md) A drain announced a cancelled route (K81)
+- [582](582-cluster-file-not-stored-again.md) K82: A gateway never stored a cluster file after a full disk
+- [583](583-suspended-holder-of-height-lock.md) A suspended process that holds the height file's lock
+- [584](584-refusals-after-an-outage.md) Refusals after an outage (K84)
+- [585](585-gateway-and-unwritable-height-file.md) A gateway that ended at one failed write
+- [586](586-rows-before-a-repeated-header.md) Rows before a repeated header (K86)
+- [587](587-unknown-fields-of-a-json-document.md) Unknown fields of a JSON document (K87)
+- [588](588-refused-prefixes-stay-pending.md) Refused prefixes stayed pending (K88)
+- [589](589-a-withdrawal-ignores-a-new-record.md) A withdrawal ignored a new record (K89)
+- [590](590-an-unreadable-record-stops-writes.md) An unreadable record stopped all writes (K90)
+- [591](591-two-forms-of-stored-cluster-files.md) Two forms of stored cluster files (K91)
+- [592](592-python-verifies-a-changed-receipt.md) Python verifies a changed receipt (K92)
+- [593](593-routes-of-a-session-without-an-end.md) Routes of a session without a recorded end (K93)
+- [594](594-formula-errors-in-other-languages.md) Formula errors in other languages (K94)
+- [595](595-a-slow-period-stalls-catch-up.md) A slow period stalls catch-up (K95)
+- [596](596-a-delta-that-is-downloaded-many-times.md) A delta that is downloaded many times (K96, open)
+- [597](597-a-working-node-that-is-not-tried.md) A working node that is not tried (K97, open)
+- [600](600-clock-skew-stopped-elections.md) Clock skew stopped elections (K100)
+- [630](630-gateway-keeps-a-removed-route.md) A gateway kept a removed route of the router
+- [631](631-trial-pin-keeps-a-withdrawn-route.md) A trial pin kept a withdrawn route
+- [632](632-lost-subnet-hides-a-connected-one.md) A lost subnet hid a connected one
+- [633](633-unresolved-name-keeps-obsolete-pins.md) An unresolved name kept obsolete pins
+- [634](634-locked-height-file-ends-a-watch.md) A locked height file ended a watch
+- [635](635-locked-height-file-loses-a-receipt.md) A locked height file lost a receipt
+- [636](636-ready-with-a-single-view.md) Ready with a single view

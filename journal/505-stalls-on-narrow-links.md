@@ -39,6 +39,8 @@ two of four seeds then failed 214 and 1,274 updates, against none of five before
 The previous release gives 896 and 15, but its simulated links refuse and discard less. Most terms end by an overdue request, and the ingress minimums admit 16 s of link time. On real processes, 16 nodes
 on such links also failed 50,295 updates, at a load average of over 100. `keep_throughput_under_sustained_overload_of_links` is the expected failure.
 
+The command of entry 483 on 32 vCPUs, with both builds side by side, failed 101,666 and 89,027 updates with the fix, and 115,735 and 124,844 with release 0.3.0 (seeds 1 and 2, at 2 and 16% steal).
+
 **Cost.** After a change of proposer, a region that lacks such a batch needs one fetch. The smallest window holds 700 KB, which slows the start of an import with over 16 bytes per route.
 Neither was measured on real processes. A peer that stops reading holds one stream message for 120 s. The ingress windows and the clients' credit still count updates, since cost is part of the API.
 

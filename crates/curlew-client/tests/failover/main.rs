@@ -151,45 +151,6 @@ async fn commit_through_any_single_available_region() {
     }
 }
 
-/// On one thread, the client has queued all requests before the first refusal pauses their operator.
-#[tokio::test]
-async fn limit_retries_under_overload_and_outage() {
-    // Without a limit, each request would go to all 16 nodes.
-    for (code, request_count) in [(Code::ResourceExhausted, 500), (Code::Unavailable, 1500)] {
-        let mock = MockCluster::start().await;
-        mock.set_behavior(0..16, Behavior::Refuse(code));
-        let (client, key) = (mock.open_client(), &mock.generated.operator_keys[0]);
-        let started_at = Instant::now();
-        for result in
-            join_all((0..request_count).map(|metric| submit_route(&client, key, metric))).await
-        {
-            assert!(
-                matches!(
-                    (code, &result),
-                    (Code::ResourceExhausted, Err(Error::Overloaded(_)))
-                        | (Code::Unavailable, Err(Error::Unavailable(_)))
-                ),
-                "{code:?}: {result:?}"
-            );
-        }
-        let submissions = mock.submissions.lock();
-        let request_ids: HashSet<_> = submissions.iter().map(|(_, id)| id).collect();
-        let burst_count = if code == Code::ResourceExhausted {
-            20
-        } else {
-            2 * request_count
-        };
-        assert_eq!(request_ids.len(), request_count as usize, "{code:?}");
-        let sent_count = submissions.len();
-        let limit =
-            request_count + burst_count + (22.0 * started_at.elapsed().as_secs_f64()) as u32;
-        assert!(
-            sent_count <= limit as usize,
-            "{code:?}: sent_count is {sent_count}, expected at most {limit}"
-        );
-    }
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn gather_concurrent_changes_and_fail_invalid_call_alone() {
     let mock = MockCluster::start().await;

@@ -12,6 +12,7 @@ use curlew_types::{NodeIndex, WireRequest, sign_request};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
+use tonic::{Code, Status};
 
 use super::dispatcher::{Command, Dispatcher};
 use super::{SUBMIT_TIMEOUT, Tag};
@@ -595,6 +596,38 @@ fn limit_retries_while_all_nodes_are_overloaded() {
             );
             // A burst of 20 retries, then 22 per second for 3.3 s.
             run.check_extra_transmissions(20 + 73);
+        }
+    }
+}
+
+#[test]
+fn limit_retries_under_overload_and_outage() {
+    // Without a limit, each request would go to all 16 nodes.
+    for (code, request_count, burst_count) in [
+        (Code::ResourceExhausted, 500, 20),
+        (Code::Unavailable, 1500, 3000),
+    ] {
+        let kind = NodeFailure::from(Status::new(code, "")).kind;
+        for seed in 0..40 {
+            let mut run = Run::simulate(0, seed, (request_count as u64 - 1) * 1000, 2, |sent| {
+                Refuse(kind, sent.tag % 100 * seed / 20)
+            });
+            run.name += &format!(", code {code:?}");
+            let sent_tags: HashSet<_> = run.transmissions.iter().map(|sent| sent.tag).collect();
+            assert_eq!(sent_tags.len(), request_count, "{}", run.name);
+            for (_, result) in run.results.values() {
+                assert!(
+                    matches!(
+                        (code, result),
+                        (Code::ResourceExhausted, Err(Error::Overloaded(_)))
+                            | (Code::Unavailable, Err(Error::Unavailable(_)))
+                    ),
+                    "{}: {result:?}",
+                    run.name
+                );
+            }
+            // 22 retries per second for 3.3 s.
+            run.check_extra_transmissions(burst_count + 72);
         }
     }
 }

@@ -4,9 +4,14 @@
 
 **Cause.** Retention followed the greatest certified timestamp.
 
-**Fix.** That time now advances at most twice as fast as the archiver's monotonic clock. Its wall clock would not do, since it may follow the same wrong time
-server.
+**A first fix** let that time advance at most twice as fast as the archiver's monotonic clock. An archiver that started during the jump still deleted everything (K74),
+and a lasting jump halved the retention. The archiver's wall clock would not help, since it may follow the same wrong time server.
 
-**Cost.** An archiver that starts during the jump cannot tell it from a long downtime, and still deletes the expired segments.
+**Fix.** A segment expires once the later ones were recorded for the retention period, by the monotonic clock. `retention.state` holds the durations of the closed segments,
+and that of the open one follows from its views. Computing them all from the views would read the whole archive at each start.
 
-**Tests.** `keep_times_and_segments_when_clocks_are_ahead_for_a_while`. `keep_segments_when_archiver_starts_while_clocks_are_ahead` is expected to fail.
+**Cost.** After a downtime, expired segments stay longer, but the archive holds no more recorded time than before. On a full disk the certified time still decides (547),
+so an archiver that starts in a jump *and* has no space deletes its oldest segments as it needs their space.
+
+**Tests.** `keep_segments_when_archiver_starts_while_clocks_are_ahead`, `expire_segments_by_recorded_time_whatever_the_clocks_and_restarts`,
+`keep_times_and_segments_when_clocks_are_ahead_for_a_while`.

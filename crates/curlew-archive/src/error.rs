@@ -16,7 +16,7 @@ pub enum Error {
         actual: Hash,
         expected: Hash,
     },
-    #[error("cannot read {path}: {reason}")]
+    #[error("cannot read {path}: {reason}; a newer release may have written it")]
     UnknownFormat { path: PathBuf, reason: String },
     #[error("{path} is damaged: {reason}; move it out of the archive to treat its period as a gap")]
     Damaged { path: PathBuf, reason: String },

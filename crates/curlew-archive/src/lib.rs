@@ -2,6 +2,7 @@
 //! changes (`docs/history.md`).
 
 mod corrections;
+mod durations;
 mod error;
 mod history;
 mod monitor;

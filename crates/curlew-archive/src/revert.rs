@@ -67,9 +67,12 @@ pub struct RevertPlan {
     /// Routes whose withdrawal may be the selected operator's: its tombstone was collected before
     /// the archiver saw it. They are not in `routes`.
     pub unattributed_routes: BTreeMap<Prefix, Route>,
-    /// The earlier routes of prefixes in which an unselected `revert` or `drain` has produced the route
+    /// The earlier routes of prefixes in which an unselected `revert`, `drain` or recovery has produced the route
     /// of a selected change. Which of them it was is unknown, so they are not in `routes`.
     pub reinstated_routes: BTreeMap<Prefix, Option<Route>>,
+    /// The prefixes with a selected change in a gap, which may have replaced another operator's change
+    /// of that gap. They get the route from before it.
+    pub uncertain_prefixes: Vec<Prefix>,
     /// The gaps that end at or after `since`.
     pub gaps: Vec<Gap>,
 }
@@ -117,7 +120,15 @@ impl Archive {
         let unclaimed_routes = planner.withdraw_unclaimed_routes(current.get_table());
         (planner.imported_prefixes).retain(|prefix| planner.routes.contains_key(prefix));
         coverage.gaps.retain(|gap| gap.end >= since);
+        let is_uncertain =
+            |prefix: &Prefix| (planner.runs[prefix].last()).is_some_and(|run| run.may_hide_change);
         Ok(RevertPlan {
+            uncertain_prefixes: planner
+                .routes
+                .keys()
+                .copied()
+                .filter(is_uncertain)
+                .collect(),
             routes: planner.routes.into_iter().filter(is_difference).collect(),
             imported_prefixes: planner.imported_prefixes,
             unclaimed_routes,
@@ -137,6 +148,8 @@ struct Planner<'a> {
     selection: Selection,
     cluster: &'a Cluster,
     previous: Option<(Header, Table, Time)>,
+    /// The last table before the period, or the archive's first.
+    initial_table: Option<Table>,
     /// The route to restore, for each prefix whose newest change is selected.
     routes: BTreeMap<Prefix, Option<Route>>,
     /// Each prefix's runs, oldest first. A rollback may return to any of them.
@@ -159,6 +172,9 @@ struct SelectedRun {
     base: Option<Entry>,
     /// The entry of the last one.
     last: Option<Entry>,
+    /// A gap may hide an unselected change between `base` and `last`.
+    may_hide_change: bool,
+    has_withdrawal: bool,
 }
 
 impl<'a> Planner<'a> {
@@ -170,6 +186,7 @@ impl<'a> Planner<'a> {
             run_indexes: HashMap::new(),
             reinstated_routes: BTreeMap::new(),
             previous: None,
+            initial_table: None,
             routes: BTreeMap::new(),
             imported_prefixes: BTreeSet::new(),
             collected_prefixes: BTreeSet::new(),
@@ -195,6 +212,8 @@ impl<'a> Planner<'a> {
         if time < self.selection.since {
             return Ok(());
         }
+        self.initial_table
+            .get_or_insert_with(|| previous_table.clone());
         let is_in_period = self.selection.until.is_none_or(|until| time <= until);
         let may_be_in_period =
             is_in_period || gap.is_some_and(|gap| Some(gap.start) < self.selection.until);
@@ -235,11 +254,14 @@ impl<'a> Planner<'a> {
                 .hash_one((prefix, get_route(table, &prefix)));
             if matches_author && is_in_period {
                 if !self.routes.contains_key(&prefix) {
-                    self.start_run(prefix, previous_table.get_entry(&prefix), entry);
-                } else if let Some(run) =
-                    self.runs.get_mut(&prefix).and_then(|runs| runs.last_mut())
-                {
+                    self.start_run(prefix, previous_table.get_entry(&prefix), None, false);
+                }
+                let may_hide_change =
+                    gap.is_some() && self.has_other_author(prefix, &previous_header, header);
+                if let Some(run) = self.runs.get_mut(&prefix).and_then(|runs| runs.last_mut()) {
+                    run.has_withdrawal |= get_route(table, &prefix).is_none();
                     run.last = entry;
+                    run.may_hide_change |= may_hide_change;
                 }
                 self.run_indexes
                     .insert(route_hash, self.runs[&prefix].len() - 1);
@@ -258,6 +280,8 @@ impl<'a> Planner<'a> {
                 self.unattributed_routes
                     .extend(route.map(|route| (prefix, route)));
                 is_used = true;
+            } else if entry.is_none() && self.find_withdrawn_route(prefix).is_some() {
+                self.roll_back_prefix(prefix, None);
             } else {
                 is_used |= self.reinstated_routes.remove(&prefix).is_some();
                 is_used |= self.run_indexes.remove(&route_hash).is_some();
@@ -278,8 +302,29 @@ impl<'a> Planner<'a> {
         Ok(())
     }
 
+    /// Whether an unselected operator could write `prefix` between the views of `start` and `end`.
+    fn has_other_author(&self, prefix: Prefix, start: &Header, end: &Header) -> bool {
+        (self.cluster.iter_epochs())
+            .filter(|cluster| {
+                (start.height.epoch..=end.height.epoch).contains(&cluster.get_epoch())
+            })
+            .flat_map(|cluster| &cluster.get_file().operators)
+            .filter(|operator| {
+                self.selection
+                    .operator_id
+                    .is_some_and(|id| id != operator.id)
+            })
+            .any(|operator| operator.scopes.iter().any(|scope| scope.contains(&prefix)))
+    }
+
     /// Plans to restore the route of `base`.
-    fn start_run(&mut self, prefix: Prefix, base: Option<Entry>, last: Option<Entry>) {
+    fn start_run(
+        &mut self,
+        prefix: Prefix,
+        base: Option<Entry>,
+        last: Option<Entry>,
+        may_hide_change: bool,
+    ) {
         let route = base.as_ref().and_then(|entry| entry.route.clone());
         if route.is_some() && base.as_ref().and_then(VersionTag::from_entry).is_some() {
             self.imported_prefixes.insert(prefix);
@@ -290,7 +335,12 @@ impl<'a> Planner<'a> {
         self.overwritten_prefixes.remove(&prefix);
         self.routes.insert(prefix, route);
         let runs = (self.runs.entry(prefix)).or_insert_with(|| Vec::with_capacity(1));
-        runs.push(SelectedRun { base, last });
+        runs.push(SelectedRun {
+            base,
+            last,
+            may_hide_change,
+            has_withdrawal: false,
+        });
     }
 
     /// Forgets the changes of `prefix` that have followed `entry`.
@@ -300,11 +350,31 @@ impl<'a> Planner<'a> {
         self.unattributed_routes.remove(&prefix);
         self.reinstated_routes.remove(&prefix);
         let mut runs = self.runs.get(&prefix).into_iter().flatten();
-        if let Some(run) = runs.rfind(|run| run.base < entry && entry <= run.last)
+        let initial_entry =
+            (self.initial_table.as_ref()).and_then(|table| table.get_entry(&prefix));
+        if entry.is_none() {
+            // The recovery may have returned to a selected withdrawal, and collected its tombstone.
+            let route = self.find_withdrawn_route(prefix);
+            self.unattributed_routes
+                .extend(route.map(|route| (prefix, route)));
+        } else if let Some(run) = runs.rfind(|run| run.base < entry && entry <= run.last)
             && self.selection.matches_author(entry.as_ref())
         {
-            self.start_run(prefix, run.base.clone(), entry);
+            self.start_run(prefix, run.base.clone(), entry, run.may_hide_change);
+        } else if entry > initial_entry
+            && entry.is_some_and(|entry| self.selection.matches_undecided(&entry))
+        {
+            // The archive has never held this change.
+            self.reinstated_routes
+                .insert(prefix, initial_entry.and_then(|entry| entry.route));
         }
+    }
+
+    /// Returns the last route of `prefix` that selected changes have led to a withdrawal.
+    fn find_withdrawn_route(&self, prefix: Prefix) -> Option<Route> {
+        let runs = self.runs.get(&prefix)?.iter().rev();
+        runs.filter(|run| run.has_withdrawal)
+            .find_map(|run| run.base.as_ref()?.route.clone())
     }
 
     /// Plans a withdrawal for each of [`RevertPlan::unclaimed_routes`], and returns them.
@@ -356,7 +426,7 @@ fn get_route(table: &Table, prefix: &Prefix) -> Option<Route> {
 
 /// Whether `entry` replaces the route of `previous` with the version that `revert` and `drain` choose.
 fn is_undo(prefix: Prefix, previous: Option<Entry>, entry: Option<&Entry>) -> bool {
-    let Some((previous, entry)) = previous.zip(entry) else {
+    let Some(entry) = entry else {
         return false;
     };
     let change = PlannedChange {
@@ -364,6 +434,8 @@ fn is_undo(prefix: Prefix, previous: Option<Entry>, entry: Option<&Entry>) -> bo
         ..PlannedChange::new(prefix, entry.route.clone(), None)
     };
     let has_base = |base| entry.version == change.compute_derived_version(base);
-    entry.route != previous.route
-        && (has_base(Some(&previous)) || entry.epoch > previous.epoch && has_base(None))
+    previous.as_ref().map_or(has_base(None), |previous| {
+        entry.route != previous.route
+            && (has_base(Some(previous)) || entry.epoch > previous.epoch && has_base(None))
+    })
 }

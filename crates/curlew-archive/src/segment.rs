@@ -92,10 +92,7 @@ impl Segment {
     ) -> Result<Contents> {
         let frames = FORMAT.strip_header(bytes).map_err(|error| match error {
             HeaderError::Damaged { .. } => self.build_damage_error(error),
-            HeaderError::UnknownVersion { .. } => Error::UnknownFormat {
-                path: self.path.clone(),
-                reason: error.to_string(),
-            },
+            HeaderError::UnknownVersion { .. } => self.build_format_error(error),
         })?;
         let scan = Framing::PACKED.scan(frames);
         let is_valid_tail = scan.tail == Tail::Empty || is_newest && scan.tail != Tail::LaterFrame;
@@ -126,7 +123,7 @@ impl Segment {
     }
 
     pub fn decode_delta(&self, step: &Step) -> Result<Delta> {
-        Delta::decode(&step.delta, MAX_RECORD_COUNT).map_err(|error| self.build_damage_error(error))
+        Delta::decode(&step.delta, MAX_RECORD_COUNT).map_err(|error| self.build_format_error(error))
     }
 
     /// Calls `visit` with the table of each step, whose root equals its header's, and returns the
@@ -152,7 +149,15 @@ impl Segment {
     }
 
     fn decode_payload<T: BorshDeserialize>(&self, payload: &[u8]) -> Result<T> {
-        borsh::from_slice(payload).map_err(|error| self.build_damage_error(error))
+        borsh::from_slice(payload).map_err(|error| self.build_format_error(error))
+    }
+
+    /// An intact frame that does not decode is no damage, since a newer release may have written it.
+    fn build_format_error(&self, reason: impl ToString) -> Error {
+        Error::UnknownFormat {
+            path: self.path.clone(),
+            reason: reason.to_string(),
+        }
     }
 
     pub fn build_damage_error(&self, reason: impl ToString) -> Error {

@@ -11,6 +11,7 @@ use curlew_storage::files::{self, add_path};
 use curlew_table::Table;
 use curlew_types::{Cluster, View};
 
+use crate::durations::SegmentDurations;
 use crate::reader::{MAX_VIEW_INTERVAL, verify_in_epoch};
 use crate::segment::{Segment, Step, encode_frame, encode_header, list_segments};
 use crate::{Error, Result, Time};
@@ -23,7 +24,7 @@ const SEGMENT_SIZE_FACTOR: usize = 3;
 const MIN_SEGMENT_BYTES: usize = 4 << 20;
 /// A segment also ends after `retention` divided by this, so that a quiet archive expires too.
 const MIN_SEGMENTS_PER_RETENTION: u32 = 4;
-/// The time that retention follows advances at most this many times as fast as the monotonic clock.
+/// [`ArchiveWriter::time`] advances at most this many times as fast as the monotonic clock.
 const MAX_CLOCK_RATE: u32 = 2;
 
 pub struct ReceivedView {
@@ -51,11 +52,13 @@ pub struct ArchiveWriter {
     directory: PathBuf,
     retention: Duration,
     segments: Vec<Segment>,
+    durations: SegmentDurations,
     open_segment: Option<OpenSegment>,
-    /// The greatest timestamp, as far as time has elapsed for it. So a jump of the nodes' clocks
-    /// expires nothing, and retention never depends on the local wall clock.
+    /// The greatest timestamp, as far as time has elapsed for it.
     time: Time,
-    /// When the view arrived that last advanced `time`.
+    /// That of the last view, but at most `time`. On a full disk, segments expire by it.
+    timestamp: Time,
+    /// When the last view arrived.
     received_at: Option<Instant>,
     /// The timestamp of the last view that this writer has stored, and at least `time` as it was then.
     view_time: Time,
@@ -78,13 +81,18 @@ struct OpenSegment {
 impl ArchiveWriter {
     /// Locks `directory`, and continues its newest segment. A damaged one is left as it is.
     pub fn open(directory: &Path, cluster: &Cluster, retention: Duration) -> Result<Self> {
+        let lock = files::lock_data_directory(directory)?;
+        let segments = list_segments(directory)?;
+        let max_duration = retention / MIN_SEGMENTS_PER_RETENTION;
         let mut writer = Self {
-            _lock: files::lock_data_directory(directory)?,
+            _lock: lock,
             directory: directory.to_owned(),
             retention,
-            segments: list_segments(directory)?,
+            durations: SegmentDurations::load(directory, &segments, max_duration),
+            segments,
             open_segment: None,
             time: Time::default(),
+            timestamp: Time::default(),
             received_at: None,
             view_time: Time::default(),
             last_gap_end: None,
@@ -147,6 +155,7 @@ impl ArchiveWriter {
         self.time = Time::from_header(certificate.get_header());
         let view =
             View::new(certificate, table).map_err(|error| segment.build_damage_error(error))?;
+        self.durations.recover_duration(&segment, &steps);
         self.open_segment = Some(OpenSegment::open(
             segment,
             &steps[0],
@@ -196,7 +205,10 @@ impl ArchiveWriter {
         if let Some(open) = &mut self.open_segment
             && open.newest_view.get_height().epoch == view.get_height().epoch
             && open.length < open.max_length
-            && self.time.get_duration_since(open.segment.start)
+            && self
+                .time
+                .get_duration_since(open.segment.start)
+                .max(self.durations.get_duration(&open.segment))
                 < self.retention / MIN_SEGMENTS_PER_RETENTION
         {
             let step = build_step(open.newest_view.get_table());
@@ -208,11 +220,18 @@ impl ArchiveWriter {
     }
 
     fn advance_time(&mut self, timestamp: Time, received_at: Instant) {
-        let limit = self.received_at.replace(received_at).map(|previous| {
-            let max_advance = (received_at - previous) * MAX_CLOCK_RATE;
+        let elapsed = self.received_at.map(|previous| received_at - previous);
+        self.received_at = self.received_at.max(Some(received_at));
+        if let Some(open) = &self.open_segment {
+            self.durations
+                .add_duration(&open.segment, elapsed.unwrap_or_default());
+        }
+        let limit = elapsed.map(|elapsed| {
+            let max_advance = elapsed * MAX_CLOCK_RATE;
             Time(self.time.0.saturating_add(max_advance.as_micros() as u64))
         });
         self.time = (self.time).max(limit.map_or(timestamp, |limit| limit.min(timestamp)));
+        self.timestamp = self.time.min(timestamp);
     }
 
     fn start_segment(&mut self, step: Step, view: View, cluster: &Cluster) -> io::Result<()> {
@@ -227,6 +246,7 @@ impl ArchiveWriter {
             files::write_new(&segment.path, &bytes)
         })?;
         self.segments.push(segment.clone());
+        self.durations.save(&self.segments);
         self.open_segment = Some(OpenSegment::open(segment, &step, bytes.len(), view)?);
         Ok(())
     }
@@ -237,8 +257,8 @@ impl ArchiveWriter {
         })
     }
 
-    /// Repeats `write` while the disk is full and the oldest segment has only expired views. The last
-    /// view before a gap is the base of its changes, so such a segment goes only to make room.
+    /// Repeats `write` while the disk is full and the oldest segment has only expired timestamps.
+    /// The nodes' clocks may be wrong, so such a segment goes only to make room.
     fn write_or_free_space(
         &mut self,
         cluster: &Cluster,
@@ -271,13 +291,17 @@ impl ArchiveWriter {
     }
 
     fn has_expired(&self, time: Time) -> bool {
-        self.time.get_duration_since(time) > self.retention
+        self.timestamp.get_duration_since(time) > self.retention
     }
 
-    /// A segment has expired once a later one starts before the retention period.
+    /// A segment has expired once the later ones were recorded for longer than `retention`.
     fn remove_expired_segments(&mut self) -> io::Result<()> {
         while let [oldest, later @ ..] = &self.segments[..]
-            && later.iter().any(|segment| self.has_expired(segment.start))
+            && later
+                .iter()
+                .map(|segment| self.durations.get_duration(segment))
+                .sum::<Duration>()
+                > self.retention
         {
             remove_file(&oldest.path)?;
             self.segments.remove(0);

@@ -9,7 +9,7 @@ use curlew_archive::{
     Archive, ArchiveWriter, Error, Gap, ReceivedView, Result, RevertPlan, Selection, Time,
     TimeExpression, parse_duration,
 };
-use curlew_client::VersionTag;
+use curlew_client::{PlannedChange, VersionTag};
 use curlew_table::{Entry, Prefix, Record, Route, Table};
 use curlew_types::frame::Framing;
 use curlew_types::genesis::{Generated, Spec, generate_cluster};
@@ -641,6 +641,57 @@ fn find_selected_routes_that_another_revert_has_restored() {
 }
 
 #[test]
+fn find_selected_route_that_another_revert_has_restored_after_a_collection() {
+    let mut fixture = Fixture::new();
+    fixture.archive_view(1, &[(1, 0, Some(10))]);
+    fixture.archive_view(2, &[(2, 0, Some(66))]);
+    let route = fixture.table.get_entry(&build_prefix(0)).unwrap().route;
+    fixture.archive_view(3, &[(2, 0, None)]);
+    fixture.collect_tombstones();
+    fixture.archive_view(4, &[]);
+    let version =
+        PlannedChange::new(build_prefix(0), route.clone(), None).compute_derived_version(None);
+    let undo = Entry {
+        epoch: 2,
+        version,
+        operator_id: 1,
+        route,
+    };
+    fixture.table.extend([Record::Route(build_prefix(0), undo)]);
+    let current = fixture.archive_view(5, &[]);
+    let plan = fixture.plan_revert((2, None), Some(2), &current).unwrap();
+    assert_eq!(
+        Vec::from_iter(plan.reinstated_routes.into_keys()),
+        [build_prefix(0)]
+    );
+}
+
+#[test]
+fn name_selected_changes_to_which_a_recovery_may_have_returned() {
+    let mut fixture = Fixture::new();
+    fixture.archive_view(1, &[0, 1, 2].map(|index| (1, index, Some(10))));
+    fixture.archive_view(2, &[(2, 0, None), (2, 1, Some(66))]);
+    let backup = fixture.certify_view(2, &[(2, 2, Some(66))]);
+    fixture.archive_view(3, &[0, 1, 2, 3].map(|index| (1, index, Some(10))));
+    fixture.table = backup.get_table().clone();
+    fixture.collect_tombstones();
+    let current = fixture.archive_view(4, &[]);
+    for (until_s, operator_id) in [(None, Some(2)), (Some(2), None)] {
+        let plan = fixture
+            .plan_revert((2, until_s), operator_id, &current)
+            .unwrap();
+        assert_eq!(list_metrics(&plan), [(1, Some(10))]);
+        assert_eq!(
+            (
+                Vec::from_iter(plan.unattributed_routes.into_keys()),
+                Vec::from_iter(plan.reinstated_routes.into_keys())
+            ),
+            (vec![build_prefix(0)], vec![build_prefix(2)])
+        );
+    }
+}
+
+#[test]
 fn mark_changes_during_a_change_of_source_as_gap() {
     let mut fixture = Fixture::new();
     fixture.archive_view(1, &[(1, 0, Some(10))]);
@@ -652,9 +703,76 @@ fn mark_changes_during_a_change_of_source_as_gap() {
     assert_eq!(plan.gaps, [build_gap(1, 2)]);
 }
 
-/// An open bug: at its start, the archiver cannot tell a clock jump from a long downtime.
 #[test]
-#[should_panic(expected = "an unexpired segment was deleted")]
+fn name_prefixes_whose_earlier_route_a_gap_may_hide() {
+    let mut fixture = Fixture::new();
+    fixture.archive_view(1, &[0, 1, 2, 3].map(|index| (1, index, Some(10))));
+    fixture.archive_view(2, &[(2, 1, Some(21)), (2, 2, Some(22))]);
+    fixture.certify_view(3, &[(1, 0, Some(30)), (1, 1, Some(31))]);
+    fixture.archive_view(9, &[0, 1, 3].map(|index| (2, index, Some(66))));
+    fixture.archive_view(10, &[(1, 3, Some(13))]);
+    let current = fixture.archive_view(11, &[(2, 3, Some(67))]);
+    let plan = fixture.plan_revert((2, None), Some(2), &current).unwrap();
+    assert_eq!(
+        list_metrics(&plan),
+        [(0, Some(10)), (1, Some(10)), (2, Some(10)), (3, Some(13))]
+    );
+    assert_eq!(plan.uncertain_prefixes, [0, 1].map(build_prefix));
+    // Without an operator, the hidden changes are selected too.
+    let plan = fixture.plan_revert((2, None), None, &current).unwrap();
+    assert_eq!(plan.uncertain_prefixes, []);
+}
+
+#[test]
+fn refuse_and_keep_segment_with_unknown_record() {
+    let edits: [fn(&Fixture); 2] = [
+        |fixture| fixture.edit_steps(|steps| steps[0].2[0] += 1),
+        |fixture| {
+            let path = &fixture.list_segments()[0];
+            let frame = Framing::PACKED.encode(b"record of a newer release");
+            fs::write(path, [fs::read(path).unwrap(), frame].concat()).unwrap();
+        },
+    ];
+    for edit in edits {
+        let mut fixture = Fixture::new();
+        fixture.archive_view(1, &[(1, 0, Some(10))]);
+        fixture.writer = None;
+        edit(&fixture);
+        let bytes = fs::read(&fixture.list_segments()[0]).unwrap();
+        for error in [
+            ArchiveWriter::open(fixture.directory.path(), &fixture.cluster, RETENTION).err(),
+            fixture.read_history(0).err(),
+        ] {
+            assert!(
+                matches!(error, Some(Error::UnknownFormat { .. })),
+                "{error:?}"
+            );
+        }
+        assert_eq!(fs::read(&fixture.list_segments()[0]).unwrap(), bytes);
+    }
+}
+
+#[test]
+fn expire_segments_by_recorded_time_whatever_the_clocks_and_restarts() {
+    for (restart_interval_s, jump_end_s) in [(100, 100), (100, 20), (7, 100), (7, 20)] {
+        let mut fixture = Fixture::new();
+        fixture.archive_view(0, &[]);
+        let path = fixture.list_segments().remove(0);
+        for time_s in 1..=70 {
+            fixture.clock_offset_s = 86_400 * u64::from((14..jump_end_s).contains(&time_s));
+            if time_s % restart_interval_s == 0 {
+                fixture.restart_writer();
+            }
+            fixture.archive_view(time_s, &[]);
+            // The second segment starts at 10 s.
+            let case = (restart_interval_s, jump_end_s, time_s);
+            assert!(path.exists() || time_s > 50, "{case:?}");
+        }
+        assert!(!path.exists(), "{restart_interval_s}, {jump_end_s}");
+    }
+}
+
+#[test]
 fn keep_segments_when_archiver_starts_while_clocks_are_ahead() {
     let mut fixture = Fixture::new();
     for time_s in 0..=10 {

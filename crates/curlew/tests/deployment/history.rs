@@ -122,7 +122,13 @@ fn revoke_leaked_key_and_undo_only_its_changes_under_load() {
     deployment.write_specification(&[0, 1, 2, 3], &["noc"]);
     deployment.assemble_plan();
     deployment.run_json(&format!("{CHANGE_EPOCH} --key bob.key"));
-    assert_eq!(deployment.run_json(REVERT)["outcome"], "applied");
+    // The first archiver may have missed the last leaked updates, which then lie in a gap.
+    let has_gap = dry_run["uncertain_prefixes"] != json!([]);
+    let result = deployment.expect_exit_code(if has_gap { 8 } else { 0 }, REVERT);
+    assert_eq!(
+        json!([result["remaining_count"], result["tied_prefixes"]]),
+        json!([0, []])
+    );
     assert_eq!(deployment.run_json(REVERT)["certified_count"], 0);
     load.stop_and_verify(2);
 

@@ -77,9 +77,16 @@ pub async fn revert_changes(
     }
     if !plan.reinstated_routes.is_empty() {
         output::print_notice(format!(
-            "warning: a later revert or drain has given {} the route of a selected change, which stays; \
+            "warning: a later revert, drain or recovery has given {} the route of a selected change, which stays; \
              `reinstated_routes` of the --json output lists the routes before those changes",
             format_prefixes(&Vec::from_iter(plan.reinstated_routes.keys().copied()))
+        ));
+    }
+    if !plan.uncertain_prefixes.is_empty() {
+        output::print_notice(format!(
+            "warning: {} get their last archived route, but another operator may have written a later one \
+             in a gap; check these `uncertain_prefixes` of the --json output, or use an archive without the gap",
+            format_prefixes(&plan.uncertain_prefixes)
         ));
     }
     let reinstated_routes = (plan.reinstated_routes.iter())
@@ -87,6 +94,7 @@ pub async fn revert_changes(
     let mut fields = json!({
         "reinstated_routes": Vec::from_iter(reinstated_routes),
         "overwritten_count": overwritten_count,
+        "uncertain_prefixes": Vec::from_iter(plan.uncertain_prefixes.iter().map(Prefix::to_string)),
         "gaps": describe_gaps(&plan.gaps),
         "unattributed_routes": describe_routes(&plan.unattributed_routes),
         "unclaimed_routes": describe_routes(&plan.unclaimed_routes),
@@ -100,12 +108,17 @@ pub async fn revert_changes(
     let unrestored_count = out_of_scope_count
         + plan.unattributed_routes.len()
         + plan.unclaimed_routes.len()
-        + plan.reinstated_routes.len();
+        + plan.reinstated_routes.len()
+        + plan
+            .uncertain_prefixes
+            .iter()
+            .filter(|prefix| is_in_scope(prefix) && !plan.unclaimed_routes.contains_key(prefix))
+            .count();
     let completeness = match unrestored_count {
         1.. if !arguments.dry_run => {
             fields["outcome"] = json!("superseded");
             Err(Failure::Superseded.with_message(format!(
-                "{unrestored_count} prefixes are not restored; the warnings name them"
+                "{unrestored_count} prefixes may lack their earlier route; the warnings name them"
             )))
         }
         _ => Ok(()),

@@ -123,8 +123,12 @@ async fn keep_working_ingress_and_avoid_failing_one() {
 async fn report_unavailable_after_trying_all_regions() {
     let mock = MockCluster::start().await;
     mock.set_behavior(0..16, Behavior::Refuse(Code::Unavailable));
-    let error = submit_route(&mock.open_client(), &mock.generated.operator_keys[0], 0)
-        .await
+    let (client, key) = (mock.open_client(), &mock.generated.operator_keys[0]);
+    let request = client.sign_changes(key, &[(get_prefix(), None)]).unwrap();
+    let started_at = Instant::now();
+    let error = (client
+        .submit_request_until(request, (started_at + TIMEOUT).into())
+        .await)
         .unwrap_err();
     assert!(
         matches!(&error, Error::Unavailable(message) if message.contains("mock [2J refusal")),
@@ -132,12 +136,8 @@ async fn report_unavailable_after_trying_all_regions() {
     );
     let submissions = mock.submissions.lock();
     assert!(matches!(submissions[0], (0 | 8, _)));
-    let regions: HashSet<_> = submissions.iter().map(|(node, _)| node % 8).collect();
-    assert_eq!(regions.len(), 8);
-    // Each of the 9 streams gets the request once. The rest are probes: 4 per second for 3.3 s.
-    let first_nodes: HashSet<_> = submissions[..9].iter().map(|(node, _)| node).collect();
-    assert_eq!(first_nodes.len(), 9, "{submissions:?}");
-    assert!(submissions.len() <= 9 + 14, "{submissions:?}");
+    let nodes: HashSet<_> = submissions.iter().map(|(node, _)| node).collect();
+    assert_eq!(nodes.len(), 16, "{submissions:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

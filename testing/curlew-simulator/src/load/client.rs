@@ -146,12 +146,11 @@ impl Client {
         {
             return Err(NodeFailure::from_invalid_response("the receipt is invalid"));
         }
-        // The simulated clients retry both errors, which are all that the age decides.
         (self.dispatcher).handle_receipt(
             node,
             tag,
             true,
-            Duration::ZERO,
+            view.get_height(),
             self.origin + simulator.now,
         );
         self.end_submission(tag, true);

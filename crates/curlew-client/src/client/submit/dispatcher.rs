@@ -1,8 +1,6 @@
 //! Assigns requests to streams, and hedges the late ones (`docs/api.md`). No I/O: time is an argument.
 
-use std::time::Duration;
-
-use curlew_types::{Author, NodeIndex, NodeSet, WireRequest};
+use curlew_types::{Author, DELTA, Height, NodeIndex, NodeSet, WireRequest};
 use rand::Rng;
 use tokio::time::Instant;
 
@@ -35,9 +33,11 @@ pub struct Dispatcher {
     set: StreamSet,
     /// A stream has been demoted since the last sweep.
     has_new_fault: bool,
-    /// When the newest certificate of any receipt was made.
+    /// The greatest height of any receipt, and a time at which its node had not reached it.
+    max_height: Height,
     certified_at: Option<Instant>,
     next_broadcast_at: Instant,
+    next_search_at: Instant,
     /// A late request has committed on its first stream, so the cluster is slow and hedges would only
     /// add load. Until this time a request that is not lost waits twice as long for its hedge.
     slow_until: Instant,
@@ -59,8 +59,10 @@ impl Dispatcher {
             backlog: BacklogWindow::new(now),
             set: StreamSet::new(connector, rng, now),
             has_new_fault: false,
+            max_height: Height::default(),
             certified_at: None,
             next_broadcast_at: now,
+            next_search_at: now,
             slow_until: now,
             next_sweep_at: now,
             next_probe_at: now,
@@ -126,10 +128,9 @@ impl Dispatcher {
         node: NodeIndex,
         tag: Tag,
         is_applied: bool,
-        certificate_age: Duration,
+        height: Height,
         now: Instant,
     ) {
-        self.certified_at = self.certified_at.max(now.checked_sub(certificate_age));
         let pending = self.requests.remove(tag);
         if let Some(pending) = &pending {
             self.backlog.record_commit(pending.request.get_cost(), now);
@@ -137,6 +138,12 @@ impl Dispatcher {
         let Some((index, attempt)) = self.remove_attempt(node, tag) else {
             return;
         };
+        let stream = &mut self.set.streams[index];
+        if height > self.max_height {
+            (self.max_height, self.certified_at) =
+                (height, self.certified_at.max(stream.proven_sent_at));
+        }
+        stream.proven_sent_at = stream.proven_sent_at.max(Some(attempt.sent_at));
         self.record_receipt(index, &attempt, now);
         if let Some(pending) = &pending
             && attempt.is_first
@@ -147,9 +154,11 @@ impl Dispatcher {
         }
         let first_sent_at =
             (pending.filter(|_| is_applied)).and_then(|pending| pending.first_sent_at);
+        // The latency of a slow cluster varies, so a later request can commit first without any loss.
+        let timer_start = now + DELTA * u32::from(now < self.slow_until);
         for stream in &mut self.set.streams {
             if let Some(connection) = stream.connection.as_mut().filter(|_| stream.node != node) {
-                connection.start_loss_timer(tag, &attempt, first_sent_at, now);
+                connection.start_loss_timer(tag, &attempt, first_sent_at, timer_start);
             }
         }
     }
@@ -409,7 +418,10 @@ impl Dispatcher {
 
     fn maintain_connections(&mut self, now: Instant) {
         self.requests.enqueue_denied();
-        if let Some(node) = self.set.connect_next_stream(now) {
+        if let Some(node) = self
+            .set
+            .connect_next_stream(self.count_needed_streams(), now)
+        {
             self.commands.push(Command::Open(node));
             self.next_probe_at = now;
         }
@@ -440,6 +452,10 @@ impl Dispatcher {
         {
             self.next_broadcast_at = now + PROMISED_LATENCY;
             self.confirm_denial(tag, now);
+        } else if now >= self.next_search_at.max(answered_at + PROMISED_LATENCY)
+            && (!oldest.failed_nodes.is_empty() || self.set.have_all_failed())
+        {
+            self.search_all_nodes(tag, now);
         } else if now >= answered_at + PROMISED_LATENCY {
             // The nodes of all streams may be faulty. The other regions count as failed until they commit.
             let previous_count = self.set.streams.len();
@@ -454,6 +470,33 @@ impl Dispatcher {
         {
             self.next_broadcast_at = now + PROMISED_LATENCY;
             self.broadcast_request(tag, BASE_STREAM_COUNT, now);
+        }
+    }
+
+    /// Sends the request to every node, since those of all streams may be faulty or cut off. A new
+    /// stream counts as failed until it commits. Searches send at most one copy per Δ on average.
+    fn search_all_nodes(&mut self, tag: Tag, now: Instant) {
+        let (previous_count, node_count) =
+            (self.set.streams.len(), self.set.connector.get_nodes().len());
+        self.next_search_at = now + PROMISED_LATENCY.max(DELTA * node_count as u32);
+        self.set.add_streams(node_count, now);
+        for index in 0..self.set.streams.len() {
+            let stream = &mut self.set.streams[index];
+            if stream.connection.is_none() {
+                stream.connect(now);
+                self.commands.push(Command::Open(stream.node));
+            }
+            if !stream.is_draining()
+                && self
+                    .requests
+                    .get_mut(tag)
+                    .is_some_and(|pending| !pending.failed_nodes.contains(stream.node))
+            {
+                self.send_copy(index, tag, now);
+            }
+            if index >= previous_count {
+                self.set.demote_stream(index, Health::Failed, now);
+            }
         }
     }
 
@@ -568,13 +611,21 @@ impl Dispatcher {
         if now >= self.next_probe_at
             && (newest.first_sent_at.is_none_or(|time| time == now) || self.requests.is_queued(tag))
         {
-            let index = self.set.select_probe_stream(now)?;
+            let index = self
+                .set
+                .select_probe_stream(self.count_needed_streams(), now)?;
             (self.set.streams[index].probed_at, self.next_probe_at) = (now, now + PROBE_INTERVAL);
-            let (pending, node) = (self.requests.get_mut(tag)?, self.set.streams[index].node);
-            if !(pending.holders | pending.denying_nodes).contains(node) {
-                pending.probed_nodes.insert(node);
-                self.send_request(index, tag, now);
-            }
+            self.send_copy(index, tag, now);
+        }
+        Some(())
+    }
+
+    /// Sends a copy for whose answer the request does not wait.
+    fn send_copy(&mut self, index: usize, tag: Tag, now: Instant) -> Option<()> {
+        let (pending, node) = (self.requests.get_mut(tag)?, self.set.streams[index].node);
+        if !(pending.holders | pending.denying_nodes).contains(node) {
+            pending.probed_nodes.insert(node);
+            self.send_request(index, tag, now);
         }
         Some(())
     }
@@ -583,8 +634,9 @@ impl Dispatcher {
         let mut tallies = [None, None];
         while let Some((tag, pending)) = self.requests.pop_expired(now) {
             // Only a recent receipt proves that a quorum exists, and only with a new certificate:
-            // a node without a quorum still answers the requests that are already decided.
-            let has_quorum = self.certified_at > Some(pending.submitted_at)
+            // a node without a quorum still answers the requests that are already decided,
+            // and votes in flight can complete a certificate after a cut.
+            let has_quorum = self.certified_at > Some(pending.submitted_at + HEDGE_TIMEOUT)
                 && self.set.streams.iter().any(|stream| {
                     stream.health != Health::Failed
                         && (stream.receipt_at).is_some_and(|time| {

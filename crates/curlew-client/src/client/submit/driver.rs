@@ -20,7 +20,7 @@ use super::stream::{RequestStream, StreamEvent};
 use super::timeouts::{HEDGE_TIMEOUT, SUBMIT_TIMEOUT};
 use super::{Commit, SubmitCounts, Tag};
 use crate::client::failure::NodeFailure;
-use crate::client::{Client, SharedState, get_unix_time_us};
+use crate::client::{Client, SharedState};
 use crate::{Connector, Result};
 
 /// Most responses between two runs of the timers, so that a node cannot stop those by flooding.
@@ -150,7 +150,7 @@ impl Driver {
                     node,
                     tag,
                     commit.outcomes.contains(&Outcome::Applied),
-                    commit.certificate.get_age(get_unix_time_us()),
+                    commit.certificate.get_height(),
                     now,
                 );
                 self.send_result(tag, Ok(commit));

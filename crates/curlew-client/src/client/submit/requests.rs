@@ -35,7 +35,7 @@ pub struct PendingRequest {
     /// The nodes that claim that no node will ever accept the request.
     pub denying_nodes: NodeSet,
     /// The nodes that were unavailable or sent an invalid answer.
-    failed_nodes: NodeSet,
+    pub failed_nodes: NodeSet,
     /// Those of `failed_nodes` that have answered, and so may have admitted the request.
     reached_nodes: NodeSet,
     /// A node has reported a full table, the only refusal on which honest nodes can differ.

@@ -48,6 +48,8 @@ pub struct Stream {
     pub serving_since: Option<Instant>,
     pub probed_at: Instant,
     pub receipt_at: Option<Instant>,
+    /// When the newest request was sent that has a receipt from this stream.
+    pub proven_sent_at: Option<Instant>,
     pub overloaded_at: Option<Instant>,
     /// The last failure and its node, unless a receipt followed it.
     pub failure: Option<(NodeIndex, NodeFailure)>,
@@ -175,6 +177,7 @@ impl StreamSet {
                 serving_since: None,
                 probed_at: now,
                 receipt_at: None,
+                proven_sent_at: None,
                 overloaded_at: None,
                 failure: None,
             });
@@ -186,9 +189,18 @@ impl StreamSet {
         self.add_streams(self.regions.len() + 1, now);
     }
 
-    /// Removes the last stream if it is idle and the set has more than `stream_count`.
+    /// Returns how many streams are probed and reconnected if the load needs `stream_count`. Only a
+    /// search uses the others again after their failure.
+    fn count_maintained_streams(&self, stream_count: usize) -> usize {
+        stream_count
+            .max(BASE_STREAM_COUNT)
+            .max(self.regions.len() + 1)
+    }
+
+    /// Removes the last stream if it is idle, the set has more than `stream_count`, and one works.
     pub fn pop_idle_stream(&mut self, stream_count: usize, now: Instant) -> Option<Stream> {
-        let is_extra = self.streams.len() > stream_count.max(BASE_STREAM_COUNT);
+        let is_extra =
+            self.streams.len() > stream_count.max(BASE_STREAM_COUNT) && !self.have_all_failed();
         let stream = self.streams.pop_if(|stream| {
             let used_at = (stream.connection.as_ref()).map(|state| state.used_at);
             is_extra && !is_within(used_at.max(stream.demoted_at), HISTORY_INTERVAL, now)
@@ -261,33 +273,47 @@ impl StreamSet {
 
     /// Returns the unhealthy stream whose probe is due first. Nearer ones are probed more often, and
     /// those with a healthy substitute less often.
-    pub fn select_probe_stream(&self, now: Instant) -> Option<usize> {
+    pub fn select_probe_stream(&self, stream_count: usize, now: Instant) -> Option<usize> {
         let get_due_time = |stream: &Stream| stream.probed_at + 10 * stream.get_round_trip();
         let has_substitute = |stream: &Stream| {
             self.streams.iter().any(|other| {
                 other.health == Health::Healthy && other.max_round_trip <= stream.max_round_trip
             })
         };
-        let candidates = self.streams.iter().enumerate().filter(|(_, stream)| {
+        let streams = self
+            .streams
+            .iter()
+            .take(self.count_maintained_streams(stream_count));
+        let candidates = streams.enumerate().filter(|(_, stream)| {
             stream.health != Health::Healthy
                 && (now >= get_due_time(stream) + 2 * HEDGE_TIMEOUT || !has_substitute(stream))
                 && stream.connection.is_some()
                 && !stream.is_draining()
                 && now >= stream.demoted_until
         });
-        let due = candidates.min_by_key(|(_, stream)| get_due_time(stream));
+        // The home region gets at least every second probe.
+        let last_probed = self.streams.iter().max_by_key(|stream| stream.probed_at);
+        let is_remote = |stream: &Stream| !stream.max_round_trip.is_zero();
+        let due = candidates.min_by_key(|(_, stream)| {
+            (
+                last_probed.is_some_and(is_remote) && is_remote(stream),
+                get_due_time(stream),
+            )
+        });
         due.map(|(index, _)| index)
     }
 
     /// Connects one stream that is broken or is an unused base stream, if there is one. A broken
     /// stream moves to another node of its region. Returns the node.
-    pub fn connect_next_stream(&mut self, now: Instant) -> Option<NodeIndex> {
+    pub fn connect_next_stream(&mut self, stream_count: usize, now: Instant) -> Option<NodeIndex> {
         // Random, so that the clients of a failed node do not reconnect together.
         self.next_connect_at = now + CONNECT_INTERVAL.mul_f64(self.rng.random_range(0.75..1.25));
         let have_all_failed = self.have_all_failed();
+        let maintained_count = self.count_maintained_streams(stream_count);
         let candidates = self
             .streams
             .iter_mut()
+            .take(maintained_count)
             .enumerate()
             .filter(|(index, stream)| {
                 // The home region gets every second turn, unless its node has lied. Others are rarely

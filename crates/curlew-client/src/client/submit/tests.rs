@@ -8,7 +8,7 @@ use std::time::Duration;
 use curlew_rpc::tls::ClientAuthority;
 use curlew_table::Update;
 use curlew_types::genesis::{Spec, generate_cluster};
-use curlew_types::{NodeIndex, WireRequest, sign_request};
+use curlew_types::{Height, NodeIndex, WireRequest, sign_request};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
@@ -149,8 +149,14 @@ impl Run {
                         events.retain(|key, _| key.1 != node);
                     }
                     Some(reaction) => {
-                        let age = (now - start) * u32::from(matches!(reaction, AnswerFromTable));
-                        dispatcher.handle_receipt(node, tag, true, age, now);
+                        let sequence = time_ms * u64::from(!matches!(reaction, AnswerFromTable));
+                        dispatcher.handle_receipt(
+                            node,
+                            tag,
+                            true,
+                            Height::new(1, 0, sequence),
+                            now,
+                        );
                         run.results.entry(tag).or_insert((time_ms, Ok(node)));
                     }
                 }
@@ -442,8 +448,8 @@ fn add_little_load_and_no_connection_while_latency_varies_around_timeout() {
     let react = |sent: Transmission| Commit(130 + sent.time_ms / 100 * 37 % 200);
     for (run, rate) in simulate_fault(13_000, react) {
         run.check_latency(0..13_000, 100, 800);
-        // A quarter of the requests, and 8 probes per second.
-        run.check_extra_transmissions(9 * (rate / 4 + 8));
+        // The requests of one second, and 8 probes per second.
+        run.check_extra_transmissions(rate + 9 * 8);
         // Seven streams, and one replacement per 10 s.
         assert!(run.opened_count <= 8, "{}: {}", run.name, run.opened_count);
     }
@@ -670,7 +676,6 @@ fn confirm_refusals_after_outage_without_any_receipt() {
 }
 
 #[test]
-#[should_panic(expected = "the working node was not tried")]
 fn commit_through_any_single_working_node() {
     for node in 0..16 {
         let run = Run::simulate(0, 0, 1, 1, |sent| match sent.node == node {
@@ -680,5 +685,48 @@ fn commit_through_any_single_working_node() {
         let is_tried = run.transmissions.iter().any(|sent| sent.node == node);
         assert!(is_tried, "the working node was not tried: {node}");
         assert!(run.results[&0].1.is_ok());
+    }
+}
+
+#[test]
+fn find_node_that_starts_to_work_during_outage() {
+    for outage in [
+        Ignore,
+        Refuse(FailureKind::Unavailable, 0),
+        Close(FailureKind::Unreachable, 0),
+    ] {
+        for (node, rate) in (0..16).flat_map(|node| [(node, 1), (node, 20)]) {
+            let mut run = Run::simulate(0, node.into(), rate, 30_000, |sent| {
+                match sent.node == node && sent.time_ms >= 10_000 {
+                    true => Commit(0),
+                    false => outage,
+                }
+            });
+            run.name += &format!(", outage {outage:?}");
+            run.check_latency(16_000..30_000, 100, 2000);
+        }
+    }
+}
+
+#[test]
+fn connect_to_each_refusing_node_once_per_outage() {
+    for (cluster_index, node_count) in [(0, 16), (1, 120)] {
+        let run = Run::simulate(cluster_index, 0, 20, 60_000, |_| {
+            Refuse(FailureKind::Unavailable, 0)
+        });
+        let nodes: HashSet<_> = run.transmissions.iter().map(|sent| sent.node).collect();
+        assert_eq!((nodes.len(), run.opened_count), (node_count, node_count));
+    }
+}
+
+#[test]
+fn report_unavailable_after_trying_each_node_once() {
+    for seed in 0..240 {
+        let run = Run::simulate(0, seed, 1, 1, |_| Refuse(FailureKind::Unavailable, 0));
+        assert!(matches!(run.results[&0].1, Err(Error::Unavailable(_))));
+        let nodes: HashSet<_> = run.transmissions.iter().map(|sent| sent.node).collect();
+        assert_eq!((nodes.len(), run.opened_count), (16, 16), "{}", run.name);
+        // The rest are probes, 4 per second.
+        run.check_extra_transmissions(15 + run.results[&0].0.div_ceil(250));
     }
 }

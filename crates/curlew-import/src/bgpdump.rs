@@ -9,7 +9,7 @@ use curlew_table::Prefix;
 use ipnet::IpNet;
 
 use super::bgp::Nlri;
-use super::collector::RouteCollector;
+use super::collector::{PeerIdentity, RouteCollector};
 use super::lines::{Line, Lines};
 use super::{FileFormat, RouteFile, parse_address, parse_field, parse_integer, quote_value};
 
@@ -141,15 +141,20 @@ fn read_line(line: &str, message: &mut Message, collector: &mut RouteCollector) 
         message.add_line(&fields, nlri.prefix)?;
     }
     if action == "W" {
-        return collector.withdraw_path(peer, nlri);
+        collector.withdraw_path(peer, nlri)?;
+    } else {
+        let offset = usize::from(has_path_id);
+        let next_hop = parse_address("next_hop", get_field(8 + offset, "next_hop")?)?;
+        let metric = parse_integer("metric", get_field(10 + offset, "metric")?)?;
+        // Without a following field, the metric might be truncated.
+        get_field(11 + offset, "communities")?;
+        if action == "B" {
+            collector.add_table_entry(fields[1], peer, nlri, Some(next_hop), metric)?;
+        } else {
+            collector.announce_path(peer, nlri, Some(next_hop), metric)?;
+        }
     }
-    let offset = usize::from(has_path_id);
-    let next_hop = parse_address("next_hop", get_field(8 + offset, "next_hop")?)?;
-    let metric = parse_integer("metric", get_field(10 + offset, "metric")?)?;
-    // Without a following field, the metric might be truncated.
-    get_field(11 + offset, "communities")?;
-    if action == "B" {
-        return collector.add_table_entry(fields[1], peer, nlri, Some(next_hop), metric);
-    }
-    collector.announce_path(peer, nlri, Some(next_hop), metric)
+    // Old releases of bgpdump print a large AS number with a dot.
+    let as_number = fields[4].parse().unwrap_or(0);
+    collector.check_identity(peer, PeerIdentity::from_as_number(as_number))
 }

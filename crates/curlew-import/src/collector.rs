@@ -14,6 +14,26 @@ use super::{FileFormat, RouteFile, check_peer_count, check_prefix_count};
 /// Live paths of one prefix.
 const MAX_PATH_COUNT: usize = 1024;
 
+/// Stands for any AS number that does not fit in 2 bytes (RFC 6793).
+const AS_TRANS: u32 = 23_456;
+
+/// What distinguishes two peers with one address, as on two links or in two VRFs. 0 is unknown.
+#[derive(Clone, Copy, Default)]
+pub(super) struct PeerIdentity {
+    pub as_number: u32,
+    pub bgp_identifier: u32,
+    pub interface_index: u32,
+}
+
+impl PeerIdentity {
+    pub fn from_as_number(as_number: u32) -> Self {
+        Self {
+            as_number: if as_number == AS_TRANS { 0 } else { as_number },
+            ..Self::default()
+        }
+    }
+}
+
 struct BgpPath {
     path_id: Option<u32>,
     next_hop: IpAddr,
@@ -24,6 +44,8 @@ struct BgpPath {
 #[derive(Default)]
 pub(super) struct RouteCollector {
     selected_peer: Option<IpAddr>,
+    /// Of the selected peer, in the current session and table dump.
+    identity: PeerIdentity,
     /// By family, the live paths of each prefix, at least one, in the order of first announcement.
     paths: [BTreeMap<Prefix, Vec<BgpPath>>; 2],
     /// The prefixes whose last row withdrew their last path.
@@ -59,11 +81,41 @@ impl RouteCollector {
         )
     }
 
+    /// Refuses the row of `peer` that was just added, if another peer with that address has rows too.
+    pub fn check_identity(&mut self, peer: IpAddr, identity: PeerIdentity) -> Result<()> {
+        if !(self.is_selected(peer) && self.peer_row_counts.contains_key(&peer)) {
+            return Ok(());
+        }
+        let known = &mut self.identity;
+        for (name, known, value) in [
+            ("AS", &mut known.as_number, identity.as_number),
+            (
+                "BGP identifier",
+                &mut known.bgp_identifier,
+                identity.bgp_identifier,
+            ),
+            (
+                "interface index",
+                &mut known.interface_index,
+                identity.interface_index,
+            ),
+        ] {
+            ensure!(
+                *known == 0 || value == 0 || *known == value,
+                "two BGP peers have the address {peer}, with the {name} {known} and {value}: \
+                 import a file with the rows of one of them"
+            );
+            *known = value.max(*known);
+        }
+        Ok(())
+    }
+
     /// Discards the announcements of `peer`, which end with its session (RFC 4271 section 8.2.2).
     /// They do not become withdrawals, since only the collector may have lost the peer.
     pub fn end_session(&mut self, peer: IpAddr) {
         self.skip_record();
         if self.is_selected(peer) {
+            self.identity = PeerIdentity::default();
             self.discard_routes(&Family::ALL, "dropped because their BGP session ended");
         }
     }
@@ -71,6 +123,7 @@ impl RouteCollector {
     /// Starts a dump of the table named `view`.
     pub fn start_dump(&mut self, view: String) {
         self.end_dump();
+        self.identity = PeerIdentity::default();
         self.dumps.start_dump(view);
     }
 

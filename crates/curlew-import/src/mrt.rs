@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::add_path::{Encoding, read_offered_families};
 use super::bgp::{Decoder, Family, Nlri, build_masked_prefix};
-use super::collector::RouteCollector;
+use super::collector::{PeerIdentity, RouteCollector};
 use super::update::{Attributes, UpdateMessage};
 use super::{FileFormat, RouteFile, check_peer_count};
 
@@ -85,6 +85,13 @@ fn read_part<'a>(
         .map(Decoder)
 }
 
+fn read_as_number(body: &mut Decoder, name: &str, has_four_bytes: bool) -> Result<u32> {
+    match has_four_bytes {
+        true => body.read_u32(name),
+        false => body.read_u16(name).map(u32::from),
+    }
+}
+
 /// Whether the `body` of a state change, which ends with the old and the new state, leaves or enters
 /// Established. A session that starts replaces the previous one, even if the file lacks its end.
 fn is_session_end(body: Decoder) -> bool {
@@ -104,6 +111,7 @@ struct Envelope {
     peer: IpAddr,
     local_address: IpAddr,
     sender: IpAddr,
+    identity: PeerIdentity,
     is_internal_peer: bool,
     has_path_ids: bool,
 }
@@ -112,7 +120,7 @@ struct Envelope {
 struct RecordReader {
     collector: RouteCollector,
     /// The last PEER_INDEX_TABLE.
-    peers: Vec<IpAddr>,
+    peers: Vec<(IpAddr, PeerIdentity)>,
     /// The timestamp of the current record.
     timestamp: String,
     /// By the sender and the peer of a session, then by family.
@@ -155,7 +163,7 @@ impl RecordReader {
     fn read_table_entry(
         &mut self,
         body: &mut Decoder,
-        peer: IpAddr,
+        (peer, identity): (IpAddr, PeerIdentity),
         nlri: Nlri,
         family: Family,
     ) -> Result<()> {
@@ -163,7 +171,8 @@ impl RecordReader {
         let next_hop = attributes.find_table_next_hop(family)?;
         let metric = attributes.read_metric()?;
         self.collector
-            .add_table_entry(&self.timestamp, peer, nlri, next_hop, metric)
+            .add_table_entry(&self.timestamp, peer, nlri, next_hop, metric)?;
+        self.collector.check_identity(peer, identity)
     }
 
     fn read_table_dump(&mut self, subtype: u16, mut body: Decoder) -> Result<()> {
@@ -176,10 +185,10 @@ impl RecordReader {
         )?;
         body.read_bytes("status and originated time", 5)?;
         let peer = body.read_address("peer address", family)?;
-        body.read_u16("peer AS")?;
+        let identity = PeerIdentity::from_as_number(body.read_u16("peer AS")?.into());
         self.read_table_entry(
             &mut body,
-            peer,
+            (peer, identity),
             Nlri {
                 prefix,
                 path_id: None,
@@ -245,9 +254,14 @@ impl RecordReader {
             } else {
                 Family::Ipv6
             };
-            body.read_u32("peer identifier")?;
-            self.peers.push(body.read_address("peer address", family)?);
-            body.read_bytes("peer AS", if peer_type & 2 == 0 { 2 } else { 4 })?;
+            let bgp_identifier = body.read_u32("peer identifier")?;
+            let address = body.read_address("peer address", family)?;
+            let as_number = read_as_number(&mut body, "peer AS", peer_type & 2 != 0)?;
+            let identity = PeerIdentity {
+                bgp_identifier,
+                ..PeerIdentity::from_as_number(as_number)
+            };
+            self.peers.push((address, identity));
         }
         body.check_end("the last peer")
     }
@@ -261,13 +275,8 @@ impl RecordReader {
         if (is_state_change && !is_session_end(body)) || subtype == SNAPSHOT_SUBTYPE {
             return self.skip_record();
         }
-        let as_number_size = if AS4_SUBTYPES.contains(&subtype) {
-            4
-        } else {
-            2
-        };
-        let peer_as = body.read_bytes("peer AS", as_number_size)?;
-        let local_as = body.read_bytes("local AS", as_number_size)?;
+        let peer_as = read_as_number(&mut body, "peer AS", AS4_SUBTYPES.contains(&subtype))?;
+        let local_as = read_as_number(&mut body, "local AS", AS4_SUBTYPES.contains(&subtype))?;
         // Zebra omits the addresses from messages of a session that is not established.
         if body.0.starts_with(&BGP_MARKER)
             && body
@@ -277,7 +286,7 @@ impl RecordReader {
         {
             return self.skip_record();
         }
-        body.read_u16("interface index")?;
+        let interface_index = body.read_u16("interface index")?.into();
         let afi = body.read_u16("address family")?;
         let family = Family::from_afi(afi)
             .with_context(|| format!("address family is {afi}, expected 1 or 2"))?;
@@ -301,6 +310,10 @@ impl RecordReader {
             peer,
             local_address,
             sender,
+            identity: PeerIdentity {
+                interface_index,
+                ..PeerIdentity::from_as_number(peer_as)
+            },
             is_internal_peer: peer_as == local_as,
             has_path_ids: ADD_PATH_MESSAGE_SUBTYPES.contains(&subtype),
         };
@@ -404,6 +417,9 @@ impl RecordReader {
             } else {
                 collector.announce_path(sender, nlri, next_hop, update.metric)?;
             }
+        }
+        if sender == envelope.peer {
+            collector.check_identity(sender, envelope.identity)?;
         }
         Ok(())
     }

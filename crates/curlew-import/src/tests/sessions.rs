@@ -190,3 +190,40 @@ fn refuse_update_whose_prefixes_cannot_be_located() {
     assert_error(encode_with_attributes(&mp_reach[..20], &[]), &["truncated"]);
     assert_error(encode_announcement(&[24, 10]), &["prefix is truncated"]);
 }
+
+#[test]
+fn refuse_two_peers_with_one_address() {
+    let (peer_as_offset, interface_offset) = (15, 21);
+    let encode_from_peer = |offset: usize, value| {
+        let mut record = encode_announcement(&[8, 10]);
+        record[offset] = value;
+        record
+    };
+    let notification = encode_record(16, 4, &[&encode_message(3, &[6, 2])]);
+    for (offset, name) in [
+        (peer_as_offset, "AS"),
+        (interface_offset, "interface index"),
+    ] {
+        let [first, second] = [1, 2].map(|value| encode_from_peer(offset, value));
+        let contents = [&first[..], &second].concat();
+        assert_error(contents, &["two BGP peers", "192.0.2.1", name]);
+        assert_routes([&first[..], &notification, &second].concat(), &[ROUTE]);
+    }
+
+    let encode_dump = |identifiers: [u8; 2]| {
+        let peers = identifiers.map(|id| [&[0, 0, 0, 0, id][..], &PEER, &[0, 1]].concat());
+        let entries = [0, 1].map(|index| (index, &[][..], encode_path(1)));
+        let table = encode_record(13, 1, &[&[0; 7], &[2], &peers.concat()]);
+        [table, encode_rib(2, &[8, 10], &entries)].concat()
+    };
+    assert_error(encode_dump([1, 2]), &["two BGP peers", "BGP identifier"]);
+    assert_routes([[1, 1], [2, 2]].map(encode_dump).concat(), &[ROUTE]);
+
+    let lines = format!("{BGPDUMP_LINES}BGP4MP|6|W|192.0.2.1|64511|10.1.0.0/16\n");
+    assert_error(&lines, &["line 10", "64500 and 64511"]);
+    let lines = format!("{lines}BGP4MP|7|W|192.0.2.7|64507|10.1.0.0/16\n");
+    assert_eq!(
+        read_contents(lines, Some("192.0.2.7")).unwrap().row_count,
+        1
+    );
+}

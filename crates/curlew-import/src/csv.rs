@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use csv_core::{ReadFieldResult, Reader, ReaderBuilder};
 use curlew_table::{Prefix, Route};
 
-use super::export::{EXPORT_HEADER, ExportFilter, FILTER_COLUMN_START, Omissions};
+use super::export::{EXPORT_HEADER, FILTER_COLUMN_START, LAST_PREFIX_COLUMN_START, Omissions};
 use super::lines::{Line, Lines};
 use super::route_list::RouteList;
 use super::{FileFormat, MAX_QUOTED_CHARACTERS, RouteFile, parse_field, parse_metric, quote_value};
@@ -214,32 +214,36 @@ fn parse_header(line: &str, delimiter: char) -> Result<Vec<Column>> {
     Ok(columns)
 }
 
-/// Moves the filter out of `line`, if that is the header of a filtered export.
-fn extract_filter(mut line: Line, filters: &mut Vec<ExportFilter>) -> Result<Line> {
+/// Moves the filter and the last prefix out of `line`, if that is the header of an export.
+fn extract_omissions(mut line: Line, omissions: &mut Omissions) -> Result<Line> {
     if !line.text.contains(": ") || !has_prefix_name(&line.text) {
         return Ok(line);
     }
     let delimiter = find_delimiter(&line.text);
-    let mut names = Vec::from_iter(line.text.split(delimiter));
-    for index in 0..names.len() {
-        let name = trim_field(names[index]).to_lowercase();
-        if let Some(options) = name.strip_prefix(FILTER_COLUMN_START) {
+    let (mut names, mut is_export) = (Vec::from_iter(line.text.split(delimiter)), false);
+    for name in &mut names {
+        let text = trim_field(remove_trailing_comment(name)).to_lowercase();
+        if let Some(options) = text.strip_prefix(FILTER_COLUMN_START) {
             let filter: Result<_> = options.parse();
-            filters.push(filter.with_context(|| line.format_position())?);
-            names[index] = "";
-            line.text = (names
-                .join(&delimiter.to_string())
-                .trim_end_matches(delimiter))
-            .into();
-            break;
+            (omissions.filters).push(filter.with_context(|| line.format_position())?);
+        } else if let Some(prefix) = text.strip_prefix(LAST_PREFIX_COLUMN_START) {
+            let prefix = parse_field("last_prefix", prefix.trim(), "ADDRESS/LENGTH");
+            (omissions.last_prefixes).push(prefix.with_context(|| line.format_position())?);
+        } else {
+            continue;
         }
+        (*name, is_export) = ("", true);
+    }
+    if is_export {
+        let text = names.join(&delimiter.to_string());
+        line.text = text.trim_end_matches(delimiter).into();
     }
     Ok(line)
 }
 
 pub(super) fn read_rows(input: impl BufRead, default_route: Option<&Route>) -> Result<RouteFile> {
-    let (mut filters, mut unterminated_prefix) = (Vec::new(), None);
-    let mut lines = Lines::new(input).map(|line| extract_filter(line?, &mut filters));
+    let (mut omissions, mut unterminated_prefix) = (Omissions::default(), None);
+    let mut lines = Lines::new(input).map(|line| extract_omissions(line?, &mut omissions));
     let (mut layout, first_rows) = detect_layout(&mut lines)?;
     let (mut routes, mut previous_field_count) = (RouteList::default(), 0);
     let mut lines = first_rows.into_iter().map(Ok).chain(lines);
@@ -268,10 +272,7 @@ pub(super) fn read_rows(input: impl BufRead, default_route: Option<&Route>) -> R
     while let Some(line) = lines.next().transpose()? {
         read_row(&line, &mut lines).with_context(|| line.format_position())?;
     }
-    let omissions = Omissions {
-        filters,
-        unterminated_prefix,
-    };
+    omissions.unterminated_prefix = unterminated_prefix;
     Ok(routes.into_route_file(FileFormat::Csv, omissions))
 }
 

@@ -10,10 +10,12 @@ use serde::{Deserialize, Serialize};
 
 use super::{parse_address, parse_integer, quote_value};
 
-/// The first line of a CSV export without a filter.
+/// The columns of a CSV export that hold values.
 pub const EXPORT_HEADER: &str = "prefix,next_hop,metric";
 /// Starts the name of the empty column that a filter adds to [`EXPORT_HEADER`].
 pub(super) const FILTER_COLUMN_START: &str = "filter:";
+/// Starts the name of the empty column that states the prefix of an export's last row.
+pub(super) const LAST_PREFIX_COLUMN_START: &str = "last_prefix:";
 
 /// The options that selected the routes of an export.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,12 +36,15 @@ impl ExportFilter {
         self.operator_id.is_none() && self.via.is_none()
     }
 
-    pub fn format_csv_header(&self) -> String {
-        if self.selects_all() {
-            EXPORT_HEADER.into()
-        } else {
-            format!("{EXPORT_HEADER},{FILTER_COLUMN_START} {self}")
+    pub fn format_csv_header(&self, last_prefix: Option<Prefix>) -> String {
+        let mut header = EXPORT_HEADER.to_owned();
+        if !self.selects_all() {
+            header += &format!(",{FILTER_COLUMN_START} {self}");
         }
+        if let Some(prefix) = last_prefix {
+            header += &format!(",{LAST_PREFIX_COLUMN_START} {prefix}");
+        }
+        header
     }
 }
 
@@ -80,6 +85,8 @@ impl FromStr for ExportFilter {
 pub struct Omissions {
     /// One for each filtered export in the file.
     pub filters: Vec<ExportFilter>,
+    /// For each CSV export in the file, the prefix that its header states for its last row.
+    pub last_prefixes: Vec<Prefix>,
     /// The prefix of the last row, if the file has an export's header but not its final line ending.
     pub unterminated_prefix: Option<Prefix>,
 }

@@ -130,7 +130,7 @@ pub(super) fn read_document(head: &[u8], input: impl Read) -> Result<RouteFile> 
     }
     let omissions = Omissions {
         filters: Vec::from_iter(export.filter),
-        unterminated_prefix: None,
+        ..Omissions::default()
     };
     Ok(routes.into_route_file(FileFormat::Json, omissions))
 }

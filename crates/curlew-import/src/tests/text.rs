@@ -370,10 +370,11 @@ fn refuse_path_ids_that_bgpdump_printed_as_prefixes() {
 fn read_filters_of_concatenated_and_resaved_exports() {
     let filters: [ExportFilter; 2] =
         ["--scope 10.0.0.0/8", "--operator 2 --via 2001:db8::1"].map(|text| text.parse().unwrap());
+    let last_prefixes = ["10.0.0.0/8", "2001:db8::/32"].map(|text| text.parse().unwrap());
     let text = format!(
         "{}\n10.0.0.0/8,192.0.2.1,0\n{}\n11.0.0.0/8,192.0.2.1,0\n",
-        filters[0].format_csv_header(),
-        filters[1].format_csv_header()
+        filters[0].format_csv_header(Some(last_prefixes[0])),
+        filters[1].format_csv_header(Some(last_prefixes[1]))
     );
     let quoted = String::from_iter(
         text.lines()
@@ -387,6 +388,7 @@ fn read_filters_of_concatenated_and_resaved_exports() {
     ] {
         let file = assert_routes(text, &["10.0.0.0/8 192.0.2.1 0", "11.0.0.0/8 192.0.2.1 0"]);
         assert_eq!(file.omissions.filters, filters, "{text}");
+        assert_eq!(file.omissions.last_prefixes, last_prefixes, "{text}");
     }
     assert_error(text.replace("--via", "--by"), &["line 3", "\"--by\""]);
 }

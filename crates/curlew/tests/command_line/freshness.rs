@@ -128,7 +128,7 @@ async fn supersede_undecided_write_that_arrives_after_its_cancellation() {
     std::thread::sleep(std::time::Duration::from_secs(1));
     cluster.retry_json("route withdraw 10.1.0.0/16 --node 1");
     cluster.retry_json("route withdraw 10.2.0.0/16 --node 1 --config local.toml");
-    let table = "prefix,next_hop,metric\n10.4.0.0/16,192.0.2.1,0\n";
+    let table = "prefix,next_hop,metric,last_prefix: 10.4.0.0/16\n10.4.0.0/16,192.0.2.1,0\n";
     cluster.write_file("table.csv", table);
     let result =
         cluster.retry_json("route import --replace table.csv --node 1 --config local.toml");

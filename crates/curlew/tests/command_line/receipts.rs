@@ -119,7 +119,7 @@ fn refuse_unknown_key_foreign_credential_and_prefix_out_of_scope() {
     }
     assert_eq!(
         cluster.run_text("route export", 0),
-        "prefix,next_hop,metric\n10.1.0.0/16,192.0.2.1,0\n"
+        "prefix,next_hop,metric,last_prefix: 10.1.0.0/16\n10.1.0.0/16,192.0.2.1,0\n"
     );
 
     let foreign = ClientAuthority::generate()

@@ -16,7 +16,10 @@ fn build_csv(first_octet: u8, route_count: usize) -> String {
         )
     };
     let rows: String = (0..route_count).map(format_row).collect();
-    format!("prefix,next_hop,metric\n{rows}")
+    match rows.lines().last().and_then(|row| row.split_once(',')) {
+        Some((prefix, _)) => format!("prefix,next_hop,metric,last_prefix: {prefix}\n{rows}"),
+        None => "prefix,next_hop,metric\n".into(),
+    }
 }
 
 #[test]
@@ -107,7 +110,7 @@ fn replace_only_inside_scopes_of_operator() {
     cluster.retry_json("route import --replace own.csv --config net/client-restricted.toml");
     assert_eq!(
         cluster.run_text("route export --fresh", 0),
-        "prefix,next_hop,metric\n10.0.0.0/8,192.0.2.1,0\n198.51.100.128/25,192.0.2.2,0\n"
+        "prefix,next_hop,metric,last_prefix: 198.51.100.128/25\n10.0.0.0/8,192.0.2.1,0\n198.51.100.128/25,192.0.2.2,0\n"
     );
 }
 
@@ -215,4 +218,33 @@ fn keep_listed_prefix_whose_row_has_no_next_hop() {
     cluster.write_file("dump.txt", rows.concat());
     cluster.retry_json("route import --replace dump.txt");
     assert_eq!(cluster.run_text("route export", 0), build_csv(10, 2));
+}
+
+#[test]
+fn refuse_export_that_is_cut_between_rows() {
+    let cluster = TestCluster::start("--nodes 4");
+    cluster.write_file("table.csv", build_csv(10, 3));
+    cluster.retry_json("route import table.csv");
+    for filter in ["", "--scope 10.0.0.0/8"] {
+        let export = cluster.run_text(&format!("route export {filter}"), 0);
+        let lines = Vec::from_iter(export.split_inclusive('\n'));
+        for line_count in 1..=3 {
+            cluster.write_file("cut.csv", lines[..line_count].concat());
+            let refusal = cluster.run_json("route import --replace --allow-empty cut.csv", 2);
+            let expected = "truncated export, since it has no row for 10.0.2.0/24";
+            assert!(refusal.to_string().contains(expected), "{refusal}");
+        }
+        cluster.retry_json("route import cut.csv");
+
+        // Rows may be deleted, reordered and changed.
+        let changed_row = lines[3].replace(",0\n", ",7\n");
+        cluster.write_file("edited.csv", [lines[0], &changed_row, lines[1]].concat());
+        let result = cluster.retry_json("route import --replace edited.csv");
+        assert_eq!(
+            [&result["withdrawn_count"], &result["changed_count"]],
+            [1, 1]
+        );
+        cluster.write_file("complete.csv", &export);
+        cluster.retry_json("route import --replace complete.csv");
+    }
 }

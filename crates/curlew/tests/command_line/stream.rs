@@ -132,7 +132,7 @@ fn fail_only_lines_that_do_not_fit_in_table() {
     );
     assert_eq!(
         cluster.run_text("route export --fresh", 0),
-        "prefix,next_hop,metric\n10.1.0.0/16,192.0.2.1,0\n10.2.0.0/16,192.0.2.1,0\n"
+        "prefix,next_hop,metric,last_prefix: 10.2.0.0/16\n10.1.0.0/16,192.0.2.1,0\n10.2.0.0/16,192.0.2.1,0\n"
     );
 }
 

@@ -19,7 +19,7 @@ fn build_csv(ipv4_count: usize) -> String {
         )
     });
     format!(
-        "prefix,next_hop,metric\n{}2001:db8::/32,2001:db8::1|192.0.2.1,5\n",
+        "prefix,next_hop,metric,last_prefix: 2001:db8::/32\n{}2001:db8::/32,2001:db8::1|192.0.2.1,5\n",
         rows.collect::<String>()
     )
 }

@@ -202,5 +202,7 @@ fn decide_pending_request_and_change_epoch_after_upgrade() {
     fixture.run_command("admin change-epoch plan.toml --key administrator.key");
     fixture.wait_for_success("route withdraw 10.3.0.0/16");
     let expected = fs::read_to_string(fixture.get_path("expected-routes.csv")).unwrap();
+    let (last_prefix, _) = expected.lines().last().unwrap().split_once(',').unwrap();
+    let expected = expected.replacen('\n', &format!(",last_prefix: {last_prefix}\n"), 1);
     assert_eq!(fixture.run_command("route export"), expected);
 }

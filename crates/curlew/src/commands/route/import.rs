@@ -70,6 +70,9 @@ pub async fn import_routes(
         .count();
     let (format, row_count, skipped_count) = (file.format, file.row_count, file.skipped_count);
     let withdrawal_count = file.routes.len() - announcement_count;
+    if arguments.replace {
+        check_last_rows(&file)?;
+    }
     if arguments.replace && announcement_count == 0 && !arguments.allow_empty {
         return Err(Failure::InvalidInput.with_message(format!(
             "{} announces no route, so --replace would withdraw every route; pass --allow-empty to do that",
@@ -195,6 +198,20 @@ async fn plan_replacement(
         )));
     }
     Ok((plan, undecided_prefixes))
+}
+
+/// Refuses a CSV export that was cut between two rows.
+fn check_last_rows(file: &RouteFile) -> anyhow::Result<()> {
+    for prefix in &file.omissions.last_prefixes {
+        if (file.routes.binary_search_by_key(prefix, |row| row.0)).is_err() {
+            return Err(Failure::InvalidInput.with_message(format!(
+                "nothing was submitted: the file seems to be a truncated export, since it has no \
+                 row for {prefix}; if you have deleted that row, also delete \
+                 \"last_prefix: {prefix}\" from the header"
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Refuses an export that may lack a route for another reason than its absence from the table.

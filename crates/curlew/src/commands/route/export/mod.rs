@@ -83,7 +83,10 @@ pub async fn export_routes(
     let iter_entries =
         || (view.get_table().iter()).filter_map(|record| arguments.select_entry(record));
     let iter_routes = || iter_entries().filter_map(|(prefix, entry)| Some((prefix, entry.route?)));
-    let route_count = iter_entries().count();
+    let (route_count, last_prefix) = iter_entries()
+        .fold((0_usize, None), |(count, _), (prefix, _)| {
+            (count + 1, Some(prefix))
+        });
     let filter = ExportFilter {
         scope: arguments.scope,
         operator_id: arguments.operator,
@@ -100,7 +103,7 @@ pub async fn export_routes(
                 iter_entries().map(|(prefix, entry)| describe_entry(Some(prefix), Some(&entry)));
             return Ok(output::print_json_with_list(&fields, "routes", routes)?);
         }
-        Format::Csv => write_csv(filter, iter_routes())?,
+        Format::Csv => write_csv(&filter.format_csv_header(last_prefix), iter_routes())?,
         Format::Bird => routers::write_bird(iter_routes)?,
         Format::Frr => routers::write_frr(iter_routes())?,
         Format::Ip => routers::write_ip(iter_routes)?,
@@ -112,11 +115,8 @@ pub async fn export_routes(
     Ok(())
 }
 
-fn write_csv(
-    filter: ExportFilter,
-    routes: impl Iterator<Item = (Prefix, Route)>,
-) -> io::Result<()> {
-    let mut text = TextOutput::start(&filter.format_csv_header())?;
+fn write_csv(header: &str, routes: impl Iterator<Item = (Prefix, Route)>) -> io::Result<()> {
+    let mut text = TextOutput::start(header)?;
     for (prefix, route) in routes {
         let next_hops = if route.is_discard() {
             "discard".into()

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from contextlib import suppress
 from typing import NamedTuple
 
 from curlew.connection import Connection
@@ -18,6 +19,8 @@ MAX_ERROR_US = 10_000
 CORRECTION_TIMEOUT_S = 1.0
 # Bounds the drift of the local clock between two comparisons with the nodes'.
 MAX_CLOCK_AGE_US = 60_000_000
+# The same for a clock that only delayed answers have confirmed.
+MAX_DELAYED_CLOCK_AGE_US = 1_000_000
 
 
 def get_monotonic_us() -> int:
@@ -36,6 +39,9 @@ class _Sample(NamedTuple):
 
     def confirms(self, offset_us: int, tolerance_us: int) -> bool:
         return self.min_offset_us - tolerance_us <= offset_us <= self.max_offset_us + tolerance_us
+
+    def is_delayed(self) -> bool:
+        return self.max_offset_us - self.min_offset_us > MAX_OFFSET_US
 
     def estimate_offset_us(self) -> int:
         return (self.min_offset_us + self.max_offset_us) // 2
@@ -58,7 +64,7 @@ async def _fetch_sample(connection: Connection) -> _Sample | None:
 
 
 class Clock:
-    """The local clock if one node's shows no error in it, or else the median of a quorum's."""
+    """The local clock, unless the median of a quorum's clocks shows an error in it."""
 
     def __init__(self, session: Session) -> None:
         self._session = session
@@ -75,27 +81,31 @@ class Clock:
             if get_monotonic_us() < self._expires_at_us and not has_stepped:
                 return
             sample = await self._session.call_with_failover(_fetch_sample)
-            self._offset_us = await self._correct_offset(local_offset_us, sample)
-            self._local_offset_us = local_offset_us
-            self._expires_at_us = get_monotonic_us() + MAX_CLOCK_AGE_US
+            previous_offset_us = self._offset_us or local_offset_us
+            usable_offsets_us = [
+                offset_us
+                for offset_us in (previous_offset_us, local_offset_us)
+                if sample and sample.confirms(offset_us, MAX_OFFSET_US)
+            ]
+            if sample and usable_offsets_us:
+                offset_us, median = usable_offsets_us[0], None
+                with suppress(RequestError, TimeoutError):
+                    async with asyncio.timeout(CORRECTION_TIMEOUT_S):
+                        median = await self._fetch_median(offset_us)
+            else:
+                offset_us = previous_offset_us
+                sample = median = await self._fetch_median(offset_us)
+            if median and not median.confirms(offset_us, MAX_ERROR_US):
+                offset_us = median.estimate_offset_us()
+            self._offset_us, self._local_offset_us = offset_us, local_offset_us
+            max_age_us = MAX_DELAYED_CLOCK_AGE_US if sample.is_delayed() else MAX_CLOCK_AGE_US
+            self._expires_at_us = get_monotonic_us() + max_age_us
 
-    async def _correct_offset(self, offset_us: int, sample: _Sample | None) -> int:
-        if sample and sample.confirms(offset_us, MAX_ERROR_US):
-            return offset_us
-        is_usable = sample and sample.confirms(offset_us, MAX_OFFSET_US)
-        try:
-            async with asyncio.timeout(CORRECTION_TIMEOUT_S if is_usable else None):
-                median = await self._fetch_median(_Sample(offset_us, offset_us))
-        except (RequestError, TimeoutError):
-            if is_usable:
-                return offset_us
-            raise
-        return (
-            offset_us if median.confirms(offset_us, MAX_ERROR_US) else median.estimate_offset_us()
-        )
+    async def _fetch_median(self, offset_us: int) -> _Sample:
+        """At most f of a quorum's clocks are faulty, so their median is between two honest ones.
 
-    async def _fetch_median(self, local: _Sample) -> _Sample:
-        """At most f of a quorum's clocks are faulty, so their median is between two honest ones."""
+        Once most of a quorum confirm `offset_us`, one of them stands for the median.
+        """
         pool, quorum = self._session.pool, self._session.config.cluster.quorum
         samples: list[_Sample] = []
         errors: dict[int, Exception] = {}
@@ -103,7 +113,7 @@ class Clock:
         async def ask_node(node: int) -> None:
             try:
                 sample = await pool.call_node(node, _fetch_sample, self._session.timeout_s)
-                samples.append(sample or local)
+                samples.append(sample or _Sample(offset_us, offset_us))
             except Exception as error:
                 errors[node] = error
 
@@ -111,8 +121,11 @@ class Clock:
         try:
             for task in asyncio.as_completed(tasks):
                 await task
+                confirming = [item for item in samples if item.confirms(offset_us, MAX_ERROR_US)]
+                if len(confirming) > quorum // 2:
+                    return confirming[-1]
                 if len(samples) >= quorum:
-                    return sorted(samples)[len(samples) // 2]
+                    return sorted(samples, key=_Sample.estimate_offset_us)[len(samples) // 2]
         finally:
             await cancel_tasks(tasks)
         raise RequestError(errors, f"checking the local clock needs the time of {quorum} nodes")

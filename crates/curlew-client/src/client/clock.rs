@@ -1,7 +1,8 @@
 //! The nodes' time, which versions follow.
 //!
 //! No certificate sets it, since an old certificate looks the same as a fast local clock. The local
-//! clock is used if one node's shows no error in it. Otherwise the median of a quorum's clocks is.
+//! clock is used unless the median of a quorum's clocks shows an error in it. One node's clock
+//! would not suffice, since a site's hosts often share a time server and its error.
 
 use std::time::Duration;
 
@@ -32,7 +33,7 @@ pub const MAX_CLOCK_AGE: Duration = Duration::from_secs(60);
 pub struct Clock {
     pub instant: Instant,
     pub unix_time_us: u64,
-    /// When a quorum was asked about it.
+    /// When a quorum was asked about it. `None` if only delayed answers have confirmed it.
     pub compared_at: Option<Instant>,
 }
 
@@ -81,6 +82,11 @@ impl ClockSample {
         })
     }
 
+    /// A delayed answer confirms any error up to its delay.
+    fn is_delayed(&self) -> bool {
+        self.round_trip > MAX_OFFSET
+    }
+
     /// Assumes that the node read its clock in the middle of the round trip.
     fn estimate_clock(&self) -> Option<Clock> {
         self.clock.map(|clock| Clock {
@@ -90,87 +96,91 @@ impl ClockSample {
     }
 }
 
+/// Calls `read_sample` again after a delayed answer, and returns the faster one.
+async fn repeat_if_delayed<F>(read_sample: impl Fn() -> F) -> Result<ClockSample>
+where
+    F: Future<Output = Result<ClockSample>>,
+{
+    let first = read_sample().await?;
+    if !first.is_delayed() {
+        return Ok(first);
+    }
+    let second = read_sample().await?;
+    Ok(std::cmp::min_by_key(first, second, |sample| {
+        sample.round_trip
+    }))
+}
+
 impl Client {
     /// Learns the current epoch, and returns a clock that agrees with the nodes'. `previous`, an
-    /// earlier result, spares a host with a wrong clock the calls to all nodes.
+    /// earlier result, spares the calls to all nodes for `MAX_CLOCK_AGE`.
     pub(crate) async fn read_clock(&self, previous: Option<Clock>) -> Result<Clock> {
-        let (clock, round_trip) = self.compare_clocks(previous).await?;
-        if round_trip <= MAX_OFFSET {
-            return Ok(clock);
-        }
-        // A delayed answer confirms any error up to its delay.
-        let (second, second_round_trip) = self.compare_clocks(previous).await?;
-        Ok(if second_round_trip < round_trip {
-            second
-        } else {
-            clock
+        let sample = repeat_if_delayed(|| async {
+            let read = self.search_nodes(self.0.floor.get_height()?, Self::fetch_certificate);
+            Ok(read.await?.value)
         })
-    }
-
-    /// Also returns the round trip of the answer that has decided.
-    async fn compare_clocks(&self, previous: Option<Clock>) -> Result<(Clock, Duration)> {
-        let read = self.search_nodes(self.0.floor.get_height()?, Self::fetch_certificate);
-        let (sample, local) = (read.await?.value, Clock::read_local());
-        let mut candidates = previous.into_iter().chain([local]);
-        let is_confirmed = |clock: &Clock| {
-            // A quorum's answer counts for more than one node's, whose own clock may be wrong.
-            let is_compared =
-                (clock.compared_at).is_some_and(|time| time.elapsed() < MAX_CLOCK_AGE);
-            sample.confirms(clock, if is_compared { MAX_OFFSET } else { MAX_ERROR })
-        };
-        if let Some(clock) = candidates.clone().find(is_confirmed) {
-            return Ok((clock, sample.round_trip));
-        }
-        let usable = candidates.find(|clock| sample.confirms(clock, MAX_OFFSET));
-        let client = self.get_newest();
-        let median = if usable.is_some() {
-            client
-                .read_median_clock(local, &client.0.pool, sleep(CORRECTION_TIMEOUT))
-                .await
+        .await?;
+        let local = Clock::read_local();
+        let usable =
+            (previous.into_iter().chain([local])).find(|clock| sample.confirms(clock, MAX_OFFSET));
+        let mut clock = usable.or(previous).unwrap_or(local);
+        let (median, is_delayed) = if usable.is_some() {
+            let is_recent = (clock.compared_at).is_some_and(|time| time.elapsed() < MAX_CLOCK_AGE);
+            // No quorum answers faster than the first node.
+            if is_recent || sample.is_delayed() && sample.confirms(&clock, MAX_ERROR) {
+                return Ok(clock);
+            }
+            let median = self.read_median_sample(clock, sleep(CORRECTION_TIMEOUT));
+            (median.await.ok(), sample.is_delayed())
         } else {
-            let pool = &client.0.quorum_pool;
-            let timeout = pool.wait_for_quorum_timeout(Instant::now(), READ_TIMEOUT);
-            client.read_median_clock(local, pool, timeout).await
+            let median = repeat_if_delayed(|| {
+                let pool = &self.get_newest().0.quorum_pool;
+                let timeout = pool.wait_for_quorum_timeout(Instant::now(), READ_TIMEOUT);
+                self.read_median_sample(clock, timeout)
+            })
+            .await?;
+            (Some(median), median.is_delayed())
         };
-        let fallback = usable.map(|clock| (clock, sample.round_trip));
-        let (mut clock, round_trip) = median.or_else(|error| fallback.ok_or(error))?;
-        clock.compared_at = Some(local.instant);
-        Ok((clock, round_trip))
+        let contradiction = median.filter(|median| !median.confirms(&clock, MAX_ERROR));
+        clock = (contradiction.and_then(|median| median.estimate_clock())).unwrap_or(clock);
+        clock.compared_at = (!is_delayed).then_some(local.instant);
+        Ok(clock)
     }
 
-    /// At most f of a quorum's clocks are faulty, so their median is between two honest ones.
-    async fn read_median_clock(
+    /// At most f of a quorum's clocks are faulty, so their median is between two honest ones. Once
+    /// most of a quorum confirm `clock`, one of them stands for the median.
+    async fn read_median_sample(
         &self,
-        local: Clock,
-        pool: &ConnectionPool,
+        clock: Clock,
         timeout: impl Future<Output = ()>,
-    ) -> Result<(Clock, Duration)> {
-        let cluster = self.0.connector.get_cluster();
+    ) -> Result<ClockSample> {
+        let state = &self.get_newest().0;
+        let cluster = state.connector.get_cluster();
         let quorum = cluster.get_quorum();
         let calls: FuturesUnordered<_> = (cluster.get_all_nodes().iter())
-            .map(|node| Self::fetch_clock_sample(pool, node, None))
+            .map(|node| Self::fetch_clock_sample(&state.quorum_pool, node, None))
             .collect();
-        let mut samples: Vec<_> = calls
-            .filter_map(|result| std::future::ready(result.ok().map(|(sample, _)| sample)))
-            .take(quorum)
-            .take_until(timeout)
-            .collect()
-            .await;
-        if samples.len() < quorum {
-            return Err(Error::Unavailable(format!(
-                "nothing was signed: a node's clock differs from the local one by over {MAX_OFFSET:?}, \
-                 and {} nodes reported their time, expected the quorum of {quorum}",
-                samples.len()
-            )));
+        let mut calls = std::pin::pin!(calls.take_until(timeout));
+        let (mut samples, mut confirmation_count) = (Vec::new(), 0);
+        while let Some(result) = calls.next().await {
+            let Ok((sample, _)) = result else { continue };
+            confirmation_count += usize::from(sample.confirms(&clock, MAX_ERROR));
+            if confirmation_count > quorum / 2 {
+                return Ok(sample);
+            }
+            samples.push(sample);
+            if samples.len() == quorum {
+                samples.sort_by_key(|sample| {
+                    (sample.estimate_clock().unwrap_or(clock)).get_time_us(clock.instant)
+                });
+                return Ok(samples[quorum / 2]);
+            }
         }
-        let estimate_clock = |sample: &ClockSample| sample.estimate_clock().unwrap_or(local);
-        samples.sort_by_key(|sample| estimate_clock(sample).get_time_us(local.instant));
-        let median = samples[quorum / 2];
-        let clock = match median.confirms(&local, MAX_ERROR) {
-            true => local,
-            false => estimate_clock(&median),
-        };
-        Ok((clock, median.round_trip))
+        Err(Error::Unavailable(format!(
+            "nothing was signed: a node's clock differs from the local one by over {MAX_OFFSET:?}, \
+             and {} nodes reported their time, expected the quorum of {quorum}",
+            samples.len()
+        )))
     }
 
     pub(super) async fn fetch_certificate(

@@ -94,8 +94,9 @@ impl RankAssigner {
 
     /// Whether the epoch and the time of `issued_at` are known without asking the nodes.
     pub fn is_synchronized(&self, issued_at: Instant, local_clock: &Clock) -> bool {
+        let max_clock_age = (self.clock.compared_at).map_or(MAX_EPOCH_AGE, |_| MAX_CLOCK_AGE);
         issued_at <= self.epoch_confirmed_at + MAX_EPOCH_AGE
-            && issued_at <= self.local_clock.instant + MAX_CLOCK_AGE
+            && issued_at <= self.local_clock.instant + max_clock_age
             && self.local_clock.agrees_with(local_clock)
     }
 
@@ -359,7 +360,7 @@ mod tests {
             let clock = Clock {
                 instant: Instant::now(),
                 unix_time_us: START_US,
-                compared_at: None,
+                compared_at: Some(Instant::now()),
             };
             Self {
                 assigner: RankAssigner::new(
@@ -453,6 +454,16 @@ mod tests {
             let actual = fixture.assigner.is_synchronized(clock.instant, &clock);
             assert_eq!(actual, expected, "second {second}, step_us {step_us}");
         }
+    }
+
+    #[test]
+    fn synchronize_again_after_delayed_answers_although_receipts_confirm_epoch() {
+        let mut fixture = Fixture::new();
+        let (clock, now) = (fixture.assigner.clock, fixture.get_instant(2));
+        fixture.assigner.confirm_epoch(1, now, now);
+        assert!(fixture.assigner.is_synchronized(now, &clock));
+        fixture.assigner.clock.compared_at = None;
+        assert!(!fixture.assigner.is_synchronized(now, &clock));
     }
 
     #[test]

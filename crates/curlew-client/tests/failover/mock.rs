@@ -45,7 +45,7 @@ pub enum Behavior {
 pub struct MockCluster {
     pub generated: Generated,
     pub credential: Credential,
-    state_directory: TempDir,
+    pub state_directory: TempDir,
     views: Mutex<Vec<View>>,
     behaviors: Mutex<Vec<Behavior>>,
     clock_offsets_us: Mutex<Vec<i64>>,

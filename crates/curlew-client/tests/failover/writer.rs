@@ -295,7 +295,6 @@ async fn outrank_no_later_write_above_future_version() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the clock is not corrected")]
 async fn correct_clock_error_that_first_node_shares() {
     let mock = MockCluster::start().await;
     mock.set_clock_offset(1..16, HOUR_US);
@@ -305,9 +304,24 @@ async fn correct_clock_error_that_first_node_shares() {
         .unwrap();
     let key = mock.generated.operator_keys[0].clone();
     let writer = Writer::open(mock.open_client_with(connector), key).unwrap();
+    // This opens the connections, so that no handshake counts toward the comparison's timeout.
+    writer.get_client().read_fresh_certificate().await.unwrap();
     let time_us = writer.read_time_us(Instant::now()).await.unwrap();
     assert!(
         time_us > get_unix_time_us() + HOUR_US as u64 / 2,
         "the clock is not corrected"
     );
+}
+
+/// Only an fsync of an equal or greater height removes a pending height.
+#[tokio::test(flavor = "multi_thread")]
+async fn sync_height_of_receipt_before_write_returns() {
+    let mock = MockCluster::start().await;
+    let cluster_id = mock.generated.cluster.get_file().cluster_id;
+    let directory = (mock.state_directory.path()).join(format!("{cluster_id}.pending-heights"));
+    std::fs::create_dir(&directory).unwrap();
+    std::fs::write(directory.join("1-1-1"), "").unwrap();
+    let writer = open_writer(&mock);
+    submit_change(&writer, build_withdrawal()).await.unwrap();
+    assert_eq!(std::fs::read_dir(directory).unwrap().count(), 0);
 }

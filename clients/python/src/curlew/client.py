@@ -135,7 +135,7 @@ class Client(Session):
                 lambda connection: self.fetch_certificate(connection, known_height)
             )
         with warn_of_storage_error("another process's read may lack this write"):
-            await self.record_height(commit.certificate.height, is_durable=False)
+            await self.record_height(commit.certificate.height, is_durable=True)
         return commit
 
     async def get_entries(

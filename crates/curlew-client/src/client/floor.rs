@@ -61,6 +61,13 @@ impl HeightFloor {
             .await
     }
 
+    /// Makes a receipt's `height` survive a power loss. An error is a warning, since the update is saved.
+    pub async fn sync_receipt_height(&self, height: Height) {
+        if let Err(error) = self.raise_height(height, Durability::Synced).await {
+            self.warning.report_error(&error, CONSEQUENCE);
+        }
+    }
+
     /// Raises the floor to the height of a fresh read, which also covers every lost record.
     pub async fn record_fresh_height(&self, height: Height) -> io::Result<()> {
         self.store_height(height, |file| file.record_fresh_height(height))

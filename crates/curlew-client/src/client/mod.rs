@@ -144,6 +144,10 @@ impl Client {
         Ok(self.0.floor.get_height()?)
     }
 
+    pub(crate) async fn sync_receipt_height(&self, height: Height) {
+        self.0.floor.sync_receipt_height(height).await;
+    }
+
     /// Signs `changes` as one request. Each version is the maximum of the clock in microseconds and
     /// the highest version that this client has seen for the prefix, plus 1.
     ///

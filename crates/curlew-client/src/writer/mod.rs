@@ -185,6 +185,19 @@ impl Writer {
     pub async fn submit_write(
         &self,
         write: &mut Write,
+        deadline: Option<Instant>,
+    ) -> Result<WriteCommit> {
+        let commit = self.commit_changes(write, deadline).await?;
+        (self
+            .client
+            .sync_receipt_height(commit.certificate.get_height()))
+        .await;
+        Ok(commit)
+    }
+
+    async fn commit_changes(
+        &self,
+        write: &mut Write,
         mut deadline: Option<Instant>,
     ) -> Result<WriteCommit> {
         let _queue_lock = self.lock_queue_for(write);

@@ -3,6 +3,7 @@
 //! Stored data can be of any epoch, and `cluster_file` can be replaced with any later one. So a
 //! process stores every file that it knows, and fetches those that it lacks in both directions.
 
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -19,6 +20,7 @@ use curlew_storage::files;
 use curlew_types::{Cluster, ClusterFile, encode_borsh};
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::Instant;
 use tonic::{Request, Response, Status};
 
 use crate::client::certificates::run_computation;
@@ -45,6 +47,7 @@ pub struct ClusterChain {
     /// Locked while a file is added.
     directory: Arc<Mutex<Option<PathBuf>>>,
     failure_policy: Arc<OnceLock<FailurePolicy>>,
+    epoch_starts: Arc<Mutex<HashMap<u64, Option<Instant>>>>,
 }
 
 impl ClusterChain {
@@ -54,6 +57,7 @@ impl ClusterChain {
             newest: watch::Sender::new(cluster),
             directory: Arc::default(),
             failure_policy: Arc::default(),
+            epoch_starts: Arc::default(),
         }
     }
 
@@ -133,6 +137,11 @@ impl ClusterChain {
         self.newest.borrow().clone()
     }
 
+    /// Returns when an administrator sent the file of `epoch`, by the claim of that file's source.
+    pub(crate) fn get_epoch_start(&self, epoch: u64) -> Option<Instant> {
+        *self.epoch_starts.lock().get(&epoch)?
+    }
+
     pub async fn wait_for_epoch_after(&self, epoch: u64) {
         let mut clusters = self.newest.subscribe();
         // `self` holds a sender, so the channel stays open.
@@ -208,7 +217,7 @@ impl ClusterChain {
                 .into_inner()
                 .cluster_file;
             if !bytes.is_empty() {
-                self.add_bytes(&bytes).await?;
+                self.add_bytes(&bytes, None).await?;
             }
             if get_oldest_file(&self.get_newest()).epoch == oldest.epoch {
                 break;
@@ -225,9 +234,10 @@ impl ClusterChain {
             let response = client
                 .get_cluster_file(GetClusterFileRequest { epoch })
                 .await?;
-            let bytes = response.into_inner().cluster_file;
-            if !bytes.is_empty() {
-                self.add_bytes(&bytes).await?;
+            let response = response.into_inner();
+            if !response.cluster_file.is_empty() {
+                self.add_bytes(&response.cluster_file, response.age_us)
+                    .await?;
             }
             if self.get_newest().get_epoch() < epoch {
                 return Ok(());
@@ -235,10 +245,15 @@ impl ClusterChain {
         }
     }
 
-    async fn add_bytes(&self, bytes: &[u8]) -> Result<(), Status> {
-        let file = borsh::from_slice(bytes).map_err(|error| {
+    async fn add_bytes(&self, bytes: &[u8], age_us: Option<u64>) -> Result<(), Status> {
+        let file: ClusterFile = borsh::from_slice(bytes).map_err(|error| {
             Status::invalid_argument(format!("cluster_file is malformed: {error}"))
         })?;
+        if file.epoch == self.get_newest().get_epoch() + 1 {
+            let age = age_us.map(Duration::from_micros);
+            let started_at = age.and_then(|age| Instant::now().checked_sub(age));
+            self.epoch_starts.lock().insert(file.epoch, started_at);
+        }
         (self.add_file(file).await).map_err(|error| Status::failed_precondition(error.to_string()))
     }
 }
@@ -258,7 +273,9 @@ impl ClusterFiles for ClusterChain {
                 retired_key.is_none_or(|key| cluster.get_epoch() <= key.removal_epoch)
             });
         let bytes = cluster.map(|cluster| encode_borsh(cluster.get_file()));
+        let started_at = cluster.and_then(|cluster| self.get_epoch_start(cluster.get_epoch()));
         Ok(Response::new(GetClusterFileResponse {
+            age_us: started_at.map(|time| time.elapsed().as_micros() as u64),
             cluster_file: bytes.unwrap_or_default().into(),
         }))
     }
@@ -267,7 +284,8 @@ impl ClusterFiles for ClusterChain {
         &self,
         request: Request<AddClusterFileRequest>,
     ) -> Result<Response<AddClusterFileResponse>, Status> {
-        self.add_bytes(&request.get_ref().cluster_file).await?;
+        self.add_bytes(&request.get_ref().cluster_file, Some(0))
+            .await?;
         Ok(Response::new(AddClusterFileResponse {}))
     }
 }

@@ -38,6 +38,8 @@ class Session:
         self.minimum_height = Height()
         # The monotonic time at which each epoch was fetched.
         self.epoch_learned_at_ns: dict[int, int] = {}
+        # The monotonic time at which it began, if the node that sent its file knew that.
+        self.epoch_started_at_ns: dict[int, int] = {}
         self._written_height = self._synced_height = Height()
         self.pool = NodePool(self.config)
         # Calls may still be using these. The nodes close their connections at an epoch change.
@@ -192,7 +194,9 @@ class Session:
             raise VerificationError(f"the node has no cluster file of epoch {cluster.epoch + 1}")
         if self.config.cluster is cluster:
             successor = Cluster.decode(reply.cluster_file, cluster)
-            self.epoch_learned_at_ns[successor.epoch] = time.monotonic_ns()
+            self.epoch_learned_at_ns[successor.epoch] = now_ns = time.monotonic_ns()
+            if reply.HasField("age_us"):
+                self.epoch_started_at_ns[successor.epoch] = now_ns - reply.age_us * 1000
             with warn_of_storage_error("the next start fetches this cluster file again"):
                 self._state.store_cluster_file(successor.epoch, reply.cluster_file)
             self._earlier_pools.append(self.pool)

@@ -359,7 +359,9 @@ class Writer:
         # A tombstone collection may have removed a withdrawal that was issued after the change.
         minimum_epoch = cluster.minimum_request_epoch
         learned_at_us = self._session.epoch_learned_at_ns.get(minimum_epoch, 0) // 1000
-        if epoch < minimum_epoch or change.issued_at_us + MAX_EPOCH_DELAY_US < learned_at_us:
+        started_at_us = self._session.epoch_started_at_ns.get(minimum_epoch, 0) // 1000
+        min_issued_at_us = max(started_at_us, learned_at_us - MAX_EPOCH_DELAY_US)
+        if epoch < minimum_epoch or change.issued_at_us < min_issued_at_us:
             reason = f"{change.prefix} may predate minimum_request_epoch {minimum_epoch}"
             raise RequestError({}, f"nothing was signed: the change of {reason}")
         return epoch, version

@@ -300,8 +300,14 @@ impl Writer {
         check_policy: impl Fn(Prefix, Option<&Route>) -> Result<()>,
     ) -> Result<()> {
         let minimum_request_epoch = self.client.get_cluster().get_file().minimum_request_epoch;
+        let chain = self.client.get_connector().get_chain();
+        let collected_at = chain.get_epoch_start(minimum_request_epoch);
         indexes.into_iter().try_for_each(|index| {
-            let (change, epoch) = (&write.changes[index], write.ranks[index].epoch);
+            let (change, mut epoch) = (&write.changes[index], write.ranks[index].epoch);
+            // The collection may have removed a withdrawal that was issued after this change.
+            if write.policy == VersionPolicy::Timestamp && Some(change.issued_at) < collected_at {
+                epoch = epoch.min(minimum_request_epoch - 1);
+            }
             if epoch < minimum_request_epoch {
                 let error = curlew_types::Error::Expired {
                     epoch,

@@ -100,7 +100,10 @@ async fn retry_write(writer: &Writer, write: &mut Write) -> Result<WriteCommit, 
     }
 }
 
-async fn deliver_requests(cluster: &TestCluster, requests: impl IntoIterator<Item = WireRequest>) {
+pub async fn deliver_requests(
+    cluster: &TestCluster,
+    requests: impl IntoIterator<Item = WireRequest>,
+) {
     let (client, deadline) = (cluster.open_client(), tokio::time::Instant::now() + TIMEOUT);
     for request in requests {
         client
@@ -207,7 +210,7 @@ async fn revert_only_undecided_routes_of_selected_operator() {
     deliver_requests(&cluster, requests).await;
     assert_eq!(
         cluster.run_text("route export", 0),
-        "prefix,next_hop,metric,last_prefix: 10.1.0.0/16\n10.1.0.0/16,192.0.2.1,0\n"
+        "prefix,next_hop,metric\n10.1.0.0/16,192.0.2.1,0\n"
     );
 }
 
@@ -335,15 +338,18 @@ async fn report_write_that_was_decided_before_its_refusal_as_applied() {
 async fn restore_no_collected_route_after_late_first_synchronization() {
     let cluster = TestCluster::start("--nodes 4");
     let key = cluster.load_config().load_operator_key().unwrap();
-    let writer = Writer::open(cluster.open_client(), key).unwrap();
     let route = Route::new(&["192.0.2.1".parse().unwrap()], 0).ok();
-    let change = PlannedChange::new("10.1.0.0/16".parse().unwrap(), route, None);
-    cluster.retry_json("route withdraw 10.1.0.0/16");
-    change_epoch(&cluster, true);
-    tokio::time::sleep_until(change.issued_at + curlew_client::SUBMIT_TIMEOUT).await;
-    let mut write = Write::new(vec![change], VersionPolicy::Timestamp);
-    let result = retry_write(&writer, &mut write).await;
-    assert!(matches!(result, Err(Error::Refused(_))), "{result:?}");
+    let issue_change = || PlannedChange::new("10.1.0.0/16".parse().unwrap(), route.clone(), None);
+    for min_delay in [curlew_client::SUBMIT_TIMEOUT, Duration::ZERO] {
+        let writer = Writer::open(cluster.open_client(), key.clone()).unwrap();
+        let change = issue_change();
+        cluster.retry_json("route withdraw 10.1.0.0/16");
+        change_epoch(&cluster, true);
+        tokio::time::sleep_until(change.issued_at + min_delay).await;
+        let mut write = Write::new(vec![change], VersionPolicy::Timestamp);
+        let result = retry_write(&writer, &mut write).await;
+        assert!(matches!(result, Err(Error::Refused(_))), "{result:?}");
+    }
 }
 
 #[test]

@@ -2,7 +2,9 @@
 
 import asyncio
 import errno
+import fcntl
 import itertools
+import os
 import socket
 import time
 from dataclasses import replace
@@ -18,7 +20,9 @@ from audit.test_python_client import run_in_event_loop, write_routes
 from curlew import Client, ClientConfig, RequestError, Route
 from curlew.certificate import Height
 from curlew.clock import Clock, get_monotonic_us
+from curlew.pool import cancel_tasks
 from curlew.request import Request, Update
+from curlew.state import HeightRecord
 
 pytestmark = pytest.mark.xdist_group("second_worker")
 
@@ -62,6 +66,12 @@ async def deliver_request(client, request):
     return (await retry_write(lambda: client.submit_request(request))).outcomes
 
 
+async def write_future_version(client, prefix):
+    updates = [Update(prefix, time.time_ns() // 1000 + HOUR_US, None)]
+    key = client.config.operator_key
+    await deliver_request(client, key.sign_request(client.config.cluster, updates))
+
+
 @pytest.mark.parametrize("offset_us", [HOUR_US, -HOUR_US])
 @run_in_event_loop
 async def test_version_follows_clocks_of_nodes(config, monkeypatch, offset_us):
@@ -72,7 +82,8 @@ async def test_version_follows_clocks_of_nodes(config, monkeypatch, offset_us):
 
 
 @run_in_event_loop
-async def test_version_skips_tags_of_gateways(config):
+async def test_version_skips_tags_of_gateways(config, monkeypatch):
+    monkeypatch.setattr("curlew.pending.MAX_VERSION_INCREMENT", 1, raising=False)
     prefix, base = next(PREFIXES), time.time_ns() // 10**6 * 1000 + HOUR_US
     async with Client(config) as client:
         for current, expected in ((996, 997), (1997, 2000), (2998, 3000)):
@@ -180,6 +191,79 @@ async def test_clock_error_below_500_ms_is_corrected(config, monkeypatch, offset
         await clock.synchronize()
         max_error_us = get_monotonic_us() - started_us + 10_000
         assert abs(clock.get_time_us(started_us) - expected_us) <= max_error_us
+
+
+@run_in_event_loop
+async def test_later_call_outranks_undecided_write_above_future_version(config):
+    prefix, later_config = (
+        next(PREFIXES),
+        replace(config, state_directory=config.state_directory / "b"),
+    )
+    async with Client(later_config, TIMEOUT_S) as client:
+        await write_future_version(client, prefix)
+        request = await lose_write(config, {prefix: ROUTE})
+        await asyncio.sleep(2)
+        await write_routes(client, {prefix: None})
+        assert await deliver_request(client, request) == ["superseded"]
+
+
+@run_in_event_loop
+async def test_write_outranks_future_version_that_its_read_has_missed(config, monkeypatch):
+    monkeypatch.setattr("curlew.writer.MAX_CORRECTION_DELAY_US", HOUR_US, raising=False)
+
+    async def read_lagging_view(_, prefixes):
+        return [None] * len(prefixes)
+
+    monkeypatch.setattr(Client, "_read_entries_for_write", read_lagging_view)
+    prefix = next(PREFIXES)
+    async with Client(config, TIMEOUT_S) as client:
+        await write_future_version(client, prefix)
+        calls = [client.submit_change(prefix, route) for route in (ROUTE, None)]
+        outcomes = [result.outcome for result in await asyncio.gather(*calls)]
+    assert outcomes == ["superseded", "applied"]
+
+
+@run_in_event_loop
+async def test_cancelled_call_holds_queue_lock_until_its_batch_ends(config):
+    def is_queue_locked():
+        with next(config.state_directory.glob("*.queued/current")).open() as file:
+            try:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                return True
+        return False
+
+    is_submitted, may_fail = asyncio.Event(), asyncio.Event()
+
+    async def hold_request(_):
+        is_submitted.set()
+        await may_fail.wait()
+        raise RequestError({})
+
+    async with Client(config, TIMEOUT_S) as client:
+        client.submit_request = hold_request
+        call = asyncio.create_task(client.submit_change(next(PREFIXES), ROUTE))
+        await asyncio.wait_for(is_submitted.wait(), TIMEOUT_S)
+        await cancel_tasks([call])
+        assert is_queue_locked()
+        may_fail.set()
+        await wait_until("the release of the queue lock", lambda: not is_queue_locked())
+
+
+@run_in_event_loop
+async def test_height_of_receipt_is_synced_before_write_returns(config, monkeypatch):
+    path = config.state_directory / f"{config.cluster.cluster_id.hex()}.height"
+    synced_heights, sync_file = [], os.fsync
+
+    def record_sync(file):
+        if str(getattr(file, "name", "")) == str(path):
+            synced_heights.append(HeightRecord.decode(path.read_bytes()).height)
+        sync_file(file)
+
+    monkeypatch.setattr(os, "fsync", record_sync)
+    async with Client(config, TIMEOUT_S) as client:
+        commit = await write_routes(client, {next(PREFIXES): None})
+    assert commit.certificate.height in synced_heights
 
 
 @run_in_event_loop
@@ -330,3 +414,18 @@ async def test_write_that_was_decided_before_collection_is_applied(deployment, c
         client.submit_request = lose_first_receipt
         commit = await client.submit_changes({next(PREFIXES): ROUTE, next(PREFIXES): None})
     assert commit.outcomes == ["applied"] * 2
+
+
+@run_in_event_loop
+async def test_briefly_delayed_call_restores_no_collected_route(deployment, config, monkeypatch):
+    monkeypatch.setattr("curlew.writer.MAX_EPOCH_DELAY_US", HOUR_US)
+    prefix = next(PREFIXES)
+    async with Client(config, TIMEOUT_S) as client, Client(config, TIMEOUT_S) as later_client:
+        is_waiting, may_continue = delay_first_call(client)
+        earlier = asyncio.create_task(client.submit_changes({prefix: ROUTE}))
+        await is_waiting.wait()
+        await write_routes(later_client, {prefix: None})
+        await deployment.change_epoch(f"{deployment.cluster.epoch:064}", collects_tombstones=True)
+        may_continue.set()
+        with pytest.raises(RequestError, match="may predate minimum_request_epoch"):
+            await earlier

@@ -10,7 +10,7 @@ from grpclib.const import Status
 
 from curlew.certificate import Certificate
 from curlew.clock import Clock, get_monotonic_us
-from curlew.pending import Change, PendingChanges
+from curlew.pending import Change, PendingChanges, compute_successor
 from curlew.pool import RequestError, cancel_tasks
 from curlew.queue_lock import LockDirectory
 from curlew.receipt import Outcome, Receipt
@@ -23,6 +23,8 @@ from curlew.undecided import UndecidedRequests
 MAX_RECORD_LEAD_US = 100_000
 # An epoch that is learned within this time after a change was issued counts as its epoch.
 MAX_EPOCH_DELAY_US = 1_500_000
+# A change is signed again if a version from the future has superseded it within this time.
+MAX_CORRECTION_DELAY_US = 3_300_000
 # If no read has shown the epoch this long after a call, all nodes are asked for it.
 EPOCH_POLL_DELAY_S = 0.3
 
@@ -158,7 +160,9 @@ class Writer:
         return Batch(Write(request, signed, current_entries), errors)
 
     async def commit_batch(self, batch: Batch) -> list[ChangeResult | Exception]:
-        results = iter(await self._commit_separately(batch.write) if batch.write else ())
+        # A batch can still sign requests after its callers have been cancelled.
+        with self._pending.track_changes(batch.write.changes if batch.write else ()):
+            results = iter(await self._commit_separately(batch.write) if batch.write else ())
         return [error or next(results) for error in batch.errors]
 
     async def commit_atomically(self, write: Write) -> Commit:
@@ -179,7 +183,7 @@ class Writer:
         return replace(commit, outcomes=outcomes)
 
     async def commit_request(self, request: Request) -> Commit:
-        """Submits a recorded request. After an epoch change, signs its updates again."""
+        """Submits a recorded request. Signs its updates again if their rank was too low."""
         try:
             commit = await self._submit_request(request)
         except RequestError as error:
@@ -194,17 +198,18 @@ class Writer:
         self._undecided.remove_request(request)
         minimum_epoch = self._session.config.cluster.minimum_request_epoch
         self._undecided.remove_dominated(request.build_entries(), minimum_epoch)
-        indexes = self._find_outdated_updates(commit)
-        if not indexes:
+        updates = {index: request.updates[index] for index in self._find_outdated_updates(commit)}
+        updates |= self._outrank_future_versions(commit)
+        if not updates:
             return commit
         try:
-            later = await self._commit_updates([request.updates[index] for index in indexes])
+            later = await self._commit_updates(list(updates.values()))
         except RequestError as error:
             if self._is_refusal(error):
                 return commit
             raise
         outcomes = dict(enumerate(commit.outcomes)) | dict(
-            zip(indexes, later.outcomes, strict=True)
+            zip(updates, later.outcomes, strict=True)
         )
         receipts = tuple(filter(None, (later.receipt, *later.later_receipts)))
         return Commit(commit.receipt, list(outcomes.values()), later.certificate, receipts)
@@ -344,6 +349,31 @@ class Writer:
             and (update.version <= now_us or entry.epoch > request.epoch)
         ]
 
+    def _outrank_future_versions(self, commit: Commit) -> dict[int, Update]:
+        """By index, returns a new update for each one whose read has missed a future version."""
+        assert commit.receipt is not None
+        request, now_us, updates = commit.receipt.request, self._get_time_us(), dict[int, Update]()
+        if "superseded" not in commit.outcomes:
+            return updates
+        proof = Proof(commit.receipt.proof, commit.certificate.root)
+        for index, update in enumerate(request.updates):
+            entry, newest = (
+                proof.get_entry(update.prefix),
+                self._pending.get_newest_change(update.prefix),
+            )
+            if (
+                entry
+                and newest
+                and newest.version == update.version <= now_us < entry.version
+                and get_monotonic_us() <= newest.issued_at_us + MAX_CORRECTION_DELAY_US
+            ):
+                change = Change(update.prefix, update.route, newest.issued_at_us)
+                successor = compute_successor(entry.version, update.version)
+                _, version = self._pending.order_rank(change, newest.epoch, successor)
+                if version > entry.version:
+                    updates[index] = Update(update.prefix, version, update.route)
+        return updates
+
     def _rank_change(self, change: Change, entries: Sequence[tuple[Entry, int]]) -> tuple[int, int]:
         """Returns the epoch and the version. Each of `entries` has the latest time of its issue."""
         cluster = self._session.config.cluster
@@ -354,7 +384,7 @@ class Writer:
                 # It is later, but any version of a later epoch would outrank it.
                 epoch = min(epoch, entry.epoch)
             elif entry.epoch >= cluster.epoch:
-                version = max(version, entry.version + 1)
+                version = max(version, compute_successor(entry.version, issued_us))
         epoch, version = self._pending.order_rank(change, epoch, version)
         # A tombstone collection may have removed a withdrawal that was issued after the change.
         minimum_epoch = cluster.minimum_request_epoch

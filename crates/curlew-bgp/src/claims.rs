@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
@@ -27,7 +28,8 @@ const COMPACTION_RECORD_COUNT: usize = 100_000;
 /// Most routes in [`Claim::earlier`].
 const MAX_EARLIER_ROUTE_COUNT: usize = 9;
 
-/// The routes that the gateway has written for one prefix, since the table last had no entry for it.
+/// The routes that the gateway has written for one prefix. A backup of any age can restore them,
+/// so the claim outlasts a tombstone collection.
 #[derive(Clone, Debug, Default, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct Claim {
     /// The peer's last route that was certified, or found in the table, until it is replaced.
@@ -37,7 +39,7 @@ pub struct Claim {
     /// The routes that were or may have been certified before, oldest first.
     pub earlier: Vec<Route>,
     /// The operator that wrote `certified`. It is unknown in a log of version 1, where `certified`
-    /// can also be another writer's equal route.
+    /// can also be another writer's equal route, unless `earlier` holds it too.
     pub operator_id: Option<u32>,
     /// A Bloom filter of the routes that have left `earlier`.
     pub oldest_routes: [u64; 4],
@@ -69,6 +71,16 @@ impl Claim {
         }
     }
 
+    /// Returns the claim once its refused requests have expired, and the table has no entry.
+    pub fn with_expired_requests(&self) -> Self {
+        let was_certified =
+            self.certified.is_some() || !self.earlier.is_empty() || self.oldest_routes != [0; 4];
+        match was_certified {
+            true => self.with_withdrawal(),
+            false => Self::default(),
+        }
+    }
+
     /// Returns the claim while the table holds another writer's route in `entry`. It ends for the
     /// routes other than the `announced` one, unless their request can still replace `entry`.
     pub fn with_override(
@@ -85,10 +97,13 @@ impl Claim {
             let is_submitted = self.submitted.iter().flatten().any(|other| other == route);
             Some(route) != announced && !(is_submitted && may_replace_entry(route))
         });
+        // Without a tag, this route is the other writer's whenever it returns.
+        let is_in_entry = |route: &Route| entry.route.as_ref() == Some(route);
+        if let Some(index) = claim.earlier.iter().position(is_in_entry) {
+            claim.move_to_filter(index..index + 1);
+        }
         // The peer has returned to an earlier route, which no other writer has put in the table.
-        if announced != entry.route.as_ref()
-            && announced.is_some_and(|route| claim.earlier.contains(route))
-        {
+        if announced.is_some_and(|route| claim.earlier.contains(route)) {
             claim.certified = announced.cloned();
         }
         if claim.iter_routes().next().is_none() {
@@ -136,17 +151,18 @@ impl Claim {
             claim.earlier.push(route.clone());
         }
         let excess_count = claim.earlier.len().saturating_sub(MAX_EARLIER_ROUTE_COUNT);
-        for route in claim.earlier.drain(..excess_count) {
-            for (word, bit) in claim
-                .oldest_routes
-                .iter_mut()
-                .zip(compute_filter_bits(&route))
-            {
+        claim.move_to_filter(0..excess_count);
+        claim
+    }
+
+    /// Moves the routes at `indexes` of `earlier` to `oldest_routes`.
+    fn move_to_filter(&mut self, indexes: Range<usize>) {
+        for route in self.earlier.drain(indexes) {
+            for (word, bit) in (self.oldest_routes.iter_mut()).zip(compute_filter_bits(&route)) {
                 *word |= bit;
             }
         }
-        claim.earlier.shrink_to_fit();
-        claim
+        self.earlier.shrink_to_fit();
     }
 
     fn iter_routes(&self) -> impl Iterator<Item = &Route> {
@@ -178,10 +194,13 @@ impl Claim {
                     (entry.epoch, entry.version) < self.highest_rank && self.has_written(route)
                 }
                 // A command has put back the peer's route, or undone the writes of a replaced key.
-                None => self.operator_id.is_some_and(|writer_id| {
-                    self.certified.as_ref() == Some(route)
-                        || writer_id != operator_id && self.earlier.contains(route)
-                }),
+                None if self.certified.as_ref() == Some(route) => {
+                    self.operator_id.is_some() || self.earlier.contains(route)
+                }
+                None => {
+                    (self.operator_id).is_some_and(|writer_id| writer_id != operator_id)
+                        && self.earlier.contains(route)
+                }
             }
     }
 }
@@ -330,7 +349,17 @@ fn read_claims(path: &Path) -> io::Result<Claims> {
             2 => decode_version_2(payload)?,
             _ => borsh::from_slice(payload)?,
         };
-        for (prefix, claim) in records {
+        for (prefix, mut claim) in records {
+            if format.version == 1 {
+                // Only an earlier record shows that the gateway has submitted `certified` itself.
+                let previous = claims.get_claim(&prefix);
+                claim
+                    .earlier
+                    .extend(claim.certified.clone().filter(|route| {
+                        previous.submitted.contains(&claim.certified)
+                            || previous.earlier.contains(route)
+                    }));
+            }
             claims.set_claim(prefix, claim);
             claims.unsaved_records.clear();
         }

@@ -250,10 +250,7 @@ impl Importer {
             Action::Adopt(route) => {
                 claims.update_claim(prefix, claim.with_certified(route, operator_id), view)
             }
-            Action::Release if current.is_some() => {
-                claims.update_claim(prefix, claim.with_withdrawal(), view)
-            }
-            Action::Release => claims.set_claim(prefix, Claim::default()),
+            Action::Release => claims.update_claim(prefix, claim.with_withdrawal(), view),
             // A tombstone would take an entry, and cancel no recorded request. Until the refused
             // requests expire, the claim covers one that a node has admitted nevertheless.
             Action::Submit(None) if current.is_none() && !writer.has_undecided_update(&prefix) => {
@@ -265,7 +262,7 @@ impl Importer {
                 if (1..minimum_epoch).contains(&claim.highest_rank.0)
                     && minimum_epoch <= view.get_height().epoch
                 {
-                    claims.set_claim(prefix, Claim::default());
+                    claims.set_claim(prefix, claim.with_expired_requests());
                 } else {
                     claims.update_claim(prefix, claim.clone(), view);
                     self.abandoned_prefixes.insert(prefix);

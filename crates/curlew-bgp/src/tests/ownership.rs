@@ -159,15 +159,15 @@ fn own_earlier_import_only_if_recovery_has_restored_it() {
     }
 }
 
-/// Returns a directory with a log of the format `version` that holds `record`.
-fn write_log(version: u32, record: impl borsh::BorshSerialize) -> tempfile::TempDir {
+/// Returns a directory with a log of the format `version` that holds `records`.
+fn write_log(version: u32, records: &[impl borsh::BorshSerialize]) -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
     let format = FileFormat {
         name: "",
         magic: *b"CURLEWBG",
         version,
     };
-    let frame = Framing::PACKED.encode(&encode_borsh(&vec![record]));
+    let frame = Framing::PACKED.encode(&encode_borsh(&records));
     let bytes = [format.encode_header(), frame].concat();
     std::fs::write(directory.path().join("imported"), bytes).unwrap();
     directory
@@ -202,6 +202,43 @@ fn resume_claim_of_route_that_returns_under_override() {
 }
 
 #[test]
+fn resume_no_claim_of_route_that_another_writer_has_written_since() {
+    let route = build_route("10.0.0.1");
+    let manual = build_entry(2, 1, Some(route.clone()));
+    let other = build_entry(2, 2, Some(build_route("10.0.0.2")));
+    let claim = (Claim::default().with_certified(route.clone(), 1))
+        .with_withdrawal()
+        .with_override(None, &manual, 1)
+        .with_override(Some(&route), &other, 1);
+    for (version, expected) in [(3, false), (Restored as u64, true)] {
+        let entry = build_entry(2, version, Some(route.clone()));
+        assert_eq!(claim.owns_entry(&entry, 1), expected, "version {version}");
+    }
+}
+
+#[test]
+fn withdraw_restored_route_whose_submission_is_in_log_of_version_1() {
+    let (prefix, route) = (parse_prefix("10.1.0.0/16"), Some(build_route("10.0.0.1")));
+    let submission = (prefix, None, vec![route.clone()]);
+    let certification = (prefix, route.clone(), vec![]);
+    let release = (prefix, None, vec![]);
+    for (records, expected) in [
+        (vec![&submission, &certification], Submit(None)),
+        (vec![&submission, &release, &certification], Keep),
+    ] {
+        let directory = write_log(1, &records);
+        // The first iteration rewrites the file.
+        for _ in 0..2 {
+            let (mut log, mut claims) = ClaimLog::open(directory.path()).unwrap();
+            log.save_changes(&mut claims).unwrap();
+            let restored = build_entry(2, 2, route.clone());
+            let action = select_action(None, claims.get_claim(&prefix), Some(&restored), 1);
+            assert_eq!(action, expected);
+        }
+    }
+}
+
+#[test]
 fn read_claims_of_version_2() {
     let prefix = parse_prefix("10.1.0.0/16");
     let claim = Claim {
@@ -213,13 +250,13 @@ fn read_claims_of_version_2() {
     };
     let directory = write_log(
         2,
-        (
+        &[(
             prefix,
             &claim.certified,
             &claim.submitted,
             &claim.earlier,
             claim.operator_id,
-        ),
+        )],
     );
     // The first iteration rewrites the file.
     for _ in 0..2 {
@@ -235,7 +272,7 @@ fn read_claims_of_version_1() {
         parse_prefix("10.1.0.0/16"),
         ["10.0.0.1", "10.0.0.2"].map(|text| Some(build_route(text))),
     );
-    let directory = write_log(1, (prefix, &routes[0], &routes[1..]));
+    let directory = write_log(1, &[(prefix, &routes[0], &routes[1..])]);
     // The first iteration rewrites the file.
     for _ in 0..2 {
         let (mut log, mut claims) = ClaimLog::open(directory.path()).unwrap();

@@ -9,3 +9,6 @@
 **Cost.** A service with an incomplete chain waits up to 5 s for the nodes at its start. A node or archiver whose data is of an unknown epoch waits as long before it refuses.
 
 **Test.** `keep_data_after_skipped_and_damaged_cluster_files`, `serve_stored_view_without_nodes_after_cluster_file_is_replaced`.
+
+**Python** had the same mistake, which the operations tester had noted from the code. After a replaced `cluster_file` it refused earlier receipts, and the last view of a node whose new epoch had no certificate yet.
+It now stores its `cluster_file`, links the stored earlier files, and fetches one when a certificate needs it. `test_client_verifies_epochs_before_its_cluster_file` failed before with a wrong `cluster_hash`.

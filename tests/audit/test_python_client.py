@@ -21,6 +21,7 @@ from curlew import Client, ClientConfig, Receipt, RequestError, Route, Verificat
 from curlew.certificate import Height
 from curlew.cluster import Cluster
 from curlew.v1.epochs_pb2 import GetClusterFileRequest
+from curlew.v1.views_pb2 import GetEntriesRequest
 
 pytestmark = pytest.mark.xdist_group("second_worker")
 
@@ -269,6 +270,31 @@ async def test_watch_reports_every_change_despite_faulty_source(proxy, hook):
         assert await collect_changes(updates, commit) == expected
 
 
+@pytest.mark.parametrize("method", ["get_entries", "read_table"])
+@run_in_event_loop
+async def test_read_leaves_node_whose_view_is_stale(proxy, deployment, monkeypatch, method):
+    monkeypatch.setattr("curlew.session.SEARCH_TIMEOUT_S", TIMEOUT_S)
+    prefix, first_replies = next(PREFIXES), {}
+
+    async def repeat_first_reply(reply):
+        reply.CopyFrom(first_replies.setdefault(type(reply), reply))
+
+    proxy.reply_hooks = dict.fromkeys(["get_entries", "get_certificate"], repeat_first_reply)
+    async with Client(proxy.config) as client:
+        connection = client.connections[0]
+        await connection.get_entries(GetEntriesRequest(prefixes=[str(prefix)]))
+        stale_certificate = await client.fetch_certificate(connection, Height())
+    async with Client(ClientConfig.load(deployment.config_path)) as client:
+        await write_routes(client, {prefix: ROUTE})
+    await asyncio.sleep(max(0, 2 - stale_certificate.get_age_ms() / 1000))
+    async with Client(proxy.config) as client:
+        read = await (
+            client.read_table() if method == "read_table" else client.get_entries([prefix])
+        )
+    assert read.certificate.height > stale_certificate.height
+    assert not proxy.call_counts["subscribe"]
+
+
 @run_in_event_loop
 async def test_client_follows_epoch_changes(proxy, deployment):
     withdrawn, added = itertools.islice(PREFIXES, 2)
@@ -307,6 +333,26 @@ async def test_client_shares_cluster_files_with_command_line(deployment, tmp_pat
     async with Client(ClientConfig.load(path)) as client:
         await write_routes(client, {next(PREFIXES): ROUTE})
     await run_successfully("verify", receipt_path, "--config", path)
+
+
+@run_in_event_loop
+async def test_client_verifies_epochs_before_its_cluster_file(deployment, tmp_path):
+    config = ClientConfig.load(deployment.config_path)
+    config = replace(
+        config, cluster=Cluster.load(deployment.cluster_path), state_directory=tmp_path
+    )
+    async with Client(config) as client:
+        commit = await write_routes(client, {next(PREFIXES): ROUTE})
+    await deployment.change_epoch(f"{98:064}", collects_tombstones=False)
+    config = replace(config, cluster=Cluster.load(deployment.cluster_path))
+    async with Client(config) as client:
+        assert commit.receipt.verify(client.config.cluster) == ["applied"]
+    # A node serves a view of the previous epoch until the new one has certified its first.
+    async with Client(replace(config, state_directory=tmp_path / "empty")) as client:
+        certificate = await client.call_with_failover(
+            lambda node: client.verify_certificate(node, commit.receipt.certificate, Height())
+        )
+    assert certificate == commit.certificate
 
 
 @run_in_event_loop

@@ -14,7 +14,7 @@ from curlew.config import ClientConfig
 from curlew.connection import Connection
 from curlew.encoding import T, VerificationError
 from curlew.follower import Follower
-from curlew.pool import RequestError
+from curlew.pool import NodeCall, RequestError
 from curlew.receipt import Receipt
 from curlew.request import Request
 from curlew.session import Session, encode_height
@@ -141,14 +141,13 @@ class Client(Session):
     async def get_entries(
         self, prefixes: Sequence[Prefix], *, fresh: bool = False
     ) -> Read[list[Entry | None]]:
-        read = await self._fetch_entries(prefixes, await self.find_minimum_height(fresh=fresh))
-        await self.record_height(read.certificate.height, is_durable=True)
-        return read
+        height = await self.find_minimum_height(fresh=fresh)
+        return await self._run_read(self._build_entries_call(prefixes, height))
 
     async def lookup_address(
         self, address: Address, *, fresh: bool = False
     ) -> Read[tuple[Prefix, Entry] | None]:
-        read = await self._read_with_proof(
+        call = self._build_proof_call(
             lambda connection, height: connection.lookup_address(
                 LookupAddressRequest(address=str(address), minimum_height=height)
             ),
@@ -156,8 +155,7 @@ class Client(Session):
             address.max_prefixlen,
             await self.find_minimum_height(fresh=fresh),
         )
-        await self.record_height(read.certificate.height, is_durable=True)
-        return read
+        return await self._run_read(call)
 
     async def read_table(self, *, fresh: bool = False) -> Read[Table]:
         """Downloads the whole table of one certified view."""
@@ -195,7 +193,7 @@ class Client(Session):
         height = self.minimum_height
         with warn_of_storage_error("the write continues without the height file"):
             height = await self.find_minimum_height(fresh=False)
-        return (await self._fetch_entries(prefixes, height)).value
+        return (await self.call_with_failover(self._build_entries_call(prefixes, height))).value
 
     async def _read_fresh_entries(
         self, prefixes: Sequence[Prefix]
@@ -203,13 +201,20 @@ class Client(Session):
         # The call raises `minimum_height` before it writes the file.
         with warn_of_storage_error("the write continues without the height file"):
             await self.read_fresh_certificate()
-        read = await self._fetch_entries(prefixes, self.minimum_height)
+        read = await self.call_with_failover(
+            self._build_entries_call(prefixes, self.minimum_height)
+        )
         return read.value, read.certificate
 
-    async def _fetch_entries(
+    async def _run_read(self, call: NodeCall[Read[T]]) -> Read[T]:
+        read = await self.search_nodes(call, lambda read: read.certificate)
+        await self.record_height(read.certificate.height, is_durable=True)
+        return read
+
+    def _build_entries_call(
         self, prefixes: Sequence[Prefix], minimum_height: Height
-    ) -> Read[list[Entry | None]]:
-        return await self._read_with_proof(
+    ) -> NodeCall[Read[list[Entry | None]]]:
+        return self._build_proof_call(
             lambda connection, height: connection.get_entries(
                 GetEntriesRequest(prefixes=map(str, prefixes), minimum_height=height)
             ),
@@ -218,13 +223,13 @@ class Client(Session):
             minimum_height,
         )
 
-    async def _read_with_proof(
+    def _build_proof_call(
         self,
         fetch_proof: Callable[[Connection, ViewHeight], Coroutine[None, None, ProofResponse]],
         extract_value: Callable[[Proof], T],
         key_count: int,
         height: Height,
-    ) -> Read[T]:
+    ) -> NodeCall[Read[T]]:
         async def call_node(connection: Connection) -> Read[T]:
             reply = await fetch_proof(connection, encode_height(height))
             certificate = await self.verify_certificate(connection, reply.certificate, height)
@@ -233,4 +238,4 @@ class Client(Session):
             )
             return Read(value, certificate)
 
-        return await self.call_with_failover(call_node)
+        return call_node

@@ -2,7 +2,7 @@
 
 import struct
 import tomllib
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from ipaddress import ip_address, ip_network
 from pathlib import Path
 from typing import Any, Self
@@ -57,6 +57,8 @@ class Cluster:
     administrator_threshold: int = 1
     previous: "Cluster | None" = field(default=None, repr=False)
     format_version: int = 1
+    previous_hash: bytes | None = None
+    canonical_bytes: bytes = field(default=b"", repr=False)
 
     @property
     def max_faulty_count(self) -> int:
@@ -91,6 +93,24 @@ class Cluster:
         while cluster.epoch > epoch and cluster.previous:
             cluster = cluster.previous
         return cluster
+
+    @property
+    def oldest_epoch(self) -> int:
+        return self.select_epoch(1).epoch
+
+    def link_predecessor(self, predecessor: "Cluster") -> "Cluster":
+        """Returns this chain with `predecessor`, which `previous_hash` authenticates, in front."""
+        chain = [self]
+        while chain[-1].previous:
+            chain.append(chain[-1].previous)
+        if predecessor.cluster_hash != chain[-1].previous_hash:
+            raise VerificationError(
+                f"cluster_hash is {predecessor.cluster_hash.hex()}, "
+                f"expected previous_hash of epoch {chain[-1].epoch}"
+            )
+        for cluster in reversed(chain):
+            predecessor = replace(cluster, previous=predecessor)
+        return predecessor
 
     @classmethod
     def load(cls, path: Path, previous: "Cluster | None" = None) -> Self:
@@ -141,7 +161,10 @@ class Cluster:
             for region, api_address, identity_key, vote_key in node_fields
         ]
         epochs, signers = (epoch, minimum_request_epoch), (keys, threshold)
-        return cls(cluster_hash, cluster_id, *epochs, nodes, operators, *signers, previous, version)
+        cluster = cls(
+            cluster_hash, cluster_id, *epochs, nodes, operators, *signers, previous, version
+        )
+        return replace(cluster, previous_hash=previous_hash, canonical_bytes=data)
 
     def _check_successor(
         self, cluster_id: bytes, epoch: int, previous_hash: bytes | None, minimum_request_epoch: int

@@ -171,14 +171,14 @@ class Follower:
     async def _select_node(self, errors: dict[int, Exception]) -> tuple[NodePool, int]:
         """Finds a node outside `errors` that is not behind this follower."""
 
-        async def check_node(connection: Connection) -> tuple[NodePool, int]:
-            await self._session.fetch_certificate(connection, self._minimum_height)
+        async def check_node(connection: Connection) -> tuple[Certificate, NodePool, int]:
+            certificate = await self._session.fetch_certificate(connection, self._minimum_height)
             pool = self._session.pool
             if connection not in pool.connections:
                 raise VerificationError("the connection belongs to an earlier epoch")
-            return pool, pool.connections.index(connection)
+            return certificate, pool, pool.connections.index(connection)
 
-        return await self._session.call_with_failover(check_node, errors)
+        return (await self._session.search_nodes(check_node, lambda item: item[0], errors))[1:]
 
     async def _follow_node(
         self, pool: NodePool, node: int, connection: Connection, needs_transfer: bool

@@ -2,8 +2,9 @@
 
 import asyncio
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextlib import suppress
+from dataclasses import replace
 
 from curlew.certificate import Certificate, Height, read_unverified_height, verify_certificate
 from curlew.cluster import Cluster
@@ -19,6 +20,11 @@ from curlew.v1.views_pb2 import GetCertificateRequest, ViewHeight
 EPOCH_POLL_TIMEOUT_S = 1.0
 # Pause between attempts while the nodes of a new epoch connect to each other.
 RETRY_INTERVAL_S = 0.1
+# A healthy cluster certifies a view every 250 ms. An older one starts a search for a newer one.
+STALE_AGE_MS = 1500
+SEARCH_TIMEOUT_S = 1.0
+# After a search that found only stale views, such views are accepted at once for this long.
+SEARCH_INTERVAL_S = 2.0
 
 
 def encode_height(height: Height) -> ViewHeight:
@@ -43,6 +49,8 @@ class Session:
         # Calls may still be using these. The nodes close their connections at an epoch change.
         self._earlier_pools: list[NodePool] = []
         self._cluster_file_pools: dict[int, NodePool] = {}
+        # The best height of the last search that found only stale views, and when it expires.
+        self._searched_height, self._next_search_s = Height(), 0.0
 
     @property
     def connections(self) -> list[Connection]:
@@ -56,8 +64,11 @@ class Session:
         self, connection: Connection, data: bytes, minimum_height: Height
     ) -> Certificate:
         """Verifies `data`, after fetching its epoch's cluster file from `connection` if needed."""
-        while self.config.cluster.epoch < read_unverified_height(data).epoch:
+        epoch = read_unverified_height(data).epoch
+        while self.config.cluster.epoch < epoch:
             await self._fetch_next_epoch(connection, self.config.cluster)
+        while self.config.cluster.select_epoch(epoch).epoch > epoch:
+            await self._fetch_earlier_epoch(connection, self.config.cluster.oldest_epoch - 1)
         certificate = verify_certificate(data, self.config.cluster)
         if certificate.height < minimum_height:
             raise VerificationError(f"{certificate.height} is below {minimum_height}")
@@ -91,6 +102,40 @@ class Session:
                     raise
             excluded_nodes = ()
             await asyncio.sleep(RETRY_INTERVAL_S)
+
+    async def search_nodes(
+        self,
+        read: NodeCall[T],
+        get_certificate: Callable[[T], Certificate],
+        excluded_nodes: Collection[int] = (),
+    ) -> T:
+        """Like `call_with_failover`, but after a stale view asks all nodes for a newer one."""
+        newest = await self.call_with_failover(read, excluded_nodes)
+
+        def is_recent(result: T) -> bool:
+            certificate = get_certificate(result)
+            return certificate.get_age_ms() <= STALE_AGE_MS or (
+                certificate.height >= self._searched_height
+                and time.monotonic() < self._next_search_s
+            )
+
+        async def read_recent_view(connection: Connection) -> None:
+            nonlocal newest
+            result = await read(connection)
+            newest = max(newest, result, key=lambda item: get_certificate(item).height)
+            if not is_recent(result):
+                raise VerificationError(f"the view is older than {STALE_AGE_MS} ms")
+
+        if not is_recent(newest):
+            try:
+                async with asyncio.timeout(SEARCH_TIMEOUT_S):
+                    await self.pool.call_with_failover(
+                        read_recent_view, self.timeout_s, excluded_nodes, failover_delay_s=0
+                    )
+            except (RequestError, TimeoutError):
+                self._searched_height = get_certificate(newest).height
+                self._next_search_s = time.monotonic() + SEARCH_INTERVAL_S
+        return newest
 
     async def find_minimum_height(self, *, fresh: bool) -> Height:
         """Returns the lowest height that a read which starts now may have."""
@@ -184,17 +229,30 @@ class Session:
                     failover_delay_s=0,
                 )
 
-    async def _fetch_next_epoch(self, connection: Connection, cluster: Cluster) -> None:
-        request = GetClusterFileRequest(epoch=cluster.epoch + 1)
+    async def _fetch_cluster_file(self, connection: Connection, epoch: int) -> bytes:
         async with asyncio.timeout(self.timeout_s):
-            reply = await connection.get_cluster_file(request)
+            reply = await connection.get_cluster_file(GetClusterFileRequest(epoch=epoch))
         if not reply.cluster_file:
-            raise VerificationError(f"the node has no cluster file of epoch {cluster.epoch + 1}")
-        if self.config.cluster is cluster:
-            successor = Cluster.decode(reply.cluster_file, cluster)
+            raise VerificationError(f"the node has no cluster file of epoch {epoch}")
+        return reply.cluster_file
+
+    def _store_cluster_file(self, cluster: Cluster) -> None:
+        with warn_of_storage_error("the next start fetches this cluster file again"):
+            self._state.store_cluster_file(cluster)
+
+    async def _fetch_next_epoch(self, connection: Connection, cluster: Cluster) -> None:
+        data = await self._fetch_cluster_file(connection, cluster.epoch + 1)
+        if self.config.cluster.epoch == cluster.epoch:
+            successor = Cluster.decode(data, self.config.cluster)
             self.epoch_learned_at_ns[successor.epoch] = time.monotonic_ns()
-            with warn_of_storage_error("the next start fetches this cluster file again"):
-                self._state.store_cluster_file(successor.epoch, reply.cluster_file)
+            self._store_cluster_file(successor)
             self._earlier_pools.append(self.pool)
             self.config = self.config.move_to_epoch(successor)
             self.pool = NodePool(self.config)
+
+    async def _fetch_earlier_epoch(self, connection: Connection, epoch: int) -> None:
+        predecessor = Cluster.decode(await self._fetch_cluster_file(connection, epoch))
+        cluster = self.config.cluster
+        if cluster.oldest_epoch > epoch:
+            self.config = replace(self.config, cluster=cluster.link_predecessor(predecessor))
+            self._store_cluster_file(predecessor)

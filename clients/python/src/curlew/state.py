@@ -78,7 +78,7 @@ class HeightRecord(NamedTuple):
 
 
 class StateDirectory:
-    """Holds the highest height that any process has seen, and the verified later cluster files."""
+    """Holds the highest height that any process has seen, and the verified cluster files."""
 
     def __init__(self, path: Path, cluster_id: bytes) -> None:
         self._path = path
@@ -123,22 +123,31 @@ class StateDirectory:
 
     def load_newest_cluster(self, cluster: Cluster) -> Cluster:
         """The chain ends at a file that is missing or invalid, which a later fetch replaces."""
-        while successor := self._load_successor(cluster):
+        # `cluster_file` can be replaced with a later one, and this epoch's receipts stay valid.
+        stored = self._load_cluster(cluster.epoch)
+        if not stored or stored.cluster_hash != cluster.cluster_hash:
+            with suppress(OSError):
+                self.store_cluster_file(cluster)
+        with suppress(VerificationError):
+            while predecessor := self._load_cluster(cluster.oldest_epoch - 1):
+                cluster = cluster.link_predecessor(predecessor)
+        while successor := self._load_cluster(cluster.epoch + 1, cluster):
             cluster = successor
         return cluster
 
-    def _load_successor(self, cluster: Cluster) -> Cluster | None:
-        path = self._get_cluster_path(cluster.epoch + 1)
-        with suppress(FileNotFoundError, VerificationError):
-            return Cluster.decode(path.read_bytes(), cluster)
+    def _load_cluster(self, epoch: int, previous: Cluster | None = None) -> Cluster | None:
+        path = self._get_cluster_path(epoch)
+        with suppress(OSError, VerificationError):
+            return Cluster.decode(path.read_bytes(), previous)
         # The Rust client stores TOML, in which damage can give a field any type or value.
         with suppress(Exception):
-            return Cluster.load(path.with_suffix(".toml"), cluster)
+            return Cluster.load(path.with_suffix(".toml"), previous)
         return None
 
-    def store_cluster_file(self, epoch: int, data: bytes) -> None:
-        self._get_cluster_path(epoch).unlink(missing_ok=True)
-        create_file(self._get_cluster_path(epoch), data)
+    def store_cluster_file(self, cluster: Cluster) -> None:
+        path = self._get_cluster_path(cluster.epoch)
+        path.unlink(missing_ok=True)
+        create_file(path, cluster.canonical_bytes)
 
     def _get_cluster_path(self, epoch: int) -> Path:
         return self._path / f"epoch-{epoch}.borsh"

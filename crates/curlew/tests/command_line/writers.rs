@@ -211,30 +211,16 @@ async fn revert_only_undecided_routes_of_selected_operator() {
     );
 }
 
+/// A view has the timestamp of its proposal, and its votes take a round trip of at least 60 ms.
+/// So no view is ever as new as 50 ms, just as none is as new as a minute during a long stall.
 #[test]
-fn count_age_of_revert_from_present_during_stall() {
+fn count_age_of_revert_from_present_instead_of_newest_view() {
     let cluster = TestCluster::start("--nodes 4");
     let _archiver = start_archiver(&cluster, "");
-    let mut config = cluster.create_client("direct");
-    config.node_addresses = Default::default();
-    cluster.write_file("direct.toml", toml::to_string(&config).unwrap());
-    let run_revert = |age| {
-        let arguments =
-            format!("route revert --archive archive --since {age} --dry-run --config direct.toml");
-        cluster.build_command(&arguments).output().unwrap()
-    };
-    // A fresh read succeeds in a stall only if the partition has interrupted no proposal.
-    wait_until("a fresh read of a stale certificate", || {
-        cluster.run_testnet("heal");
-        cluster.retry_json("route add 10.1.0.0/16 --next-hop 192.0.2.1");
-        for region in 0..3 {
-            cluster.run_testnet(&format!("partition {region}"));
-        }
-        std::thread::sleep(Duration::from_secs(2));
-        run_revert("1h").status.success().then_some(())
-    });
-    // This period starts after the newest view.
-    let output = run_revert("1s");
+    cluster.retry_json("route add 10.1.0.0/16 --next-hop 192.0.2.1");
+    let revert = "route revert --archive archive --dry-run --since";
+    cluster.retry_json(&format!("{revert} 1h"));
+    let output = cluster.run_command(&format!("{revert} 50ms"));
     let message = String::from_utf8_lossy(&output.stderr);
     assert!(
         output.status.code() == Some(2) && message.contains("expected at most"),

@@ -90,10 +90,17 @@ async fn read_recent_prefixes(
     Ok(Some(read.certificate))
 }
 
+/// A client that read from another region just before a cut is right to refuse its own side's view,
+/// but only a view below `last_read_height`.
+fn is_refusal_of_older_view(error: &Error, last_read_height: Height) -> bool {
+    matches!(error, Error::Behind { newest_height, .. } if *newest_height < last_read_height)
+}
+
 /// Reads as a client in `region`, with failover, until the task is aborted.
 pub async fn run_regional_reader(run: Arc<Run>, region: usize) -> Result<()> {
     let client = run.writers.build_client(region, "reader")?;
     let get_trace_time = || run.timeline.lock().get_trace_time();
+    let mut last_read_height = Height::default();
     loop {
         let started_at = get_trace_time();
         let reader = format!("the client in region {region}");
@@ -101,9 +108,12 @@ pub async fn run_regional_reader(run: Arc<Run>, region: usize) -> Result<()> {
             .await
             .transpose()
         {
-            // A client that read from another region just before a cut is right to refuse its own side's view.
-            None | Some(Err(Error::Behind { .. })) => {}
+            None => {}
+            Some(Err(error)) if is_refusal_of_older_view(&error, last_read_height) => {}
             Some(result) => {
+                if let Ok(view) = &result {
+                    last_read_height = view.get_height();
+                }
                 let outcome = ReadOutcome {
                     region,
                     started_at,
@@ -174,5 +184,24 @@ pub async fn watch_relay(
             );
         }
         views.changed().await?;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn excuse_only_refusal_of_view_below_last_read() {
+        let build_height = |epoch| Height {
+            epoch,
+            ..Height::default()
+        };
+        let error = Error::Behind {
+            newest_height: build_height(1),
+            minimum_height: build_height(2),
+        };
+        assert!(is_refusal_of_older_view(&error, build_height(2)));
+        assert!(!is_refusal_of_older_view(&error, build_height(1)));
     }
 }

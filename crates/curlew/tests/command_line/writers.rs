@@ -210,7 +210,7 @@ async fn revert_only_undecided_routes_of_selected_operator() {
     deliver_requests(&cluster, requests).await;
     assert_eq!(
         cluster.run_text("route export", 0),
-        "prefix,next_hop,metric\n10.1.0.0/16,192.0.2.1,0\n"
+        "prefix,next_hop,metric,last_prefix: 10.1.0.0/16\n10.1.0.0/16,192.0.2.1,0\n"
     );
 }
 

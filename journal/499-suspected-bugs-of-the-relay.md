@@ -10,4 +10,4 @@ Models listed these from the journal and the code.
 | Nexthop ids wrap around | It has the cause and the fix of 504, whose test reaches the same state by a restart. |
 | A full disk keeps stale routes | It does, and readiness shows it (`withhold_view_until_write_succeeds`). Serving an unstored view would break E1 at the next restart. |
 | An old copy of a directory gives an older view | No program can tell it from a relay that was stopped at the time of the copy, which E1 requires to serve. With a correct clock, it is not ready (`report_ready_after_restart_only_with_new_view`). |
-| A slow clock gives a low age | Not run. If the clock is slow by about the age of a cut-off source's view, the relay's inputs equal those of a cut that began just now. Its age is too low, but it is not ready (636). |
+| A slow clock gives a low age | Reproduced and fixed (720). |

@@ -83,7 +83,7 @@ pub async fn run_gateway(
     let state = SharedState {
         known_routes: Arc::new(Mutex::new(block_in_place(|| {
             KnownRoutes::load(routes_path)
-        }))),
+        })?)),
         rib: monitor.rib.get_or_init(|| Arc::new(rib)).clone(),
         claims: Arc::new(Mutex::new(claims)),
         views,

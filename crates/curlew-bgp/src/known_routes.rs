@@ -28,13 +28,13 @@ pub struct KnownRoutes {
 }
 
 impl KnownRoutes {
-    pub fn load(path: PathBuf) -> Self {
-        Self {
-            previous: read_value(&path, &FORMAT),
+    pub fn load(path: PathBuf) -> io::Result<Self> {
+        Ok(Self {
+            previous: read_value(&path, &FORMAT)?,
             current: BTreeMap::new(),
             is_stored: true,
             path,
-        }
+        })
     }
 
     /// Returns the host's own route to `address`, for which the kernel has answered `found`.

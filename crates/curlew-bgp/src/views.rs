@@ -9,7 +9,7 @@ use anyhow::Result;
 use curlew_client::{Client, ViewWatch};
 use curlew_server::build_initial_adoption;
 use curlew_storage::view_store::ViewStore;
-use curlew_types::{Adoption, View};
+use curlew_types::{Adoption, Height, View};
 use tokio::sync::watch;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep, timeout};
@@ -52,8 +52,11 @@ impl ViewFollower {
                 tracing::error!(damage, "the stored view is unusable; waiting for a node");
             }
             // The client's height file may lack the heights that could not be written to it.
-            let minimum_height =
-                (store.as_ref().map(ViewStore::get_served_height)).unwrap_or_default();
+            let minimum_height = match store.as_ref().map(ViewStore::get_served_height) {
+                None => Height::default(),
+                Some(Some(height)) => height,
+                Some(None) => retry_read(|| client.get_connector().read_fresh_height()).await?,
+            };
             let mut view_watch = retry_read(|| client.watch_views()).await?;
             while view_watch.get_view().get_height() < minimum_height {
                 match view_watch.wait_for_view().await {
@@ -64,6 +67,7 @@ impl ViewFollower {
             }
             view_watch
         };
+        monitor.freshness.set_follower(view_watch.watch_status());
         let mut follower = Self {
             view_watch,
             store,

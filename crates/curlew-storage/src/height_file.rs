@@ -5,7 +5,7 @@ use std::io;
 use curlew_types::frame::{FileFormat, Framing};
 use curlew_types::{Height, encode_borsh};
 
-const FILE_FORMAT: FileFormat = FileFormat {
+pub(crate) const FILE_FORMAT: FileFormat = FileFormat {
     name: "client height file",
     magic: *b"CURLEWHT",
     version: 1,

@@ -5,5 +5,6 @@ pub mod chunk_file;
 pub mod disk;
 pub mod files;
 pub mod height_file;
+mod load_error;
 pub mod value_file;
 pub mod view_store;

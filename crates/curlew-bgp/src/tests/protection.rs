@@ -141,7 +141,7 @@ fn remember_own_route_while_it_is_absent_or_replaced_by_export() {
         (&other, &other),
     ] {
         // Each round is that of a restarted gateway.
-        let mut routes = KnownRoutes::load(directory.path().join("routes"));
+        let mut routes = KnownRoutes::load(directory.path().join("routes")).unwrap();
         let is_exported = |prefix: &Prefix| *prefix == parse_prefix("172.16.0.0/16");
         assert_eq!(
             routes.select_route(NODE, found.clone(), is_exported),
@@ -154,7 +154,7 @@ fn remember_own_route_while_it_is_absent_or_replaced_by_export() {
 #[test]
 fn protect_less_specific_route_after_removal_of_own_route() {
     let directory = tempfile::tempdir().unwrap();
-    let mut routes = KnownRoutes::load(directory.path().join("routes"));
+    let mut routes = KnownRoutes::load(directory.path().join("routes")).unwrap();
     let [backup, wrong] = ["0.0.0.0/0", "172.16.0.0/16"].map(parse_prefix);
     let [_, node_route] = [(24, "10.0.0.1"), (0, "10.0.0.2")].map(|(length, gateway)| {
         let found = Some(build_daemon_route(length, gateway));

@@ -15,6 +15,7 @@ use crate::storage_warning::StorageWarning;
 const CONSEQUENCE: &str = "until it can be written, a read without --fresh may lack this write";
 
 /// The height file, and the heights that it could not store.
+#[derive(Default)]
 pub struct HeightFloor {
     file: Option<Arc<HeightFile>>,
     /// Whether an error of the file is an error of the call. Otherwise it is a warning.
@@ -30,10 +31,8 @@ impl HeightFloor {
         is_file_required: bool,
     ) -> io::Result<Arc<Self>> {
         let mut floor = Self {
-            file: None,
             is_file_required,
-            unstored_height: Mutex::default(),
-            warning: StorageWarning::default(),
+            ..Self::default()
         };
         match HeightFile::open(state_directory, cluster_id) {
             Ok(file) => floor.file = Some(file),

@@ -5,6 +5,8 @@
 //! that reports too high a height only excludes itself. No clock is involved.
 
 use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_rpc::proto::GetCertificateRequest;
@@ -16,7 +18,7 @@ use tokio::time::{Instant, sleep};
 use super::failure::{FailureKind, FailureTally, NodeFailure};
 use super::read::build_views_client;
 use super::{Client, Read};
-use crate::{Error, Result};
+use crate::{Connector, Error, Result};
 
 /// Limit on one fresh read: new connections to all nodes, and a change of proposer. Long round
 /// trips to a quorum extend it.
@@ -28,6 +30,15 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 struct HeightReport {
     signed_height: Option<Height>,
     certificate: WireCertificate,
+}
+
+impl Connector {
+    /// Returns the height of a [`Client::read_fresh_certificate`], without a `state_directory`.
+    pub async fn read_fresh_height(&self) -> Result<Height> {
+        let client = Client::from_parts(self.clone(), Path::new("").into(), Arc::default());
+        let read = client.read_fresh_certificate().await?;
+        Ok(read.certificate.get_height())
+    }
 }
 
 impl Client {

@@ -1,11 +1,12 @@
 //! Whole tables: a [`Follower`] that obeys and raises the client's minimum height.
 
 use curlew_types::{Adoption, View};
+use tokio::sync::watch;
 
 use super::Client;
 use super::floor::Durability;
 use crate::Result;
-use crate::follower::{Follower, FollowerConfig};
+use crate::follower::{Follower, FollowerConfig, FollowerStatus};
 
 /// A verified copy of the table that follows the cluster until it is dropped.
 pub struct ViewWatch {
@@ -58,6 +59,10 @@ impl Client {
 impl ViewWatch {
     pub fn get_view(&self) -> &View {
         &self.view
+    }
+
+    pub fn watch_status(&self) -> watch::Receiver<FollowerStatus> {
+        self.follower.watch_status()
     }
 
     /// Waits until [`Self::get_view`] has a greater height. After [`crate::Error::Unavailable`] the

@@ -2,12 +2,16 @@
 //!
 //! A slow system clock would make every view look new. So a follower also derives the cluster's time
 //! from the timestamps that it has received and from its monotonic clock, and uses the later time.
+//! A source that is cut off sends no new timestamp, so until views arrive, its clock counts too.
 
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use curlew_types::View;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
+use super::FollowerStatus;
 use crate::get_unix_time_us;
 
 /// At each view, the derived time loses this fraction of the time since the previous one. That
@@ -19,6 +23,7 @@ pub struct Freshness {
     /// Reads the system clock, in microseconds.
     read_clock: fn() -> u64,
     state: Mutex<State>,
+    follower_status: OnceLock<watch::Receiver<FollowerStatus>>,
 }
 
 struct State {
@@ -42,6 +47,7 @@ impl Freshness {
         Self {
             started_at: Instant::now(),
             read_clock,
+            follower_status: OnceLock::new(),
             state: Mutex::new(State {
                 cluster_time_us: stored_time_us.unwrap_or(0),
                 observed_at: Instant::now(),
@@ -50,6 +56,11 @@ impl Freshness {
                 is_age_unknown: false,
             }),
         }
+    }
+
+    /// Call it once, with the status of the follower that delivers the views.
+    pub fn set_follower(&self, status: watch::Receiver<FollowerStatus>) {
+        self.follower_status.get_or_init(|| status);
     }
 
     /// A view that was proposed after this process started is above every view of an earlier run.
@@ -81,7 +92,17 @@ impl Freshness {
     pub fn get_age(&self, view: &View) -> Duration {
         let state = self.state.lock();
         let derived_us = state.cluster_time_us + state.observed_at.elapsed().as_micros() as u64;
-        (view.get_certificate()).get_age(derived_us.max((self.read_clock)()))
+        let mut now_us = derived_us.max((self.read_clock)());
+        // Nothing is ready before the second view, so a source that lies can only overstate the age.
+        if !state.has_received_view || state.is_age_unknown {
+            now_us = now_us.max(self.estimate_source_time_us().unwrap_or(0));
+        }
+        view.get_certificate().get_age(now_us)
+    }
+
+    fn estimate_source_time_us(&self) -> Option<u64> {
+        let (time_us, received_at) = self.follower_status.get()?.borrow().source_time?;
+        Some(time_us.saturating_add(received_at.elapsed().as_micros() as u64))
     }
 
     pub fn check_confirmed(&self) -> Result<(), &'static str> {

@@ -16,6 +16,7 @@ mod transfer;
 use std::collections::HashSet;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Instant;
 
 use curlew_rpc::transport::Channel;
 use curlew_types::{Adoption, Certificate, Height, NodeIndex, RegionIndex, View, WireCertificate};
@@ -131,6 +132,8 @@ pub struct FollowerStatus {
     /// The height of the first view of the last subscription that has delivered one. Its source may
     /// have held that view for any time, and has received each higher one since.
     pub initial_height: Height,
+    /// The Unix time in microseconds that a source last claimed, and when that answer arrived.
+    pub source_time: Option<(u64, Instant)>,
     /// The sources that gave no answer when they were last asked.
     pub unreachable_sources: HashSet<Source>,
     /// Subscriptions opened.

@@ -233,6 +233,10 @@ impl Sources {
                     format!("no response within {PROBE_TIMEOUT:?}"),
                 )
             })?;
+        if let Ok(response) = &response {
+            let source_time = (response.get_ref().unix_time_us, std::time::Instant::now());
+            (self.status).send_modify(|status| status.source_time = Some(source_time));
+        }
         let wire = response.map_err(NodeFailure::from).and_then(|response| {
             borsh::from_slice::<WireCertificate>(&response.get_ref().certificate)
                 .map_err(NodeFailure::from_invalid_response)

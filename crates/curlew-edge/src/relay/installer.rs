@@ -1,15 +1,17 @@
 //! Stores each verified view, and only then serves it, so that a restart never serves an older one.
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use curlew_client::Connector;
 use curlew_client::follower::Follower;
 use curlew_server::build_initial_adoption;
 use curlew_storage::view_store::ViewStore;
-use curlew_types::{Adoption, View};
+use curlew_types::{Adoption, Height, View};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use super::State;
@@ -23,8 +25,10 @@ const SUBJECT: &str = "the view";
 pub(super) struct Installer {
     state: Arc<State>,
     store: ViewStore,
-    /// With a damaged store, the last served height is unknown.
+    /// A damaged store may also hold an outdated `served_height`.
     needs_new_view: bool,
+    /// An upper bound of the heights that a damaged store has lost. `None` until a fresh read gives one.
+    served_height: Option<Height>,
     /// The newest view whose write failed, and the time of the next attempt.
     unstored: Option<(Adoption, Instant)>,
 }
@@ -41,6 +45,7 @@ impl Installer {
         let installer = Self {
             state,
             needs_new_view: store.get_damage().is_some(),
+            served_height: store.get_served_height(),
             store,
             unstored: None,
         };
@@ -58,8 +63,10 @@ impl Installer {
     pub async fn install_views(
         mut self,
         mut follower: Follower,
+        connector: Connector,
         shutdown: CancellationToken,
     ) -> io::Result<()> {
+        let mut fresh_height = pin!(wait_for_fresh_height(connector, Arc::clone(&self.state)));
         loop {
             let retry_at = self.unstored.as_ref().map(|(_, retry_at)| *retry_at);
             let adoption = tokio::select! {
@@ -68,6 +75,10 @@ impl Installer {
                 () = shutdown.cancelled() => return Ok(spawn_blocking(|| drop(self)).await?),
                 () = sleep_until(retry_at.unwrap_or_else(Instant::now)), if retry_at.is_some() => {
                     self.unstored.take().map(|(adoption, _)| adoption)
+                }
+                height = &mut fresh_height, if self.served_height.is_none() => {
+                    self.served_height = Some(height);
+                    None
                 }
                 // The follower's status reports its errors.
                 result = follower.receive_adoption() => result.ok(),
@@ -98,7 +109,9 @@ impl Installer {
     /// A slow clock makes an old view look new, but a source that is cut off sends no second view.
     fn is_new(&self, view: &View) -> bool {
         let initial_height = self.state.follower_status.borrow().initial_height;
-        view.get_height() > initial_height && self.state.freshness.is_after_start(view)
+        (self.served_height).is_some_and(|height| view.get_height() >= height)
+            && view.get_height() > initial_height
+            && self.state.freshness.is_after_start(view)
     }
 
     fn install_view(&mut self, adoption: Adoption) {
@@ -130,5 +143,22 @@ impl Installer {
             self.state.freshness.record_view(&view);
         }
         self.state.views.send_replace(Some(view));
+    }
+}
+
+/// Returns a height at or above every view that an earlier run can have served.
+async fn wait_for_fresh_height(connector: Connector, state: Arc<State>) -> Height {
+    loop {
+        let error = match connector.read_fresh_height().await {
+            Ok(height) => return height,
+            Err(error) => error,
+        };
+        let message = format!(
+            "data_directory is damaged, and only a quorum can bound the served height: {error}; \
+             to accept an older view instead, stop the relay and delete data_directory"
+        );
+        tracing::warn!("{message}");
+        state.storage_errors.lock().insert(SUBJECT, message);
+        sleep(RETRY_DELAY).await;
     }
 }

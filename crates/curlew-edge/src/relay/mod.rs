@@ -153,19 +153,26 @@ impl Relay {
         let connector = config.follower.get_connector().clone();
         let http_listener = bind_listener("HTTP", config.http_listen).await?;
         let grpc_listener = bind_listener("gRPC", config.grpc_listen).await?;
+        // The chain's files in this directory are named only by their epoch.
+        let (directory, cluster) = (
+            config.data_directory.clone(),
+            connector.get_cluster().clone(),
+        );
+        let check_cluster = move || ViewStore::check_cluster(&directory, &cluster);
+        (spawn_blocking(check_cluster).await).map_err(io::Error::from)??;
         connector.complete_chain().await;
         let chain = connector.get_chain().clone();
         let cluster = chain.get_newest();
         let open_files = move || {
+            let directory = &config.data_directory;
+            let store = ViewStore::open(directory, &cluster)?;
             if let Err(error) = chain.store_known_files() {
                 tracing::warn!(%error, "cannot store cluster_file in state_directory");
             }
-            let directory = &config.data_directory;
-            let store = ViewStore::open(directory, &cluster)?;
             Ok::<_, Error>((
                 store,
-                StateFile::load(directory),
-                StateFile::load(directory),
+                StateFile::load(directory)?,
+                StateFile::load(directory)?,
             ))
         };
         let (store, reports, pin_file) = spawn_blocking(open_files)
@@ -173,7 +180,10 @@ impl Relay {
             .map_err(io::Error::from)??;
 
         let minimum_height = &mut config.follower.minimum_height;
-        *minimum_height = store.get_served_height().max(*minimum_height);
+        *minimum_height = store
+            .get_served_height()
+            .unwrap_or_default()
+            .max(*minimum_height);
         let follower = Follower::start(config.follower.clone(), store.get_view().cloned());
         let resolver = watch::Sender::new(Resolver::default());
         let state = Arc::new(State {
@@ -188,6 +198,7 @@ impl Relay {
             metrics: RelayMetrics::default(),
             max_age: config.max_age,
         });
+        state.freshness.set_follower(follower.watch_status());
         let mut relay = Self {
             state: Arc::clone(&state),
             http_address: None,
@@ -210,14 +221,15 @@ impl Relay {
             tracing::warn!(%error, "cannot follow the host's links; lookups ignore a carrier loss");
         }
         if let Some((listener, address)) = grpc_listener {
-            let server = grpc::start_server(listener.into_std()?, connector, Arc::clone(&state))?;
+            let server =
+                grpc::start_server(listener.into_std()?, connector.clone(), Arc::clone(&state))?;
             relay.spawn_task(server);
             relay.grpc_address = Some(address);
         }
         let installer = Installer::new(Arc::clone(&state), store).await?;
         relay
             .tasks
-            .spawn(installer.install_views(follower, relay.shutdown.clone()));
+            .spawn(installer.install_views(follower, connector, relay.shutdown.clone()));
         relay.spawn_task(log_source_changes(state.follower_status.clone()));
         for target in config.probes {
             let state = Arc::clone(&state);

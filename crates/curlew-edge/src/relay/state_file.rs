@@ -35,16 +35,16 @@ pub(super) struct StateFile<T> {
 }
 
 impl<T: StoredValue> StateFile<T> {
-    /// An unusable file gives the default value, so that forwarding goes on.
-    pub fn load(directory: &Path) -> Arc<Self> {
+    /// A damaged file gives the default value, so that forwarding goes on.
+    pub fn load(directory: &Path) -> io::Result<Arc<Self>> {
         let path = directory.join(T::FILE_NAME);
-        let value = read_value(&path, &T::FORMAT);
-        Arc::new(Self {
+        let value = read_value(&path, &T::FORMAT)?;
+        Ok(Arc::new(Self {
             stored: Arc::new(Some(encode_borsh(&value)).into()),
             value: Mutex::new(value),
             changes: Notify::new(),
             path,
-        })
+        }))
     }
 
     /// Returns whether the file holds the current value.

@@ -34,6 +34,8 @@ pub enum Fault {
     /// Answers each chunk request correctly, after this many seconds.
     SlowTransfer(u64),
     Silence,
+    /// Correctly serves its last view, and reports this Unix time in microseconds.
+    CutOff(u64),
 }
 
 struct FaultyServer {
@@ -100,7 +102,10 @@ impl Views for FaultyServer {
     ) -> Reply<GetCertificateResponse> {
         Ok(Response::new(GetCertificateResponse {
             signed_height: None,
-            unix_time_us: 0,
+            unix_time_us: match self.fault {
+                Fault::CutOff(time_us) => time_us,
+                _ => 0,
+            },
             certificate: self.encode_certificate(),
         }))
     }
@@ -135,6 +140,7 @@ impl Views for FaultyServer {
             }
             Fault::UnlimitedDelta
             | Fault::SlowTransfer(_)
+            | Fault::CutOff(_)
             | Fault::ForgedChunk
             | Fault::IncompleteRanges
             | Fault::InterruptedTransfer(_) => update.transfer_id = 1,

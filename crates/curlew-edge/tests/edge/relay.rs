@@ -7,7 +7,8 @@ use serde_json::{Value, json};
 use tempfile::tempdir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::fixture::{bind_port, get_address, open_listener};
+use crate::faulty_server::{Fault, start_faulty_server};
+use crate::fixture::{Fixture, bind_port, get_address, open_listener};
 use crate::support::*;
 
 /// Returns the status code and the body, as a JSON string if it is not JSON.
@@ -127,6 +128,41 @@ async fn report_growing_age_with_slow_clock() {
     };
     check_age(relay).await;
     check_age(Relay::start(config).await.unwrap()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn report_age_of_cut_off_source_after_start_with_slow_clock() {
+    const HOUR_MS: u64 = 3_600_000;
+    let (mut fixture, directory) = (Fixture::new(), tempdir().unwrap());
+    // The source was cut off an hour ago, and the relay's clock is an hour slow.
+    let view = fixture.publish_view(&[], Delta::default());
+    let time_us = view.get_certificate().get_header().timestamp_us + HOUR_MS * 1000;
+    let source = start_faulty_server(&fixture, &view, Fault::CutOff(time_us));
+    let get_age_ms = async |relay: &Relay| {
+        let (_, body) = get_path(relay, "/v1/status").await;
+        body["age_ms"].as_u64().unwrap()
+    };
+    let relay = fixture.start_relay(&directory).await;
+    wait_for_install(&relay, &view).await;
+    let age_ms = get_age_ms(&relay).await;
+    assert!(
+        (HOUR_MS..2 * HOUR_MS).contains(&age_ms),
+        "age_ms is {age_ms}"
+    );
+    relay.stop().await;
+    let mut config = fixture.build_relay_config(&directory);
+    config.max_age = Duration::from_millis(HOUR_MS / 2);
+    let relay = Relay::start(config).await.unwrap();
+    wait_until(async || get_age_ms(&relay).await >= HOUR_MS).await;
+
+    // The source may have lied, so its time must not outlast the arrival of views.
+    drop(source);
+    let server = fixture.start_server(1, build_options());
+    wait_until(async || {
+        fixture.publish_view(&[&server], Delta::default());
+        get_path(&relay, "/ready").await.0 == 200
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

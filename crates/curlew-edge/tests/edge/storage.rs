@@ -1,15 +1,17 @@
+use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::symlink;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use curlew_edge::Relay;
+use curlew_client::chain::{ClusterChain, save_files};
+use curlew_edge::{Relay, RelayConfig};
 use curlew_table::Delta;
-use curlew_types::View;
 use curlew_types::frame::{FileFormat, Framing};
+use curlew_types::{Cluster, View, encode_borsh};
 use tempfile::{TempDir, tempdir};
 
 use crate::faulty_server::{Fault, start_faulty_server};
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, Server};
 use crate::relay::get_path;
 use crate::support::*;
 
@@ -297,6 +299,125 @@ async fn check_refusal_of_older_views_with_slow_clock(view_count: usize) {
         tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     }
     assert!(relay.get_view().is_none(), "the relay serves an older view");
+    check_recovery_with_quorum(&mut fixture, &server, &relay).await;
+}
+
+/// Adds two voting nodes to `server`, which is node 1. The relay's first view must then be a new one.
+async fn check_recovery_with_quorum(fixture: &mut Fixture, server: &Server, relay: &Relay) {
+    let others = [2, 3].map(|node| fixture.start_server(node, build_options()));
+    let servers = [server, &others[0], &others[1]];
+    let signed_height = (fixture.publish_view(&servers, Delta::default())).get_height();
+    for server in servers {
+        server.publisher.set_signed_height(Some(signed_height));
+    }
+    wait_until(async || {
+        fixture.publish_view(&servers, Delta::default());
+        relay.get_view().is_some()
+    })
+    .await;
+    assert!(relay.get_view().unwrap().get_height() >= signed_height);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_stored_view_after_loss_of_log_and_served_height() {
+    let (mut fixture, directory, _) = create_data_directory().await;
+    fs::remove_file(directory.path().join("log-0")).unwrap();
+    edit_file(&directory.path().join("served-height"), |bytes| {
+        bytes.fill(0)
+    });
+    let relay = fixture.start_relay(&directory).await;
+    assert!(relay.get_view().is_none(), "the relay serves an older view");
+
+    let server = fixture.start_server(1, build_options());
+    check_recovery_with_quorum(&mut fixture, &server, &relay).await;
+    relay.stop().await;
+    drop(server);
+    assert!(fixture.start_relay(&directory).await.get_view().is_some());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn record_height_of_stored_view_before_serving_it() {
+    let (fixture, directory, views) = create_data_directory().await;
+    // As after a crash between the two writes of a view, the log is ahead of the height.
+    fs::remove_file(directory.path().join("served-height")).unwrap();
+    check_stored_view(&fixture, &directory, &views[3]).await;
+    fs::remove_file(directory.path().join("log-0")).unwrap();
+    let relay = fixture.start_relay(&directory).await;
+    assert!(relay.get_view().is_none(), "the relay serves an older view");
+}
+
+fn read_files(directory: &TempDir) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = (fs::read_dir(directory).unwrap()).map(|entry| entry.unwrap().path());
+    BTreeMap::from_iter(paths.map(|path| (path.clone(), fs::read(path).unwrap())))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_and_keep_files_of_newer_release() {
+    let (fixture, directory, views) = create_data_directory().await;
+    let encode_header = |magic: &[u8; 8], version| {
+        let (name, magic) = ("", *magic);
+        FileFormat {
+            name,
+            magic,
+            version,
+        }
+        .encode_header()
+    };
+    let add_frame =
+        |bytes: Vec<u8>, payload: &[u8]| [bytes, Framing::PACKED.encode(payload)].concat();
+    let log = fs::read(directory.path().join("log-0")).unwrap();
+    let unknown_delta = encode_borsh(&(vec![u8::MAX; 9], Some(views[3].get_certificate())));
+    let snapshot_header = add_frame(
+        encode_header(b"CURLEWEV", 1),
+        &fixture.connector.get_cluster().get_file().cluster_id.0,
+    );
+    let mut accepted_names = Vec::new();
+    for (name, bytes) in [
+        ("log-0", add_frame(log, b"unknown record")),
+        ("snapshot", add_frame(snapshot_header, &unknown_delta)),
+        ("served-height", encode_header(b"CURLEWHT", 2)),
+        ("pins", encode_header(b"CURLEWPN", 2)),
+        (
+            "down-next-hops",
+            add_frame(encode_header(b"CURLEWNH", 1), b"unknown record"),
+        ),
+    ] {
+        let copy = tempdir().unwrap();
+        for (path, bytes) in read_files(&directory) {
+            fs::write(copy.path().join(path.file_name().unwrap()), bytes).unwrap();
+        }
+        fs::write(copy.path().join(name), bytes).unwrap();
+        let expected = read_files(&copy);
+        match Relay::start(fixture.build_relay_config(&copy)).await {
+            Ok(_) => accepted_names.push(name),
+            Err(error) => {
+                assert!(error.to_string().contains(name), "{error}");
+                assert!(read_files(&copy) == expected, "{name}");
+            }
+        }
+    }
+    assert_eq!(accepted_names, [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_files_after_start_with_file_of_other_cluster() {
+    let (fixture, directory, _) = create_data_directory().await;
+    save_files(fixture.connector.get_cluster(), directory.path()).unwrap();
+    let expected = read_files(&directory);
+    let (mut other, _server) = start_cluster();
+    // With the file of epoch 2, a relay also fetches that of epoch 1.
+    for epoch in [1, 2] {
+        let trusted = Cluster::from_toml(&other.connector.get_cluster().to_toml()).unwrap();
+        let chain = ClusterChain::load(trusted, directory.path());
+        let config = RelayConfig::new(other.connector.clone().with_chain(chain), directory.path());
+        let error = Relay::start(config).await.err().unwrap();
+        assert!(error.to_string().contains("cluster_id"), "{error}");
+        assert!(
+            read_files(&directory) == expected,
+            "epoch {epoch} has changed a file"
+        );
+        other.change_epoch().await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -305,7 +426,6 @@ async fn refuse_view_of_cut_off_source_after_damage_with_slow_clock() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the relay serves an older view")]
 async fn refuse_replayed_views_after_damage_with_slow_clock() {
     check_refusal_of_older_views_with_slow_clock(3).await;
 }

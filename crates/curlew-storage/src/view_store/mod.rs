@@ -6,14 +6,14 @@
 mod served_height;
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use curlew_table::{Delta, KeyRange, Table};
-use curlew_types::frame::{FileFormat, Framing, HeaderError, Tail};
+use curlew_types::frame::{FileFormat, Framing, Tail};
 use curlew_types::{
     Adoption, Change, Cluster, Hash, Height, View, WireCertificate, encode_borsh,
     verify_certificate,
@@ -22,6 +22,7 @@ use curlew_types::{
 use self::served_height::ServedHeightFile;
 use crate::chunk_file::ChunkFile;
 use crate::files::{add_path, lock_data_directory, read_durable, sync_directory};
+use crate::load_error::LoadError;
 
 const FORMAT: FileFormat = FileFormat {
     name: "edge relay view",
@@ -30,6 +31,8 @@ const FORMAT: FileFormat = FileFormat {
 };
 const SNAPSHOT_NAME: &str = "snapshot";
 const SEGMENT_PREFIX: &str = "log-";
+/// Covers a file's header and its first frame.
+const IDENTIFICATION_BYTES: u64 = 128;
 /// Most records in one frame of a snapshot.
 const SNAPSHOT_FRAME_RECORD_COUNT: usize = 65_536;
 /// A new snapshot is written once the log exceeds both the old snapshot and this size.
@@ -44,26 +47,15 @@ struct Step {
     certificate: Option<WireCertificate>,
 }
 
-enum LoadError {
-    /// The files are valid, but not for this program or cluster, or cannot be read.
-    Refused(String),
-    Damaged(String),
-}
-
-impl LoadError {
-    fn from_damage(reason: impl ToString) -> Self {
-        Self::Damaged(reason.to_string())
-    }
-}
-
 /// A locked directory that holds one view.
 pub struct ViewStore {
     directory: Directory,
     view: Option<View>,
     damage: Option<String>,
     served_height_file: ServedHeightFile,
-    /// The last height that an earlier run has recorded, and how long before [`Self::open`].
-    served: Option<(Height, Duration)>,
+    served_height: Option<Height>,
+    /// How long before [`Self::open`] an earlier run recorded `served_height`.
+    served_age: Duration,
     /// Numbers of the segments that the newest snapshot does not replace.
     segments: Vec<u64>,
     next_segment: u64,
@@ -77,31 +69,48 @@ pub struct ViewStore {
 }
 
 impl ViewStore {
+    /// Fails if `path` holds another cluster's snapshot. Unlike [`Self::open`], it needs no earlier
+    /// cluster file, so a caller can check `path` before it stores those there.
+    pub fn check_cluster(path: &Path, cluster: &Cluster) -> io::Result<()> {
+        let (snapshot_path, mut bytes) = (path.join(SNAPSHOT_NAME), Vec::new());
+        let result = File::open(&snapshot_path)
+            .and_then(|file| file.take(IDENTIFICATION_BYTES).read_to_end(&mut bytes))
+            .map_err(LoadError::from_damage);
+        let directory = Directory::new(path, cluster);
+        let result = result.and_then(|_| directory.list_payloads(&snapshot_path, &bytes));
+        directory.check_refusal(result).map(drop)
+    }
+
     /// Locks `path`, and loads and verifies its view. Damaged files stay until a write replaces them.
     pub fn open(path: &Path, cluster: &Cluster) -> io::Result<Self> {
         let lock = lock_data_directory(path)?;
-        let directory = Directory {
-            path: path.to_owned(),
-            cluster_id: cluster.get_file().cluster_id,
-        };
+        let directory = Directory::new(path, cluster);
         let segments = directory.list_segments()?;
-        let served_height_file = ServedHeightFile::new(path);
-        let served = served_height_file.read_height();
-        let (view, damage) = match directory.load_view(&segments, cluster) {
+        let mut served_height_file = ServedHeightFile::new(path);
+        let served_height = directory.check_refusal(served_height_file.read_height())?;
+        let served_age = served_height_file.read_age();
+        let (view, damage) = match directory
+            .check_refusal(directory.load_view(&segments, cluster))?
+        {
             Ok(view) => {
                 let height = view.as_ref().map(View::get_height).unwrap_or_default();
-                let damage = (served.filter(|(served_height, _)| *served_height > height))
-                    .map(|(served_height, _)| format!("its height is {height}, expected at least the served height {served_height}"));
+                let damage = match served_height.clone() {
+                    Ok(served_height) if served_height < height => {
+                        // The caller serves this view next, even if the disk is full.
+                        served_height_file.write_height(height).ok();
+                        None
+                    }
+                    Ok(served_height) => (served_height > height).then(|| {
+                        format!("its height is {height}, expected at least the served height {served_height}")
+                    }),
+                    Err(damage) => Some(damage),
+                };
                 (view, damage)
             }
-            Err(LoadError::Refused(reason)) => {
-                return Err(io::Error::other(format!(
-                    "data_directory {} cannot be used: {reason}",
-                    path.display()
-                )));
-            }
-            Err(LoadError::Damaged(reason)) => (None, Some(reason)),
+            Err(damage) => (None, Some(damage)),
         };
+        let served_height =
+            (served_height.ok()).filter(|height| damage.is_none() || *height > Height::default());
         let get_size = |path: PathBuf| fs::metadata(path).map(|metadata| metadata.len());
         Ok(Self {
             log_bytes: segments
@@ -119,7 +128,8 @@ impl ViewStore {
             view,
             damage,
             served_height_file,
-            served,
+            served_height,
+            served_age,
             segments,
             open_segment: None,
             snapshot_thread: None,
@@ -131,19 +141,20 @@ impl ViewStore {
         self.view.as_ref()
     }
 
-    /// Why the files that [`Self::open`] found do not hold the last served view.
+    /// Why the files that [`Self::open`] found may not hold the last served view.
     pub fn get_damage(&self) -> Option<&str> {
         self.damage.as_deref()
     }
 
-    /// An earlier run has served at least this height.
-    pub fn get_served_height(&self) -> Height {
-        self.served.unwrap_or_default().0
+    /// No earlier run has served a view above both this height and the stored view.
+    /// `None` if damage has made that height unknown.
+    pub fn get_served_height(&self) -> Option<Height> {
+        self.served_height
     }
 
     /// Returns the stored view's timestamp plus the time since it was stored, or `None` for a new directory.
     pub fn estimate_cluster_time_us(&self) -> Option<u64> {
-        let elapsed_us = self.served.unwrap_or_default().1.as_micros() as u64;
+        let elapsed_us = self.served_age.as_micros() as u64;
         let stored_us =
             (self.view.as_ref()).map(|view| view.get_certificate().get_header().timestamp_us);
         Some(stored_us.or(self.damage.is_some().then_some(0))? + elapsed_us)
@@ -266,6 +277,25 @@ struct Directory {
 }
 
 impl Directory {
+    fn new(path: &Path, cluster: &Cluster) -> Self {
+        Self {
+            path: path.to_owned(),
+            cluster_id: cluster.get_file().cluster_id,
+        }
+    }
+
+    /// The inner error describes damage.
+    fn check_refusal<T>(&self, result: Result<T, LoadError>) -> io::Result<Result<T, String>> {
+        match result {
+            Ok(value) => Ok(Ok(value)),
+            Err(LoadError::Damaged(reason)) => Ok(Err(reason)),
+            Err(LoadError::Refused(reason)) => Err(io::Error::other(format!(
+                "data_directory {} cannot be used: {reason}",
+                self.path.display()
+            ))),
+        }
+    }
+
     fn get_segment_path(&self, segment: u64) -> PathBuf {
         self.path.join(format!("{SEGMENT_PREFIX}{segment}"))
     }
@@ -368,7 +398,7 @@ impl Directory {
                 {
                     table = table.join_delta(
                         &Delta::decode(&step.delta, u32::MAX as usize)
-                            .map_err(LoadError::from_damage)?,
+                            .map_err(|error| LoadError::from_unknown_record(&path, error))?,
                     );
                     certificate = step.certificate;
                 }
@@ -386,10 +416,16 @@ impl Directory {
     fn read_steps(&self, path: &Path) -> Result<Vec<Step>, LoadError> {
         // The previous process may have ended between a write and its sync.
         let bytes = read_durable(path).map_err(|error| LoadError::Refused(error.to_string()))?;
-        let frames = FORMAT.strip_header(&bytes).map_err(|error| match error {
-            HeaderError::UnknownVersion { .. } => LoadError::Refused(error.to_string()),
-            HeaderError::Damaged { .. } => LoadError::from_damage(error),
-        })?;
+        (self.list_payloads(path, &bytes)?.into_iter())
+            .map(borsh::from_slice)
+            .collect::<io::Result<_>>()
+            .map_err(|error| LoadError::from_unknown_record(path, error))
+    }
+
+    /// Checks the cluster id in `bytes`, the contents of `path`, and returns the later frames.
+    fn list_payloads<'a>(&self, path: &Path, bytes: &'a [u8]) -> Result<Vec<&'a [u8]>, LoadError> {
+        let frames =
+            (FORMAT.strip_header(bytes)).map_err(|error| LoadError::from_header(path, error))?;
         let scan = Framing::PACKED.scan(frames);
         let Some((cluster_id, steps)) = scan
             .payloads
@@ -402,16 +438,14 @@ impl Directory {
                 path.display()
             )));
         };
-        let cluster_id: Hash = borsh::from_slice(cluster_id).map_err(LoadError::from_damage)?;
+        let cluster_id: Hash = borsh::from_slice(cluster_id)
+            .map_err(|error| LoadError::from_unknown_record(path, error))?;
         if cluster_id != self.cluster_id {
             return Err(LoadError::Refused(format!(
                 "its cluster_id is {cluster_id}, expected {}",
                 self.cluster_id
             )));
         }
-        steps
-            .iter()
-            .map(|payload| borsh::from_slice(payload).map_err(LoadError::from_damage))
-            .collect()
+        Ok(steps.to_vec())
     }
 }

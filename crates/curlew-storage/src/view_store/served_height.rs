@@ -1,6 +1,6 @@
 //! Records the height of the last served view outside the log, whose lost end looks like a torn write.
 //!
-//! The file is written after the log's sync and is not synced itself, so it is never ahead of an intact log.
+//! The file is written after the log's sync, so it is never ahead of an intact log.
 
 use std::fs::{self, File};
 use std::io;
@@ -10,8 +10,10 @@ use std::time::Duration;
 
 use curlew_types::Height;
 
-use crate::files::add_path;
-use crate::height_file::HeightRecord;
+use crate::files::{add_path, get_parent_directory, read_durable, sync_directory};
+use crate::height_file::{FILE_FORMAT, HeightRecord};
+use crate::load_error::LoadError;
+use crate::value_file::decode_value;
 
 const FILE_NAME: &str = "served-height";
 
@@ -26,11 +28,21 @@ impl ServedHeightFile {
         Self { path, file: None }
     }
 
-    /// Also returns the time since the height was written. A missing or damaged file gives `None`.
-    pub fn read_height(&self) -> Option<(Height, Duration)> {
-        let record = HeightRecord::decode(&fs::read(&self.path).ok()?).ok()?;
-        let written_at = fs::metadata(&self.path).ok()?.modified().ok()?;
-        Some((record.height, written_at.elapsed().unwrap_or_default()))
+    /// A file that is missing or empty, as before the first write, gives the lowest height.
+    pub fn read_height(&self) -> Result<Height, LoadError> {
+        match read_durable(&self.path) {
+            Ok(bytes) if !bytes.is_empty() => decode_value(&self.path, &FILE_FORMAT, &bytes),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                Err(LoadError::from_damage(error))
+            }
+            _ => Ok(Height::default()),
+        }
+    }
+
+    /// The time since the last write, or zero if that is unknown.
+    pub fn read_age(&self) -> Duration {
+        let written_at = fs::metadata(&self.path).and_then(|metadata| metadata.modified());
+        (written_at.ok().and_then(|time| time.elapsed().ok())).unwrap_or_default()
     }
 
     pub fn write_height(&mut self, height: Height) -> io::Result<()> {
@@ -42,10 +54,15 @@ impl ServedHeightFile {
             let file = match self.file.take() {
                 Some(file) => file,
                 None => {
-                    (File::options().write(true).create(true).truncate(false)).open(&self.path)?
+                    let file = (File::options().write(true).create(true).truncate(false))
+                        .open(&self.path)?;
+                    sync_directory(get_parent_directory(&self.path))?;
+                    file
                 }
             };
-            (self.file.insert(file)).write_all_at(&record.encode(), 0)
+            let file = self.file.insert(file);
+            file.write_all_at(&record.encode(), 0)?;
+            file.sync_data()
         };
         write_file().map_err(|error| add_path(error, "write", &self.path))
     }

@@ -38,6 +38,12 @@ fn write_and_export_while_another_process_holds_height_file_lock() {
     let gateway = Gateway::start(&cluster, 1, 65000, "--export --node 2");
     std::thread::sleep(Duration::from_secs(2));
     assert!(gateway.fetch_path("/ready").contains("holds no view"));
+
+    drop(gateway);
+    fs::remove_file(directory.join("10.0.0.1-179/view-10.0.1.1/served-height")).unwrap();
+    let gateway = Gateway::start(&cluster, 1, 65000, "--export --node 2");
+    gateway.process.wait_for_log("a fresh read", 1);
+    assert!(gateway.fetch_path("/ready").contains("holds no view"));
     cluster.run_testnet("heal");
     gateway.process.wait_for_log("read the certified table", 1);
 }

@@ -100,7 +100,10 @@ async fn retry_write(writer: &Writer, write: &mut Write) -> Result<WriteCommit, 
     }
 }
 
-async fn deliver_requests(cluster: &TestCluster, requests: impl IntoIterator<Item = WireRequest>) {
+pub async fn deliver_requests(
+    cluster: &TestCluster,
+    requests: impl IntoIterator<Item = WireRequest>,
+) {
     let (client, deadline) = (cluster.open_client(), tokio::time::Instant::now() + TIMEOUT);
     for request in requests {
         client
@@ -207,34 +210,20 @@ async fn revert_only_undecided_routes_of_selected_operator() {
     deliver_requests(&cluster, requests).await;
     assert_eq!(
         cluster.run_text("route export", 0),
-        "prefix,next_hop,metric\n10.1.0.0/16,192.0.2.1,0\n"
+        "prefix,next_hop,metric,last_prefix: 10.1.0.0/16\n10.1.0.0/16,192.0.2.1,0\n"
     );
 }
 
+/// A view has the timestamp of its proposal, and its votes take a round trip of at least 60 ms.
+/// So no view is ever as new as 50 ms, just as none is as new as a minute during a long stall.
 #[test]
-fn count_age_of_revert_from_present_during_stall() {
+fn count_age_of_revert_from_present_instead_of_newest_view() {
     let cluster = TestCluster::start("--nodes 4");
     let _archiver = start_archiver(&cluster, "");
-    let mut config = cluster.create_client("direct");
-    config.node_addresses = Default::default();
-    cluster.write_file("direct.toml", toml::to_string(&config).unwrap());
-    let run_revert = |age| {
-        let arguments =
-            format!("route revert --archive archive --since {age} --dry-run --config direct.toml");
-        cluster.build_command(&arguments).output().unwrap()
-    };
-    // A fresh read succeeds in a stall only if the partition has interrupted no proposal.
-    wait_until("a fresh read of a stale certificate", || {
-        cluster.run_testnet("heal");
-        cluster.retry_json("route add 10.1.0.0/16 --next-hop 192.0.2.1");
-        for region in 0..3 {
-            cluster.run_testnet(&format!("partition {region}"));
-        }
-        std::thread::sleep(Duration::from_secs(2));
-        run_revert("1h").status.success().then_some(())
-    });
-    // This period starts after the newest view.
-    let output = run_revert("1s");
+    cluster.retry_json("route add 10.1.0.0/16 --next-hop 192.0.2.1");
+    let revert = "route revert --archive archive --dry-run --since";
+    cluster.retry_json(&format!("{revert} 1h"));
+    let output = cluster.run_command(&format!("{revert} 50ms"));
     let message = String::from_utf8_lossy(&output.stderr);
     assert!(
         output.status.code() == Some(2) && message.contains("expected at most"),
@@ -335,15 +324,18 @@ async fn report_write_that_was_decided_before_its_refusal_as_applied() {
 async fn restore_no_collected_route_after_late_first_synchronization() {
     let cluster = TestCluster::start("--nodes 4");
     let key = cluster.load_config().load_operator_key().unwrap();
-    let writer = Writer::open(cluster.open_client(), key).unwrap();
     let route = Route::new(&["192.0.2.1".parse().unwrap()], 0).ok();
-    let change = PlannedChange::new("10.1.0.0/16".parse().unwrap(), route, None);
-    cluster.retry_json("route withdraw 10.1.0.0/16");
-    change_epoch(&cluster, true);
-    tokio::time::sleep_until(change.issued_at + curlew_client::SUBMIT_TIMEOUT).await;
-    let mut write = Write::new(vec![change], VersionPolicy::Timestamp);
-    let result = retry_write(&writer, &mut write).await;
-    assert!(matches!(result, Err(Error::Refused(_))), "{result:?}");
+    let issue_change = || PlannedChange::new("10.1.0.0/16".parse().unwrap(), route.clone(), None);
+    for min_delay in [curlew_client::SUBMIT_TIMEOUT, Duration::ZERO] {
+        let writer = Writer::open(cluster.open_client(), key.clone()).unwrap();
+        let change = issue_change();
+        cluster.retry_json("route withdraw 10.1.0.0/16");
+        change_epoch(&cluster, true);
+        tokio::time::sleep_until(change.issued_at + min_delay).await;
+        let mut write = Write::new(vec![change], VersionPolicy::Timestamp);
+        let result = retry_write(&writer, &mut write).await;
+        assert!(matches!(result, Err(Error::Refused(_))), "{result:?}");
+    }
 }
 
 #[test]

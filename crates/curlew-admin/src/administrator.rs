@@ -1,6 +1,8 @@
 //! An administrator key that signs at most one cluster file per epoch change.
 //!
 //! Two sets of more than half the keys share one, so at most one file of an epoch becomes valid.
+//! A key that has signed a run's plan signs nothing for an earlier run. So the latest run whose plan
+//! has reached the threshold can complete, and concurrent runs cannot divide the keys.
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -10,6 +12,9 @@ use curlew_storage::files;
 use curlew_types::{AdministratorKey, ClusterFile, Hash};
 
 use super::build_input_error;
+
+/// Orders the runs of `change-epoch`: about the Unix time of a run's start, in microseconds.
+pub type RunNumber = u64;
 
 pub struct Administrator {
     pub(crate) key: AdministratorKey,
@@ -28,19 +33,73 @@ impl Administrator {
         })
     }
 
-    /// Adds this key's signature to `file`, unless it has signed another file of that epoch.
-    pub(crate) fn sign_file(&self, file: &mut ClusterFile) -> anyhow::Result<()> {
+    /// Adds this key's signature to `file`, unless it has signed another file of that epoch or the
+    /// plan of a later run. A file that an administrator signs by hand has no `run_number`.
+    pub(crate) fn sign_file(
+        &self,
+        file: &mut ClusterFile,
+        run_number: Option<RunNumber>,
+    ) -> anyhow::Result<()> {
         if file.previous_hash.is_some() {
             // Also for a plan, so that a read-only key directory fails before any node is sealed.
-            let lock = self.open_lock_file("lock")?;
-            (lock.lock())
-                .map_err(|error| files::add_path(error, "lock", &self.record_directory))?;
+            let _lock = self.lock_records()?;
+            run_number.map_or(Ok(()), |number| self.check_reservation(file, number))?;
             if !file.is_plan() {
                 self.record_file(file)?;
             }
         }
         file.add_signature(&self.key);
         Ok(())
+    }
+
+    /// Reserves this key for `run_number`, unless it has signed a file other than `resumed_hash`.
+    pub(crate) fn reserve_key(
+        &self,
+        plan: &ClusterFile,
+        resumed_hash: Option<Hash>,
+        run_number: Option<RunNumber>,
+    ) -> anyhow::Result<()> {
+        let _lock = self.lock_records()?;
+        self.check_record(plan, resumed_hash)?;
+        if let Some(run_number) = run_number {
+            self.check_reservation(plan, run_number)?;
+            files::write_atomically(&self.get_reservation_path(plan), run_number.to_string())?;
+        }
+        Ok(())
+    }
+
+    fn get_reservation_path(&self, file: &ClusterFile) -> PathBuf {
+        self.get_record_path(file).with_extension("run")
+    }
+
+    /// Returns the latest run that has reserved this key for `file`'s epoch, or 0.
+    pub(crate) fn read_reservation(&self, file: &ClusterFile) -> anyhow::Result<RunNumber> {
+        let path = self.get_reservation_path(file);
+        if !path.try_exists()? {
+            return Ok(0);
+        }
+        Ok(files::parse_file(
+            "reservation",
+            &path,
+            str::parse::<RunNumber>,
+        )?)
+    }
+
+    fn check_reservation(&self, file: &ClusterFile, run_number: RunNumber) -> anyhow::Result<()> {
+        let reserved = self.read_reservation(file)?;
+        anyhow::ensure!(
+            run_number >= reserved,
+            "a later run of change-epoch has reserved this key (run_number is {run_number}, \
+             expected at least {reserved}): let it finish, or if it has ended, remove {}",
+            self.get_reservation_path(file).display()
+        );
+        Ok(())
+    }
+
+    fn lock_records(&self) -> anyhow::Result<File> {
+        let lock = self.open_lock_file("lock")?;
+        (lock.lock()).map_err(|error| files::add_path(error, "lock", &self.record_directory))?;
+        Ok(lock)
     }
 
     fn open_lock_file(&self, name: &str) -> anyhow::Result<File> {
@@ -67,11 +126,7 @@ impl Administrator {
     }
 
     /// Checks that this key has signed no cluster file of `file`'s epoch but the one with `allowed_hash`.
-    pub(crate) fn check_record(
-        &self,
-        file: &ClusterFile,
-        allowed_hash: Option<Hash>,
-    ) -> anyhow::Result<()> {
+    fn check_record(&self, file: &ClusterFile, allowed_hash: Option<Hash>) -> anyhow::Result<()> {
         let path = self.get_record_path(file);
         if path.try_exists()? {
             let recorded = files::parse_file("signing record", &path, ClusterFile::from_toml)?;

@@ -70,7 +70,7 @@ impl EpochChange {
                 "--force needs a plan assembled with --collect-tombstones, which makes readers replace their tables",
             ));
         }
-        let signers = Signers::load(&options)?;
+        let signers = Signers::load(&options, &file)?;
         Ok(Self {
             options,
             file,
@@ -191,6 +191,10 @@ impl EpochChange {
             Cluster::new(file.clone()).and_then(|next| previous.verify_successor(&next))
         };
         if verify(&file).is_err() {
+            if sealing.is_none() {
+                let (plan, hash) = (file.to_plan(), file.compute_hash());
+                self.signers.sign_plan(&plan, Some(hash), previous).await?;
+            }
             file = self
                 .signers
                 .sign_file(&file, &read_proof(path)?, previous)

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::process::Stdio;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Context;
 use curlew_types::{AdministratorKey, AdministratorSignature, Cluster, ClusterFile, Hash};
@@ -13,9 +13,9 @@ use tokio::process::Command;
 use tokio::time::timeout;
 
 use super::EpochChangeOptions;
-use crate::administrator::Administrator;
+use crate::administrator::{Administrator, RunNumber};
 use crate::build_input_error;
-use crate::sign::PROOF_SEPARATOR;
+use crate::sign::encode_signer_input;
 
 /// Time that the remaining commands get once the others have met the thresholds.
 const GRACE_PERIOD: Duration = Duration::from_secs(1);
@@ -24,6 +24,7 @@ pub struct Signers {
     administrators: Vec<Administrator>,
     /// Each is a program and its arguments.
     commands: Vec<Vec<String>>,
+    run_number: RunNumber,
     timeout: Duration,
     report_progress: fn(String),
     _key_locks: Vec<File>,
@@ -31,7 +32,7 @@ pub struct Signers {
 
 impl Signers {
     /// Locks the local keys against other runs.
-    pub fn load(options: &EpochChangeOptions) -> anyhow::Result<Self> {
+    pub fn load(options: &EpochChangeOptions, plan: &ClusterFile) -> anyhow::Result<Self> {
         let mut administrators = Vec::<Administrator>::new();
         for path in &options.key_files {
             let administrator = Administrator::load(path)?;
@@ -44,7 +45,13 @@ impl Signers {
                 build_input_error(format!("--signer is {command:?}, expected a command"))
             })
         });
+        // A rerun outranks this host's earlier runs, even if its clock has stepped back.
+        let mut run_number = UNIX_EPOCH.elapsed()?.as_micros() as RunNumber;
+        for administrator in &administrators {
+            run_number = run_number.max(administrator.read_reservation(plan)?.saturating_add(1));
+        }
         Ok(Self {
+            run_number,
             _key_locks: administrators
                 .iter()
                 .map(Administrator::lock_for_change)
@@ -72,8 +79,8 @@ impl Signers {
         })
     }
 
-    /// Like [`Self::sign_file`]. A key refuses if it has signed a cluster file of the plan's epoch,
-    /// unless that is the file with `resumed_hash`.
+    /// Like [`Self::sign_file`], and reserves the keys for this run. A key refuses if it has signed a
+    /// cluster file of the plan's epoch, unless that is the file with `resumed_hash`.
     pub async fn sign_plan(
         &self,
         plan: &ClusterFile,
@@ -81,14 +88,14 @@ impl Signers {
         previous: &Cluster,
     ) -> anyhow::Result<ClusterFile> {
         for administrator in &self.administrators {
-            administrator.check_record(plan, resumed_hash)?;
+            administrator.reserve_key(plan, resumed_hash, Some(self.run_number))?;
         }
         let attachment = resumed_hash.as_ref().map_or(&[][..], |hash| &hash.0);
         self.sign_file(plan, attachment, previous).await
     }
 
     /// Returns `file` with only these signers' signatures, if they meet both epochs' thresholds.
-    /// The commands check its `starting_root` against `proof`.
+    /// The commands check its `starting_root` against `proof`. [`Self::sign_plan`] must come first.
     pub async fn sign_file(
         &self,
         file: &ClusterFile,
@@ -99,12 +106,8 @@ impl Signers {
             signatures: Vec::new(),
             ..file.clone()
         };
-        if !file.is_plan() {
-            for administrator in &self.administrators {
-                administrator.check_record(&file, Some(file.compute_hash()))?;
-            }
-        }
-        let input = &[file.to_toml().as_bytes(), &[PROOF_SEPARATOR], proof].concat();
+        let input = &encode_signer_input(&file, proof, self.run_number);
+        let is_sealed = !file.is_plan() || !proof.is_empty();
         // Writes are stopped while the cluster file is signed, so the commands run concurrently.
         let mut runs: FuturesUnordered<_> = (self.commands.iter())
             .map(|command| async move { (command, run_signer(command, input).await) })
@@ -114,7 +117,7 @@ impl Signers {
             |command: &[String]| format!("--signer {:?} failed", command.join(" "));
         while !runs.is_empty() {
             let limit = match self.check_thresholds(&file, previous) {
-                Ok(()) if !file.is_plan() => GRACE_PERIOD,
+                Ok(()) if is_sealed => GRACE_PERIOD,
                 _ => self.timeout,
             };
             let Ok(Some((command, result))) = timeout(limit, runs.next()).await else {
@@ -139,7 +142,7 @@ impl Signers {
         result?;
         // Last, so that a file that the other signers refuse does not bind the local keys.
         for administrator in &self.administrators {
-            administrator.sign_file(&mut file)?;
+            administrator.sign_file(&mut file, Some(self.run_number))?;
         }
         Ok(file)
     }

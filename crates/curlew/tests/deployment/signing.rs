@@ -5,6 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use curlew_table::Table;
 use curlew_types::{ClusterFile, Hash};
 
+use crate::common::{PROGRAM, wait_until};
 use crate::fixture::Deployment;
 use crate::steps::CHANGE_EPOCH;
 
@@ -108,4 +109,67 @@ fn refuse_before_seal_if_needed_key_is_bound_or_in_use() {
     deployment.edit_file("signer.sh", "bob.key", "alice.key");
     deployment.expect_error(1, &change, "has sealed no node: --signer");
     deployment.add_route("192.0.2.1", "--config noc.toml");
+}
+
+#[test]
+fn complete_one_of_concurrent_runs_that_share_only_remote_signers() {
+    let mut deployment = Deployment::assemble();
+    deployment.run_json("admin generate-key administrator dave.key");
+    deployment.edit_file("specification.toml", "'bob", "'dave.key.pub', 'bob");
+    std::fs::remove_file(deployment.get_path("cluster.toml")).unwrap();
+    deployment.run_json("admin assemble specification.toml --output cluster.toml");
+    deployment.run_json("admin sign cluster.toml --key dave.key");
+    deployment = Deployment::start_assembled(deployment);
+    // The arguments are the run and the key. A cluster file waits until `RUN-KEY.allowed` exists.
+    let script = format!(
+        "cat > $1-$2.input\nif grep -q boot_nonce $1-$2.input; then touch $1-$2.waiting\n\
+         while [ -e $1-$2.waiting ] && [ ! -e $1-$2.allowed ]; do sleep 0.05; done; fi\n\
+         {} admin sign - --key $2.key --plan $1-reviewed.toml < $1-$2.input\n\
+         code=$?\nrm -f $1-$2.waiting\nexit $code\n",
+        shlex::try_quote(PROGRAM).unwrap()
+    );
+    deployment.write_file("signer.sh", &script);
+    for (host, run) in [(21, "alice"), (22, "bob")] {
+        deployment.assemble_plan();
+        for name in [format!("{run}.toml"), format!("{run}-reviewed.toml")] {
+            deployment.write_file(&name, &deployment.read_file("plan.toml"));
+        }
+        let change = format!(
+            "admin change-epoch {run}.toml --config noc.toml --key {run}.key --timeout-s 600 \
+             --signer 'sh signer.sh {run} carol' --signer 'sh signer.sh {run} dave'"
+        );
+        deployment.start_process(host, &change);
+        for key in ["carol", "dave"] {
+            wait_until(|| {
+                deployment
+                    .get_path(&format!("{run}-{key}.waiting"))
+                    .exists()
+            });
+        }
+    }
+    for call in ["alice-carol", "bob-dave", "alice-dave", "bob-carol"] {
+        deployment.write_file(&format!("{call}.allowed"), "");
+        wait_until(|| !deployment.get_path(&format!("{call}.waiting")).exists());
+    }
+    let log = deployment.read_file("22.log");
+    assert!(
+        !log.contains("already signed"),
+        "the keys are divided: {log}"
+    );
+    deployment.wait_until_voting(0, 2);
+}
+
+#[test]
+fn resume_run_after_later_one_was_interrupted() {
+    let deployment = Deployment::start();
+    deployment.assemble_plan();
+    let change = deployment.install_interrupting_signer();
+    deployment.write_file("later.toml", &deployment.read_file("plan.toml"));
+    deployment.expect_error(1, &change, "--signer");
+    let later_change = change
+        .replace("plan.toml", "later.toml")
+        .replace("alice", "carol");
+    deployment.expect_error(1, &later_change, "--signer");
+    std::fs::remove_file(deployment.get_path("interrupt")).unwrap();
+    assert_eq!(deployment.run_json(&change)["epoch"], 2);
 }

@@ -4,7 +4,9 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use clap::Args;
-use curlew_admin::{Administrator, check_and_sign_file, read_proof, read_signer_input};
+use curlew_admin::{
+    Administrator, SignerInput, check_and_sign_file, read_proof, read_signer_input,
+};
 use curlew_storage::files;
 use curlew_types::ClusterFile;
 use serde_json::json;
@@ -30,16 +32,18 @@ pub struct SignArguments {
 pub(super) fn sign_file(arguments: &SignArguments) -> anyhow::Result<Report> {
     let administrator = Administrator::load(&arguments.key)?;
     let is_piped = arguments.file == Path::new("-");
-    let (mut file, proof) = if is_piped {
+    let input = if is_piped {
         read_signer_input(io::stdin()).map_err(build_input_error)?
     } else {
-        let file = files::parse_file("cluster file", &arguments.file, ClusterFile::from_toml)?;
-        (file, read_proof(&arguments.file)?)
+        SignerInput {
+            file: files::parse_file("cluster file", &arguments.file, ClusterFile::from_toml)?,
+            proof: read_proof(&arguments.file)?,
+            run_number: None,
+        }
     };
-    check_and_sign_file(
+    let file = check_and_sign_file(
         &administrator,
-        &mut file,
-        &proof,
+        input,
         arguments.plan.as_deref(),
         arguments.force,
     )?;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use curlew_protocol::{Action, Event, Role, StateMachine};
-use curlew_types::{Adoption, Change};
+use curlew_types::{Adoption, Change, Decided};
 
 use crate::handover::Handover;
 use crate::jobs::JobThreads;
@@ -31,10 +31,11 @@ impl Driver {
     pub fn run(mut self) -> (Storage, Handover) {
         self.process_events();
         let status = self.machine.get_status();
+        let starting = || Decided::new_starting(&self.shared.cluster, status.table);
         let handover = Handover {
             cluster_hash: self.shared.cluster.get_hash(),
-            table: status.table,
-            view: status.view,
+            decided: status.view.map_or_else(starting, Decided::from),
+            pending: self.machine.list_pending_requests(),
             is_lost: status.role == Role::Lost,
             rate_limits: status.rate_limits,
         };

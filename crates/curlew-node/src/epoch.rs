@@ -189,13 +189,12 @@ impl Host {
             .run_until_signal(self.chain.wait_for_epoch_after(epoch));
         let standby = end.and(standby.lock().take());
         Ok(standby.map(|Standby { storage, decided }| {
-            let table = decided.get_table().clone();
             (
                 storage,
                 Handover {
                     cluster_hash: cluster.get_hash(),
-                    table,
-                    view: decided.get_view().cloned(),
+                    decided,
+                    pending: Vec::new(),
                     is_lost: true,
                     rate_limits: Default::default(),
                 },

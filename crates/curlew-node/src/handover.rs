@@ -11,7 +11,9 @@ use curlew_protocol::{DurableState, EpochChange, LogRecord, RateLimitState};
 use curlew_storage::files;
 use curlew_table::{Delta, Table};
 use curlew_types::frame::{FileFormat, Framing, HeaderError};
-use curlew_types::{BootNonce, Cluster, ClusterFile, Hash, NodeIndex, View};
+use curlew_types::{
+    BootNonce, Cluster, ClusterFile, Decided, Hash, NodeIndex, Request, StartingTable,
+};
 use parking_lot::Mutex;
 
 use crate::previous_view;
@@ -90,9 +92,8 @@ pub fn decode_stored_starts(bytes: &[u8]) -> storage::Result<Vec<StoredStart>> {
 pub struct Handover {
     pub cluster_hash: Hash,
     /// The decided table at the end of the log.
-    pub table: Table,
-    /// The view of `table`, if it has a certificate.
-    pub view: Option<View>,
+    pub decided: Decided,
+    pub pending: Vec<Request>,
     pub is_lost: bool,
     pub rate_limits: RateLimitState,
 }
@@ -101,8 +102,8 @@ impl Handover {
     pub fn from_state(state: &DurableState) -> Self {
         Self {
             cluster_hash: state.cluster_hash,
-            table: state.decided.get_table().clone(),
-            view: state.decided.get_view().cloned(),
+            decided: state.decided.clone(),
+            pending: state.pending.clone(),
             is_lost: state.is_lost,
             rate_limits: state.rate_limits.clone(),
         }
@@ -111,7 +112,7 @@ impl Handover {
     /// Returns the record that enters the epoch of `cluster` as `node`, and the resulting state.
     /// Without the starting table, the node keeps a part of it, which shortens its fetch.
     fn build_epoch_record(
-        self,
+        &self,
         stored: Vec<StoredStart>,
         cluster: &Cluster,
         node: Option<NodeIndex>,
@@ -134,12 +135,12 @@ impl Handover {
         let complete = stored
             .into_iter()
             .rev()
-            .map(|stored| build_change(&self.table, stored.delta, raised_epoch))
+            .map(|stored| build_change(self.decided.get_table(), stored.delta, raised_epoch))
             .find(|(_, table)| table.get_root() == starting_root);
         let (change, table) = match complete {
             Some(complete) => complete,
             None if raised_epoch.is_some() => (EpochChange::Discard, Table::default()),
-            None => build_change(&self.table, Delta::default(), None),
+            None => build_change(self.decided.get_table(), Delta::default(), None),
         };
         let record = LogRecord::Epoch {
             cluster_hash: cluster.get_hash(),
@@ -147,7 +148,7 @@ impl Handover {
             is_lost,
         };
         let state = DurableState {
-            rate_limits: self.rate_limits,
+            rate_limits: self.rate_limits.clone(),
             ..DurableState::new_epoch(cluster, table, is_lost)
         };
         (record, state)
@@ -164,12 +165,10 @@ impl Handover {
         let has_file = disk.has_file(FILE_NAME)?;
         let bytes = has_file.then(|| disk.read_durable(FILE_NAME)).transpose()?;
         let stored = decode_stored_starts(&bytes.unwrap_or_default())?;
-        let member_view = node.and(self.view.clone());
         let (record, state) = self.build_epoch_record(stored, cluster, node);
-        if let Some(view) = member_view
-            && state.decided.get_height() < cluster.get_starting_height()
-        {
-            previous_view::save_view(&*disk, &view)?;
+        if node.is_some() && state.decided.get_height() < cluster.get_starting_height() {
+            let requests = self.pending.iter().map(|request| &**request);
+            previous_view::save_view(&*disk, &StartingTable::new(self.decided, requests))?;
         }
         // The new rates must not apply to the time before this record.
         storage.commit_records(&[record, LogRecord::RateLimits(state.rate_limits.clone())])?;

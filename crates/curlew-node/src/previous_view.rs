@@ -1,5 +1,5 @@
-//! The last view of a member that has entered an epoch without its starting table. If the other
-//! members are lost before it has fetched that table, a forced recovery starts from this view.
+//! The last decided table and votes of a member that has entered an epoch without its starting table.
+//! If the other members are lost before it has fetched that table, a forced recovery starts from these.
 
 use std::io;
 use std::path::Path;
@@ -7,34 +7,44 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_storage::files;
-use curlew_types::backup::{decode_backup, encode_backup};
-use curlew_types::{Cluster, View};
+use curlew_table::Table;
+use curlew_types::frame::FileFormat;
+use curlew_types::{Cluster, StartingTable};
 
 use crate::NodeConfig;
 use crate::shared::Shared;
 use crate::storage::Disk;
 use crate::threads::exit_with_failure;
 
-/// Has the format of a backup.
+const FORMAT: FileFormat = FileFormat {
+    name: "previous view",
+    magic: *b"CURLEWPV",
+    version: 1,
+};
 const FILE_NAME: &str = "previous-view";
 const TEMPORARY_FILE_NAME: &str = "previous-view.tmp";
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-pub(crate) fn save_view(disk: &dyn Disk, view: &View) -> io::Result<()> {
+pub(crate) fn save_view(disk: &dyn Disk, accepted: &StartingTable) -> io::Result<()> {
+    // Neither a part of a starting table nor an empty disk replaces the file.
+    if accepted.view.get_height().epoch == 0
+        || (accepted.view.get_view().is_none() && accepted.table == Table::default())
+    {
+        return Ok(());
+    }
     let mut file = disk.create_file(TEMPORARY_FILE_NAME)?;
-    file.write_at(0, &encode_backup(view))?;
+    file.write_at(0, &[FORMAT.encode_header(), accepted.encode()].concat())?;
     file.sync_data()?;
     disk.rename_file(TEMPORARY_FILE_NAME, FILE_NAME)?;
     disk.sync_directory()
 }
 
-/// Returns `None` unless the file holds a valid view of one of `cluster`'s epochs.
-pub(crate) fn load_view(directory: &Path, cluster: &Cluster) -> io::Result<Option<View>> {
+/// Returns `None` unless the file holds a valid table of one of `cluster`'s epochs.
+pub(crate) fn load_view(directory: &Path, cluster: &Cluster) -> io::Result<Option<StartingTable>> {
     let path = directory.join(FILE_NAME);
     match std::fs::read(&path) {
-        Ok(bytes) => {
-            Ok((cluster.iter_epochs()).find_map(|epoch| decode_backup(&bytes, epoch).ok()))
-        }
+        Ok(bytes) => Ok((FORMAT.strip_header(&bytes).ok())
+            .and_then(|body| StartingTable::decode(body, cluster).ok())),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(error) => Err(files::add_path(error, "read", &path)),
     }

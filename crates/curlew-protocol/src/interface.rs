@@ -41,6 +41,8 @@ pub trait StateMachine: Send {
     /// Returns the monotonic time at which [`Event::Timer`] is due. It may be in the past.
     fn get_deadline(&self) -> Duration;
     fn get_status(&self) -> Status;
+    /// Returns the undecided requests that the node has voted for.
+    fn list_pending_requests(&self) -> Vec<Request>;
 }
 
 #[derive(Debug)]

@@ -68,9 +68,12 @@ impl Decided {
         }
     }
 
-    /// Returns no bytes for a starting table.
+    /// For a starting table, encodes its epoch.
     pub fn encode_certificate(&self) -> Vec<u8> {
-        (self.get_view()).map_or_else(Vec::new, |view| encode_borsh(view.get_certificate()))
+        match self {
+            Self::Starting { epoch, .. } => encode_borsh(epoch),
+            Self::Certified(view) => encode_borsh(view.get_certificate()),
+        }
     }
 
     pub fn get_wire_certificate(&self) -> Option<WireCertificate> {
@@ -84,8 +87,10 @@ pub fn decode_optional_certificate(
     bytes: &[u8],
     cluster: &Cluster,
 ) -> Result<(Option<Certificate>, Height)> {
-    if bytes.is_empty() {
-        return Ok((None, cluster.get_starting_height()));
+    if let Ok(epoch) = borsh::from_slice(bytes) {
+        let height = cluster.select_epoch_number(epoch).get_starting_height();
+        check_range("epoch", epoch, height.epoch, height.epoch)?;
+        return Ok((None, height));
     }
     let wire: WireCertificate =
         borsh::from_slice(bytes).map_err(|error| Error::new_malformed("certificate", error))?;

@@ -5,9 +5,11 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use curlew_table::Table;
 
+use crate::backup::{decode_table, encode_table};
 use crate::{
     AdministratorKey, AdministratorSignature, Cluster, ClusterFile, Decided, Domain, Error, Hash,
-    Height, NodeIndex, NodeKey, Result, WireRequest, remove_redundant_requests,
+    Height, NodeIndex, NodeKey, Result, WireRequest, decode_optional_certificate, encode_borsh,
+    remove_redundant_requests, verify_pending_requests,
 };
 
 /// Identifies one process, which enters each epoch at most once.
@@ -70,6 +72,26 @@ impl StartingTable {
             pending,
             table,
         }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let records = encode_table(self.view.get_table());
+        encode_borsh(&(self.view.encode_certificate(), records, &self.pending))
+    }
+
+    /// Verifies the result of [`Self::encode`] in any of `cluster`'s epochs. Omits the requests that
+    /// `cluster` does not authorize.
+    pub fn decode(bytes: &[u8], cluster: &Cluster) -> Result<Self> {
+        let (certificate, records, pending): (Vec<u8>, Vec<u8>, Vec<WireRequest>) =
+            borsh::from_slice(bytes).map_err(|error| Error::new_malformed("table", error))?;
+        let (certificate, Height { epoch, .. }) =
+            decode_optional_certificate(&certificate, cluster)?;
+        let table = decode_table(&records)?;
+        let view = Decided::new(certificate, table, cluster.select_epoch_number(epoch))?;
+        let is_valid = |request: &&WireRequest| {
+            verify_pending_requests(std::slice::from_ref(request), cluster, epoch).is_ok()
+        };
+        Ok(Self::new(view, pending.iter().filter(is_valid)))
     }
 }
 

@@ -50,8 +50,8 @@ pub use proposal::{SignedProposal, compute_batch_hash};
 pub use receipt::{Outcome, ProvenUpdates, Receipt, VerifiedReceipt};
 pub use request::{
     Author, MAX_REQUEST_BYTES, MAX_REQUEST_UPDATE_COUNT, Request, WireRequest,
-    remove_redundant_requests, sign_boot_request, sign_request, sign_request_with, verify_request,
-    verify_requests,
+    remove_redundant_requests, sign_boot_request, sign_request, sign_request_with,
+    verify_pending_requests, verify_request, verify_requests,
 };
 pub use starting_root::{
     SignedSealReply, decode_proof_height, encode_starting_root_proof, verify_starting_root,

@@ -217,6 +217,10 @@ impl<F: FnMut(&mut Replica, Now, Message) -> Vec<Action> + Send> StateMachine fo
         self.replica.get_deadline()
     }
 
+    fn list_pending_requests(&self) -> Vec<curlew_types::Request> {
+        self.replica.list_pending_requests()
+    }
+
     fn get_status(&self) -> Status {
         self.replica.get_status()
     }

@@ -5,12 +5,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use curlew_storage::files;
-use curlew_table::{Delta, Table};
 use curlew_types::frame::FileFormat;
-use curlew_types::{
-    Cluster, Decided, Hash, StartingTable, WireRequest, decode_optional_certificate, encode_borsh,
-    verify_requests,
-};
+use curlew_types::{Cluster, StartingTable};
 
 const FORMAT: FileFormat = FileFormat {
     name: "collected table",
@@ -27,14 +23,7 @@ pub fn store_collected(
     cluster: &Cluster,
     collected: &StartingTable,
 ) -> io::Result<()> {
-    let StartingTable { view, pending, .. } = collected;
-    let records = view.get_table().diff(&Table::default()).encode();
-    let body = encode_borsh(&(
-        cluster.get_hash(),
-        view.encode_certificate(),
-        records,
-        pending,
-    ));
+    let body = [&cluster.get_hash().0[..], &collected.encode()].concat();
     let path = get_collected_path(plan_file);
     let new_path = path.with_added_extension("new");
     std::fs::remove_file(&new_path).ok();
@@ -46,26 +35,19 @@ pub fn store_collected(
 pub fn load_collected(
     plan_file: &Path,
     cluster: &Cluster,
-) -> anyhow::Result<Option<(Decided, Vec<WireRequest>)>> {
+) -> anyhow::Result<Option<StartingTable>> {
     let path = get_collected_path(plan_file);
     let load = || {
         let bytes = match std::fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             result => result?,
         };
-        let (cluster_hash, certificate, records, pending): (
-            Hash,
-            Vec<u8>,
-            Vec<u8>,
-            Vec<WireRequest>,
-        ) = borsh::from_slice(FORMAT.strip_header(&bytes)?)?;
-        if cluster_hash != cluster.get_hash() {
+        let (cluster_hash, body) =
+            (FORMAT.strip_header(&bytes)?.split_first_chunk()).context("it is truncated")?;
+        if *cluster_hash != cluster.get_hash().0 {
             return Ok(None);
         }
-        verify_requests(pending.clone(), cluster)?;
-        let (certificate, _) = decode_optional_certificate(&certificate, cluster)?;
-        let table = Table::default().join_delta(&Delta::decode(&records, u32::MAX as usize)?);
-        anyhow::Ok(Some((Decided::new(certificate, table, cluster)?, pending)))
+        anyhow::Ok(Some(StartingTable::decode(body, cluster)?))
     };
     load().with_context(|| {
         format!(

@@ -11,8 +11,8 @@ use curlew_rpc::transport::Channel;
 use curlew_table::Table;
 use curlew_types::{
     BootNonce, Cluster, ClusterFile, Decided, Height, NodeIndex, Seal, SealReplies, SealReply,
-    SignedSealReply, StartingTable, WireRequest, compute_quorum, encode_borsh,
-    encode_starting_root_proof, verify_requests,
+    SignedSealReply, StartingTable, compute_quorum, encode_borsh, encode_starting_root_proof,
+    verify_requests,
 };
 use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
@@ -28,7 +28,9 @@ use super::calls::{
 use super::collected::load_collected;
 use super::host::Host;
 use super::signers::Signers;
-use super::survey::{HostState, UNREACHABLE_TIMEOUT, is_reachable, probe_hosts, survey_hosts};
+use super::survey::{
+    HostState, RequestsByEpoch, UNREACHABLE_TIMEOUT, is_reachable, probe_hosts, survey_hosts,
+};
 use crate::{Error, build_input_error, check_credential, read_backup};
 
 /// Time that members beyond the quorum get to check the plan.
@@ -58,8 +60,8 @@ pub struct Coordinator {
     views: watch::Sender<Decided>,
     /// A member that already holds this table gets only the difference from it.
     base_table: Table,
-    /// The pending requests that earlier runs of a forced change have collected.
-    collected_requests: Vec<WireRequest>,
+    /// The pending requests that the survey and earlier runs of a forced change have collected.
+    collected_requests: RequestsByEpoch,
     is_forced: bool,
     timeout: Duration,
     report_progress: fn(String),
@@ -115,6 +117,7 @@ async fn find_newest_table(
     plan: &ClusterFile,
     hosts: &[Host],
     collected_table: Option<Decided>,
+    requests: &mut RequestsByEpoch,
     options: &EpochChangeOptions,
 ) -> anyhow::Result<(Option<Decided>, Vec<HostState>)> {
     let cluster = client.get_cluster();
@@ -126,7 +129,15 @@ async fn find_newest_table(
     check_succession(plan, client.get_cluster())?;
     // The probes may have added the earlier epoch of a survivor's view.
     let cluster = &client.get_connector().get_chain().get_newest();
-    let states = survey_hosts(hosts, reachability, &mut newest, cluster, options.timeout).await;
+    let states = survey_hosts(
+        hosts,
+        reachability,
+        &mut newest,
+        requests,
+        cluster,
+        options.timeout,
+    )
+    .await;
     for (host, state) in hosts.iter().zip(&states) {
         match state {
             HostState::Failed(failure) if options.is_forced => {
@@ -215,7 +226,11 @@ impl Coordinator {
             }
         }
         let collected = (options.is_forced).then(|| load_collected(&options.plan_file, &cluster));
-        let (collected_table, collected_requests) = collected.transpose()?.flatten().unzip();
+        let mut collected_requests = RequestsByEpoch::new();
+        let collected_table = collected.transpose()?.flatten().map(|collected| {
+            collected_requests.insert(collected.view.get_height().epoch, collected.pending);
+            collected.view
+        });
         let (views, host_states) = match view_watch {
             Ok(view_watch) if view_watch.get_view().get_height().epoch == cluster.get_epoch() => {
                 let views = watch::Sender::new(view_watch.get_view().clone().into());
@@ -223,8 +238,15 @@ impl Coordinator {
                 (views, None)
             }
             view_watch => {
-                let (newest, states) =
-                    find_newest_table(client, plan, &hosts, collected_table, options).await?;
+                let (newest, states) = find_newest_table(
+                    client,
+                    plan,
+                    &hosts,
+                    collected_table,
+                    &mut collected_requests,
+                    options,
+                )
+                .await?;
                 let height = newest.as_ref().map(Decided::get_height);
                 // An epoch that has certified no view ends with its own starting table.
                 if height.is_none()
@@ -244,7 +266,7 @@ impl Coordinator {
             members,
             views,
             base_table: Table::default(),
-            collected_requests: collected_requests.unwrap_or_default(),
+            collected_requests,
             timeout: options.timeout,
             is_forced: options.is_forced,
             report_progress: options.report_progress,
@@ -558,13 +580,14 @@ impl Coordinator {
             self.cluster.get_quorum(),
             view.get_height()
         ));
+        let collected = self.collected_requests.get(&view.get_height().epoch);
         Ok(SealedEpoch {
             starting_table: StartingTable::new(
                 view,
                 pending_by_node
                     .values()
                     .flatten()
-                    .chain(&self.collected_requests),
+                    .chain(collected.into_iter().flatten()),
             ),
             signed_replies: Vec::from_iter(signed_replies),
         })

@@ -9,7 +9,7 @@ use curlew_rpc::transport::Channel;
 use curlew_table::{KeyRange, Table};
 use curlew_types::{
     AdministratorKey, Certificate, Cluster, CoordinatorToken, Decided, Height, NodeInfo,
-    decode_optional_certificate, encode_borsh,
+    WireRequest, decode_optional_certificate, encode_borsh, verify_pending_requests,
 };
 use tonic::metadata::BinaryMetadataValue;
 use tonic::service::Interceptor;
@@ -45,6 +45,8 @@ pub struct Host {
 pub struct PinnedTable {
     certificate: Option<Certificate>,
     pub height: Height,
+    /// The host's votes in the table's epoch, if it has left that epoch.
+    pub pending: Vec<WireRequest>,
 }
 
 impl Host {
@@ -101,10 +103,16 @@ impl Host {
             .pin_table(proto::PinTableRequest {})
             .await?
             .into_inner();
+        if !response.has_table {
+            return Ok(None);
+        }
         let (certificate, height) = decode_optional_certificate(&response.certificate, cluster)?;
-        Ok(response.has_table.then_some(PinnedTable {
+        let pending: Vec<WireRequest> = borsh::from_slice(&response.pending)?;
+        verify_pending_requests(&pending, cluster, height.epoch)?;
+        Ok(Some(PinnedTable {
             certificate,
             height,
+            pending,
         }))
     }
 
@@ -116,6 +124,7 @@ impl Host {
         cluster: &Cluster,
         timeout: Duration,
     ) -> anyhow::Result<Decided> {
+        let cluster = cluster.select_epoch_number(pinned.height.epoch);
         let file = cluster.get_file();
         let root = (pinned.certificate.as_ref()).map_or(file.starting_root, |certificate| {
             certificate.get_header().root

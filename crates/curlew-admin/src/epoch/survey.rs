@@ -1,10 +1,11 @@
 //! Finds the newest table that any reachable node or standby holds.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use curlew_client::chain::ClusterChain;
-use curlew_types::{Cluster, Decided, Height};
+use curlew_types::{Cluster, Decided, Height, WireRequest};
 use futures::future::join_all;
 
 use super::calls::{describe_failure, retry_call};
@@ -12,6 +13,10 @@ use super::host::Host;
 
 /// A host that answers no call for this long is unreachable.
 pub const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Pending requests by the epoch of their voter's table. They are joined only into a table of that
+/// epoch: a later one holds all of them that were saved, and may lack the tombstones that outrank them.
+pub type RequestsByEpoch = BTreeMap<u64, Vec<WireRequest>>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum HostState {
@@ -41,11 +46,13 @@ pub async fn probe_hosts(hosts: &[Host], chain: &ClusterChain) -> Vec<bool> {
     join_all(probes).await
 }
 
-/// Raises `newest` to the newest table of the reachable `hosts`, and returns the state of each.
+/// Raises `newest` to the newest table of the reachable `hosts`, adds their votes of earlier epochs
+/// to `requests`, and returns the state of each.
 pub async fn survey_hosts(
     hosts: &[Host],
     reachability: Vec<bool>,
     newest: &mut Option<Decided>,
+    requests: &mut RequestsByEpoch,
     cluster: &Cluster,
     timeout: Duration,
 ) -> Vec<HostState> {
@@ -72,6 +79,9 @@ pub async fn survey_hosts(
     let mut tables: Vec<_> = (tables.into_iter().enumerate())
         .filter_map(|(index, pinned)| Some((index, pinned?)))
         .collect();
+    for (_, pinned) in &mut tables {
+        (requests.entry(pinned.height.epoch).or_default()).append(&mut pinned.pending);
+    }
     tables.sort_by_key(|(_, pinned)| Reverse(pinned.height));
     for (index, pinned) in tables {
         if newest.as_ref().map(Decided::get_height) >= Some(pinned.height) {

@@ -11,7 +11,7 @@ use curlew_rpc::proto::{self, COORDINATOR_TOKEN_KEY, CertifiedDelta};
 use curlew_table::{Delta, Table};
 use curlew_types::{
     BootNonce, Cluster, ClusterFile, CoordinatorToken, NodeKey, NodeKeys, Seal, SignedSealReply,
-    decode_optional_certificate, verify_requests,
+    WireRequest, decode_optional_certificate, verify_pending_requests,
 };
 use parking_lot::Mutex;
 use tonic::service::Routes;
@@ -123,18 +123,19 @@ impl EpochsService {
         matches!(&self.participant, Participant::Member(shared) if shared.get_status().protocol.role == Role::Lost)
     }
 
-    /// Returns the newest table from which an epoch change can start.
-    fn find_newest_table(&self) -> StepResult<Option<Decided>> {
+    /// Returns the newest table from which an epoch change can start, and the votes that no seal
+    /// reply holds because they are of an earlier epoch.
+    fn find_newest_table(&self) -> StepResult<Option<(Decided, Vec<WireRequest>)>> {
         let (decided, _) = self.get_decided()?;
         if decided.get_height() < self.cluster.get_starting_height() {
-            let view =
+            let previous =
                 previous_view::load_view(&self.config.data_directory, &self.chain.get_newest())?;
-            return Ok(view.map(Decided::from));
+            return Ok(previous.map(|previous| (previous.view, previous.pending)));
         }
         let is_lost = self.is_lost_member() || matches!(self.participant, Participant::Standby(_));
         // An empty disk equals the starting table of epoch 1, but it is no survivor.
         let is_empty = decided.get_view().is_none() && *decided.get_table() == Table::default();
-        Ok((!is_lost || !is_empty).then_some(decided))
+        Ok((!is_lost || !is_empty).then_some((decided, Vec::new())))
     }
 
     /// Returns the table of `message` and its delta, unless `decided` is at least as high.
@@ -153,7 +154,11 @@ impl EpochsService {
         let delta = decode_delta(&message.delta)?;
         let table = decided.get_table().join_delta(&delta);
         Ok(Some((
-            Decided::new(certificate, table, &self.cluster)?,
+            Decided::new(
+                certificate,
+                table,
+                cluster.select_epoch_number(height.epoch),
+            )?,
             delta,
         )))
     }
@@ -221,13 +226,14 @@ impl Epochs for EpochsService {
         _: Request<proto::PinTableRequest>,
     ) -> Result<Response<proto::PinTableResponse>, Status> {
         self.run_step(|service| {
-            let Some(decided) = service.find_newest_table()? else {
+            let Some((decided, pending)) = service.find_newest_table()? else {
                 return Ok(proto::PinTableResponse::default());
             };
             *service.pinned_table.lock() = decided.get_table().clone();
             Ok(proto::PinTableResponse {
                 has_table: true,
                 certificate: decided.encode_certificate().into(),
+                pending: super::encode_field(&pending),
             })
         })
         .await
@@ -287,12 +293,13 @@ impl Epochs for EpochsService {
             let (decided, is_durable) = service.get_decided()?;
             let newer =
                 service.build_decided(&decided, &message.decided.ok_or("decided is missing")?)?;
-            let table = newer
-                .as_ref()
-                .map_or(decided.get_table(), |(newer, _)| newer.get_table());
-            let pending = verify_requests(borsh::from_slice(&message.pending)?, &service.cluster)?;
-            let table =
-                table.join_records(pending.iter().flat_map(|request| request.iter_records()));
+            let base = newer.as_ref().map_or(&decided, |(newer, _)| newer);
+            let pending: Vec<WireRequest> = borsh::from_slice(&message.pending)?;
+            let newest = service.chain.get_newest();
+            let cluster = newest.select_epoch(service.cluster.get_hash());
+            verify_pending_requests(&pending, cluster, base.get_height().epoch)?;
+            let table = (base.get_table())
+                .join_records(pending.iter().flat_map(|request| request.iter_records()));
             let starting_table = (message.raised_minimum_request_epoch)
                 .map_or(table.clone(), |epoch| table.remove_tombstones(epoch));
             let (actual, expected) = (

@@ -360,6 +360,10 @@ impl StateMachine for Replica {
         (deadlines.into_iter().flatten()).fold(self.next_poll_at, Duration::min)
     }
 
+    fn list_pending_requests(&self) -> Vec<Request> {
+        self.safety.iter_pending_requests().cloned().collect()
+    }
+
     fn get_status(&self) -> Status {
         let (context, links) = (&self.context, &self.dissemination.links);
         let decided = self.safety.get_decided();

@@ -201,6 +201,13 @@ impl Cluster {
             .unwrap_or(self)
     }
 
+    /// Returns the file of `epoch`, or else this one.
+    pub fn select_epoch_number(&self, epoch: u64) -> &Self {
+        self.iter_epochs()
+            .find(|cluster| cluster.get_epoch() == epoch)
+            .unwrap_or(self)
+    }
+
     /// Checks that a message's `cluster_hash` names this file.
     pub fn check_hash(&self, cluster_hash: Hash) -> Result<()> {
         if cluster_hash != self.hash {

@@ -92,22 +92,36 @@ pub fn sign_boot_request(
 }
 
 pub fn verify_request(request: WireRequest, cluster: &Cluster) -> Result<Request> {
-    check_requests(std::slice::from_ref(&request), cluster)?;
+    check_requests(std::slice::from_ref(&request), cluster, cluster)?;
     Ok(Request(request))
 }
 
 /// Verifies all operator signatures in one batch. Succeeds exactly if [`verify_request`] succeeds
 /// for every request.
 pub fn verify_requests(requests: Vec<WireRequest>, cluster: &Cluster) -> Result<Vec<Request>> {
-    check_requests(&requests, cluster)?;
+    check_requests(&requests, cluster, cluster)?;
     Ok(requests.into_iter().map(Request).collect())
 }
 
-fn check_requests(requests: &[WireRequest], cluster: &Cluster) -> Result<()> {
+/// Like [`verify_requests`], for requests that are joined into a table of `table_epoch`. A later
+/// tombstone collection does not expire them, since that table still has its tombstones.
+pub fn verify_pending_requests(
+    requests: &[WireRequest],
+    cluster: &Cluster,
+    table_epoch: u64,
+) -> Result<()> {
+    check_requests(requests, cluster, cluster.select_epoch_number(table_epoch))
+}
+
+fn check_requests(
+    requests: &[WireRequest],
+    cluster: &Cluster,
+    table_cluster: &Cluster,
+) -> Result<()> {
     let verifier = cluster.get_verifier();
     let mut batch = Vec::with_capacity(requests.len());
     for request in requests {
-        check_epoch(request.get_epoch(), cluster)?;
+        check_epoch(request.get_epoch(), table_cluster)?;
         let message = build_message(cluster, request.get_body_hash());
         let signature = request.get_signature();
         match request.get_kind() {

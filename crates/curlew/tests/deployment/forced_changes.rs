@@ -1,6 +1,7 @@
 //! A forced change keeps everything that a reachable node holds, and every epoch can end.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use curlew_client::ClientConfig;
 use curlew_node::storage::{FileDisk, Storage, StorageOptions};
@@ -47,6 +48,52 @@ impl Deployment {
         wait_until(|| self.fetch_json(host, "/v1/status")["state"] == "lost");
     }
 
+    /// Host 0 has voted for the route of `address`, and crashed before the certificate arrived.
+    fn append_vote(&self, address: &str, client_file: &str) {
+        let config = ClientConfig::load(&self.get_path(client_file)).unwrap();
+        let cluster = Arc::new(config.load_cluster().unwrap());
+        let update = Update {
+            prefix: format!("{address}/32").parse().unwrap(),
+            version: 1,
+            route: Some(Route::new(&[[198, 51, 100, 1].into()], 0).unwrap()),
+        };
+        let request =
+            sign_request(&cluster, &config.load_operator_key().unwrap(), &[update]).unwrap();
+        let disk = Arc::new(FileDisk::open(&self.get_path("data-0")).unwrap());
+        let (mut storage, state) =
+            Storage::open(disk, &cluster, StorageOptions::new(rand::random())).unwrap();
+        let height = state.signed_height.max(state.decided.get_height());
+        let height = Height {
+            sequence: height.sequence + 1,
+            ..height
+        };
+        storage
+            .commit_records(&[LogRecord::Vote {
+                height,
+                requests: vec![request],
+            }])
+            .unwrap();
+    }
+
+    fn collect_tombstones(&self) {
+        self.assemble_plan_with("--collect-tombstones");
+        self.run_json(&format!("{CHANGE_EPOCH} --key bob.key"));
+    }
+
+    /// Moves hosts 0, 1, 4 and 5 to an epoch with two wrong `peer_address` values.
+    fn enter_epoch_without_quorum(&mut self) {
+        (4..6).for_each(|host| self.start_standby(host));
+        self.write_specification(&[0, 1, 4, 5], &["noc"]);
+        for host in 4..6 {
+            let [actual, unused] = [host, host + 2].map(|host| self.get_addresses(host));
+            self.edit_file("specification.toml", &actual[0], &unused[0]);
+        }
+        self.assemble_plan();
+        self.start_process(21, &format!("{CHANGE_EPOCH} --key bob.key"));
+        wait_until(|| self.get_path("noc-state/epoch-2.toml").exists());
+        self.kill_process(21);
+    }
+
     fn force_change(&self, options: &str) {
         self.run_json(&format!("{CHANGE_EPOCH} --key bob.key --force {options}"));
     }
@@ -81,31 +128,7 @@ fn keep_vote_of_restarted_survivor_below_client_height() {
     deployment.add_route("192.0.2.3", "--config noc.toml");
     deployment.plan_recovery();
 
-    // The survivor has voted for a request, and crashed before the certificate arrived.
-    let config = ClientConfig::load(&deployment.get_path("noc.toml")).unwrap();
-    let cluster = Arc::new(config.load_cluster().unwrap());
-    let update = Update {
-        prefix: "192.0.2.2/32".parse().unwrap(),
-        version: 1,
-        route: Some(Route::new(&[[198, 51, 100, 1].into()], 0).unwrap()),
-    };
-    let request = sign_request(&cluster, &config.load_operator_key().unwrap(), &[update]).unwrap();
-    let disk = Arc::new(FileDisk::open(&deployment.get_path("data-0")).unwrap());
-    let (mut storage, state) =
-        Storage::open(disk, &cluster, StorageOptions::new(rand::random())).unwrap();
-    let height = state.signed_height.max(state.decided.get_height());
-    let height = Height {
-        sequence: height.sequence + 1,
-        ..height
-    };
-    storage
-        .commit_records(&[LogRecord::Vote {
-            height,
-            requests: vec![request],
-        }])
-        .unwrap();
-    drop(storage);
-
+    deployment.append_vote("192.0.2.2", "noc.toml");
     deployment.start_node(0);
     deployment.wait_for_route(0, "192.0.2.1");
     // The first run collects the vote. The survivor has lost its disk before the second.
@@ -165,19 +188,89 @@ fn recover_from_survivor_that_missed_tombstone_collection() {
 }
 
 #[test]
+fn keep_authorized_votes_of_survivor_that_missed_epoch() {
+    let mut deployment = Deployment::start_with_backup();
+    deployment.kill_process(0);
+    deployment.append_vote("192.0.2.2", "noc.toml");
+    deployment.append_vote("192.0.2.3", "lab.toml");
+    deployment.write_specification(&[0, 1, 2, 3], &["noc"]);
+    deployment.collect_tombstones();
+    deployment.plan_recovery();
+    deployment.start_node(0);
+    deployment.wait_for_route(0, "192.0.2.1");
+    // The second run has only what the first has collected.
+    let change = deployment.install_interrupting_signer() + " --force";
+    deployment.expect_error(1, &change, "--signer");
+    deployment.replace_disk(0);
+    deployment.force_change("");
+    deployment.expect_route("192.0.2.2");
+    deployment.expect_exit_code(3, "route get 192.0.2.3/32 --config noc.toml");
+}
+
+#[test]
+fn restore_no_collected_route_from_vote_of_earlier_epoch() {
+    let mut deployment = Deployment::start_with_backup();
+    deployment.kill_process(0);
+    deployment.append_vote("192.0.2.2", "noc.toml");
+    deployment.run_json("route withdraw 192.0.2.2/32 --config noc.toml");
+    deployment.collect_tombstones();
+    deployment.run_json("admin backup later-backup --config noc.toml");
+    deployment.plan_recovery();
+    deployment.start_node(0);
+    deployment.wait_for_route(0, "192.0.2.1");
+    deployment.force_change("--backup later-backup");
+    deployment.expect_exit_code(3, "route get 192.0.2.2/32 --config noc.toml");
+}
+
+#[test]
+fn recover_from_starting_table_of_earlier_epoch() {
+    let mut deployment = Deployment::start_with_backup();
+    // Without host 1, the quorum that stores the starting table includes host 0.
+    deployment.kill_process(1);
+    deployment.enter_epoch_without_quorum();
+    deployment.wait_for_log(0, "entered a new epoch");
+    deployment.kill_process(0);
+    deployment.start_standby(6);
+    deployment.write_specification(&[0, 4, 5, 6], &["noc"]);
+    deployment.assemble_plan_with("--collect-tombstones");
+    deployment.force_change("");
+
+    (2..7).for_each(|host| deployment.kill_process(host));
+    (8..11).for_each(|host| deployment.start_standby(host));
+    deployment.write_specification(&[0, 8, 9, 10], &["noc"]);
+    deployment.assemble_plan_with("--collect-tombstones");
+    deployment.start_node(0);
+    wait_until(|| !deployment.fetch_json(0, "/v1/status").is_null());
+    let output = deployment.run_once(&format!("{CHANGE_EPOCH} --key bob.key --force"));
+    assert!(output.status.success(), "{output:?}");
+    deployment.expect_route("192.0.2.1");
+}
+
+/// An open bug: these nodes cannot tell their removal from a power loss during a partition.
+#[test]
+#[should_panic(expected = "the removed nodes have issued a receipt")]
+fn issue_no_receipt_from_removed_nodes_that_reach_no_later_node() {
+    let mut deployment = Deployment::start_with_backup();
+    deployment.plan_recovery();
+    deployment.force_change("");
+    for host in [0, 4, 5, 6] {
+        deployment.kill_process(host);
+    }
+    (1..4).for_each(|host| deployment.start_node(host));
+    let (write, started_at) = (
+        "route add 192.0.2.2/32 --next-hop 198.51.100.1 --config lab.toml",
+        Instant::now(),
+    );
+    while started_at.elapsed() < Duration::from_secs(120) {
+        let is_saved = deployment.run_once(write).status.success();
+        assert!(!is_saved, "the removed nodes have issued a receipt");
+    }
+}
+
+#[test]
 fn leave_epoch_that_has_certified_no_view() {
     let mut deployment = Deployment::start_with_backup();
-    (4..6).for_each(|host| deployment.start_standby(host));
-    deployment.write_specification(&[0, 1, 4, 5], &["noc"]);
-    for host in 4..6 {
-        let [actual, unused] = [host, host + 2].map(|host| deployment.get_addresses(host));
-        deployment.edit_file("specification.toml", &actual[0], &unused[0]);
-    }
-    deployment.assemble_plan();
-    deployment.start_process(21, &format!("{CHANGE_EPOCH} --key bob.key"));
-    wait_until(|| deployment.get_path("noc-state/epoch-2.toml").exists());
-    deployment.kill_process(21);
-
+    deployment.enter_epoch_without_quorum();
     deployment.write_specification(&[0, 1, 4, 5], &["noc"]);
     deployment.assemble_plan();
     let change = deployment.install_interrupting_signer();

@@ -184,6 +184,10 @@ impl StateMachine for EditingNode {
         self.replica.get_deadline()
     }
 
+    fn list_pending_requests(&self) -> Vec<curlew_types::Request> {
+        self.replica.list_pending_requests()
+    }
+
     fn get_status(&self) -> Status {
         self.replica.get_status()
     }

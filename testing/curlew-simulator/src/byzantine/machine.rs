@@ -138,6 +138,10 @@ impl StateMachine for FaultyNode {
             .min(self.context.get_deadline().unwrap_or(Duration::MAX))
     }
 
+    fn list_pending_requests(&self) -> Vec<curlew_types::Request> {
+        self.replica.list_pending_requests()
+    }
+
     fn get_status(&self) -> Status {
         self.replica.get_status()
     }

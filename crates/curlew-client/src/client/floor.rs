@@ -15,6 +15,7 @@ use crate::storage_warning::StorageWarning;
 const CONSEQUENCE: &str = "until it can be written, a read without --fresh may lack this write";
 
 /// The height file, and the heights that it could not store.
+#[derive(Default)]
 pub struct HeightFloor {
     file: Option<Arc<HeightFile>>,
     /// Whether an error of the file is an error of the call. Otherwise it is a warning.
@@ -30,10 +31,8 @@ impl HeightFloor {
         is_file_required: bool,
     ) -> io::Result<Arc<Self>> {
         let mut floor = Self {
-            file: None,
             is_file_required,
-            unstored_height: Mutex::default(),
-            warning: StorageWarning::default(),
+            ..Self::default()
         };
         match HeightFile::open(state_directory, cluster_id) {
             Ok(file) => floor.file = Some(file),
@@ -59,6 +58,13 @@ impl HeightFloor {
     pub async fn raise_height(&self, height: Height, durability: Durability) -> io::Result<()> {
         self.store_height(height, |file| file.raise_height(height, durability))
             .await
+    }
+
+    /// Makes a receipt's `height` survive a power loss. An error is a warning, since the update is saved.
+    pub async fn sync_receipt_height(&self, height: Height) {
+        if let Err(error) = self.raise_height(height, Durability::Synced).await {
+            self.warning.report_error(&error, CONSEQUENCE);
+        }
     }
 
     /// Raises the floor to the height of a fresh read, which also covers every lost record.

@@ -2,6 +2,7 @@
 //! timestamps a jump of the nodes' clocks looks the same as the archiver's downtime.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -32,16 +33,20 @@ fn get_key(segment: &Segment) -> (u64, u64) {
 
 impl SegmentDurations {
     /// A segment that the file lacks has lasted until the next one, unless that exceeds `max_duration`.
-    pub fn load(directory: &Path, segments: &[Segment], max_duration: Duration) -> Self {
+    pub fn load(
+        directory: &Path,
+        segments: &[Segment],
+        max_duration: Duration,
+    ) -> io::Result<Self> {
         let path = directory.join(FILE_NAME);
-        let mut durations_us: BTreeMap<_, _> = read_value(&path, &FORMAT);
+        let mut durations_us: BTreeMap<_, _> = read_value(&path, &FORMAT)?;
         for (segment, next) in segments.iter().zip(segments.iter().skip(1)) {
             let duration = next.start.get_duration_since(segment.start);
             if duration <= max_duration + MAX_VIEW_INTERVAL {
                 (durations_us.entry(get_key(segment))).or_insert(duration.as_micros() as u64);
             }
         }
-        Self { path, durations_us }
+        Ok(Self { path, durations_us })
     }
 
     /// Forgets all but `segments`. A full disk must not stop the archiver here.

@@ -88,7 +88,7 @@ impl ArchiveWriter {
             _lock: lock,
             directory: directory.to_owned(),
             retention,
-            durations: SegmentDurations::load(directory, &segments, max_duration),
+            durations: SegmentDurations::load(directory, &segments, max_duration)?,
             segments,
             open_segment: None,
             time: Time::default(),

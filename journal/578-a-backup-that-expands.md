@@ -1,9 +1,14 @@
-# A backup that expands (K78, open)
+# A backup that expands (K78, S45)
 
 **Found by** the operations tester (a model). A backup of 18 kB with a genuine certificate made `admin restore` take 525 MiB before it refused the file.
 
 **Cause.** `decode_backup` limits records but not bytes. By reading, so do archive segments and starting tables.
 
-**No fix is built yet.** A limit from `max_entry_count` alone could refuse a genuine backup, since a table can exceed it (548).
+**Fix.** A delta of over 16 MiB is first decoded in parts of 4,096 records, which are hashed and dropped. Only if that gives the certified root is it decoded into memory.
+Backups, starting root proofs, a coordinator's tables and archives use this. An archive's reader also verifies a certificate once per 100,000 records, since a forger could supply the root too.
 
-**Test.** `tests/known_issues/crafted_backup_exhausts_memory.sh`, an expected failure.
+**Rejected without building.** A limit from `max_entry_count` could refuse a genuine backup (548), and would still allow 700 MB of records. A new format would not help while the old one must open.
+
+**Cost.** A large table is decoded and hashed twice. The dictionaries stay in memory. Their fields must be distinct, so they grow with the file's size, by our estimate up to 200 times.
+
+**Tests.** `test_refuse_crafted_delta_in_little_memory`, which replaces the script of the known issue and uses valid records instead of zeros. `compute_root_of_join_without_building_it`, `join_large_delta_only_with_its_root`.

@@ -39,7 +39,7 @@ impl Archive {
         let (mut events, mut certificates) = (Vec::<HistoryEvent>::new(), Vec::new());
         let mut previous_view = None;
         for segment in &self.segments {
-            segment.replay_steps(&self.read_steps(segment)?, |step, table| {
+            segment.replay_steps(&self.read_steps(segment)?, &self.cluster, |step, table| {
                 let (gap, header) = (coverage.add_step(segment, step)?, step.certificate.header);
                 let previous = previous_view.replace((header, table.clone()));
                 let entry = table.get_entry(&prefix);

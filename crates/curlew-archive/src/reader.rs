@@ -136,7 +136,9 @@ impl Archive {
         let mut coverage = self.start_coverage(&self.segments, None)?;
         for segment in &self.segments {
             let steps = self.read_steps(segment)?;
-            segment.replay_steps(&steps, |step, _| coverage.add_step(segment, step).map(drop))?;
+            segment.replay_steps(&steps, &self.cluster, |step, _| {
+                coverage.add_step(segment, step).map(drop)
+            })?;
             self.verify_certificates(&Vec::from_iter(
                 steps.into_iter().map(|step| step.certificate),
             ))?;

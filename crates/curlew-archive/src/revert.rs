@@ -98,7 +98,7 @@ impl Archive {
         for segment in segments {
             let mut steps = self.read_steps(segment)?;
             steps.retain(|step| step.certificate.header.height <= current.get_height());
-            let result = segment.replay_steps(&steps, |step, table| {
+            let result = segment.replay_steps(&steps, &self.cluster, |step, table| {
                 let gap = coverage.add_step(segment, step)?;
                 planner.add_view(&step.certificate.header, table, &coverage, gap)
             });

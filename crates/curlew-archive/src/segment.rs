@@ -10,8 +10,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use curlew_storage::files::add_path;
 use curlew_table::{Delta, Table};
 use curlew_types::frame::{FileFormat, Framing, HeaderError, Tail};
-use curlew_types::{Hash, WireCertificate, encode_borsh};
+use curlew_types::{Cluster, Hash, WireCertificate, encode_borsh};
 
+use crate::reader::verify_in_epoch;
 use crate::{Error, Result, Time};
 
 const FORMAT: FileFormat = FileFormat {
@@ -20,8 +21,8 @@ const FORMAT: FileFormat = FileFormat {
     version: 1,
 };
 const NAME_PREFIX: &str = "segment-";
-/// Bounds the memory that a delta can take before its root is checked.
-const MAX_RECORD_COUNT: usize = 100_000_000;
+/// Bounds the memory that forged views can take.
+const MAX_UNVERIFIED_RECORD_COUNT: usize = 100_000;
 
 /// One archived view, not verified.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -122,27 +123,32 @@ impl Segment {
         })
     }
 
-    pub fn decode_delta(&self, step: &Step) -> Result<Delta> {
-        Delta::decode(&step.delta, MAX_RECORD_COUNT).map_err(|error| self.build_format_error(error))
-    }
-
     /// Calls `visit` with the table of each step, whose root equals its header's, and returns the
-    /// last table. It verifies no signature.
+    /// last table. It verifies only the certificates that bound its memory.
     pub fn replay_steps(
         &self,
         steps: &[Step],
+        cluster: &Cluster,
         mut visit: impl FnMut(&Step, &Table) -> Result<()>,
     ) -> Result<Table> {
-        let mut table = Table::default();
+        let (mut table, mut unverified_count) = (Table::default(), 0_usize);
         for step in steps {
-            table = table.join_delta(&self.decode_delta(step)?);
-            let (root, header) = (table.get_root(), &step.certificate.header);
-            if root != header.root {
-                return Err(self.build_damage_error(format!(
-                    "the root at height {} is {root}, expected {}",
-                    header.height, header.root
-                )));
+            let header = &step.certificate.header;
+            let convert_error = |error| match error {
+                curlew_table::Error::JoinMismatch { .. } => {
+                    self.build_damage_error(format!("at height {}, {error}", header.height))
+                }
+                _ => self.build_format_error(error),
+            };
+            let record_count = Delta::read_record_count(&step.delta).map_err(convert_error)?;
+            unverified_count = unverified_count.saturating_add(record_count);
+            if unverified_count > MAX_UNVERIFIED_RECORD_COUNT {
+                verify_in_epoch(&step.certificate, cluster)?;
+                unverified_count = 0;
             }
+            (table, _) = table
+                .join_delta_with_root(&step.delta, header.root)
+                .map_err(convert_error)?;
             visit(step, &table)?;
         }
         Ok(table)

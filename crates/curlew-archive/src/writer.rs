@@ -150,7 +150,7 @@ impl ArchiveWriter {
         let bytes = files::read_durable(&segment.path)?;
         let contents = segment.decode_contents(&bytes, cluster.get_file().cluster_id, true)?;
         let steps = contents.steps;
-        let table = segment.replay_steps(&steps, |_, _| Ok(()))?;
+        let table = segment.replay_steps(&steps, cluster, |_, _| Ok(()))?;
         let certificate = verify_in_epoch(&steps[steps.len() - 1].certificate, cluster)?;
         self.time = Time::from_header(certificate.get_header());
         let view =

@@ -29,11 +29,6 @@ const FORMAT: FileFormat = FileFormat {
     version: 1,
 };
 
-/// Decodes a delta from an administrator or from this node's disk.
-pub(crate) fn decode_delta(bytes: &[u8]) -> curlew_table::Result<Delta> {
-    Delta::decode(bytes, u32::MAX as usize)
-}
-
 /// What a node stores for the next epoch before that epoch's cluster file exists.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StoredStart {
@@ -81,7 +76,7 @@ pub fn decode_stored_starts(bytes: &[u8]) -> storage::Result<Vec<StoredStart>> {
     };
     let decode_start = |payload: &[u8]| {
         let (&boot_nonce, delta) = payload.split_first_chunk()?;
-        let delta = decode_delta(delta).ok()?;
+        let delta = Delta::decode(delta, u32::MAX as usize).ok()?;
         Some(StoredStart { boot_nonce, delta })
     };
     let payloads = Framing::PACKED.scan(frames).payloads;

@@ -1,6 +1,6 @@
 //! The compressed form of a [`Delta`]: one column per field, in one zstd frame.
 
-use std::io::{self, Read, Write};
+use std::io::{self, BufRead, Read, Write};
 
 use foldhash::HashMap;
 
@@ -18,7 +18,7 @@ const MAX_COLUMN_BYTES_PER_RECORD: usize = MAX_RECORD_BYTES + 32;
 pub(crate) const MAX_COLUMN_OVERHEAD_BYTES: usize = 12;
 /// A column of at least this size ends its zstd block, so the next one gets its own entropy code.
 const MIN_BLOCK_BYTES: usize = 64;
-const COLUMN_COUNT: usize = 9;
+pub(crate) const COLUMN_COUNT: usize = 9;
 /// A dictionary starts with room for at most this many fields.
 const MAX_RESERVED_FIELD_COUNT: usize = 4096;
 
@@ -59,22 +59,44 @@ impl<'a> DictionaryWriter<'a> {
     }
 }
 
-struct DictionaryReader<'a> {
-    fields: Vec<&'a [u8]>,
-    index_column: Reader<'a>,
-    field_column: Reader<'a>,
+pub(crate) trait Column {
+    fn read_bytes(&mut self, size: usize) -> Result<&[u8]>;
+
+    #[inline(always)]
+    fn read_byte(&mut self) -> Result<u8> {
+        Ok(self.read_bytes(1)?[0])
+    }
 }
 
-impl<'a> DictionaryReader<'a> {
-    fn new(index_column: Reader<'a>, field_column: Reader<'a>) -> Self {
+impl Column for &mut Reader<'_> {
+    #[inline(always)]
+    fn read_bytes(&mut self, size: usize) -> Result<&[u8]> {
+        Reader::read_bytes(self, size)
+    }
+}
+
+pub(crate) trait Dictionary {
+    fn read_field(&mut self) -> Result<&[u8]>;
+}
+
+struct DictionaryReader<'a, 'b> {
+    fields: Vec<&'a [u8]>,
+    index_column: &'b mut Reader<'a>,
+    field_column: &'b mut Reader<'a>,
+}
+
+impl<'a, 'b> DictionaryReader<'a, 'b> {
+    fn new(index_column: &'b mut Reader<'a>, field_column: &'b mut Reader<'a>) -> Self {
         Self {
             fields: Vec::new(),
             index_column,
             field_column,
         }
     }
+}
 
-    fn read_field(&mut self) -> Result<&'a [u8]> {
+impl Dictionary for DictionaryReader<'_, '_> {
+    fn read_field(&mut self) -> Result<&[u8]> {
         let distance = self
             .index_column
             .read_limited_integer("dictionary distance", self.fields.len())?;
@@ -150,74 +172,81 @@ fn build_columns(delta: &Delta) -> [Vec<u8>; COLUMN_COUNT] {
     ]
 }
 
-/// Reverses [`build_columns`]. The caller validates the returned records.
-fn join_columns(
-    columns: [Reader; COLUMN_COUNT],
-    record_count: usize,
-    max_bytes: usize,
-) -> Result<Vec<u8>> {
-    let [
-        mut key_headers,
-        mut last_key_bytes,
-        mut keys,
-        integer_indexes,
-        integer_fields,
-        next_hop_indexes,
-        next_hop_fields,
-        mut suffix_sizes,
-        mut suffixes,
-    ] = columns;
-    let mut integers = DictionaryReader::new(integer_indexes, integer_fields);
-    let mut next_hops = DictionaryReader::new(next_hop_indexes, next_hop_fields);
-    let mut output = Vec::new();
-    let mut previous_key = Key::MIN;
-    for _ in 0..record_count {
-        let (key_header, last_byte) = (key_headers.read_byte()?, last_key_bytes.read_byte()?);
-        let kind = check_limit("key kind", (key_header >> 6).into(), BOOT_KIND.into())?;
-        let significant_size = get_significant_size(kind as u8, last_byte);
-        let common_size = check_limit(
-            "common key size",
-            (key_header & 63).into(),
-            significant_size - 1,
-        )?;
-        let mut key = previous_key;
-        key.0[0] = kind as u8;
-        if let Some((first, rest)) = key.0[1 + common_size..significant_size].split_first_mut() {
-            *first = first.wrapping_add(keys.read_byte()?);
-            rest.copy_from_slice(keys.read_bytes(rest.len())?);
-        }
-        key.0[significant_size..].fill(0);
-        key.0[KEY_SIZES[kind] - 1] = last_byte;
-        previous_key = key;
+/// Reverses [`build_columns`]. The caller validates the records.
+pub(crate) struct RecordDecoder<C, D> {
+    columns: [C; 5],
+    dictionaries: [D; 2],
+    previous_key: Key,
+}
 
-        let suffix = suffixes.read_bytes(suffix_sizes.read_byte()?.into())?;
-        let fields = [
-            key.get_bytes(),
-            integers.read_field()?,
-            next_hops.read_field()?,
-            suffix,
-        ];
-        let size = 1 + fields.iter().map(|field| field.len() as u64).sum::<u64>();
-        check_size(output.len() + size as usize, max_bytes)?;
-        output.push(check_limit("record size", size, MAX_RECORD_BYTES)? as u8);
-        fields
-            .iter()
-            .for_each(|field| output.extend_from_slice(field));
+impl<C: Column, D: Dictionary> RecordDecoder<C, D> {
+    pub fn new(columns: [C; COLUMN_COUNT], open_dictionary: impl Fn(C, C) -> D) -> Self {
+        let [
+            key_headers,
+            last_key_bytes,
+            keys,
+            integer_indexes,
+            integer_fields,
+            next_hop_indexes,
+            next_hop_fields,
+            suffix_sizes,
+            suffixes,
+        ] = columns;
+        Self {
+            columns: [key_headers, last_key_bytes, keys, suffix_sizes, suffixes],
+            dictionaries: [
+                open_dictionary(integer_indexes, integer_fields),
+                open_dictionary(next_hop_indexes, next_hop_fields),
+            ],
+            previous_key: Key::MIN,
+        }
     }
-    [
-        key_headers,
-        last_key_bytes,
-        keys,
-        integers.index_column,
-        integers.field_column,
-        next_hops.index_column,
-        next_hops.field_column,
-        suffix_sizes,
-        suffixes,
-    ]
-    .iter()
-    .try_for_each(Reader::check_end)?;
-    Ok(output)
+
+    /// Appends the next `record_count` records to `output`, which may reach `max_bytes`.
+    pub fn append_records(
+        &mut self,
+        mut output: Vec<u8>,
+        record_count: usize,
+        max_bytes: usize,
+    ) -> Result<Vec<u8>> {
+        let [key_headers, last_key_bytes, keys, suffix_sizes, suffixes] = &mut self.columns;
+        let [integers, next_hops] = &mut self.dictionaries;
+        for _ in 0..record_count {
+            let (key_header, last_byte) = (key_headers.read_byte()?, last_key_bytes.read_byte()?);
+            let kind = check_limit("key kind", (key_header >> 6).into(), BOOT_KIND.into())?;
+            let significant_size = get_significant_size(kind as u8, last_byte);
+            let common_size = check_limit(
+                "common key size",
+                (key_header & 63).into(),
+                significant_size - 1,
+            )?;
+            let mut key = self.previous_key;
+            key.0[0] = kind as u8;
+            if let Some((first, rest)) = key.0[1 + common_size..significant_size].split_first_mut()
+            {
+                *first = first.wrapping_add(keys.read_byte()?);
+                rest.copy_from_slice(keys.read_bytes(rest.len())?);
+            }
+            key.0[significant_size..].fill(0);
+            key.0[KEY_SIZES[kind] - 1] = last_byte;
+            self.previous_key = key;
+
+            let suffix = suffixes.read_bytes(suffix_sizes.read_byte()?.into())?;
+            let fields = [
+                key.get_bytes(),
+                integers.read_field()?,
+                next_hops.read_field()?,
+                suffix,
+            ];
+            let size = 1 + fields.iter().map(|field| field.len() as u64).sum::<u64>();
+            check_size(output.len() + size as usize, max_bytes)?;
+            output.push(check_limit("record size", size, MAX_RECORD_BYTES)? as u8);
+            fields
+                .iter()
+                .for_each(|field| output.extend_from_slice(field));
+        }
+        Ok(output)
+    }
 }
 
 fn compress_columns(output: Vec<u8>, columns: &[Vec<u8>]) -> io::Result<Vec<u8>> {
@@ -233,9 +262,20 @@ fn compress_columns(output: Vec<u8>, columns: &[Vec<u8>]) -> io::Result<Vec<u8>>
     encoder.finish()
 }
 
-fn decompress_frame(frame: &mut &[u8], max_size: u64) -> io::Result<Vec<u8>> {
+pub(crate) fn open_frame<R: BufRead>(frame: R) -> io::Result<impl Read> {
     let mut decoder = zstd::Decoder::with_buffer(frame)?.single_frame();
     decoder.window_log_max(MAX_WINDOW_LOG)?;
+    Ok(decoder)
+}
+
+pub(crate) fn convert_io_error(error: io::Error) -> Error {
+    Error::Decompression {
+        reason: error.to_string(),
+    }
+}
+
+fn decompress_frame(frame: &mut &[u8], max_size: u64) -> io::Result<Vec<u8>> {
+    let decoder = open_frame(frame)?;
     let mut output = Vec::new();
     decoder.take(max_size).read_to_end(&mut output)?;
     Ok(output)
@@ -261,6 +301,22 @@ fn check_size(size: usize, max_bytes: usize) -> Result<()> {
     Ok(())
 }
 
+/// Returns `record_count` and the size of each column, and leaves `reader` at the zstd frame.
+pub(crate) fn read_header(
+    reader: &mut Reader,
+    max_record_count: usize,
+) -> Result<(usize, [usize; COLUMN_COUNT])> {
+    reader.read_format_version("delta", FORMAT_VERSION)?;
+    let record_count = reader.read_limited_integer("delta record_count", max_record_count)?;
+    let mut max_size = record_count.saturating_mul(MAX_COLUMN_BYTES_PER_RECORD);
+    let mut column_sizes = [0; COLUMN_COUNT];
+    for size in column_sizes.iter_mut().filter(|_| record_count > 0) {
+        *size = reader.read_limited_integer("delta column size", max_size)?;
+        max_size -= *size;
+    }
+    Ok((record_count, column_sizes))
+}
+
 /// Returns the concatenated records of an encoded delta. The caller validates them.
 pub(crate) fn decompress_records(
     bytes: &[u8],
@@ -268,25 +324,15 @@ pub(crate) fn decompress_records(
     max_bytes: usize,
 ) -> Result<Vec<u8>> {
     let mut reader = Reader(bytes);
-    reader.read_format_version("delta", FORMAT_VERSION)?;
-    let record_count = reader.read_limited_integer("delta record_count", max_record_count)?;
+    let (record_count, column_sizes) = read_header(&mut reader, max_record_count)?;
     if record_count == 0 {
         return reader.check_end().map(|()| Vec::new());
     }
-    let max_total_size = record_count.saturating_mul(MAX_COLUMN_BYTES_PER_RECORD);
-    let mut total_size = 0;
-    let mut column_sizes = [0; COLUMN_COUNT];
-    for size in &mut column_sizes {
-        *size = reader.read_limited_integer("delta column size", max_total_size - total_size)?;
-        total_size += *size;
-    }
+    let total_size = column_sizes.iter().sum();
     check_size(total_size, max_bytes)?;
     // One more byte than expected reveals a frame that is too long.
-    let content = decompress_frame(&mut reader.0, (total_size as u64).saturating_add(1)).map_err(
-        |error| Error::Decompression {
-            reason: error.to_string(),
-        },
-    )?;
+    let content = decompress_frame(&mut reader.0, (total_size as u64).saturating_add(1))
+        .map_err(convert_io_error)?;
     let mut content = Reader(&content);
     let mut columns = [const { Reader(&[]) }; COLUMN_COUNT];
     for (column, size) in columns.iter_mut().zip(column_sizes) {
@@ -294,5 +340,11 @@ pub(crate) fn decompress_records(
     }
     content.check_end()?;
     reader.check_end()?;
-    join_columns(columns, record_count, max_bytes)
+    let records = RecordDecoder::new(columns.each_mut(), DictionaryReader::new).append_records(
+        Vec::new(),
+        record_count,
+        max_bytes,
+    )?;
+    columns.iter().try_for_each(Reader::check_end)?;
+    Ok(records)
 }

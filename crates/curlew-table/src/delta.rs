@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::fmt;
 
 use crate::encoding::{
-    EncodedRecord, EncodedRecords, merge_records, validate_records, write_record,
+    EncodedRecord, EncodedRecords, Reader, merge_records, validate_records, write_record,
 };
 use crate::{Record, Result, compression};
 
@@ -64,6 +64,11 @@ impl Delta {
     /// Returns the compressed form for the network and the disk.
     pub fn encode(&self) -> Vec<u8> {
         compression::compress_delta(self)
+    }
+
+    /// Returns the number of records that an encoded delta declares.
+    pub fn read_record_count(bytes: &[u8]) -> Result<usize> {
+        Ok(compression::read_header(&mut Reader(bytes), usize::MAX)?.0)
     }
 
     /// Whether [`Self::decode_within`] is certain to accept the encoded delta with `max_bytes`.

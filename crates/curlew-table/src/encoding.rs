@@ -31,7 +31,7 @@ pub(crate) fn write_integer(output: &mut Vec<u8>, value: u64) {
     }
 }
 
-fn get_integer_size(first_byte: u8) -> usize {
+pub(crate) fn get_integer_size(first_byte: u8) -> usize {
     1 + usize::from(first_byte.saturating_sub(MAX_SHORT_INTEGER))
 }
 

@@ -78,6 +78,11 @@ pub enum Error {
         actual_root: Hash,
         expected_root: Hash,
     },
+    #[error("the table's root is {actual_root}, expected {expected_root}")]
+    JoinMismatch {
+        actual_root: Hash,
+        expected_root: Hash,
+    },
     #[error("proof does not cover {subject}")]
     IncompleteProof { subject: String },
 }

@@ -7,6 +7,7 @@ mod buckets;
 mod chunk;
 mod compression;
 mod delta;
+mod delta_stream;
 mod diff;
 mod encoding;
 mod error;
@@ -23,6 +24,7 @@ mod prefix;
 mod proof;
 mod record;
 mod route;
+mod streamed_root;
 mod table;
 mod version;
 

@@ -1,17 +1,17 @@
 //! The backup file: one certified view, so it verifies itself.
 
-use curlew_table::{Delta, Table};
+use curlew_table::Table;
 
 use crate::frame::{FileFormat, Framing};
-use crate::{Cluster, Error, Result, View, WireCertificate, encode_borsh, verify_certificate};
+use crate::{
+    Cluster, Error, Hash, Result, View, WireCertificate, encode_borsh, verify_certificate,
+};
 
 const FORMAT: FileFormat = FileFormat {
     name: "backup",
     magic: *b"CURLEWBK",
     version: 1,
 };
-/// Bounds the memory that a backup can take before its root is checked.
-const MAX_RECORD_COUNT: usize = 100_000_000;
 
 pub fn encode_backup(view: &View) -> Vec<u8> {
     let records = encode_table(view.get_table());
@@ -27,16 +27,17 @@ pub fn decode_backup(bytes: &[u8], cluster: &Cluster) -> Result<View> {
     let (wire, records): (WireCertificate, Vec<u8>) =
         borsh::from_slice(payload).map_err(build_error)?;
     let certificate = verify_certificate(wire, cluster)?;
-    View::new(certificate, decode_table(&records)?)
+    let table = decode_table(&records, certificate.get_header().root)?;
+    View::new(certificate, table)
 }
 
 pub(crate) fn encode_table(table: &Table) -> Vec<u8> {
     table.diff(&Table::default()).encode()
 }
 
-pub(crate) fn decode_table(records: &[u8]) -> Result<Table> {
-    let delta = Delta::decode(records, MAX_RECORD_COUNT).map_err(build_error)?;
-    Ok(Table::default().join_delta(&delta))
+pub(crate) fn decode_table(records: &[u8], root: Hash) -> Result<Table> {
+    let result = Table::default().join_delta_with_root(records, root);
+    Ok(result.map_err(build_error)?.0)
 }
 
 fn build_error(cause: impl std::fmt::Display) -> Error {

@@ -37,6 +37,13 @@ impl Decided {
         Ok(Self::new_starting(cluster, table))
     }
 
+    /// Returns the root that [`Self::new`] expects of its table.
+    pub fn get_expected_root(certificate: Option<&Certificate>, cluster: &Cluster) -> crate::Hash {
+        certificate.map_or(cluster.get_file().starting_root, |certificate| {
+            certificate.get_header().root
+        })
+    }
+
     pub fn new_starting(cluster: &Cluster, table: Table) -> Self {
         let is_complete = table.get_root() == cluster.get_file().starting_root;
         let epoch = if is_complete { cluster.get_epoch() } else { 0 };

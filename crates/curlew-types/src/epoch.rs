@@ -86,7 +86,9 @@ impl StartingTable {
             borsh::from_slice(bytes).map_err(|error| Error::new_malformed("table", error))?;
         let (certificate, Height { epoch, .. }) =
             decode_optional_certificate(&certificate, cluster)?;
-        let table = decode_table(&records)?;
+        let root =
+            Decided::get_expected_root(certificate.as_ref(), cluster.select_epoch_number(epoch));
+        let table = decode_table(&records, root)?;
         let view = Decided::new(certificate, table, cluster.select_epoch_number(epoch))?;
         let is_valid = |request: &&WireRequest| {
             verify_pending_requests(std::slice::from_ref(request), cluster, epoch).is_ok()

@@ -88,7 +88,10 @@ fn decode_proof(previous_hash: Hash, proof: &[u8]) -> Result<(Cluster, Decided, 
     let cluster = Cluster::new(file)?;
     cluster.check_hash(previous_hash)?;
     let decided = match (&backup[..], bytes) {
-        ([], records) => Decided::new(None, decode_table(records)?, &cluster)?,
+        ([], records) => {
+            let table = decode_table(records, cluster.get_file().starting_root)?;
+            Decided::new(None, table, &cluster)?
+        }
         (backup, []) => decode_backup(backup, &cluster)?.into(),
         _ => return Err(build_error("it has bytes after the seal replies")),
     };

@@ -19,7 +19,7 @@ use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Response, Status};
 
 use crate::epoch_poller::store_plan;
-use crate::handover::{StoredStart, decode_delta};
+use crate::handover::StoredStart;
 use crate::membership::check_plan_keys;
 use crate::shared::Shared;
 use crate::standby::Standby;
@@ -151,8 +151,10 @@ impl EpochsService {
         if height <= decided.get_height() {
             return Ok(None);
         }
-        let delta = decode_delta(&message.delta)?;
-        let table = decided.get_table().join_delta(&delta);
+        let root = Decided::get_expected_root(certificate.as_ref(), &self.cluster);
+        let (table, delta) = decided
+            .get_table()
+            .join_delta_with_root(&message.delta, root)?;
         Ok(Some((
             Decided::new(
                 certificate,

@@ -1,6 +1,6 @@
 use std::net::IpAddr;
 
-use curlew_table::{Delta, Entry, Error, Hash, KeyRange, NextHop, Prefix, Record, Route};
+use curlew_table::{Delta, Entry, Error, Hash, KeyRange, NextHop, Prefix, Record, Route, Table};
 use proptest::prelude::*;
 
 use crate::model::*;
@@ -15,6 +15,12 @@ proptest! {
     }
 
     #[test]
+    fn compute_root_of_join_without_building_it(left in build_records_strategy(), right in build_records_strategy()) {
+        let (table, delta) = (Table::from_iter(left), Delta::from_iter(right));
+        prop_assert_eq!(table.compute_joined_root(&delta.encode())?, table.join_delta(&delta).get_root());
+    }
+
+    #[test]
     fn prefix_text_round_trips(prefix in build_strategy(generate_prefix)) {
         prop_assert_eq!(prefix.to_string().parse(), Ok(prefix));
     }
@@ -24,10 +30,38 @@ proptest! {
 fn corrupt_delta_is_refused_or_valid() {
     let delta = Delta::from_iter(generate_records(1, 60));
     for bytes in iter_corruptions(&delta.encode()) {
+        let root = Table::default().compute_joined_root(&bytes).ok();
         if let Ok(decoded) = Delta::decode(&bytes, 100) {
+            assert!(
+                root.is_none_or(|root| root == Table::default().join_delta(&decoded).get_root())
+            );
             assert_eq!(decoded.iter().collect::<Delta>(), decoded);
         }
     }
+}
+
+#[test]
+fn join_large_delta_only_with_its_root() {
+    let table = Table::from_iter(generate_records(1, 20_000));
+    let delta = Delta::from_iter(generate_records(2, 20_000).into_iter().chain(
+        (0..120_000_u32).map(|index| {
+            let route = Route::new(&[IpAddr::from([1; 16]); 8], 0).ok();
+            let entry = Entry {
+                epoch: 1,
+                version: (index % 1000).into(),
+                operator_id: 1,
+                route,
+            };
+            Record::Route(IpAddr::from(index.to_be_bytes()).into(), entry)
+        }),
+    ));
+    assert!(delta.get_memory_bytes() > 16 << 20);
+    let (bytes, joined) = (delta.encode(), table.join_delta(&delta));
+    assert!(table.join_delta_with_root(&bytes, joined.get_root()) == Ok((joined, delta)));
+    assert!(matches!(
+        table.join_delta_with_root(&bytes, table.get_root()),
+        Err(Error::JoinMismatch { .. })
+    ));
 }
 
 #[test]

@@ -1,6 +1,6 @@
-//! Tells a slow link from a silent source, before a chunk is requested twice.
+//! Tells a slow link from a silent source, before a large answer is requested twice.
 //!
-//! While a chunk is late, this node probes remote nodes. The time from a probe's acknowledgment to
+//! While one is late, this node probes remote nodes. The time from a probe's acknowledgment to
 //! its padding predicts how long that node needs for a chunk. Only the best prediction counts, so a
 //! faulty node gains nothing by appearing slow.
 
@@ -17,6 +17,9 @@ pub(super) const PADDING_BYTES: usize = 2 << 10;
 const CHUNK_SIZE_FACTOR: u32 = 32;
 /// A chunk may wait behind the others of a reader's initial window.
 const QUEUE_FACTOR: u32 = 4;
+/// A chunk gets the time of this many bytes.
+pub(super) const CHUNK_TIMEOUT_BYTES: usize =
+    PADDING_BYTES * (CHUNK_SIZE_FACTOR * QUEUE_FACTOR) as usize;
 /// The timeout while no probe has been answered.
 const MAX_TIMEOUT: Duration = Duration::from_secs(300);
 /// Probing starts once a chunk is this late, so the result precedes the shortest answer timeout.
@@ -44,17 +47,18 @@ struct Probe {
 pub(super) struct Bandwidth {
     probes: BTreeMap<NodeIndex, Probe>,
     probed_at: Duration,
-    /// The longest wait for a chunk that was reported since the last poll.
-    longest_wait: Duration,
+    /// The largest `byte_count` of a late answer that was reported since the last poll.
+    late_bytes: usize,
 }
 
 impl Bandwidth {
-    /// The time in which the fastest of the `remote` nodes should deliver a chunk.
-    pub fn get_chunk_timeout(&self, remote: NodeSet) -> Duration {
+    /// The time in which the fastest of the `remote` nodes should deliver `byte_count` bytes.
+    pub fn get_timeout(&self, remote: NodeSet, byte_count: usize) -> Duration {
         if remote.is_empty() {
             return Duration::ZERO;
         }
-        self.find_best_timeout().unwrap_or(MAX_TIMEOUT)
+        let chunk_timeout = self.find_best_timeout().unwrap_or(MAX_TIMEOUT);
+        MAX_TIMEOUT.min(chunk_timeout.mul_f64(byte_count as f64 / CHUNK_TIMEOUT_BYTES as f64))
     }
 
     fn find_best_timeout(&self) -> Option<Duration> {
@@ -62,8 +66,10 @@ impl Bandwidth {
         timeouts.min()
     }
 
-    pub fn record_wait(&mut self, wait: Duration) {
-        self.longest_wait = self.longest_wait.max(wait);
+    pub fn record_wait(&mut self, wait: Duration, byte_count: usize) {
+        if wait >= PROBE_DELAY {
+            self.late_bytes = self.late_bytes.max(byte_count);
+        }
     }
 
     /// Returns whether `reply` shows that the links have recovered.
@@ -93,7 +99,7 @@ impl Bandwidth {
     }
 }
 
-/// Probes a remote node if a chunk is late and none is known to be fast.
+/// Probes a remote node if a large answer is late and none is known to be fast.
 pub(super) fn poll_probes(step: &mut Step) {
     let Context { now, peers, .. } = *step.context;
     let (remote, bandwidth) = (peers - step.sources.region, &mut step.sources.bandwidth);
@@ -102,9 +108,9 @@ pub(super) fn poll_probes(step: &mut Step) {
         peers.contains(peer) && now < probe.started_at + lifetime
     });
     let interval = PROBE_INTERVAL * (bandwidth.probes.len() as u32).pow(2);
-    let chunk_timeout = bandwidth.get_chunk_timeout(remote);
-    let is_due = std::mem::take(&mut bandwidth.longest_wait) >= PROBE_DELAY
-        && chunk_timeout > 2 * PROBE_DELAY
+    let chunk_timeout = bandwidth.get_timeout(remote, CHUNK_TIMEOUT_BYTES);
+    let late_bytes = std::mem::take(&mut bandwidth.late_bytes);
+    let is_due = bandwidth.get_timeout(remote, late_bytes) > 2 * PROBE_DELAY
         && now >= bandwidth.probed_at + interval;
     let probed: NodeSet = bandwidth.probes.keys().copied().collect();
     let oldest = (probed

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use curlew_types::{NodeIndex, NodeSet};
 
+use super::bandwidth::CHUNK_TIMEOUT_BYTES;
+use super::payload::MAX_PAYLOAD_BYTES;
 use super::step::Step;
 use super::{Message, Output, Query, Reply, Request};
 
@@ -18,6 +20,8 @@ const REMOTE_REPLY_TIMEOUT: Duration = Duration::from_millis(500);
 const REGION_ANSWER_TIMEOUT: Duration = Duration::from_millis(700);
 /// A relay gets the answer timeouts of this many sources.
 const RELAY_SOURCE_COUNT: u32 = 3;
+/// A delta gets the time of this multiple of its size, since it shares its link with live traffic.
+const DELTA_SIZE_FACTOR: usize = 2;
 /// A further request replaces the oldest.
 pub(super) const MAX_CALL_COUNT: usize = 12;
 
@@ -29,24 +33,30 @@ struct Call {
     /// Whether the answer timeout applies instead of the reply timeout.
     is_slow: bool,
     is_overdue: bool,
+    timeout_bytes: Option<usize>,
 }
 
 impl Call {
-    /// Whether the timeout has passed. A chunk that crosses the wide area also gets the time that
-    /// the fastest link needs for it.
+    /// Whether the timeout has passed. An answer that crosses the wide area also gets the time that
+    /// the fastest link needs for `timeout_bytes`.
     fn check_overdue(&self, step: &mut Step, query: &Query) -> bool {
         let wait = step.context.now.saturating_sub(self.sent_at);
         let remote = step.context.peers - step.sources.region;
-        let mut timeout = self.get_timeout(step);
-        if matches!(query, Query::Chunk { .. }) && (self.may_relay || remote.contains(self.peer)) {
-            step.sources.bandwidth.record_wait(wait);
-            timeout = timeout.max(step.sources.bandwidth.get_chunk_timeout(remote));
+        let mut timeout = self.get_timeout(step, query);
+        if let Some(byte_count) = self.timeout_bytes
+            && (self.may_relay || remote.contains(self.peer))
+        {
+            step.sources.bandwidth.record_wait(wait, byte_count);
+            timeout = timeout.max(step.sources.bandwidth.get_timeout(remote, byte_count));
         }
         wait >= timeout
     }
 
-    fn get_timeout(&self, step: &Step) -> Duration {
-        let answer_timeout = step.sources.answer_timeout.get_duration(step.context.now);
+    fn get_timeout(&self, step: &Step, query: &Query) -> Duration {
+        let answer_timeout = step
+            .sources
+            .answer_timeout
+            .get_duration(query, step.context.now);
         match (step.sources.region.contains(self.peer), self.is_slow) {
             _ if self.peer == step.sources.node => Duration::MAX,
             (true, true) if self.may_relay => RELAY_SOURCE_COUNT * answer_timeout,
@@ -59,7 +69,11 @@ impl Call {
 }
 
 #[derive(Default)]
-pub(super) struct Calls(Vec<Call>);
+pub(super) struct Calls {
+    calls: Vec<Call>,
+    /// The first `Reply::Size` of a connected peer. Later ones are ignored, so liars delay a query only once.
+    size_claim: Option<(NodeIndex, u32)>,
+}
 
 impl Calls {
     pub fn send_request(
@@ -70,16 +84,17 @@ impl Calls {
         may_relay: bool,
     ) {
         let (id, sent_at) = (step.sources.generate_id(), step.context.now);
-        if self.0.len() == MAX_CALL_COUNT {
-            self.0.remove(0);
+        if self.calls.len() == MAX_CALL_COUNT {
+            self.calls.remove(0);
         }
-        self.0.push(Call {
+        self.calls.push(Call {
             id,
             peer,
             may_relay,
             sent_at,
             is_slow: matches!(query, Query::Chunk { .. }),
             is_overdue: false,
+            timeout_bytes: matches!(query, Query::Chunk { .. }).then_some(CHUNK_TIMEOUT_BYTES),
         });
         let message = Message::Request(Request {
             id,
@@ -95,31 +110,37 @@ impl Calls {
 
     /// Whether a request is in flight and not overdue.
     pub fn is_waiting(&self) -> bool {
-        self.0.iter().any(|call| !call.is_overdue)
+        self.calls.iter().any(|call| !call.is_overdue)
+    }
+
+    pub fn get_claimed_size(&self) -> Option<u32> {
+        self.size_claim.map(|(_, byte_count)| byte_count)
     }
 
     /// The peers that have not answered yet.
     pub fn get_peers(&self) -> NodeSet {
-        self.0.iter().map(|call| call.peer).collect()
+        self.calls.iter().map(|call| call.peer).collect()
     }
 
     /// Drops the requests to disconnected peers, and penalizes the peers that became overdue.
     pub fn check_deadlines(&mut self, step: &mut Step, query: &Query) {
         let now = step.context.now;
-        self.0.retain_mut(|call| {
+        self.size_claim
+            .take_if(|(peer, _)| !step.context.peers.contains(*peer));
+        self.calls.retain_mut(|call| {
             let is_connected =
                 call.peer == step.sources.node || step.context.peers.contains(call.peer);
             if !is_connected && call.is_overdue {
-                step.sources.answer_timeout.cancel_overdue();
+                step.sources.answer_timeout.cancel_overdue(query);
             }
             if is_connected && !call.is_overdue && call.check_overdue(step, query) {
                 call.is_overdue = true;
                 step.sources.penalize_overdue(call.peer, query, now);
                 if call.is_slow && step.sources.region.contains(call.peer) {
                     step.sources
-                        .skip_member(call.peer, call.get_timeout(step), now);
+                        .skip_member(call.peer, call.get_timeout(step, query), now);
                 } else if call.is_slow {
-                    step.sources.answer_timeout.record_overdue(now);
+                    step.sources.answer_timeout.record_overdue(query, now);
                 }
             }
             is_connected
@@ -130,26 +151,36 @@ impl Calls {
     pub fn match_reply(
         &mut self,
         step: &mut Step,
+        query: &Query,
         from: NodeIndex,
         id: u64,
         reply: &Reply,
     ) -> Option<Duration> {
         let index = self
-            .0
+            .calls
             .iter()
             .position(|call| (call.peer, call.id) == (from, id))?;
         if let Reply::Pending = reply {
-            self.0[index].is_slow = true;
+            self.calls[index].is_slow = true;
+            return None;
+        }
+        if let Reply::Size(byte_count) = *reply {
+            if self.size_claim.is_none() && query.is_delta() {
+                self.size_claim = Some((from, byte_count));
+                self.calls[index].timeout_bytes =
+                    Some(DELTA_SIZE_FACTOR * MAX_PAYLOAD_BYTES.min(byte_count as usize));
+            }
             return None;
         }
         let latency = step
             .context
             .now
-            .saturating_sub(self.0.remove(index).sent_at);
+            .saturating_sub(self.calls.remove(index).sent_at);
         if let Reply::Answer(answer) = reply
             && !step.sources.region.contains(from)
         {
             step.sources.answer_timeout.record_answer(
+                query,
                 latency,
                 answer.payload.len(),
                 step.context.now,

@@ -155,7 +155,7 @@ impl Fetch {
     ) -> Option<Box<Answer>> {
         self.latency = self
             .calls
-            .match_reply(step, from, id, reply)
+            .match_reply(step, &self.query, from, id, reply)
             .filter(|_| self.verifying.is_none())?;
         let Reply::Answer(answer) = reply else {
             // Concurrent lies would arrive before the first answer.

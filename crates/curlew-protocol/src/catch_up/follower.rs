@@ -23,10 +23,11 @@ struct Attempt {
 pub(super) struct Follower(Option<Attempt>);
 
 impl Follower {
-    pub fn is_beyond_retention(&self) -> bool {
-        self.0
-            .as_ref()
-            .is_some_and(|attempt| attempt.fetch.not_retained_count >= NOT_RETAINED_THRESHOLD)
+    /// An open attempt from below the decided `height` says nothing about the remaining gap.
+    pub fn is_beyond_retention(&self, height: Height) -> bool {
+        self.0.as_ref().is_some_and(|attempt| {
+            attempt.since == height && attempt.fetch.not_retained_count >= NOT_RETAINED_THRESHOLD
+        })
     }
 
     pub fn poll(&mut self, step: &mut Step, target: Height, is_bulk: bool) {

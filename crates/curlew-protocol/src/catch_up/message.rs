@@ -42,6 +42,8 @@ pub enum Reply {
     Answer(Box<Answer>),
     Refused(Refusal),
     Padding(Bytes),
+    /// A large delta with a payload of this many bytes is crossing the wide area, and follows.
+    Size(u32),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -82,6 +84,10 @@ impl Query {
             Self::Plan { min_height } | Self::Chunk { min_height, .. } => min_height,
             Self::Probe => Height::default(),
         }
+    }
+
+    pub(super) fn is_delta(&self) -> bool {
+        matches!(self, Self::Delta { .. } | Self::SideDelta { .. })
     }
 
     pub(super) fn compute_hash(&self) -> Hash {

@@ -194,7 +194,7 @@ impl CatchUp {
             Message::Request(request) => self.server.handle_request(step, from, request),
             Message::Reply { id, reply } => {
                 if (step.sources.bandwidth).handle_reply(context, from, id, &reply) {
-                    step.sources.answer_timeout = Default::default();
+                    step.sources.answer_timeout.record_recovery(context.now);
                 }
                 self.server.handle_reply(step, from, id, &reply);
                 self.follower.handle_reply(step, from, id, &reply);
@@ -237,7 +237,7 @@ impl CatchUp {
         self.follower.poll(step, self.target, self.is_bulk);
         self.transfer
             .take_if(|transfer| transfer.check_obsolete(step));
-        if self.transfer.is_none() && self.follower.is_beyond_retention() {
+        if self.transfer.is_none() && self.follower.is_beyond_retention(context.height) {
             self.transfer = Some(Transfer::new(context, self.saved_chunks.take()));
         }
         if let Some(transfer) = &mut self.transfer {

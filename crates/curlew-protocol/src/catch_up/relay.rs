@@ -38,6 +38,8 @@ struct Download {
     unavailable_count: usize,
     /// The first one started the download.
     requesters: Vec<Requester>,
+    /// How many of `requesters` have been sent the size of the answer.
+    notified_count: usize,
 }
 
 impl Download {
@@ -109,6 +111,7 @@ impl Relay {
                 excluded: NodeSet::from_node(requester.peer),
                 unavailable_count: 0,
                 requesters: vec![requester],
+                notified_count: 0,
             };
             self.downloads.insert(key, download);
         }
@@ -127,7 +130,9 @@ impl Relay {
         let matched = self.downloads.iter_mut().find_map(|(&key, download)| {
             Some((
                 key,
-                download.calls.match_reply(step, from, id, reply)?,
+                download
+                    .calls
+                    .match_reply(step, &download.query, from, id, reply)?,
                 download,
             ))
         });
@@ -185,6 +190,14 @@ impl Relay {
     }
 
     pub fn poll(&mut self, step: &mut Step) {
+        for download in self.downloads.values_mut() {
+            if let Some(byte_count) = download.calls.get_claimed_size() {
+                let requesters = download.requesters[download.notified_count..].iter();
+                (self.replies)
+                    .extend(requesters.map(|requester| (*requester, Reply::Size(byte_count))));
+                download.notified_count = download.requesters.len();
+            }
+        }
         let failed: Vec<_> = self
             .downloads
             .iter_mut()

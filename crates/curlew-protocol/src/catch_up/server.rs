@@ -23,6 +23,8 @@ const MAX_JOB_COUNT: usize = 2;
 const SMALL_DELTA_RECORD_COUNT: usize = 16_384;
 /// A delta of at most this size is sent with the priority of live traffic.
 const SMALL_DELTA_BYTES: usize = 256 << 10;
+/// The size of a larger delta is sent ahead to another region, where the link may be slow.
+const UNANNOUNCED_DELTA_BYTES: usize = 16 << 10;
 /// Changes are added to a delta up to this many records.
 const DELTA_RECORD_COUNT: usize = 100_000;
 /// Charged for every reply in addition to its bytes.
@@ -34,7 +36,7 @@ const RECORD_COST_BYTES: usize = 8;
 /// Shared by all peers that have exhausted their allowance: about 1% of a core, and 0.25 MB/s.
 const SPARE_RECORDS_PER_SECOND: usize = 30_000;
 const SPARE_BURST_RECORD_COUNT: usize = 1_000_000;
-/// Allowances apply this long into a stall, so that a proposer change is not slowed by a flood.
+/// The outage allowances begin this long into a stall, so that a proposer change is not slowed by a flood.
 const ALLOWANCE_LIFT_DELAY: Duration = Duration::from_secs(3);
 /// The minimum charge for an answer.
 const MIN_ANSWER_RECORD_COUNT: usize = 100;
@@ -89,6 +91,8 @@ type BuildReply = Box<dyn FnOnce() -> Reply + Send + Sync>;
 pub(super) struct Server {
     history: ViewHistory,
     allowances: Allowances,
+    /// Owed in addition during an outage, in which this node may be the only source of a reader.
+    outage_allowances: Allowances,
     spare_budget: TokenBucket,
     urgent_since: Option<Duration>,
     relay: Relay,
@@ -102,6 +106,7 @@ impl Server {
         Self {
             history: ViewHistory::default(),
             allowances: Allowances::default(),
+            outage_allowances: Allowances::default(),
             spare_budget: TokenBucket::new(SPARE_RECORDS_PER_SECOND, SPARE_BURST_RECORD_COUNT),
             urgent_since: None,
             relay: Relay::default(),
@@ -129,8 +134,9 @@ impl Server {
         }
         .max(MIN_ANSWER_RECORD_COUNT);
         let retained_count = self.history.get_oldest_base().map_or(0, count_since);
-        self.allowances
-            .advance_time(table.get_record_count().max(retained_count), now);
+        for allowances in [&mut self.allowances, &mut self.outage_allowances] {
+            allowances.advance_time(table.get_record_count().max(retained_count), now);
+        }
         let cluster = &step.sources.cluster;
         let region_size = cluster.get_region_nodes(cluster.get_region(peer)).len();
         let source_count = if step.sources.region.contains(peer) {
@@ -138,8 +144,9 @@ impl Server {
         } else {
             cluster.get_node_count() - region_size
         };
-        self.urgent_since
-            .is_some_and(|since| now >= since + ALLOWANCE_LIFT_DELAY)
+        let is_outage =
+            (self.urgent_since).is_some_and(|since| now >= since + ALLOWANCE_LIFT_DELAY);
+        (is_outage && self.outage_allowances.try_charge(peer, record_count, 1))
             || self.allowances.try_charge(peer, record_count, source_count)
             || self.spare_budget.try_take(record_count, now)
     }
@@ -311,6 +318,10 @@ impl Server {
             peer,
             REPLY_COST_BYTES + byte_count.max(min_cost_bytes),
         );
+        if !is_chunk && byte_count > UNANNOUNCED_DELTA_BYTES && !step.sources.region.contains(peer)
+        {
+            step.send_reply(peer, id, Reply::Size(byte_count as u32), false);
+        }
         step.send_reply(peer, id, reply, is_chunk || byte_count > SMALL_DELTA_BYTES);
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use curlew_protocol::catch_up::{Message, Query, Reply, Request};
 use curlew_table::{KeyRange, Table};
-use curlew_types::{Height, NodeSet};
+use curlew_types::{Height, NodeIndex, NodeSet};
 use faults::FAULTS;
 use network::{Network, REGION_DELAY, get_height};
 
@@ -84,12 +84,19 @@ fn fill_empty_node_from_its_region() {
     assert_table_copies(&network, 0.01);
 }
 
-/// Region 0 must fetch a whole table over links so slow that it takes several minutes.
-fn check_slow_transfer(prefix_count: u32) {
-    let mut network = Network::new(8, 4, prefix_count, 1);
+/// Region 0 must fetch a whole table, which its three links together carry in `duration_s`.
+fn start_slow_transfer(prefix_count: u32, duration_s: f64, seed: u64) -> Network {
+    println!("seed {seed}");
+    let mut network = Network::new(8, 4, prefix_count, seed);
     network.make_region_stale(1);
     network.updates_per_second = 20;
-    network.link_bytes_per_second = network.compute_compressed_table_bytes() as f64 / 3.0 / 300.0;
+    network.link_bytes_per_second =
+        network.compute_compressed_table_bytes() as f64 / 3.0 / duration_s;
+    network
+}
+
+fn check_slow_transfer(prefix_count: u32, seed: u64) {
+    let mut network = start_slow_transfer(prefix_count, 300.0, seed);
     assert!(network.wait_until_current(1200 * SECOND) > 300 * SECOND);
     assert_eq!(network.counters.plan_count, 1);
     assert_table_copies(&network, 1.5);
@@ -97,12 +104,30 @@ fn check_slow_transfer(prefix_count: u32) {
 
 #[test]
 fn outlast_five_retentions_in_one_pass() {
-    check_slow_transfer(1_000_000);
+    check_slow_transfer(1_000_000, 1);
 }
 
 #[test]
 fn finish_one_pass_when_each_chunk_takes_most_of_retention() {
-    check_slow_transfer(150_000);
+    std::thread::scope(|scope| {
+        for seed in 0..8 {
+            scope.spawn(move || check_slow_transfer(150_000, seed));
+        }
+    });
+}
+
+#[test]
+fn finish_slow_transfer_although_liar_appears_fast() {
+    for seed in 0..5 {
+        let mut network = start_slow_transfer(150_000, 30.0, seed);
+        // This has the effect of an acknowledgment that is sent together with its padding.
+        network.nodes[1].fault = Some(|reply| match reply {
+            Reply::Padding(_) => Some(Reply::Padding(Default::default())),
+            _ => Some(reply),
+        });
+        network.wait_until_current(120 * SECOND);
+        assert_table_copies(&network, 4.0);
+    }
 }
 
 #[test]
@@ -248,6 +273,18 @@ fn limit_bytes_served_to_flooding_peers() {
     }
 }
 
+/// Sends chunk requests to node 0, and returns the wide area's bytes per second.
+fn flood_node(network: &mut Network, flooders: &[NodeIndex], second_count: usize) -> usize {
+    network.counters.wide_area_bytes = 0;
+    for _ in 0..second_count {
+        for peer in flooders.repeat(10) {
+            network.send_message(peer, 0, build_chunk_request(), false);
+        }
+        network.advance_time(SECOND);
+    }
+    network.counters.wide_area_bytes / second_count
+}
+
 #[test]
 fn serve_honest_reader_while_flooders_get_only_long_run_budget() {
     let mut network = Network::new(16, 4, 20_000, 1);
@@ -259,24 +296,14 @@ fn serve_honest_reader_while_flooders_get_only_long_run_budget() {
     }
     // Node 0 is the only honest source of node 1, which joins it later.
     network.isolated = flooders.into_iter().chain([0]).collect();
-    let flood_for = |network: &mut Network, second_count| {
-        network.counters.wide_area_bytes = 0;
-        for _ in 0..second_count {
-            for peer in flooders.repeat(10) {
-                network.send_message(peer, 0, build_chunk_request(), false);
-            }
-            network.advance_time(SECOND);
-        }
-        network.counters.wide_area_bytes / second_count
-    };
-    flood_for(&mut network, 5);
-    let bytes_per_second = flood_for(&mut network, 10);
+    flood_node(&mut network, &flooders, 5);
+    let bytes_per_second = flood_node(&mut network, &flooders, 10);
     assert!(
         bytes_per_second < 300_000,
         "bytes_per_second is {bytes_per_second}"
     );
     network.isolated.insert(1);
-    flood_for(&mut network, 20);
+    flood_node(&mut network, &flooders, 20);
     assert_eq!(
         get_height(&network.nodes[1].view),
         get_height(&network.newest)
@@ -353,14 +380,60 @@ fn request_lost_chunks_again_soon_after_slow_links_recover() {
     network.wait_until_current(6 * SECOND);
 }
 
-#[test]
-#[should_panic(expected = "copy_count is")]
-fn download_delta_once_over_slow_links() {
-    let mut network = Network::new(4, 4, 90_000, 1);
-    network.stop_stream(NodeSet::from_node(0));
+/// Region 0 has missed a delta that one link carries in `duration_s`.
+fn miss_large_delta(node_count: usize, duration_s: f64, seed: u64) -> Network {
+    let mut network = Network::new(node_count, 4, 90_000, seed);
+    network.stop_stream(network.cluster.get_region_nodes(0));
     network.commit_updates(0..90_000, SECOND);
-    network.link_bytes_per_second = network.compute_compressed_table_bytes() as f64 / 7.0;
-    network.wait_until_current(60 * SECOND);
-    assert_eq!(network.counters.plan_count, 0);
-    assert_table_copies(&network, 1.5);
+    network.link_bytes_per_second = network.compute_compressed_table_bytes() as f64 / duration_s;
+    network
+}
+
+#[test]
+fn download_delta_once_over_slow_links() {
+    for seed in 0..5 {
+        for (node_count, duration_s) in [(4, 7.0), (16, 7.0), (16, 40.0)] {
+            let mut network = miss_large_delta(node_count, duration_s, seed);
+            network.wait_until_current(60 * SECOND);
+            assert_eq!(network.counters.plan_count, 0);
+            assert_table_copies(&network, 1.5);
+        }
+    }
+}
+
+#[test]
+fn ignore_overstated_delta_size_on_fast_links() {
+    for seed in 0..5 {
+        let mut network = miss_large_delta(16, 0.05, seed);
+        for node in [1, 2, 3, 5, 6] {
+            network.nodes[node].fault = Some(|reply| match reply {
+                Reply::Pending => Some(reply),
+                _ => Some(Reply::Size(u32::MAX)),
+            });
+        }
+        network.wait_until_current(15 * SECOND);
+    }
+}
+
+#[test]
+fn limit_flooders_and_serve_all_readers_during_outage() {
+    let mut network = Network::new(16, 4, 20_000, 1);
+    network.stop_stream(network.cluster.get_all_nodes() - NodeSet::from_node(0));
+    network.commit_expired_updates(1);
+    network.is_urgent = true;
+    let flooders = [2, 3, 5, 6, 7];
+    for peer in flooders {
+        network.nodes[usize::from(peer)].fault = Some(|_| None);
+    }
+    network.isolated = flooders.into_iter().chain([0]).collect();
+    flood_node(&mut network, &flooders, 12);
+    let bytes_per_second = flood_node(&mut network, &flooders, 10);
+    assert!(
+        bytes_per_second < 500_000,
+        "bytes_per_second is {bytes_per_second}"
+    );
+    // Only node 0 holds the table.
+    network.isolated = NodeSet::default();
+    flood_node(&mut network, &flooders, 20);
+    network.wait_until_current(Duration::ZERO);
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use curlew_types::{Author, Cluster, Height, NodeIndex, NodeSet, Request};
 
 use super::Batch;
+use super::capacity::Capacity;
 use super::tracker::RequestTracker;
 use crate::context::Context;
 use crate::message::{Announcement, MAX_LIST_LENGTH, Message};
@@ -167,9 +168,11 @@ impl CensorshipMonitor {
         chain: &ProposalChain,
         is_throttled: impl Fn(Author) -> bool,
     ) {
-        let now = context.now;
-        (self.tracker)
-            .look_up_unproposed(chain, now, |entry| is_throttled(entry.request.get_author()));
+        let (now, capacity) = (context.now, Capacity::new(context, chain.get_tip_table()));
+        (self.tracker).look_up_unproposed(chain, now, |entry| {
+            is_throttled(entry.request.get_author())
+                || capacity.check_request(&entry.request).is_err()
+        });
         self.tracker.remove_decided(chain);
         (self.tracker).remove_expired(
             context.scale_timeout(OVERDUE_TIMEOUT + RETENTION_TIMEOUT),

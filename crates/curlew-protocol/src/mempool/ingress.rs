@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use curlew_table::{Prefix, Record, Table};
+use curlew_table::Table;
 use curlew_types::{Author, Height, Request, View};
-use foldhash::HashSet;
 
 use super::Batch;
 use super::announcer::{Announcer, get_late_timeout};
+use super::capacity::Capacity;
 use super::deadline::Deadline;
 use super::rate_limits::RateLimits;
 use super::tracker::{RequestTracker, Tracked};
@@ -33,6 +33,7 @@ pub(super) struct Ingress {
     /// Requests that fit `max_entry_count` only if some unproposed ones fail, each with its arrival.
     deferred: IdMap<(Request, Duration)>,
     adopted_at: Duration,
+    term_entered_at: Duration,
     /// When a request last exceeded `REQUEST_LIFETIME`, unless another has been decided since.
     pub timed_out_at: Option<Duration>,
     pub deadline: Deadline,
@@ -65,14 +66,14 @@ impl Ingress {
             return send_reply(context, requests, Err(Refusal::Unavailable(obstacle)));
         }
         let table = safety.get_chain().get_tip_table();
-        let mut reserved_prefixes = None;
+        let mut capacity = Capacity::new(context, table);
         requests.retain(|request| {
             let result = self.check_limits(context, table, rate_limits, request);
             if let Err(refusal) = result {
                 send_reply(context, [request.clone()], Err(refusal));
                 return false;
             }
-            if !self.try_reserve_entries(context, table, request, &mut reserved_prefixes) {
+            if !capacity.try_reserve_entries(&self.tracker, request) {
                 (self.deferred.entry(request.get_id())).or_insert((request.clone(), context.now));
                 return false;
             }
@@ -83,37 +84,6 @@ impl Ingress {
                 .is_proposed()
         });
         self.unforwarded.append(&mut requests);
-    }
-
-    /// Returns whether `table` has room for `request` and the unproposed requests. `reserved` holds
-    /// their new prefixes, once the table is nearly full.
-    fn try_reserve_entries(
-        &self,
-        context: &Context,
-        table: &Table,
-        request: &Request,
-        reserved: &mut Option<HashSet<Prefix>>,
-    ) -> bool {
-        let max_entry_count = context.cluster.get_file().max_entry_count;
-        let has_room = |count: usize| (table.get_entry_count() + count) as u64 <= max_entry_count;
-        if has_room(self.tracker.get_cost() + request.get_update_count()) {
-            return true;
-        }
-        let mut prefixes: HashSet<_> = iter_new_prefixes(table, request).collect();
-        if prefixes.is_empty() {
-            return true;
-        }
-        let reserved = reserved.get_or_insert_with(|| {
-            (self.tracker.iter().filter(|entry| !entry.is_proposed()))
-                .flat_map(|entry| iter_new_prefixes(table, &entry.request))
-                .collect()
-        });
-        prefixes.retain(|prefix| !reserved.contains(prefix));
-        let is_reserved = has_room(reserved.len() + prefixes.len());
-        if is_reserved {
-            reserved.extend(prefixes);
-        }
-        is_reserved
     }
 
     /// Returns the deferred requests whose predecessors are all proposed or refused.
@@ -157,18 +127,7 @@ impl Ingress {
         {
             return Err(build_rate_refusal(context, request));
         }
-        let max_entry_count = context.cluster.get_file().max_entry_count;
-        if (table.get_entry_count() + request.get_update_count()) as u64 > max_entry_count {
-            let new_count = iter_new_prefixes(table, request).count();
-            let entry_count = (table.get_entry_count() + new_count) as u64;
-            if new_count > 0 && entry_count > max_entry_count {
-                return Err(Refusal::TableFull {
-                    entry_count,
-                    max_entry_count,
-                });
-            }
-        }
-        Ok(())
+        Capacity::new(context, table).check_request(request)
     }
 
     /// Sends the proposer what it may have missed, since the path to it is new.
@@ -188,6 +147,7 @@ impl Ingress {
 
     /// Gives the new proposer every request.
     pub fn enter_term(&mut self, context: &mut Context) {
+        self.term_entered_at = context.now;
         self.announcer = Announcer::default();
         self.complaint_grace.restart(context.now);
         self.restart_deadline(context);
@@ -228,6 +188,7 @@ impl Ingress {
         context: &Context,
         is_idle: bool,
         is_behind: bool,
+        capacity: &Capacity,
         is_throttled: impl Fn(Author) -> bool,
     ) -> bool {
         if self.deadline.is_saturated {
@@ -251,6 +212,7 @@ impl Ingress {
                 context.has_expired(entry.added_at, min_age) && (is_idle || is_late(entry))
             })
             .filter(|entry| !(entry.is_proposed() || is_behind) || is_past_grace(entry))
+            .filter(|entry| capacity.check_request(&entry.request).is_ok())
             .any(|entry| !is_throttled(entry.request.get_author()))
     }
 
@@ -262,14 +224,27 @@ impl Ingress {
         is_throttled: impl Fn(Author) -> bool,
     ) {
         let (now, late_timeout) = (context.now, get_late_timeout(context));
+        let decided = safety.get_decided();
+        let capacity = Capacity::new(context, decided.get_table());
         for entry in self
             .tracker
             .look_up_unproposed(safety.get_chain(), now, |entry| {
-                now >= entry.added_at + late_timeout && is_throttled(entry.request.get_author())
+                capacity.check_request(&entry.request).is_err()
+                    || (now >= entry.added_at + late_timeout
+                        && is_throttled(entry.request.get_author()))
             })
         {
             let author = entry.request.get_author();
-            let refusal = if rate_limits.is_in_debt(author, now) {
+            let refusal = if let Err(refusal) = capacity.check_request(&entry.request) {
+                // The proposer of another term may have had room for it.
+                if entry.added_at > self.term_entered_at
+                    && decided.get_height().term == context.get_term()
+                {
+                    refusal
+                } else {
+                    Refusal::Unavailable(refusal.to_string())
+                }
+            } else if rate_limits.is_in_debt(author, now) {
                 build_rate_refusal(context, &entry.request)
             } else {
                 Refusal::Overloaded(format!(
@@ -292,13 +267,6 @@ impl Ingress {
         }
         self.announcer.poll(context, &self.tracker, &self.deadline);
     }
-}
-
-fn iter_new_prefixes(table: &Table, request: &Request) -> impl Iterator<Item = Prefix> {
-    request.iter_records().filter_map(|record| match record {
-        Record::Route(prefix, _) if table.get_entry(&prefix).is_none() => Some(prefix),
-        _ => None,
-    })
 }
 
 fn list_requests(entries: Vec<Tracked<()>>) -> impl Iterator<Item = Request> {

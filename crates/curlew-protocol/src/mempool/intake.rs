@@ -9,6 +9,7 @@ use std::time::Duration;
 use curlew_types::{Author, Request};
 
 use super::Batch;
+use super::capacity::Capacity;
 use super::load::LoadMeter;
 use super::queue::Class;
 use super::rate_limits::RateLimits;
@@ -76,12 +77,13 @@ impl Intake {
         self.sealed.iter().map(|(_, cost)| cost).sum::<usize>() >= MAX_PROPOSAL_COST
     }
 
-    /// Adds the new ones of `requests`, and returns whether there were any. `rate_limits` is `None`
-    /// for requests that a node has voted for: no certificate may form without them.
+    /// Adds the new ones of `requests`, and returns whether there were any. `rate_limits` and
+    /// `capacity` are `None` for requests that a node has voted for: no certificate may form without them.
     pub(super) fn add_requests<'a>(
         &mut self,
         requests: impl IntoIterator<Item = &'a Request>,
         rate_limits: Option<&RateLimits>,
+        mut capacity: Option<&mut Capacity>,
         now: Duration,
     ) -> bool {
         let previous_count = self.tracker.get_request_count();
@@ -91,6 +93,8 @@ impl Intake {
                 && rate_limits.is_none_or(|limits| {
                     limits.may_propose(author, self.tracker.get_update_count(author), now)
                 })
+                && (capacity.as_mut())
+                    .is_none_or(|capacity| capacity.try_reserve_entries(&self.tracker, request))
             {
                 self.tracker.insert(request, None, now);
                 self.unsealed_bytes += BatchBody::measure_request(request);
@@ -154,6 +158,7 @@ impl Intake {
         let requests = previous.tracker.iter().map(|entry| &entry.request);
         self.add_requests(
             requests.filter(|request| !request.is_dominated_by(decided)),
+            None,
             None,
             now,
         );

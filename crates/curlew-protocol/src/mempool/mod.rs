@@ -7,6 +7,7 @@ mod admission;
 mod announcer;
 mod batch;
 mod boot_requests;
+mod capacity;
 mod censorship;
 mod deadline;
 mod ingress;
@@ -34,6 +35,7 @@ use rand::seq::IndexedRandom;
 
 pub(crate) use self::batch::Batch;
 use self::boot_requests::BootRequests;
+use self::capacity::Capacity;
 use self::censorship::CensorshipMonitor;
 use self::ingress::Ingress;
 use self::intake::Intake;
@@ -148,8 +150,9 @@ impl Mempool {
         let is_behind = proposed_height > Some(chain.get_tip_height());
         let is_idle = self.load_meter.is_proposer_idle() && !is_behind;
         let is_throttled = build_throttle_filter(&self.rate_limits, &self.shares, context.now);
+        let capacity = Capacity::new(context, chain.get_tip_table());
         self.ingress
-            .has_overdue_request(context, is_idle, is_behind, is_throttled)
+            .has_overdue_request(context, is_idle, is_behind, &capacity, is_throttled)
             || self.censorship.has_overdue_request(context)
             || self.boot_requests.has_overdue_request(context, chain)
     }
@@ -205,7 +208,13 @@ impl Mempool {
                     window = window.saturating_sub(request.get_cost().max(byte_cost));
                     is_open
                 });
-            (self.intake).add_requests(announced, Some(&self.rate_limits), context.now);
+            let mut capacity = Capacity::new(context, safety.get_decided().get_table());
+            (self.intake).add_requests(
+                announced,
+                Some(&self.rate_limits),
+                Some(&mut capacity),
+                context.now,
+            );
         }
         self.retrieval = Retrieval::new(&context.cluster);
         self.queue = VerificationQueue::default();
@@ -296,7 +305,7 @@ impl Mempool {
         self.intake.remove_decided(context, chain);
         let boot_requests = self.boot_requests.poll(context, chain);
         if self.is_proposing {
-            self.intake.add_requests(&boot_requests, None, now);
+            self.intake.add_requests(&boot_requests, None, None, now);
         }
         self.retrieval.remove_expired(context);
         self.store.remove_expired(context);
@@ -401,6 +410,7 @@ impl Mempool {
     pub fn handle_verified(
         &mut self,
         context: &mut Context,
+        chain: &ProposalChain,
         VerificationOutput(results): VerificationOutput,
     ) -> NodeSet {
         match results[0].0 {
@@ -409,6 +419,8 @@ impl Mempool {
         }
         let mut sources = NodeSet::default();
         for (origin, id, mut result) in results {
+            let mut capacity = (!matches!(origin, Origin::Nacked(_)))
+                .then(|| Capacity::new(context, chain.get_tip_table()));
             let (peer, rate_limits) = match origin {
                 Origin::Proposed => {
                     self.store.set_result(&id, result.ok());
@@ -438,6 +450,7 @@ impl Mempool {
                         && (self.intake).add_requests(
                             batch.get_requests(),
                             rate_limits,
+                            capacity.as_mut(),
                             context.now,
                         )
                     {

@@ -75,7 +75,7 @@ impl Replica {
 
     pub(super) fn handle_verified(&mut self, output: VerificationOutput) {
         let context = &mut self.context;
-        let sources = (self.mempool).handle_verified(context, output);
+        let sources = (self.mempool).handle_verified(context, self.safety.get_chain(), output);
         if let Some(proposer) = &mut self.dissemination.proposer {
             for peer in sources.iter() {
                 (proposer.pacing)

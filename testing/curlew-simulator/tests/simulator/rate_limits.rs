@@ -90,7 +90,41 @@ fn count_concurrent_requests_toward_max_entry_count() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "max_entry_count is exceeded")]
 fn count_requests_of_different_nodes_toward_max_entry_count() {
     check_max_entry_count([1, 2, 3]).unwrap();
+}
+
+#[test]
+fn keep_proposer_and_decide_no_refused_request_while_all_nodes_fill_table() -> Result<()> {
+    for seed in 0..3 {
+        let (mut simulator, proposer) = start_cluster(Config {
+            operators: Operators {
+                max_entry_count: 1000,
+                ..Operators::default()
+            },
+            ..Config::new(8, seed)
+        })?;
+        let (term, mut requests) = (get_term(&simulator), Vec::new());
+        for index in 0..300 {
+            let updates = (10 * index..10 * index + 10).map(|index| build_update(index, 1, None));
+            let request = simulator.sign_updates(&Vec::from_iter(updates))?;
+            simulator.submit_request((index % 8) as _, &request);
+            requests.push(request);
+            simulator.run_for(SECOND / 100)?;
+        }
+        simulator.run_for(4 * SECOND)?;
+        let replies = requests.iter().map(|request| simulator.get_reply(request));
+        let refusals = replies
+            .filter(|reply| matches!(reply, Some(Err(curlew_protocol::Refusal::TableFull { .. }))));
+        let status = simulator.get_status(proposer).expect("the node runs");
+        assert_eq!(
+            (
+                status.table.get_entry_count(),
+                refusals.count(),
+                status.term
+            ),
+            (1000, 200, term)
+        );
+    }
+    Ok(())
 }

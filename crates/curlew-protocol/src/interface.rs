@@ -170,7 +170,8 @@ pub struct Status {
     pub peers: Vec<PeerStatus>,
     /// The other reachable nodes, each in the state that most of its own peers report.
     pub indirect_peers: Vec<PeerStatus>,
-    /// Nodes with a direct or relayed path, this node included.
+    /// Nodes with a direct or relayed path, this node included. Relayed paths do not count while
+    /// no certificate forms and too few nodes have such paths for an election.
     pub reachable: NodeSet,
     /// This node's wall clock minus the median of its peers' clocks.
     pub clock_offset_ms: i64,

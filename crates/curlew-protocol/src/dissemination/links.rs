@@ -144,6 +144,26 @@ impl Links {
         self.peers.len() + 1 >= quorum || self.get_reachable().len() >= quorum
     }
 
+    /// Returns whether the known links give a quorum of nodes a quorum each. An election needs that,
+    /// and a node at the only link between two halves has a quorum without it.
+    pub fn has_connected_quorum(&self) -> bool {
+        let (quorum, direct) = (
+            self.cluster.get_quorum(),
+            self.peers | NodeSet::from_node(self.node),
+        );
+        let has_quorum = |node: &NodeIndex| {
+            let neighborhoods = (self.peers.iter())
+                .map(|peer| self.get_link(peer).reported_peers | NodeSet::from_node(peer))
+                .chain([direct])
+                .filter(|nodes| nodes.contains(*node));
+            neighborhoods
+                .fold(NodeSet::default(), |union, nodes| union | nodes)
+                .len()
+                >= quorum
+        };
+        direct.len() >= quorum || self.get_reachable().iter().filter(has_quorum).count() >= quorum
+    }
+
     /// Returns the peers that say that they are about to exit.
     pub fn get_stopping_peers(&self) -> NodeSet {
         self.stopping_peers

@@ -363,6 +363,14 @@ impl StateMachine for Replica {
     fn get_status(&self) -> Status {
         let (context, links) = (&self.context, &self.dissemination.links);
         let decided = self.safety.get_decided();
+        let (mut reachable, mut indirect_peers) =
+            (links.get_reachable(), links.list_indirect_peer_statuses());
+        if !self.pacemaker.is_progressing(context)
+            && links.has_quorum()
+            && !links.has_connected_quorum()
+        {
+            reachable -= indirect_peers.drain(..).map(|peer| peer.node).collect();
+        }
         Status {
             role: self.safety.get_role(),
             is_sealed: self.safety.is_sealed(),
@@ -375,8 +383,8 @@ impl StateMachine for Replica {
             proposer: context.get_proposer(),
             complaint: self.pacemaker.get_complaint(),
             peers: links.list_peer_statuses(),
-            indirect_peers: links.list_indirect_peer_statuses(),
-            reachable: links.get_reachable(),
+            indirect_peers,
+            reachable,
             clock_offset_ms: links.get_clock_offset_ms(),
             timestamp_lag: self.dissemination.proposals.measure_timestamp_lag(context),
             catch_up: self.catch_up.get_progress(),

@@ -122,7 +122,6 @@ fn commit_in_time_after_long_cut_under_proposer_that_signs_only_term_votes() -> 
 }
 
 #[test]
-#[should_panic(expected = "a quorum is reported without commits")]
 fn commit_or_report_no_quorum_when_one_link_joins_two_halves() {
     let (mut simulator, proposer) = start_cluster(Config::new(8, 1)).unwrap();
     let [remote, half @ ..] = select_others::<5>(&simulator, proposer);

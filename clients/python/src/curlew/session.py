@@ -13,7 +13,7 @@ from curlew.connection import Connection
 from curlew.encoding import T, VerificationError
 from curlew.pool import NodeCall, NodePool, RequestError, cancel_tasks
 from curlew.state import StateDirectory, warn_of_storage_error
-from curlew.v1.epochs_pb2 import GetClusterFileRequest
+from curlew.v1.epochs_pb2 import GetClusterFileRequest, GetClusterFileResponse
 from curlew.v1.views_pb2 import GetCertificateRequest, ViewHeight
 
 # Limit on asking all nodes for a later cluster file after a call has failed.
@@ -44,6 +44,8 @@ class Session:
         self.minimum_height = Height()
         # The monotonic time at which each epoch was fetched.
         self.epoch_learned_at_ns: dict[int, int] = {}
+        # The monotonic time at which it began, if the node that sent its file knew that.
+        self.epoch_started_at_ns: dict[int, int] = {}
         self._written_height = self._synced_height = Height()
         self.pool = NodePool(self.config)
         # Calls may still be using these. The nodes close their connections at an epoch change.
@@ -229,29 +231,34 @@ class Session:
                     failover_delay_s=0,
                 )
 
-    async def _fetch_cluster_file(self, connection: Connection, epoch: int) -> bytes:
+    async def _fetch_cluster_file(
+        self, connection: Connection, epoch: int
+    ) -> GetClusterFileResponse:
         async with asyncio.timeout(self.timeout_s):
             reply = await connection.get_cluster_file(GetClusterFileRequest(epoch=epoch))
         if not reply.cluster_file:
             raise VerificationError(f"the node has no cluster file of epoch {epoch}")
-        return reply.cluster_file
+        return reply
 
     def _store_cluster_file(self, cluster: Cluster) -> None:
         with warn_of_storage_error("the next start fetches this cluster file again"):
             self._state.store_cluster_file(cluster)
 
     async def _fetch_next_epoch(self, connection: Connection, cluster: Cluster) -> None:
-        data = await self._fetch_cluster_file(connection, cluster.epoch + 1)
+        reply = await self._fetch_cluster_file(connection, cluster.epoch + 1)
         if self.config.cluster.epoch == cluster.epoch:
-            successor = Cluster.decode(data, self.config.cluster)
-            self.epoch_learned_at_ns[successor.epoch] = time.monotonic_ns()
+            successor = Cluster.decode(reply.cluster_file, self.config.cluster)
+            self.epoch_learned_at_ns[successor.epoch] = now_ns = time.monotonic_ns()
+            if reply.HasField("age_us"):
+                self.epoch_started_at_ns[successor.epoch] = now_ns - reply.age_us * 1000
             self._store_cluster_file(successor)
             self._earlier_pools.append(self.pool)
             self.config = self.config.move_to_epoch(successor)
             self.pool = NodePool(self.config)
 
     async def _fetch_earlier_epoch(self, connection: Connection, epoch: int) -> None:
-        predecessor = Cluster.decode(await self._fetch_cluster_file(connection, epoch))
+        reply = await self._fetch_cluster_file(connection, epoch)
+        predecessor = Cluster.decode(reply.cluster_file)
         cluster = self.config.cluster
         if cluster.oldest_epoch > epoch:
             self.config = replace(self.config, cluster=cluster.link_predecessor(predecessor))

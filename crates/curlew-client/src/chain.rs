@@ -142,6 +142,12 @@ impl ClusterChain {
         *self.epoch_starts.lock().get(&epoch)?
     }
 
+    pub(crate) fn get_epoch_starts(&self) -> Vec<(u64, Instant)> {
+        (self.epoch_starts.lock().iter())
+            .filter_map(|(epoch, started_at)| Some((*epoch, (*started_at)?)))
+            .collect()
+    }
+
     pub async fn wait_for_epoch_after(&self, epoch: u64) {
         let mut clusters = self.newest.subscribe();
         // `self` holds a sender, so the channel stays open.

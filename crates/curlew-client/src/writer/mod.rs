@@ -280,6 +280,7 @@ impl Writer {
         };
         let (mut assigner, now) = (shared.lock(), Instant::now());
         assigner.observe_epoch(self.client.get_cluster().get_epoch(), now);
+        assigner.set_epoch_starts(self.client.get_connector().get_chain().get_epoch_starts());
         for (prefix, entry) in recorded_requests.iter().flat_map(iter_entries) {
             assigner.observe_entry(prefix, &entry, now);
         }
@@ -300,14 +301,8 @@ impl Writer {
         check_policy: impl Fn(Prefix, Option<&Route>) -> Result<()>,
     ) -> Result<()> {
         let minimum_request_epoch = self.client.get_cluster().get_file().minimum_request_epoch;
-        let chain = self.client.get_connector().get_chain();
-        let collected_at = chain.get_epoch_start(minimum_request_epoch);
         indexes.into_iter().try_for_each(|index| {
-            let (change, mut epoch) = (&write.changes[index], write.ranks[index].epoch);
-            // The collection may have removed a withdrawal that was issued after this change.
-            if write.policy == VersionPolicy::Timestamp && Some(change.issued_at) < collected_at {
-                epoch = epoch.min(minimum_request_epoch - 1);
-            }
+            let (change, epoch) = (&write.changes[index], write.ranks[index].epoch);
             if epoch < minimum_request_epoch {
                 let error = curlew_types::Error::Expired {
                     epoch,

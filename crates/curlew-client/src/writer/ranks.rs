@@ -14,7 +14,8 @@ use crate::version_tag::{VersionTag, round_up_version};
 
 /// A change needs evidence of the epoch from at most this long before it was issued.
 const MAX_EPOCH_AGE: Duration = Duration::from_secs(1);
-/// An epoch that is learned within this time after a change was issued counts as its epoch.
+/// An epoch that is learned within this time after a change was issued counts as its epoch, unless
+/// it is known to have begun later.
 const MAX_EPOCH_DELAY: Duration = Duration::from_millis(1500);
 /// The version of a request that was just recorded may be this far ahead of another writer's clock.
 const MAX_RECORD_LEAD: Duration = Duration::from_millis(100);
@@ -39,6 +40,7 @@ pub struct RankAssigner {
     local_clock: Clock,
     /// Oldest first. Not empty.
     epochs: Vec<KnownEpoch>,
+    epoch_starts: Vec<(u64, Instant)>,
     /// The newest of `epochs` was current at this time or later.
     epoch_confirmed_at: Instant,
     /// The latest issue that `versions` has seen.
@@ -79,6 +81,7 @@ impl RankAssigner {
             clock: first.clock,
             local_clock: first.local_clock,
             epochs: [initial_epoch, first.epoch].map(build_epoch).into(),
+            epoch_starts: Vec::new(),
             newest_issued_at: None,
             epoch_confirmed_at: first.started_at,
             versions: VersionTracker::default(),
@@ -121,6 +124,10 @@ impl RankAssigner {
             // Rank starts with the epoch, so any version outranks those of an earlier one.
             self.versions.clear_versions();
         }
+    }
+
+    pub fn set_epoch_starts(&mut self, epoch_starts: Vec<(u64, Instant)>) {
+        self.epoch_starts = epoch_starts;
     }
 
     /// Makes later changes outrank `entry` if its version is ahead of the clock. Any other version
@@ -317,7 +324,10 @@ impl RankAssigner {
     fn get_epoch(&self, issued_at: Instant) -> u64 {
         let mut epochs = self.epochs.iter();
         let newest = epochs.rfind(|known| known.min_issued_at <= issued_at);
-        newest.unwrap_or(&self.epochs[0]).epoch
+        (self.epoch_starts.iter())
+            .filter(|(_, started_at)| issued_at < *started_at)
+            .map(|(epoch, _)| epoch - 1)
+            .fold(newest.unwrap_or(&self.epochs[0]).epoch, u64::min)
     }
 }
 

@@ -338,6 +338,21 @@ async fn restore_no_collected_route_after_late_first_synchronization() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn sign_for_no_epoch_that_began_after_issue() {
+    let cluster = TestCluster::start("--nodes 4");
+    cluster.retry_json("route add 10.1.0.0/16 --next-hop 192.0.2.1");
+    let key = cluster.load_config().load_operator_key().unwrap();
+    let writer = Writer::open(cluster.open_client(), key).unwrap();
+    let route = Route::new(&["192.0.2.2".parse().unwrap()], 0).ok();
+    let change = PlannedChange::new("10.1.0.0/16".parse().unwrap(), route, None);
+    cluster.retry_json("route withdraw 10.1.0.0/16");
+    change_epoch(&cluster, false);
+    let mut write = Write::new(vec![change], VersionPolicy::Timestamp);
+    let commit = retry_write(&writer, &mut write).await.unwrap();
+    assert_eq!(commit.outcomes, [Outcome::Superseded]);
+}
+
 #[test]
 fn wait_for_no_dry_run_whose_output_is_unread() {
     let cluster = TestCluster::start("--nodes 4");

@@ -110,8 +110,8 @@ impl ViewFollower {
         }
     }
 
-    /// Returns whether the view may be announced. On a full disk its height suffices: that needs no
-    /// space, and keeps a restarted gateway from announcing the older stored view.
+    /// Returns whether the view may be announced. On a full disk its height suffices, or a mark that
+    /// it is unknown. Either keeps a restarted gateway from announcing the older stored view.
     fn record_view(&mut self, adoption: &Adoption) -> bool {
         let height = adoption.view.get_height();
         if let Some(store) = &mut self.store {
@@ -125,7 +125,10 @@ impl ViewFollower {
                 self.monitor.metrics.storage_errors.inc();
                 self.next_write_at = Instant::now() + STORE_RETRY_INTERVAL;
             }
-            if !is_stored(store) && store.write_served_height(height).is_err() {
+            if !is_stored(store)
+                && store.write_served_height(height).is_err()
+                && store.invalidate_served_height().is_err()
+            {
                 return false;
             }
         }

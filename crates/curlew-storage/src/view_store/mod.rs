@@ -165,6 +165,11 @@ impl ViewStore {
         self.served_height_file.write_height(height)
     }
 
+    /// Like [`Self::write_served_height`] for an unknown height, which needs no disk space.
+    pub fn invalidate_served_height(&mut self) -> io::Result<()> {
+        self.served_height_file.invalidate_height()
+    }
+
     /// Makes the view of `adoption`, which must be above the stored one, durable.
     pub fn write_view(&mut self, adoption: &Adoption) -> io::Result<()> {
         let result = (self.write_delta_or_snapshot(adoption))

@@ -50,6 +50,15 @@ impl ServedHeightFile {
             height,
             is_complete: true,
         };
+        self.change_file(|file| file.write_all_at(&record.encode(), 0))
+    }
+
+    /// One byte is not a valid record, and needs no new block.
+    pub fn invalidate_height(&mut self) -> io::Result<()> {
+        self.change_file(|file| file.set_len(1))
+    }
+
+    fn change_file(&mut self, change: impl Fn(&File) -> io::Result<()>) -> io::Result<()> {
         let mut write_file = || {
             let file = match self.file.take() {
                 Some(file) => file,
@@ -61,7 +70,7 @@ impl ServedHeightFile {
                 }
             };
             let file = self.file.insert(file);
-            file.write_all_at(&record.encode(), 0)?;
+            change(file)?;
             file.sync_data()
         };
         write_file().map_err(|error| add_path(error, "write", &self.path))

@@ -28,7 +28,7 @@ const COMPACTION_RECORD_COUNT: usize = 100_000;
 /// Most routes in [`Claim::earlier`].
 const MAX_EARLIER_ROUTE_COUNT: usize = 9;
 
-/// The routes that the gateway has written for one prefix. A backup of any age can restore them,
+/// The routes that the gateway has written for one prefix. A forced recovery can restore any of them,
 /// so the claim outlasts a tombstone collection.
 #[derive(Clone, Debug, Default, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct Claim {
@@ -91,7 +91,8 @@ impl Claim {
     ) -> Self {
         let may_replace_entry = |route: &Route| {
             VersionTag::from_entry(entry).is_some()
-                || (entry.route.iter()).any(|other| route.get_metric() < other.get_metric())
+                || (entry.route.iter())
+                    .any(|other| route == other || route.get_metric() < other.get_metric())
         };
         let mut claim = self.with_retired_routes(|route| {
             let is_submitted = self.submitted.iter().flatten().any(|other| other == route);
@@ -178,6 +179,16 @@ impl Claim {
             || self.earlier.contains(route)
             || (self.oldest_routes.iter().zip(compute_filter_bits(route)))
                 .all(|(word, bit)| word & bit != 0)
+    }
+
+    /// Whether a command has written a claimed route in `entry`. It stays that command's unless the
+    /// peer announces it.
+    pub fn is_repeated_by_command(&self, entry: &Entry, operator_id: u32) -> bool {
+        // The gateway of a log of version 1 set no tag.
+        let may_be_import = self.operator_id.is_none() && entry.operator_id == operator_id;
+        VersionTag::from_entry(entry).is_none()
+            && !may_be_import
+            && entry.route.iter().any(|route| self.contains(route))
     }
 
     /// Whether `entry` holds a route of this gateway, which now signs as `operator_id`.

@@ -143,8 +143,22 @@ impl Importer {
                 && (self.overridden_prefixes.contains(prefix)
                     || *claims.get_claim(prefix) != Claim::default())
         });
-        self.changed_prefixes.extend(prefixes);
         let operator_id = self.get_operator_id();
+        for prefix in prefixes {
+            // No pass compares a stale prefix, and the peer may announce it again first.
+            let claim = claims.get_claim(&prefix);
+            if let Some(Announcement::Stale { .. }) = self.state.rib.get_announcement(&prefix)
+                && let Some(entry) = view.get_table().get_entry(&prefix)
+                && claim.is_repeated_by_command(&entry, operator_id)
+            {
+                claims.update_claim(
+                    prefix,
+                    claim.with_override(None, &entry, operator_id),
+                    &view,
+                );
+            }
+            self.changed_prefixes.insert(prefix);
+        }
         let receipts = (self.receipts).extract_if(.., |(height, _)| *height <= view.get_height());
         for change in receipts.flat_map(|(_, batch)| batch) {
             let claim = claims.get_claim(&change.prefix);

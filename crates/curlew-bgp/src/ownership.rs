@@ -30,7 +30,12 @@ pub fn select_action(
     operator_id: u32,
 ) -> Action {
     let current_route = current.and_then(|entry| entry.route.as_ref());
-    let is_owned = current.is_some_and(|entry| claim.owns_entry(entry, operator_id));
+    let is_announced =
+        matches!(&announcement, Some(Announcement::Current(route)) if Some(route) == current_route);
+    let is_owned = current.is_some_and(|entry| {
+        claim.owns_entry(entry, operator_id)
+            && (is_announced || !claim.is_repeated_by_command(entry, operator_id))
+    });
     let has_own_operator = current.is_some_and(|entry| entry.operator_id == operator_id);
     // Commands recognize an imported route by this tag, so a route without it is written again.
     let is_tagged = current.and_then(VersionTag::from_entry) == Some(VersionTag::Imported);

@@ -60,6 +60,9 @@ fn change_foreign_route_only_for_lower_metric() {
         assert_eq!(select_for_version(Imported as u64), *expected_with_tag, "case {index}");
         let expected_without_tag = match expected {
             Adopt(route) => Submit(Some(route)),
+            // A command may have written a claimed route after the peer gave it up.
+            Submit(None) if route.is_some() => Keep,
+            Submit(_) if claim.submitted.contains(&route) => Yield,
             action => action,
         };
         assert_eq!(select_for_version(1), expected_without_tag, "case {index} without a tag");
@@ -217,14 +220,14 @@ fn resume_no_claim_of_route_that_another_writer_has_written_since() {
 }
 
 #[test]
-fn withdraw_restored_route_whose_submission_is_in_log_of_version_1() {
+fn own_restored_route_whose_submission_is_in_log_of_version_1() {
     let (prefix, route) = (parse_prefix("10.1.0.0/16"), Some(build_route("10.0.0.1")));
     let submission = (prefix, None, vec![route.clone()]);
     let certification = (prefix, route.clone(), vec![]);
     let release = (prefix, None, vec![]);
     for (records, expected) in [
-        (vec![&submission, &certification], Submit(None)),
-        (vec![&submission, &release, &certification], Keep),
+        (vec![&submission, &certification], Submit(route.clone())),
+        (vec![&submission, &release, &certification], Yield),
     ] {
         let directory = write_log(1, &records);
         // The first iteration rewrites the file.
@@ -232,10 +235,28 @@ fn withdraw_restored_route_whose_submission_is_in_log_of_version_1() {
             let (mut log, mut claims) = ClaimLog::open(directory.path()).unwrap();
             log.save_changes(&mut claims).unwrap();
             let restored = build_entry(2, 2, route.clone());
-            let action = select_action(None, claims.get_claim(&prefix), Some(&restored), 1);
+            let action = select_action(
+                route.clone().map(Announcement::Current),
+                claims.get_claim(&prefix),
+                Some(&restored),
+                1,
+            );
             assert_eq!(action, expected);
         }
     }
+}
+
+#[test]
+fn withdraw_late_request_that_replaces_equal_manual_route() {
+    let route = Some(build_route("10.0.0.1"));
+    let claim = Claim {
+        submitted: vec![route.clone()],
+        operator_id: Some(1),
+        ..Claim::default()
+    };
+    let claim = claim.with_override(None, &build_entry(2, 1, route.clone()), 1);
+    let decided = build_entry(1, Imported as u64, route);
+    assert_eq!(select_action(None, &claim, Some(&decided), 1), Submit(None));
 }
 
 #[test]
@@ -331,6 +352,13 @@ fn withdraw_route_of_version_1_that_was_restored_before_upgrade() {
         certified: route.clone(),
         ..Claim::default()
     };
-    let action = select_action(None, &claim, Some(&build_entry(2, 2, route)), 1);
-    assert_eq!(action, Submit(None), "the restored route stays");
+    // The gateway can withdraw the route only after it has written it with its tag.
+    let announcement = route.clone().map(Announcement::Current);
+    let action = select_action(
+        announcement,
+        &claim,
+        Some(&build_entry(2, 2, route.clone())),
+        1,
+    );
+    assert_eq!(action, Submit(route), "the restored route stays");
 }

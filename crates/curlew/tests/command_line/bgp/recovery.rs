@@ -1,7 +1,8 @@
 //! Lost sessions, restarts and partitions.
 
 use super::network::{
-    Bird, Gateway, Routes, build_routes, build_session, start_network, wait_for_next_hops,
+    Bird, Gateway, Routes, build_routes, build_session, create_operator_option, start_network,
+    wait_for_next_hops,
 };
 use crate::namespace::enter_namespace;
 use crate::support::{TestCluster, wait_until};
@@ -302,4 +303,71 @@ fn import_while_log_cannot_be_written_and_record_routes_later() {
     wait_for_next_hops(&cluster, kept, "10.0.0.51");
     let _gateway = start_gateway(&cluster, 1, "--import --grace-period-s 0");
     wait_for_next_hops(&cluster, kept, "");
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+fn keep_equal_manual_routes_from_grace_period() {
+    if !enter_namespace() {
+        return;
+    }
+    let cluster = start_network();
+    let [marker, returning, expiring] = ["172.16.0.0/24", "172.17.0.0/24", "172.18.0.0/24"];
+    let mut routes =
+        build_routes(&[marker, returning, expiring].map(|prefix| (prefix, "10.0.0.51", 0)));
+    let router = start_router(&cluster, 1, &routes);
+    let options = format!(
+        "--import --grace-period-s 600 {}",
+        create_operator_option(&cluster, 1)
+    );
+    let gateway = start_gateway(&cluster, 1, &options);
+    gateway.wait_for_metric("certified_updates_total", 3);
+    gateway.wait_for_metric("pending_changes", 0);
+    drop(router);
+    gateway.wait_for_metric("session_established", 0);
+    for prefix in [returning, expiring] {
+        cluster.retry_json(&format!("route add {prefix} --next-hop 10.0.0.51"));
+    }
+    cluster.retry_json(&format!("route withdraw {marker}"));
+    let written_at = std::time::Instant::now();
+    wait_until("a view from after those commands", || {
+        let metrics = gateway.fetch_path("/metrics");
+        let age =
+            (metrics.lines()).find_map(|line| line.strip_prefix("curlew_bgp_view_age_seconds "))?;
+        (age.parse::<f64>().unwrap() < written_at.elapsed().as_secs_f64()).then_some(())
+    });
+
+    routes.remove(expiring);
+    let router = start_router(&cluster, 1, &routes);
+    wait_for_next_hops(&cluster, marker, "10.0.0.51");
+    router.announce_routes(&Routes::new());
+    gateway.wait_for_metric("received_routes", 0);
+    wait_for_next_hops(&cluster, marker, "");
+    gateway.wait_for_metric("pending_changes", 0);
+    assert_eq!(cluster.retry_json("route export --fresh")["route_count"], 2);
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+fn start_on_full_disk_and_never_announce_older_view() {
+    if !enter_namespace() {
+        return;
+    }
+    let cluster = start_network();
+    cluster.retry_json("route add 203.0.113.0/24 --next-hop 10.0.0.51");
+    let script = "mkdir $0 && mount -t tmpfs -o size=64k tmpfs $0 && ! cp /dev/zero $0";
+    let mut command = std::process::Command::new("sh");
+    command
+        .args(["-c", script])
+        .arg(cluster.create_client("full").state_directory);
+    assert!(command.output().unwrap().status.success());
+    let router = start_router(&cluster, 1, &Routes::new());
+    let gateway = start_gateway(&cluster, 1, "--export --config full.toml");
+    router.wait_for_routes(&build_routes(&[("203.0.113.0/24", "10.0.0.51", 0)]));
+    drop(gateway);
+
+    cluster.run_testnet("partition 0");
+    let gateway = start_gateway(&cluster, 1, "--export --config full.toml");
+    gateway.process.wait_for_log("waiting for the cluster", 1);
+    assert!(gateway.fetch_path("/ready").contains("holds no view"));
 }

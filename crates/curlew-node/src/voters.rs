@@ -127,7 +127,7 @@ impl<'a> Voters<'a> {
         };
         let fence_remedy = " If that lasts while they reach a quorum, read their logs.";
         let seal_remedy = " If `curlew admin change-epoch` was interrupted, run it again.";
-        let stall_remedy = " They vote again once their disks sync and their clocks are right.";
+        let stall_remedy = " They vote again once their disks sync, their clocks are right and they have caught up.";
         #[rustfmt::skip]
         let reasons = [
             (VoterState::Unreachable, "Unreachable nodes", ""),
@@ -135,7 +135,7 @@ impl<'a> Voters<'a> {
             (VoterState::Fenced, "Nodes that have restarted and do not vote yet", fence_remedy),
             (VoterState::Sealed, "Nodes that have sealed the epoch", seal_remedy),
             (VoterState::Lost, "Nodes with a lost disk", lost_remedy),
-            (VoterState::Stalled, "Nodes with a hung disk or a slow clock", stall_remedy),
+            (VoterState::Stalled, "Nodes with a hung disk, a slow clock or an old view", stall_remedy),
         ];
         for (state, subject, remedy) in reasons {
             let nodes = self.filter_nodes(state);

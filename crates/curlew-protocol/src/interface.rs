@@ -153,7 +153,7 @@ pub struct Status {
     pub role: Role,
     /// Whether the node has stopped voting in this epoch.
     pub is_sealed: bool,
-    /// Whether a hung disk or a slow clock keeps the node from voting.
+    /// Whether a hung disk, a slow clock or a catch-up keeps the node from voting.
     pub is_stalled: bool,
     /// Height of the decided table.
     pub height: Height,

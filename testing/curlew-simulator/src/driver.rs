@@ -174,6 +174,7 @@ impl Simulator {
             self.increment_count("cold_starts_with_old_disk");
             self.oracle.mark_faulty(node)?;
         }
+        self.oracle.record_admission(node);
         self.execute_actions(index, actions)?;
         if may_have_forgotten {
             // The undamaged disk is obsolete from now on. Make the end of the fence durable, so that

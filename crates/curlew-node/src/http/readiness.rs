@@ -52,7 +52,7 @@ pub(crate) fn check_writes(shared: &Shared, status: &Status) -> Result<(), Strin
         return Err("the node has not passed its restart fence".to_owned());
     }
     if status.is_stalled {
-        return Err("the node's disk hangs, or its clock is behind".to_owned());
+        return Err("the node's disk hangs, its clock is behind, or it is catching up".to_owned());
     }
     let latency = shared.metrics.writes.get_health(status).latency;
     if latency > MAX_WRITE_LATENCY {

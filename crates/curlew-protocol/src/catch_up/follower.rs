@@ -1,5 +1,7 @@
 //! Advances the decided view by deltas, each verified against its certificate on arrival.
 
+use std::time::Duration;
+
 use curlew_types::{Adoption, Height, NodeIndex};
 
 use super::calls::REGION_REPLY_TIMEOUT;
@@ -11,6 +13,8 @@ use super::{Output, Query, Reply};
 
 /// A gap is taken to exceed the peers' retention after this many `Refusal::NotRetained` replies.
 const NOT_RETAINED_THRESHOLD: u32 = 4;
+/// One such reply suffices if the certified timestamps show a longer gap than this.
+const EXPECTED_RETENTION: Duration = Duration::from_secs(60);
 
 struct Attempt {
     fetch: Fetch,
@@ -23,10 +27,15 @@ struct Attempt {
 pub(super) struct Follower(Option<Attempt>);
 
 impl Follower {
-    pub fn is_beyond_retention(&self) -> bool {
+    pub fn is_beyond_retention(&self, gap: Duration) -> bool {
+        let threshold = if gap > EXPECTED_RETENTION {
+            1
+        } else {
+            NOT_RETAINED_THRESHOLD
+        };
         self.0
             .as_ref()
-            .is_some_and(|attempt| attempt.fetch.not_retained_count >= NOT_RETAINED_THRESHOLD)
+            .is_some_and(|attempt| attempt.fetch.not_retained_count >= threshold)
     }
 
     pub fn poll(&mut self, step: &mut Step, target: Height, is_bulk: bool) {

@@ -83,6 +83,7 @@ pub struct Progress {
 pub struct CatchUp {
     height: Height,
     target: Height,
+    gap: Duration,
     received_bytes: u64,
     is_bulk: bool,
     sources: Sources,
@@ -97,6 +98,7 @@ impl CatchUp {
         Self {
             height: Height::default(),
             target: Height::default(),
+            gap: Duration::ZERO,
             received_bytes: 0,
             is_bulk: false,
             sources: Sources::new(cluster, node, seed),
@@ -120,6 +122,11 @@ impl CatchUp {
     /// Works until the decided height is at least `height`, which has a verified certificate.
     pub fn request_height(&mut self, height: Height) {
         self.target = self.target.max(height);
+    }
+
+    /// Records the time between the timestamps of the decided view and the newest certificate.
+    pub fn set_gap(&mut self, gap: Duration) {
+        self.gap = gap;
     }
 
     /// Must see every adoption, including those of [`Output::Adopt`].
@@ -237,7 +244,7 @@ impl CatchUp {
         self.follower.poll(step, self.target, self.is_bulk);
         self.transfer
             .take_if(|transfer| transfer.check_obsolete(step));
-        if self.transfer.is_none() && self.follower.is_beyond_retention() {
+        if self.transfer.is_none() && self.follower.is_beyond_retention(self.gap) {
             self.transfer = Some(Transfer::new(context, self.saved_chunks.take()));
         }
         if let Some(transfer) = &mut self.transfer {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_types::{Cluster, NodeIndex, NodeSet, RegionIndex};
+use curlew_types::{Cluster, Height, NodeIndex, NodeSet, RegionIndex};
 use rand::seq::IteratorRandom;
 use rand::{Rng, RngExt};
 
@@ -48,6 +48,7 @@ struct Link {
     echoed_probe_at: Option<Duration>,
     round_trips: VecDeque<Duration>,
     clock_offset_us: i64,
+    reported_height: Height,
     reported_peers: NodeSet,
     reported_fenced_peers: NodeSet,
     reported_lost_peers: NodeSet,
@@ -80,7 +81,7 @@ pub(crate) struct Links {
     lost_nodes: NodeSet,
     sealed_nodes: NodeSet,
     stalled_nodes: NodeSet,
-    hung_disk_nodes: NodeSet,
+    blocked_nodes: NodeSet,
 }
 
 impl Links {
@@ -110,7 +111,7 @@ impl Links {
             lost_nodes: NodeSet::default(),
             sealed_nodes: NodeSet::default(),
             stalled_nodes: NodeSet::default(),
-            hung_disk_nodes: NodeSet::default(),
+            blocked_nodes: NodeSet::default(),
         }
     }
 
@@ -176,9 +177,15 @@ impl Links {
             - self.stopping_peers
     }
 
-    /// Returns the connected peers that say that their disks hang.
-    pub fn get_hung_disk_peers(&self) -> NodeSet {
-        self.peers & self.hung_disk_nodes
+    /// Returns the connected peers that say that they can vote for no proposer.
+    pub fn get_blocked_peers(&self) -> NodeSet {
+        self.peers & self.blocked_nodes
+    }
+
+    /// Counts the connected peers that say that they hold a view above `height`.
+    pub fn count_peers_above(&self, height: Height) -> usize {
+        self.filter_peers(|link| link.reported_height > height)
+            .len()
     }
 
     /// Returns whether this node would refuse the timestamps of `proposer`, and of an honest peer.
@@ -188,10 +195,10 @@ impl Links {
         ahead.contains(proposer) && ahead.len() > self.cluster.get_max_faulty_count()
     }
 
-    /// Returns the latest time since which `q - 1` peers have each built a heartbeat for this node.
-    pub fn find_quorum_report_time(&self) -> Option<Duration> {
+    /// Returns the latest time since which `peer_count` peers have each built a heartbeat for this node.
+    pub fn find_report_time(&self, peer_count: usize) -> Option<Duration> {
         let mut times: Vec<_> = self.links.iter().map(|link| link.echoed_probe_at).collect();
-        let index = times.len() + 1 - self.cluster.get_quorum();
+        let index = times.len() - peer_count;
         *times.select_nth_unstable(index).1
     }
 
@@ -311,7 +318,7 @@ impl Links {
             (&mut self.lost_nodes, heartbeat.role == Role::Lost),
             (&mut self.sealed_nodes, heartbeat.is_sealed),
             (&mut self.stalled_nodes, heartbeat.is_stalled),
-            (&mut self.hung_disk_nodes, heartbeat.is_disk_hung),
+            (&mut self.blocked_nodes, heartbeat.is_blocked),
         ] {
             nodes.remove(peer);
             *nodes |= NodeSet::from_iter(is_member.then_some(peer));
@@ -335,6 +342,7 @@ impl Links {
             .unix_us
             .wrapping_sub(report.unix_us.wrapping_add(one_way_us))
             .cast_signed();
+        link.reported_height = heartbeat.height;
         link.reported_peers = report.peers & self.cluster.get_all_nodes();
         link.reported_fenced_peers = report.fenced_peers;
         link.reported_lost_peers = report.lost_peers;

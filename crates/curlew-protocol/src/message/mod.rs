@@ -129,7 +129,7 @@ pub struct Heartbeat {
     /// See [`crate::Status::is_stalled`].
     pub is_stalled: bool,
     /// The sender is stalled whichever node proposes.
-    pub is_disk_hung: bool,
+    pub is_blocked: bool,
     /// The sender is about to exit, and gives up its roles as proposer and aggregator.
     pub is_stopping: bool,
     /// Empty unless the heartbeat echoes a probe, which dates it.

@@ -1,5 +1,7 @@
 //! Verifies certificates, and adopts their views from the chain or a catch-up.
 
+use std::time::Duration;
+
 use curlew_types::{
     Adoption, Certificate, Height, NodeIndex, NodeSet, WireCertificate, verify_certificate,
 };
@@ -137,6 +139,7 @@ impl Replica {
     /// Starts a catch-up once the chain has stopped short of a certificate, or is far behind it.
     pub(super) fn poll_certificates(&mut self) {
         self.verify_due_certificates();
+        self.catch_up.set_gap(self.measure_gap());
         let (context, certificates) = (&self.context, &self.dissemination.certificates);
         let newest_height = certificates.get_newest_height();
         if let Some(&(_, behind_since)) = certificates.iter_unadopted().last() {
@@ -152,16 +155,18 @@ impl Replica {
         }
     }
 
+    /// Returns the time between the timestamps of the decided view and the newest certificate.
+    fn measure_gap(&self) -> Duration {
+        (self.dissemination.certificates.get_newest())
+            .zip(self.safety.get_decided().get_view())
+            .map_or(Duration::ZERO, |(newest, view)| {
+                (view.get_certificate()).get_age(newest.get_header().timestamp_us)
+            })
+    }
+
     /// Returns whether peers no longer store the proposals that follow this node's view.
     pub(super) fn needs_catch_up(&self) -> bool {
-        let is_far_behind = (self.dissemination.certificates.get_newest())
-            .zip(self.safety.get_decided().get_view())
-            .is_some_and(|(newest, view)| {
-                let age = view
-                    .get_certificate()
-                    .get_age(newest.get_header().timestamp_us);
-                age > self.context.scale_timeout(RETENTION_TIMEOUT)
-            });
+        let is_far_behind = self.measure_gap() > self.context.scale_timeout(RETENTION_TIMEOUT);
         is_far_behind || (self.catch_up.get_progress()).is_some_and(|progress| progress.is_bulk)
     }
 

@@ -34,6 +34,8 @@ pub struct Replica {
     /// See [`Status::is_stalled`].
     is_stalled: bool,
     is_disk_hung: bool,
+    /// The node is far behind, and an honest peer holds a newer view, so its catch-up will advance.
+    is_lagging: bool,
     /// The index of the oldest unsynced record, and the first poll at which it was that.
     awaited_sync: Option<(u64, Duration)>,
 }
@@ -65,6 +67,7 @@ impl Replica {
             is_stopping: false,
             is_stalled: false,
             is_disk_hung: false,
+            is_lagging: false,
             awaited_sync: None,
             context,
         }
@@ -169,6 +172,13 @@ impl Replica {
     }
 
     fn poll_startup(&mut self) {
+        let quorum = self.context.cluster.get_quorum();
+        if (self.context.cluster.get_all_nodes() - self.get_restarting_nodes()).len() < quorum {
+            self.safety.record_missing_quorum();
+        }
+        if self.safety.needs_reports(self.context.now) {
+            self.verify_newest_certificate();
+        }
         let Dissemination {
             links,
             certificates,
@@ -183,7 +193,8 @@ impl Replica {
             .filter(|progress| progress.is_bulk);
         let input = StartupInput {
             has_responder: !links.get_responders().is_empty(),
-            quorum_reported_since: links.find_quorum_report_time(),
+            quorum_reported_since: links.find_report_time(quorum - 1),
+            all_reported_since: links.find_report_time(self.context.get_other_nodes().len()),
             newest_height: certificates.get_newest_height(),
             is_behind: certificates.iter_unadopted().next().is_some(),
             transferred_bytes: transfer.map_or(0, |progress| progress.received_bytes),
@@ -207,13 +218,23 @@ impl Replica {
         }
         let is_disk_hung =
             (self.awaited_sync).is_some_and(|(_, since)| now >= since + STALLED_SYNC_INTERVAL);
+        let is_lagging = self.needs_catch_up()
+            && (self.dissemination.links).count_peers_above(self.safety.get_decided().get_height())
+                > self.context.cluster.get_max_faulty_count();
         let is_stalled = is_disk_hung
+            || self.needs_catch_up()
             || (self.context.get_proposer())
                 .is_some_and(|proposer| self.dissemination.links.is_clock_behind(proposer));
-        if (self.is_stalled, self.is_disk_hung) != (is_stalled, is_disk_hung) {
-            (self.is_stalled, self.is_disk_hung) = (is_stalled, is_disk_hung);
+        let state = (is_stalled, is_disk_hung, is_lagging);
+        if (self.is_stalled, self.is_disk_hung, self.is_lagging) != state {
+            (self.is_stalled, self.is_disk_hung, self.is_lagging) = state;
             self.send_heartbeats(self.context.get_other_nodes(), None);
         }
+    }
+
+    /// Returns whether this node is stalled whichever node proposes.
+    fn is_blocked(&self) -> bool {
+        self.is_disk_hung || self.is_lagging
     }
 
     fn get_lost_nodes(&self) -> NodeSet {
@@ -233,8 +254,8 @@ impl Replica {
         let (context, links) = (&self.context, &self.dissemination.links);
         let term_start = Height::new(context.cluster.get_epoch(), context.get_term(), 0);
         let restarting = self.get_restarting_nodes();
-        let stalled = links.get_hung_disk_peers()
-            | NodeSet::from_iter(self.is_disk_hung.then_some(context.node));
+        let stalled = links.get_blocked_peers()
+            | NodeSet::from_iter(self.is_blocked().then_some(context.node));
         links.has_quorum()
             && context.get_proposer().is_none_or(|proposer| {
                 self.dissemination.certificates.get_newest_height() > term_start

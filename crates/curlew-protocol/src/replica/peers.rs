@@ -189,6 +189,7 @@ impl Replica {
 
     /// `echo` is the probe that the heartbeats answer, if any.
     pub(super) fn send_heartbeats(&mut self, peers: NodeSet, echo: Option<u64>) {
+        let is_blocked = self.is_blocked();
         let Self {
             context,
             safety,
@@ -212,7 +213,7 @@ impl Replica {
                 role: safety.get_role(),
                 is_sealed: safety.is_sealed(),
                 is_stalled: self.is_stalled,
-                is_disk_hung: self.is_disk_hung,
+                is_blocked,
                 is_stopping: self.is_stopping,
                 deficits: (echo.map(|_| self.mempool.rate_limits.get_state(context).deficits))
                     .unwrap_or_default(),

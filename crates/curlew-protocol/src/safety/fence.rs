@@ -28,7 +28,10 @@ pub(crate) struct Fence {
     disk_height: Height,
     record: Option<BootRecord>,
     pass_count: u8,
-    cold_start_at: Duration,
+    /// The start, or the arrival of the last new certificate.
+    stalled_since: Duration,
+    /// Since then, the restarting nodes have at some time left fewer than `q` others.
+    has_lacked_quorum: bool,
 }
 
 impl Fence {
@@ -40,7 +43,8 @@ impl Fence {
             disk_height,
             record: None,
             pass_count: 0,
-            cold_start_at: now + COLD_START_TIMEOUT,
+            stalled_since: now,
+            has_lacked_quorum: false,
         }
     }
 
@@ -85,11 +89,21 @@ impl Fence {
 
     /// Restarts the cold start timeout, since a new certificate came.
     pub fn postpone_cold_start(&mut self, now: Duration) {
-        self.cold_start_at = now + COLD_START_TIMEOUT;
+        (self.stalled_since, self.has_lacked_quorum) = (now, false);
+    }
+
+    pub fn record_missing_quorum(&mut self) {
+        self.has_lacked_quorum = true;
     }
 
     pub fn is_cold_start_due(&self, now: Duration) -> bool {
-        self.role == Role::Fenced && now >= self.cold_start_at
+        self.role == Role::Fenced && now >= self.stalled_since + COLD_START_TIMEOUT
+    }
+
+    /// Returns whether reports of all peers from `reported_since` on permit a cold start. The timeout
+    /// waits for a failover and for late reports, and then neither can come.
+    pub fn may_skip_timeout(&self, reported_since: Duration) -> bool {
+        self.role == Role::Fenced && self.has_lacked_quorum && reported_since >= self.stalled_since
     }
 
     pub fn start_cold(&mut self) {

@@ -26,6 +26,8 @@ pub(crate) struct StartupInput {
     pub has_responder: bool,
     /// The latest time since which `q - 1` peers have each reported their newest certificate.
     pub quorum_reported_since: Option<Duration>,
+    /// The same for all peers.
+    pub all_reported_since: Option<Duration>,
     /// Height of the newest verified certificate.
     pub newest_height: Height,
     /// That certificate's table has not arrived.
@@ -74,7 +76,12 @@ impl Safety {
 
     /// Returns whether only the peers' reports are missing for a cold start.
     pub fn needs_reports(&self, now: Duration) -> bool {
-        self.fence.is_cold_start_due(now)
+        self.fence.is_cold_start_due(now) || self.fence.may_skip_timeout(now)
+    }
+
+    /// Records that so many nodes say that they are restarting that no certificate can form.
+    pub fn record_missing_quorum(&mut self) {
+        self.fence.record_missing_quorum();
     }
 
     /// Returns whether `certificate`, if it is valid, proves that the disk is old.
@@ -125,7 +132,9 @@ impl Safety {
             self.fence.is_cold_start_due(time)
                 && (!input.is_behind || time >= self.startup.transfer_deadline)
         });
-        if is_stalled && self.has_epoch_table(context) {
+        let is_outage_proven = !input.is_behind
+            && (input.all_reported_since).is_some_and(|time| self.fence.may_skip_timeout(time));
+        if (is_stalled || is_outage_proven) && self.has_epoch_table(context) {
             tracing::info!("cold start: a quorum reports no new certificate, voting from the disk");
             self.fence.start_cold();
             self.startup.cold_started_at = Some(now);
@@ -213,6 +222,7 @@ mod tests {
             let mut input = StartupInput {
                 has_responder: true,
                 quorum_reported_since: None,
+                all_reported_since: None,
                 newest_height: Height::default(),
                 is_behind: true,
                 transferred_bytes: 1,

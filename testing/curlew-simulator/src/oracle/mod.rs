@@ -69,6 +69,8 @@ struct NodeState {
     view_voted_at: Duration,
     /// When the node last replaced a view that was `COLD_START_TIMEOUT` old.
     stall_ended_at: Duration,
+    /// When the node's last process began to vote, if it has.
+    admitted_at: Option<Duration>,
 }
 
 impl NodeState {
@@ -104,6 +106,7 @@ impl Oracle {
             boot_records: BTreeSet::new(),
             view_voted_at: Duration::ZERO,
             stall_ended_at: Duration::ZERO,
+            admitted_at: None,
         });
         Self {
             colluding_operator,
@@ -244,7 +247,12 @@ impl Oracle {
             adoptions: [(height, 0)].into(),
             ..RunState::default()
         };
+        self.nodes[usize::from(node)].admitted_at = None;
         Ok(())
+    }
+
+    pub fn record_admission(&mut self, node: NodeIndex) {
+        self.nodes[usize::from(node)].admitted_at = Some(self.ledger.now);
     }
 
     /// Checks that `node` may vote now.
@@ -259,9 +267,8 @@ impl Oracle {
             return Ok(Admission::Fence);
         }
         ensure!(
-            !is_lost && now.monotonic >= COLD_START_TIMEOUT,
-            "fence: the node votes {:?} after its start, with fence_pass_count {fence_pass_count} and is_lost {is_lost}",
-            now.monotonic
+            !is_lost,
+            "fence: a node with a lost disk votes with fence_pass_count {fence_pass_count}"
         );
         let Ledger {
             faulty_nodes,
@@ -269,7 +276,22 @@ impl Oracle {
             now: time,
             ..
         } = self.ledger;
-        let earliest_at = time - now.monotonic + COLD_START_TIMEOUT;
+        let started_at = time - now.monotonic;
+        let voter_count = ((0..).zip(&self.nodes))
+            .filter(|(peer, state)| {
+                !faulty_nodes.contains(*peer)
+                    && state.admitted_at.is_some_and(|time| time < started_at)
+            })
+            .count();
+        if voter_count < quorum {
+            return Ok(Admission::ColdStart);
+        }
+        ensure!(
+            now.monotonic >= COLD_START_TIMEOUT,
+            "fence: the node votes {:?} after its start, with fence_pass_count {fence_pass_count} and {voter_count} other voters",
+            now.monotonic
+        );
+        let earliest_at = started_at + COLD_START_TIMEOUT;
         let stalled_count = ((0..).zip(&self.nodes))
             .filter(|(peer, state)| {
                 *peer == node

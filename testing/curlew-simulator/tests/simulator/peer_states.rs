@@ -5,11 +5,15 @@ use std::time::Duration;
 use anyhow::Result;
 use curlew_protocol::Role;
 use curlew_protocol::message::Message;
+use curlew_protocol::tuning::EXCLUSION_INTERVAL;
 use curlew_simulator::{Config, DiskFault, Fault, Simulator};
 use curlew_testnet::Topology;
 use curlew_types::{NodeIndex, NodeSet};
 
-use crate::{SECOND, TIMEOUT, restart_nodes, start_cluster};
+use crate::{
+    SECOND, TIMEOUT, commit_update, find_failover_term, get_term, heal_and_converge, restart_nodes,
+    select_others, start_cluster,
+};
 
 const CENTRAL_NODE: NodeIndex = 0;
 
@@ -123,4 +127,52 @@ fn replace_proposers_whose_clocks_are_ahead_of_half_of_the_nodes() -> Result<()>
         crate::commit_update(&mut simulator, proposer, 3 * TIMEOUT)?;
     }
     Ok(())
+}
+
+/// Cuts off the best-placed node, and heals the cut while its catch-up gets no answers.
+fn start_with_lagging_node(seed: u64) -> Result<(Simulator, NodeIndex)> {
+    let (mut simulator, lagging) = start_cluster(Config::new(4, seed))?;
+    let [ingress] = select_others(&simulator, lagging);
+    simulator.apply_fault(NodeSet::from_node(lagging), Fault::Isolate)?;
+    commit_update(&mut simulator, ingress, TIMEOUT)?;
+    simulator.run_for(EXCLUSION_INTERVAL + TIMEOUT)?;
+    simulator.set_message_filter(|_, _, message| {
+        (!matches!(message, Message::CatchUp(_))).then_some(Duration::ZERO)
+    });
+    simulator.apply_fault(simulator.get_all_processes(), Fault::Heal)?;
+    Ok((simulator, lagging))
+}
+
+#[test]
+fn neither_elect_nor_count_lagging_node() -> Result<()> {
+    for seed in 0..8 {
+        let (mut simulator, lagging) = start_with_lagging_node(seed)?;
+        let (term, [observer]) = (get_term(&simulator), select_others(&simulator, lagging));
+        let list_stalled = |simulator: &Simulator| {
+            let peers = simulator.get_status(observer).expect("the node runs").peers;
+            Vec::from_iter(
+                peers
+                    .iter()
+                    .filter(|peer| peer.is_stalled)
+                    .map(|peer| peer.node),
+            )
+        };
+        simulator.run_for(TIMEOUT)?;
+        assert_eq!(get_term(&simulator), term, "seed {seed}");
+        assert_eq!(list_stalled(&simulator), [lagging], "seed {seed}");
+        heal_and_converge(&mut simulator)?;
+        simulator.wait_until(SECOND, |simulator| list_stalled(simulator).is_empty())?;
+    }
+    Ok(())
+}
+
+#[test]
+fn keep_term_while_quorum_waits_for_lagging_node() -> Result<()> {
+    let (mut simulator, lagging) = start_with_lagging_node(1)?;
+    let [killed] = select_others(&simulator, lagging);
+    let next_term = find_failover_term(&simulator);
+    simulator.apply_fault(NodeSet::from_node(killed), Fault::Kill)?;
+    simulator.run_for(TIMEOUT)?;
+    assert!(get_term(&simulator) <= next_term);
+    heal_and_converge(&mut simulator).map(drop)
 }

@@ -114,7 +114,9 @@ fn resubmit_request_when_ingress_restarts_at_cold_start() -> Result<()> {
         let nodes = simulator.get_all_processes();
         simulator.apply_fault(nodes, Fault::SaveDisk)?;
         restart_nodes(&mut simulator, nodes, Fault::DamageDisk(DiskFault::Old))?;
-        simulator.run_for(SECOND)?;
+        simulator.wait_until(SECOND, |simulator| {
+            (simulator.get_status(ingress)).is_some_and(|status| status.reachable.len() >= 3)
+        })?;
         assert_eq!(get_role(&simulator, ingress), Some(Role::Fenced));
         commit_update(&mut simulator, ingress, TIMEOUT)?;
     }
@@ -124,19 +126,55 @@ fn resubmit_request_when_ingress_restarts_at_cold_start() -> Result<()> {
 #[test]
 fn keep_term_until_quorum_has_passed_fence() -> Result<()> {
     for seed in 0..4 {
-        let (mut simulator, _) = start_cluster(Config::new(16, seed))?;
+        let (mut simulator, absent) = start_cluster(Config::new(16, seed))?;
         let (nodes, next_term) = (
             simulator.get_all_processes(),
             find_failover_term(&simulator),
         );
-        restart_nodes(&mut simulator, nodes, Fault::PowerLoss)?;
+        // Without one node, the others wait for the whole timeout of a cold start.
+        simulator.apply_fault(nodes, Fault::PowerLoss)?;
+        simulator.apply_fault(nodes - NodeSet::from_node(absent), Fault::Start)?;
         simulator.wait_until(TIMEOUT, |simulator| {
             (nodes.iter()).any(|node| get_role(simulator, node) == Some(Role::Voting))
         })?;
         assert_eq!(get_term(&simulator), next_term, "seed {seed}");
-        commit_update(&mut simulator, 0, COMMIT_TIMEOUT)?;
+        let [ingress] = select_others(&simulator, absent);
+        commit_update(&mut simulator, ingress, COMMIT_TIMEOUT)?;
     }
     Ok(())
+}
+
+/// Three of four nodes restart with disks from before a commit. The fourth holds it, and reports late.
+#[test]
+fn wait_for_late_report_before_cold_start() -> Result<()> {
+    let (mut simulator, witness) = start_cluster(Config::new(4, 1))?;
+    let nodes = NodeSet::from_iter(select_others::<3>(&simulator, witness));
+    simulator.apply_fault(nodes, Fault::SaveDisk)?;
+    commit_update(&mut simulator, witness, TIMEOUT)?;
+    simulator.apply_fault(NodeSet::from_node(witness), Fault::Pause)?;
+    restart_nodes(&mut simulator, nodes, Fault::DamageDisk(DiskFault::Old))?;
+    simulator.run_for(SECOND * 19 / 10)?;
+    for node in nodes.iter() {
+        assert_eq!(get_role(&simulator, node), Some(Role::Fenced));
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn keep_latency_promise_after_restart_without_one_node() {
+    let (mut simulator, proposer) = start_cluster(Config::new(4, 1)).unwrap();
+    let nodes = select_others::<3>(&simulator, proposer);
+    (simulator.apply_fault(simulator.get_all_processes(), Fault::PowerLoss)).unwrap();
+    (simulator.apply_fault(NodeSet::from_iter(nodes), Fault::Start)).unwrap();
+    let is_connected = |simulator: &Simulator| {
+        (simulator.get_status(nodes[0])).is_some_and(|status| status.reachable.len() == 3)
+    };
+    simulator.wait_until(TIMEOUT, is_connected).unwrap();
+    let connected_at = simulator.get_time();
+    commit_update(&mut simulator, nodes[0], 2 * COMMIT_TIMEOUT).unwrap();
+    let latency = simulator.get_time() - connected_at;
+    assert!(latency <= COMMIT_TIMEOUT, "P5 is violated: {latency:?}");
 }
 
 /// Restarts `nodes`, and drops their boot requests, so that they stay at the fence.

@@ -100,7 +100,7 @@ impl Pacing {
             .extend((host_cost > 0).then_some((height, now)));
         let age = (self.uncertified.front()).map_or(Duration::ZERO, |(_, sent_at)| now - *sent_at);
         self.tick =
-            (self.min_tick + age.saturating_sub(RETRY_TIMEOUT) / 4).min(KEEP_ALIVE_INTERVAL);
+            (self.min_tick + age.saturating_sub(RETRY_TIMEOUT) * 2).min(KEEP_ALIVE_INTERVAL);
     }
 
     pub fn record_certificate(&mut self, height: Height) {
@@ -169,7 +169,7 @@ mod tests {
     fn lengthen_tick_only_while_certificates_are_late() {
         let mut pacing = Pacing::new(LONG_TICK);
         pacing.record_proposal(Height::new(1, 1, 1), 1, Duration::ZERO);
-        pacing.record_proposal(Height::new(1, 1, 2), 1, RETRY_TIMEOUT * 2);
+        pacing.record_proposal(Height::new(1, 1, 2), 1, RETRY_TIMEOUT * 9 / 8);
         assert_eq!(pacing.get_tick(), LONG_TICK + RETRY_TIMEOUT / 4);
         pacing.record_certificate(Height::new(1, 1, 1));
         pacing.record_proposal(Height::new(1, 1, 3), 1, RETRY_TIMEOUT * 3);

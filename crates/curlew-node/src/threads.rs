@@ -4,6 +4,7 @@ use std::sync::Once;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
+use rustix::process::{getpid, getpriority_process, setpriority_process};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::Error;
@@ -47,10 +48,12 @@ pub(crate) fn spawn_thread<T: Send + 'static>(
         .map_err(|cause| Error::Thread { name, cause })
 }
 
-/// Lowers the calling thread's scheduling priority by `nice_increment`. On Linux the nice value is
-/// an attribute of the thread.
+/// Sets the calling thread's nice value to the main thread's plus `nice_increment`. On Linux that
+/// value is an attribute of the thread, and a new thread inherits it.
 pub(crate) fn lower_thread_priority(nice_increment: i32) {
-    if let Err(error) = rustix::process::nice(nice_increment) {
+    let result = getpriority_process(Some(getpid()))
+        .and_then(|nice| setpriority_process(None, nice + nice_increment));
+    if let Err(error) = result {
         tracing::warn!(nice_increment, %error, "cannot lower the thread priority");
     }
 }

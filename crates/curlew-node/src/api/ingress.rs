@@ -21,7 +21,7 @@ use super::request_verifier::{decode_submission, verify_candidates};
 use super::responses::{Waiter, queue_receipt, send_receipts, send_refusals};
 use crate::Error;
 use crate::shared::Shared;
-use crate::threads::spawn_thread;
+use crate::threads::{lower_thread_priority, spawn_thread};
 
 const MAX_VERIFIER_THREAD_COUNT: usize = 4;
 /// The proof of a request with more updates is built on a blocking thread, so it delays no small one.
@@ -60,6 +60,7 @@ impl Ingress {
         for _ in 0..core_count.min(MAX_VERIFIER_THREAD_COUNT) {
             let ingress = ingress.clone();
             spawn_thread("admission", move || {
+                lower_thread_priority(super::NICE_INCREMENT);
                 while let Some(batch) = ingress.queue.pop_batch() {
                     ingress.process_batch(batch);
                 }
@@ -68,6 +69,7 @@ impl Ingress {
         }
         let (receiver, runtime) = (ingress.clone(), Handle::current());
         spawn_thread("receipts", move || {
+            lower_thread_priority(super::NICE_INCREMENT);
             receiver.process_replies(&runtime);
             Ok(())
         })?;

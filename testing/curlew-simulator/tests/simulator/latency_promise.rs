@@ -120,21 +120,18 @@ fn open_no_connections_for_late_receipts() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "P5 is violated")]
 fn keep_latency_promise_after_restart_of_all_nodes() {
     let arguments = format!("kill-all --fault-duration-s 3 {LOAD}");
     check_recovery_then_promise(&arguments, 4 + RECOVERY_S);
 }
 
 #[test]
-#[should_panic(expected = "P5 is violated")]
 fn keep_latency_promise_for_gateways_after_restart_of_all_nodes() {
     let arguments = format!("kill-all --fault-duration-s 3 --gateways {LOAD}");
     check_recovery_then_promise(&arguments, 4 + RECOVERY_S);
 }
 
 #[test]
-#[should_panic(expected = "P5 is violated")]
 fn keep_latency_promise_behind_backlog_of_partition() {
     let arguments = format!("partition-half --retry-without-quorum {SCALED_PEAK} --duration-s 15");
     let reports = Vec::from_iter(
@@ -147,7 +144,6 @@ fn keep_latency_promise_behind_backlog_of_partition() {
 }
 
 #[test]
-#[should_panic(expected = "P5 is violated")]
 fn keep_latency_promise_when_quorum_needs_lagging_nodes() {
     let arguments = "lagging-quorum --nodes 8 --batch-size 100 --gateways --fault-duration-s 70";
     check_recovery_then_promise(arguments, 72 + RECOVERY_S);
@@ -169,7 +165,6 @@ fn keep_latency_promise_under_three_withholding_proposers_in_a_row() {
 }
 
 #[test]
-#[should_panic(expected = "P5 is violated")]
 fn keep_latency_promise_with_half_of_the_cores() {
     let arguments = format!("half-cores {SCALED_PEAK}");
     check_recovery_then_promise(&arguments, 7 + RECOVERY_S);

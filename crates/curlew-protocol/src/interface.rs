@@ -155,7 +155,7 @@ pub struct Status {
     pub role: Role,
     /// Whether the node has stopped voting in this epoch.
     pub is_sealed: bool,
-    /// Whether a hung disk or a slow clock keeps the node from voting.
+    /// Whether a hung disk, a slow clock or a catch-up keeps the node from voting.
     pub is_stalled: bool,
     /// Height of the decided table.
     pub height: Height,
@@ -172,7 +172,8 @@ pub struct Status {
     pub peers: Vec<PeerStatus>,
     /// The other reachable nodes, each in the state that most of its own peers report.
     pub indirect_peers: Vec<PeerStatus>,
-    /// Nodes with a direct or relayed path, this node included.
+    /// Nodes with a direct or relayed path, this node included. Relayed paths do not count while
+    /// no certificate forms and too few nodes have such paths for an election.
     pub reachable: NodeSet,
     /// This node's wall clock minus the median of its peers' clocks.
     pub clock_offset_ms: i64,

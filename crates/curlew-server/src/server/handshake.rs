@@ -154,7 +154,7 @@ mod tests {
     use super::*;
 
     /// A client's handshake waits for its second round trip while two others from its address stall.
-    async fn check_handshake_beside_flood(has_flood_cluster_file: bool) {
+    async fn check_handshake_beside_flood(has_flood_cluster_file: bool, client_index: usize) {
         let authority = ClientAuthority::generate().unwrap();
         let credential = authority.issue_credential("client").unwrap();
         let spec = Spec {
@@ -172,7 +172,9 @@ mod tests {
         let handshaker = Handshaker::new(config, Handle::current(), 2, &ServerMetrics::default());
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut connections = Vec::new();
-        for cluster in [&cluster, flood_cluster, flood_cluster] {
+        let mut clusters = [flood_cluster; 3];
+        clusters[client_index] = &cluster;
+        for cluster in clusters {
             let config = tls::build_client_config(cluster, &credential, ServerIdentity::Relay);
             let (name, mut hello) = (tls::SERVER_NAME.try_into().unwrap(), Vec::new());
             let mut session = rustls::ClientConnection::new(config.unwrap().into(), name).unwrap();
@@ -187,25 +189,30 @@ mod tests {
             );
             let (handshaker, closure) = (Arc::clone(&handshaker), peer.closure.clone());
             tokio::spawn(async move { handshaker.run_handshake(stream, peer).await });
-            client.read_u8().await.unwrap();
-            connections.push((closure, client));
+            let is_answered = client.read_u8().await.is_ok();
+            connections.push((closure, is_answered, client));
         }
+        let (closure, is_answered, _client) = connections.remove(client_index);
         assert!(
-            !connections[0].0.is_cancelled(),
+            is_answered && !closure.is_cancelled(),
             "the client's handshake was evicted"
         );
-        assert!(connections[1].0.is_cancelled());
+        assert!(connections[0].0.is_cancelled());
     }
 
     #[tokio::test]
     async fn keep_handshake_beside_flood_without_cluster_file() {
-        check_handshake_beside_flood(false).await;
+        for client_index in 0..3 {
+            check_handshake_beside_flood(false, client_index).await;
+        }
     }
 
     /// An open bug: before its certificate, nothing distinguishes the client from such a flood.
     #[tokio::test]
     #[should_panic(expected = "the client's handshake was evicted")]
     async fn keep_handshake_beside_flood_with_cluster_file() {
-        check_handshake_beside_flood(true).await;
+        for client_index in 0..3 {
+            check_handshake_beside_flood(true, client_index).await;
+        }
     }
 }

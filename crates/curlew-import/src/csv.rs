@@ -7,7 +7,7 @@ use csv_core::{ReadFieldResult, Reader, ReaderBuilder};
 use curlew_table::{Prefix, Route};
 
 use super::export::{EXPORT_HEADER, FILTER_COLUMN_START, LAST_PREFIX_COLUMN_START, Omissions};
-use super::lines::{Line, Lines};
+use super::lines::{Line, Lines, has_next_hop_value};
 use super::route_list::RouteList;
 use super::{FileFormat, MAX_QUOTED_CHARACTERS, RouteFile, parse_field, parse_metric, quote_value};
 
@@ -191,7 +191,8 @@ fn detect_layout(lines: impl Iterator<Item = Result<Line>>) -> Result<(Layout, V
 /// If the first column is free text, a row may start with `#` too.
 fn is_comment(line: &Line, layout: Option<&Layout>) -> bool {
     let starts_with_text = layout.is_some_and(|layout| layout.columns[0] == Column::Comment);
-    line.is_comment() && !(starts_with_text && has_prefix_value(&line.text))
+    line.is_comment()
+        && !(starts_with_text && (has_prefix_value(&line.text) || has_next_hop_value(&line.text)))
 }
 
 /// Refuses unknown columns: ignoring `action`, or a misspelled `metric`, would import wrong routes.
@@ -276,12 +277,18 @@ pub(super) fn read_rows(input: impl BufRead, default_route: Option<&Route>) -> R
     Ok(routes.into_route_file(FileFormat::Csv, omissions))
 }
 
-/// Removes a trailing comment that starts in the row's last field or after its last value column.
-/// Any earlier `#` is left to fail as a value, since the fields after it might be values too.
+/// Removes a trailing comment. A `#` is left to fail as a value if a later value column may hold one.
 fn remove_comment_fields(fields: &mut Vec<String>, columns: &[Column]) {
     let is_value = |column: &Column| !matches!(column, Column::Comment | Column::Unnamed);
     let last_value_index = columns.iter().rposition(is_value).unwrap_or(0);
-    for index in last_value_index.min(fields.len() - 1)..fields.len() {
+    let may_be_value = |field: &String| {
+        let text = trim_field(field);
+        text.starts_with(char::is_numeric)
+            || text.contains(':')
+            || has_next_hop_value(&text.to_lowercase())
+    };
+    let last_field_index = fields.iter().rposition(may_be_value).unwrap_or(0);
+    for index in last_value_index.min(last_field_index)..fields.len() {
         if let Some(value) = strip_trailing_comment(&fields[index]) {
             fields[index] = value.to_owned();
             return fields.truncate(index + 1);

@@ -8,6 +8,7 @@ use ipnet::IpNet;
 
 /// The longest line. A `bgpdump -m` line holds a whole BGP message as text.
 const MAX_LINE_BYTES: usize = 1 << 20;
+const VALUE_SEPARATORS: [char; 5] = [',', ';', '\t', '|', '@'];
 
 pub(super) struct Line {
     pub number: u64,
@@ -33,16 +34,27 @@ impl Line {
     }
 }
 
-/// Whether `text`, which follows a `#`, is a formula error in any language, such as `WERT!`, and
-/// then a field with a next hop.
+/// Whether `text`, which follows a `#`, is a formula error in any language, such as `WERT!` or
+/// `N/D`, or another upper-case word and then a field with a next hop.
 fn is_row_with_error(text: &str) -> bool {
-    let mut values = (text.split([',', ';', '\t', '|', '@'])).map(|value| value.trim_matches('"'));
+    let mut values = (text.split(VALUE_SEPARATORS)).map(|value| value.trim_matches('"'));
     let name = values.next().unwrap_or_default();
-    let values = Vec::from_iter(values.map(str::trim));
+    let is_error_value = name.ends_with(['!', '?'])
+        || name == "NV"
+        || matches!(Vec::from_iter(name.chars())[..], [_, '/', _]);
+    let replaces_prefix =
+        has_next_hop_value(text) && !values.any(|value| value.trim().parse::<IpNet>().is_ok());
     name.contains(char::is_uppercase)
-        && (name.chars()).all(|character| character.is_uppercase() || "/0.!?¡¿".contains(character))
-        && values.iter().any(|value| value.parse::<IpAddr>().is_ok())
-        && !values.iter().any(|value| value.parse::<IpNet>().is_ok())
+        && (name.chars())
+            .all(|character| character.is_uppercase() || "/0._!?¡¿".contains(character))
+        && (is_error_value || replaces_prefix)
+}
+
+pub(super) fn has_next_hop_value(text: &str) -> bool {
+    (text
+        .split(VALUE_SEPARATORS)
+        .map(|value| value.trim_matches('"').trim()))
+    .any(|value| value.parse::<IpAddr>().is_ok() || value == "discard")
 }
 
 /// Yields the lines that are not blank.

@@ -444,7 +444,18 @@ fn refuse_failed_formula_in_any_language() {
             &["line 3"],
         );
     }
+    for text in [
+        "prefix;next_hop\n1.0.0.0/8;192.0.2.1\n#ERROR!\n",
+        "prefix;next_hop\n1.0.0.0/8;192.0.2.1\n#NV\n",
+        "prefix;next_hop\n1.0.0.0/8;192.0.2.1\n#HIÁNYZIK;discard\n",
+        "prefix;next_hop\n1.0.0.0/8;192.0.2.1\n#BEZUG!;#BEZUG!\n",
+        "next_hop;prefix\n192.0.2.1;1.0.0.0/8\n#N/D;2.0.0.0/8\n",
+        "comment,prefix,next_hop\n#1,1.0.0.0/8,192.0.2.1\n#2,2.0.0.0,192.0.2.1\n",
+    ] {
+        assert_error(text, &["line 3"]);
+    }
     for comment in [
+        "#WARNING! Generated file",
         "#TODO",
         "#NOC, BERLIN",
         "# VIA,192.0.2.1",
@@ -456,4 +467,11 @@ fn refuse_failed_formula_in_any_language() {
             &["1.0.0.0/8 192.0.2.1 0"],
         );
     }
+}
+
+#[test]
+fn skip_trailing_comment_with_delimiter() {
+    let text = "1.0.0.0/8,192.0.2.1 # Acme, Inc.\n";
+    assert_routes(text, &["1.0.0.0/8 192.0.2.1 0"]);
+    assert_error(text.replace("Inc.", "7"), &["line 1"]);
 }

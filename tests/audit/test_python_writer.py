@@ -226,7 +226,7 @@ async def test_write_outranks_future_version_that_its_read_has_missed(config, mo
 @run_in_event_loop
 async def test_cancelled_call_holds_queue_lock_until_its_batch_ends(config):
     def is_queue_locked():
-        with next(config.state_directory.glob("*.queued/current")).open() as file:
+        with lock_path.open() as file:
             try:
                 fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
             except BlockingIOError:
@@ -243,6 +243,10 @@ async def test_cancelled_call_holds_queue_lock_until_its_batch_ends(config):
     async with Client(config, TIMEOUT_S) as client:
         client.submit_request = hold_request
         call = asyncio.create_task(client.submit_change(next(PREFIXES), ROUTE))
+        # A later command renames the file after the call has started, and before its batch does.
+        await asyncio.sleep(0)
+        current_path = next(config.state_directory.glob("*.queued/current"))
+        lock_path = current_path.rename(current_path.with_name("earlier"))
         await asyncio.wait_for(is_submitted.wait(), TIMEOUT_S)
         await cancel_tasks([call])
         assert is_queue_locked()

@@ -3,6 +3,7 @@
 import asyncio
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import ExitStack
 from typing import Generic, TypeVar
 
 from curlew.pool import cancel_tasks
@@ -28,14 +29,17 @@ class Batcher(Generic[Item, Prepared, Result]):
     ) -> None:
         self._prepare = prepare
         self._submit = submit
-        self._queue: deque[tuple[Item, asyncio.Future[tuple[Result, int]]]] = deque()
+        self._queue: deque[tuple[Item, asyncio.Future[tuple[Result, int]], ExitStack]] = deque()
         self._prepare_lock = asyncio.Lock()
         self._workers: list[asyncio.Task[None]] = []
 
-    async def submit_item(self, item: Item) -> tuple[Result, int]:
-        """Returns the result of the batch, and the index of `item` in it."""
+    async def submit_item(self, item: Item, resources: ExitStack) -> tuple[Result, int]:
+        """Returns the result of the batch, and the index of `item` in it.
+
+        `resources` is closed at the end of the batch, which goes on if the caller is cancelled.
+        """
         future: asyncio.Future[tuple[Result, int]] = asyncio.get_running_loop().create_future()
-        self._queue.append((item, future))
+        self._queue.append((item, future, resources))
         self._workers = [worker for worker in self._workers if not worker.done()]
         if len(self._workers) < MAX_CONCURRENT_BATCH_COUNT:
             self._workers.append(asyncio.create_task(self._run_worker()))
@@ -43,7 +47,9 @@ class Batcher(Generic[Item, Prepared, Result]):
 
     async def close(self) -> None:
         while self._queue:
-            self._queue.pop()[1].cancel()
+            _, future, resources = self._queue.pop()
+            future.cancel()
+            resources.close()
         await cancel_tasks(self._workers)
 
     async def _run_worker(self) -> None:
@@ -52,12 +58,15 @@ class Batcher(Generic[Item, Prepared, Result]):
 
     async def _run_batch(self) -> None:
         items: list[Item] = []
-        futures = []
+        futures, batch_resources = [], ExitStack()
         try:
             async with self._prepare_lock:
                 while self._queue and len(items) < MAX_BATCH_SIZE:
-                    item, future = self._queue.popleft()
-                    if not future.cancelled():
+                    item, future, resources = self._queue.popleft()
+                    if future.cancelled():
+                        resources.close()
+                    else:
+                        batch_resources.enter_context(resources)
                         items.append(item)
                         futures.append(future)
                 if not items:
@@ -74,3 +83,4 @@ class Batcher(Generic[Item, Prepared, Result]):
         finally:
             for future in futures:
                 future.cancel()
+            batch_resources.close()

@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 from collections.abc import AsyncGenerator, Callable, Coroutine, Mapping, Sequence
-from contextlib import aclosing
+from contextlib import ExitStack, aclosing
 from dataclasses import dataclass
 from typing import Generic, Self
 
@@ -90,13 +90,14 @@ class Client(Session):
         change fails alone.
         """
         change = self._writer.build_change(prefix, route, get_monotonic_us())
-        with self._writer.track_call([change]):
+        with ExitStack() as stack:
+            stack.enter_context(self._writer.track_call([change]))
             if self._writer.find_violation(change):
                 # A later epoch may allow it.
                 await self._read_entries_for_write([change.prefix])
                 if reason := self._writer.find_violation(change):
                     raise ValueError(reason)
-            results, index = await self._batcher.submit_item(change)
+            results, index = await self._batcher.submit_item(change, stack.pop_all())
         if isinstance(result := results[index], Exception):
             raise result
         return result

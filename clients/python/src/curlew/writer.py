@@ -94,7 +94,7 @@ class Writer:
 
     @contextmanager
     def track_call(self, changes: Sequence[Change]) -> Iterator[None]:
-        """Encloses a call, from before its first suspension."""
+        """Encloses `changes` from before their call's first suspension to their last request."""
         self._called_at_us = get_monotonic_us()
         if all(task.done() for task in self._epoch_polls):
             self._epoch_polls = [asyncio.create_task(self._poll_epochs())]
@@ -123,46 +123,42 @@ class Writer:
         key, prefixes = self._get_key(), dict.fromkeys(change.prefix for change in changes).keys()
         # These may be decided, and removed, before the read below returns without them.
         undecided = self._undecided.find_entries(prefixes)
-        # A batch is signed even if its callers have been cancelled.
-        with self._pending.track_changes(changes):
-            started_at_us = get_monotonic_us()
-            pairs = zip(prefixes, await self._read_entries(list(prefixes)), strict=True)
-            read_at_us = get_monotonic_us()
-            self._epoch_confirmed_at_us = max(self._epoch_confirmed_at_us, started_at_us)
-            await self._clock.synchronize()
-            current_entries = {prefix: entry for prefix, entry in pairs if entry}
-            cluster = self._session.config.cluster
-            self._undecided.remove_dominated(current_entries, cluster.minimum_request_epoch)
-            undecided += self._undecided.find_entries(prefixes)
-            known_entries = defaultdict(list)
-            for prefix, entry in current_entries.items():
-                known_entries[prefix].append((entry, self._clock.get_time_us(read_at_us)))
-            for prefix, entry in undecided:
-                known_entries[prefix].append((entry, self._get_time_us() + MAX_RECORD_LEAD_US))
+        started_at_us = get_monotonic_us()
+        pairs = zip(prefixes, await self._read_entries(list(prefixes)), strict=True)
+        read_at_us = get_monotonic_us()
+        self._epoch_confirmed_at_us = max(self._epoch_confirmed_at_us, started_at_us)
+        await self._clock.synchronize()
+        current_entries = {prefix: entry for prefix, entry in pairs if entry}
+        cluster = self._session.config.cluster
+        self._undecided.remove_dominated(current_entries, cluster.minimum_request_epoch)
+        undecided += self._undecided.find_entries(prefixes)
+        known_entries = defaultdict(list)
+        for prefix, entry in current_entries.items():
+            known_entries[prefix].append((entry, self._clock.get_time_us(read_at_us)))
+        for prefix, entry in undecided:
+            known_entries[prefix].append((entry, self._get_time_us() + MAX_RECORD_LEAD_US))
 
-            request_epoch, updates, errors = cluster.epoch, [], list[RequestError | None]()
-            for change in changes:
-                try:
-                    epoch, version = self._rank_change(change, known_entries.get(change.prefix, ()))
-                except RequestError as error:
-                    if is_atomic:
-                        raise
-                    errors.append(error)
-                    continue
-                errors.append(None)
-                request_epoch = min(request_epoch, epoch)
-                updates.append(Update(change.prefix, version, change.route))
-            if errors and not updates:
-                return Batch(None, errors)
-            request = key.sign_request(cluster.select_epoch(request_epoch), updates)
-            await self._undecided.add_request(request)
+        request_epoch, updates, errors = cluster.epoch, [], list[RequestError | None]()
+        for change in changes:
+            try:
+                epoch, version = self._rank_change(change, known_entries.get(change.prefix, ()))
+            except RequestError as error:
+                if is_atomic:
+                    raise
+                errors.append(error)
+                continue
+            errors.append(None)
+            request_epoch = min(request_epoch, epoch)
+            updates.append(Update(change.prefix, version, change.route))
+        if errors and not updates:
+            return Batch(None, errors)
+        request = key.sign_request(cluster.select_epoch(request_epoch), updates)
+        await self._undecided.add_request(request)
         signed = [change for change, error in zip(changes, errors, strict=True) if not error]
         return Batch(Write(request, signed, current_entries), errors)
 
     async def commit_batch(self, batch: Batch) -> list[ChangeResult | Exception]:
-        # A batch can still sign requests after its callers have been cancelled.
-        with self._pending.track_changes(batch.write.changes if batch.write else ()):
-            results = iter(await self._commit_separately(batch.write) if batch.write else ())
+        results = iter(await self._commit_separately(batch.write) if batch.write else ())
         return [error or next(results) for error in batch.errors]
 
     async def commit_atomically(self, write: Write) -> Commit:

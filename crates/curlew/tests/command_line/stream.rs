@@ -6,10 +6,12 @@ use std::process::{ChildStdout, Stdio};
 use std::thread::sleep;
 use std::time::Duration;
 
+use curlew_client::{Error, PlannedChange, VersionPolicy, Writer};
+use curlew_table::Route;
 use serde_json::{Value, json};
 
 use crate::support::{ChildGuard, TestCluster, wait_until};
-use crate::writers::{change_epoch, get_next_hops, sign_route};
+use crate::writers::{change_epoch, get_next_hops, retry_write, sign_route};
 
 struct Stream {
     process: ChildGuard,
@@ -112,10 +114,16 @@ async fn outrank_future_version_without_reading_it() {
     assert_eq!(get_next_hops(&cluster, 1), json!([]));
 }
 
-#[test]
-fn fail_only_lines_that_do_not_fit_in_table() {
+#[tokio::test(flavor = "multi_thread")]
+async fn fail_only_lines_that_do_not_fit_in_table() {
     let cluster = TestCluster::start("--nodes 4 --max-entry-count 3");
     let mut stream = Stream::start(&cluster);
+    // A node admits a request by the size of its own table.
+    let wait_for_all_nodes = || {
+        for node in 0..4 {
+            cluster.retry_json(&format!("route export --fresh --node {node}"));
+        }
+    };
     let lines = [
         (1, true),
         (2, true),
@@ -125,6 +133,28 @@ fn fail_only_lines_that_do_not_fit_in_table() {
         (4, true),
     ];
     let expected = ["applied", "applied", "other", "applied", "applied", "other"];
+
+    // A stream's batches compete for the last entries, so one batch of the library fills the table.
+    let route = Route::new(&["192.0.2.2".parse().unwrap()], 0).unwrap();
+    let changes = lines.map(|(octet, is_announcement)| {
+        let prefix = format!("10.{octet}.0.0/16").parse().unwrap();
+        PlannedChange::new(prefix, is_announcement.then(|| route.clone()), None)
+    });
+    wait_for_all_nodes();
+    let key = cluster.load_config().load_operator_key().unwrap();
+    let writer = Writer::open(cluster.open_client(), key).unwrap();
+    let mut write = curlew_client::Write::new(changes.into(), VersionPolicy::Timestamp);
+    let result = retry_write(&writer, &mut write).await;
+    let results = writer.split_result(write, result, [1; 6]).await;
+    let outcomes = results.iter().map(|result| match result {
+        Ok(commit) => commit.get_outcomes()[0].to_string(),
+        Err(error) if matches!(**error, Error::Refused(_)) => "other".into(),
+        Err(error) => error.to_string(),
+    });
+    assert_eq!(Vec::from_iter(outcomes), expected);
+
+    cluster.retry_json("route add 10.0.0.0/16 --next-hop 192.0.2.1");
+    wait_for_all_nodes();
     assert_eq!(stream.submit_lines(&lines), expected);
     assert_eq!(
         cluster.retry_json("route withdraw 10.5.0.0/16")["outcome"],

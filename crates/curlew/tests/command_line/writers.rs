@@ -90,7 +90,7 @@ fn count_records(cluster: &TestCluster) -> usize {
         .len()
 }
 
-async fn retry_write(writer: &Writer, write: &mut Write) -> Result<WriteCommit, Error> {
+pub async fn retry_write(writer: &Writer, write: &mut Write) -> Result<WriteCommit, Error> {
     let started_at = tokio::time::Instant::now();
     loop {
         match writer.submit_write(write, None).await {

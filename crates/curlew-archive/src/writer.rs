@@ -88,7 +88,7 @@ impl ArchiveWriter {
             _lock: lock,
             directory: directory.to_owned(),
             retention,
-            durations: SegmentDurations::load(directory, &segments, max_duration),
+            durations: SegmentDurations::load(directory, &segments, max_duration)?,
             segments,
             open_segment: None,
             time: Time::default(),
@@ -150,7 +150,7 @@ impl ArchiveWriter {
         let bytes = files::read_durable(&segment.path)?;
         let contents = segment.decode_contents(&bytes, cluster.get_file().cluster_id, true)?;
         let steps = contents.steps;
-        let table = segment.replay_steps(&steps, |_, _| Ok(()))?;
+        let table = segment.replay_steps(&steps, cluster, |_, _| Ok(()))?;
         let certificate = verify_in_epoch(&steps[steps.len() - 1].certificate, cluster)?;
         self.time = Time::from_header(certificate.get_header());
         let view =

@@ -7,8 +7,7 @@
 **Fix.** The server records how long each credential has held transfers, with a half-life of 10 minutes. At a tie, a holder yields its slot to a credential once
 its usage exceeds twice that credential's by 1 s. Subscribing again resets nothing. Up to 16 transfers continue without a slot. Beyond that, one of them ends by the same rule, with 30 s.
 
-**A failed attempt.** At first a transfer ended when it yielded. A reviewing tester (a model) showed that four starting relays then aborted a Python `read_table`,
-which keeps no chunks (`continue_transfers_that_yield_to_other_credentials`).
+**A regression** of this fix is in [707](707-a-yielded-transfer-was-aborted.md).
 
 **Cost.** A server runs up to 20 transfers instead of 4. Each 20 unused hostile credentials can delay others by about 30 s, by arithmetic.
 

@@ -6,8 +6,7 @@
 
 **Fix.** A run with an age stores its times in the `state_directory`. The same command keeps them if its age reaches back to that run. It renews that record while it writes, and at its end.
 
-**A failed attempt.** At first a failed run counted as writing for 10 minutes. A reviewing tester (a model) showed that the next run then undid 62 routes instead of 1
-(`select_new_period_long_after_a_failed_revert`).
+**A regression** of this fix is in [708](708-a-failed-revert-widened-the-next.md).
 
 **Cost.** One small file for each distinct command. Another age or another `state_directory` is a new selection, and can undo a revert.
 

@@ -12,6 +12,9 @@ in the budget and in the queue of key exchanges. With 6,000 connections, the thr
 Any proof in a first message can be copied by someone on the path, and verifying a signature there costs about as much as the key exchange that it would protect.
 All clients also share the kernel's queue of connections.
 
+**A failed attempt** (a model). Evicting the most recently active handshake only moves the failure: the server sees the same messages whichever of them is the client's,
+so for each order of eviction some position of the client loses. The test now tries every position. Session tickets could distinguish a returning client cheaply, but not a command's first connection.
+
 **Cost.** 80 more bytes in each `ClientHello`. Earlier servers ignore the name.
 
 **Tests.** `keep_handshake_beside_flood_without_cluster_file`. `keep_handshake_beside_flood_with_cluster_file` is expected to fail.

@@ -9,3 +9,4 @@
 **Cost.** Installed alert rules need the new file.
 
 **Tests.** A case in `alerts_test.yml`, and `wait_until_standby` of the deployment tests.
+Without the standby's `/metrics`, the latter times out.

@@ -8,4 +8,4 @@
 
 **Cost.** Only `systemctl stop` stops a service for good. We did not run this under systemd.
 
-**Tests.** `restart_services_after_any_exit_except_invalid_configuration` reads the settings.
+**Tests.** `restart_services_after_any_exit_except_invalid_configuration` reads the settings, and fails with `Restart=on-failure`.

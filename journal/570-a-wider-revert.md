@@ -8,8 +8,7 @@ exited with 0.
 **Fix.** An unselected update with an undo's version, whose route a selected change wrote last, is listed in `reinstated_routes` with the route from before that change,
 and the exit code is 8. The operator writes that route. The command does not, because a `drain` can produce the very same entry.
 
-**A failed attempt.** At first the command restored the earlier route if that update had replaced a selected change. A reviewing tester (a model) showed that this undid
-another operator's `drain`, and that a second run could change a route again.
+**A regression** of this fix is in [709](709-a-revert-undid-a-drain.md).
 
 **Cost.** One hash table entry for each selected route. Undos of earlier releases are recognized only where their version equals the current rule.
 

@@ -6,8 +6,7 @@
 
 **Fix.** After epoch 1, a client whose region is missing prefers the first region, and a service logs a warning. `admin check` refuses such a region.
 
-**A failed attempt.** At first a region was refused if every epoch was known and none had it. A reviewing tester (a model) showed that a misspelled region then
-passed `admin check`, and that a relay started once and refused its restart.
+**A regression** of this fix is in [710](710-a-misspelled-region.md).
 
 **Cost.** After epoch 1, only `admin check` refuses a misspelled region.
 

@@ -10,6 +10,8 @@ Moving only the home region's streams would not find a node of another region. T
 
 **Failed attempts,** each caught by an existing dispatcher test. Searching after any silence of 2 s sent 439 extra copies in stalls of 120 nodes, at a limit of 400, so a stream must
 have failed first. Then runs of remote probes delayed the return home beyond 2 s, so the home region now gets every second probe.
+On a testnet with three of four home nodes paused and no other region reachable, 11 of 48 commands then failed: the comparison of clocks had used over 1 s of their 3.3 s.
+The search now starts 1.3 s before a request's deadline, and none of 48 failed (`find_working_node_before_short_deadline`).
 
 **Cost.** In an outage of over 2 s, a client opens 7 more connections at 16 nodes, and 111 at 120. A request that all nodes refuse fails after about 2.6 s instead of 3.3 s.
 

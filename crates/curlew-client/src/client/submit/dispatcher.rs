@@ -452,7 +452,10 @@ impl Dispatcher {
         {
             self.next_broadcast_at = now + PROMISED_LATENCY;
             self.confirm_denial(tag, now);
-        } else if now >= self.next_search_at.max(answered_at + PROMISED_LATENCY)
+        } else if now
+            >= self
+                .next_search_at
+                .max(answered_at + oldest.compute_search_delay())
             && (!oldest.failed_nodes.is_empty() || self.set.have_all_failed())
         {
             self.search_all_nodes(tag, now);

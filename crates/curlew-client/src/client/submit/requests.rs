@@ -49,6 +49,13 @@ impl PendingRequest {
         (self.sent_at, self.is_hedged) = (now, true);
     }
 
+    /// Returns how long the request can wait for a search of all nodes, and still commit through a new stream.
+    pub fn compute_search_delay(&self) -> Duration {
+        (self.deadline - self.submitted_at)
+            .saturating_sub(SUBMIT_TIMEOUT - PROMISED_LATENCY)
+            .clamp(HEDGE_TIMEOUT, PROMISED_LATENCY)
+    }
+
     /// Whether most base streams claim that no node will ever accept the request.
     pub fn is_denied_by_majority(&self) -> bool {
         self.denying_nodes.len() > BASE_STREAM_COUNT / 2

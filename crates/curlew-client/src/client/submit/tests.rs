@@ -95,6 +95,24 @@ impl Run {
         duration_ms: u64,
         react: impl Fn(Transmission) -> Reaction,
     ) -> Self {
+        Self::simulate_with_timeout(
+            cluster_index,
+            seed,
+            rate,
+            duration_ms,
+            SUBMIT_TIMEOUT,
+            react,
+        )
+    }
+
+    fn simulate_with_timeout(
+        cluster_index: usize,
+        seed: u64,
+        rate: u64,
+        duration_ms: u64,
+        timeout: Duration,
+        react: impl Fn(Transmission) -> Reaction,
+    ) -> Self {
         let ((connector, request), start) = (&CLUSTERS[cluster_index], Instant::now());
         let mut dispatcher =
             Dispatcher::new(connector.clone(), &mut StdRng::seed_from_u64(seed), start);
@@ -111,7 +129,7 @@ impl Run {
                 dispatcher.submit_request(
                     run.submitted_ms.len() as Tag,
                     request.clone(),
-                    now + SUBMIT_TIMEOUT,
+                    now + timeout,
                     now,
                 );
                 run.submitted_ms.push(time_ms);
@@ -728,5 +746,17 @@ fn report_unavailable_after_trying_each_node_once() {
         assert_eq!((nodes.len(), run.opened_count), (16, 16), "{}", run.name);
         // The rest are probes, 4 per second.
         run.check_extra_transmissions(15 + run.results[&0].0.div_ceil(250));
+    }
+}
+
+#[test]
+fn find_working_node_before_short_deadline() {
+    for node in 0..16 {
+        let timeout = Duration::from_millis(1800);
+        let run = Run::simulate_with_timeout(0, 0, 1, 1, timeout, |sent| match sent.node == node {
+            true => Commit(0),
+            false => Refuse(FailureKind::Unavailable, 0),
+        });
+        run.check_latency(0..1, 100, 1800);
     }
 }

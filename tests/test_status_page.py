@@ -51,6 +51,21 @@ def test_name_invalid_address_and_clear_answer_during_next_lookup(page):
     assert "expected" not in get_text(page)
 
 
+@pytest.mark.parametrize("read_body", [f"({json.dumps(ROUTE)})", "{ throw new Error('late'); }"])
+def test_ignore_answer_of_earlier_lookup(page, read_body):
+    page.eval("""
+        var sendResponse;
+        responses["v1/lookup/192.0.2.1"] = new Promise((resolve) => sendResponse = resolve);
+    """)
+    look_up_address(page, "192.0.2.1")
+    look_up_address(page, "198.51.100.1")
+    expected_text = get_text(page)
+    page.eval(f"sendResponse({{ ok: true, json: async () => {read_body} }})")
+    while page.execute_pending_job():
+        pass
+    assert get_text(page) == expected_text
+
+
 @pytest.mark.parametrize(
     ("body", "expected_text"),
     [(ROUTE, "192.0.2.0/24 via 10.0.0.1"), ({"error": "no route"}, "no route")],

@@ -17,7 +17,7 @@ use curlew_rpc::proto::{
 use curlew_rpc::tls::RetiredKey;
 use curlew_rpc::transport::Channel;
 use curlew_storage::files;
-use curlew_types::{Cluster, ClusterFile, encode_borsh};
+use curlew_types::{Cluster, ClusterFile, Hash, encode_borsh};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -65,14 +65,18 @@ impl ClusterChain {
     /// that is missing or invalid, which a later fetch replaces.
     pub fn load(trusted: Cluster, directory: &Path) -> Self {
         let read_previous = |file: &ClusterFile| {
-            read_file(directory, file.epoch - 1).filter(|previous| is_predecessor(previous, file))
+            read_file(directory, file.cluster_id, file.epoch - 1)
+                .filter(|previous| is_predecessor(previous, file))
         };
         let earlier =
             std::iter::successors(read_previous(get_oldest_file(&trusted)), read_previous);
         let mut newest =
             Arc::new(link_predecessors(&trusted, earlier.collect()).unwrap_or(trusted));
-        while let Some(file) = read_file(directory, newest.get_epoch() + 1)
-            && let Ok(next) = newest.build_successor(file)
+        while let Some(file) = read_file(
+            directory,
+            newest.get_file().cluster_id,
+            newest.get_epoch() + 1,
+        ) && let Ok(next) = newest.build_successor(file)
         {
             newest = Arc::new(next);
         }
@@ -299,29 +303,45 @@ impl ClusterFiles for ClusterChain {
 /// Writes the files of `cluster`'s epochs that `directory` lacks or holds damaged.
 pub fn save_files(cluster: &Cluster, directory: &Path) -> std::io::Result<()> {
     files::create_directory(directory)?;
+    let cluster_id = cluster.get_file().cluster_id;
     let is_missing = |cluster: &&Cluster| {
-        read_file(directory, cluster.get_epoch()).as_ref() != Some(cluster.get_file())
+        read_file(directory, cluster_id, cluster.get_epoch()).as_ref() != Some(cluster.get_file())
     };
     let missing: Vec<_> = cluster.iter_epochs().filter(is_missing).collect();
     for cluster in missing.into_iter().rev() {
-        files::write_atomically(
-            &get_file_path(directory, cluster.get_epoch()),
-            cluster.to_toml(),
-        )?;
+        let epoch = cluster.get_epoch();
+        let [path, _] = get_file_paths(directory, cluster_id, epoch);
+        if let Some((other, text)) = read_toml(&path)
+            && other.cluster_id != cluster_id
+        {
+            let [_, other_path] = get_file_paths(directory, other.cluster_id, epoch);
+            files::write_atomically(&other_path, text)?;
+        }
+        files::write_atomically(&path, cluster.to_toml())?;
     }
     Ok(())
 }
 
-fn get_file_path(directory: &Path, epoch: u64) -> PathBuf {
-    directory.join(format!("epoch-{epoch}.toml"))
+/// A file moves to the second path when another cluster's file takes the first.
+fn get_file_paths(directory: &Path, cluster_id: Hash, epoch: u64) -> [PathBuf; 2] {
+    [
+        format!("epoch-{epoch}.toml"),
+        format!("{cluster_id}.epoch-{epoch}.toml"),
+    ]
+    .map(|name| directory.join(name))
+}
+
+fn read_toml(path: &Path) -> Option<(ClusterFile, String)> {
+    let text = files::read_text(path).ok()?;
+    Some((ClusterFile::from_toml(&text).ok()?, text))
 }
 
 /// The Python client shares `directory`, and stores the canonical bytes.
-fn read_file(directory: &Path, epoch: u64) -> Option<ClusterFile> {
-    let path = get_file_path(directory, epoch);
-    (files::read_text(&path).ok())
-        .and_then(|text| ClusterFile::from_toml(&text).ok())
-        .or_else(|| borsh::from_slice(&std::fs::read(path.with_extension("borsh")).ok()?).ok())
+fn read_file(directory: &Path, cluster_id: Hash, epoch: u64) -> Option<ClusterFile> {
+    let paths = get_file_paths(directory, cluster_id, epoch);
+    (paths.iter().filter_map(|path| Some(read_toml(path)?.0)))
+        .find(|file| file.cluster_id == cluster_id)
+        .or_else(|| borsh::from_slice(&std::fs::read(paths[0].with_extension("borsh")).ok()?).ok())
 }
 
 fn get_oldest_file(cluster: &Cluster) -> &ClusterFile {
@@ -340,4 +360,36 @@ fn link_predecessors(cluster: &Cluster, mut earlier: Vec<ClusterFile>) -> Option
     (Vec::from_iter(known.chain(earlier)).into_iter().rev()).try_fold(oldest, |previous, file| {
         Arc::new(previous).build_successor(file).ok()
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use curlew_types::genesis::{Spec, generate_cluster};
+
+    use super::*;
+
+    #[test]
+    fn keep_files_of_two_clusters_in_one_directory() {
+        let directory = tempfile::tempdir().unwrap();
+        let chains = [(); 2].map(|()| {
+            let generated = generate_cluster(&Spec::new(4), &mut rand::rng()).unwrap();
+            let first = generated.cluster;
+            let mut file = first.get_file().clone();
+            (file.epoch, file.previous_hash) = (2, Some(first.get_hash()));
+            file.add_signature(&generated.administrator_keys[0]);
+            (
+                first.clone(),
+                Arc::new(first).build_successor(file).unwrap(),
+            )
+        });
+        for _ in 0..2 {
+            for (_, second) in &chains {
+                save_files(second, directory.path()).unwrap();
+            }
+            for (first, second) in &chains {
+                let newest = ClusterChain::load(first.clone(), directory.path()).get_newest();
+                assert_eq!(newest.get_hash(), second.get_hash());
+            }
+        }
+    }
 }

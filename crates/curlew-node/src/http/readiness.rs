@@ -96,3 +96,76 @@ pub(super) async fn report_write_readiness(
         [vec![reason], problems].concat().join("\n")
     }))
 }
+
+#[cfg(test)]
+mod tests {
+    use curlew_protocol::{DurableState, PeerStatus, Replica, ReplicaConfig, StateMachine};
+    use curlew_server::build_initial_adoption;
+    use curlew_types::genesis::{Spec, generate_cluster};
+    use curlew_types::{Header, Height, PartialCertificate, View, Vote, verify_certificate};
+
+    use super::*;
+    use crate::clock::Clock;
+    use crate::inbox::Inbox;
+    use crate::metrics::Metrics;
+    use crate::shared::StatusSnapshot;
+
+    #[test]
+    fn fail_write_readiness_after_timeout_despite_fresh_view() {
+        let generated = generate_cluster(&Spec::new(4), &mut rand::rng()).unwrap();
+        let (cluster, clock) = (Arc::new(generated.cluster), Clock::start());
+        let config = ReplicaConfig {
+            cluster: cluster.clone(),
+            node: 0,
+            signer: Arc::new(generated.node_keys[0].clone()),
+            seed: [0; 32],
+        };
+        let mut status =
+            Replica::new(config, DurableState::new_genesis(&cluster), clock.get_now()).get_status();
+        status.role = Role::Voting;
+        status.peers = Vec::from_iter((1..4).map(|node| PeerStatus {
+            node,
+            round_trip: None,
+            role: Role::Voting,
+            is_sealed: false,
+            is_stalled: false,
+        }));
+        let header = Header {
+            cluster_hash: cluster.get_hash(),
+            height: Height::new(1, 1, 1),
+            timestamp_us: u64::MAX,
+            root: status.table.get_root(),
+        };
+        let votes = Vec::from_iter(
+            ((0..).zip(&generated.node_keys))
+                .map(|(node, keys)| Vote::sign(header, node, keys).to_partial()),
+        );
+        let wire = PartialCertificate::aggregate(&Vec::from_iter(&votes), &cluster).unwrap();
+        let view = View::new(
+            verify_certificate(wire, &cluster).unwrap(),
+            status.table.clone(),
+        );
+        let shared = Shared {
+            cluster,
+            node: 0,
+            clock,
+            inbox: Inbox::new(4).into(),
+            metrics: Metrics::new().into(),
+            publisher: Default::default(),
+            pending_replies: Default::default(),
+            seal_replies: tokio::sync::broadcast::Sender::new(1),
+            status: Arc::new(StatusSnapshot {
+                protocol: status.clone(),
+                storage: Default::default(),
+            })
+            .into(),
+        };
+        (shared.publisher).publish(build_initial_adoption(view.unwrap()));
+        assert_eq!(check_writes(&shared, &status), Ok(()));
+        status.has_timed_out_request = true;
+        assert_eq!(
+            check_writes(&shared, &status),
+            Err("the last write has timed out".into())
+        );
+    }
+}

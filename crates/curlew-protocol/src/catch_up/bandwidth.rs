@@ -15,11 +15,9 @@ use super::{Context, Message, Output, Query, Reply, Request};
 pub(super) const PADDING_BYTES: usize = 2 << 10;
 /// A full chunk has about this many times the bytes of a padding.
 const CHUNK_SIZE_FACTOR: u32 = 32;
-/// A chunk may wait behind the others of a reader's initial window.
+pub(super) const CHUNK_BYTES: usize = PADDING_BYTES * CHUNK_SIZE_FACTOR as usize;
+/// An answer may wait behind others, and half of a padding may arrive in its acknowledgment's packet.
 const QUEUE_FACTOR: u32 = 4;
-/// A chunk gets the time of this many bytes.
-pub(super) const CHUNK_TIMEOUT_BYTES: usize =
-    PADDING_BYTES * (CHUNK_SIZE_FACTOR * QUEUE_FACTOR) as usize;
 /// The timeout while no probe has been answered.
 const MAX_TIMEOUT: Duration = Duration::from_secs(300);
 /// Probing starts once a chunk is this late, so the result precedes the shortest answer timeout.
@@ -58,7 +56,7 @@ impl Bandwidth {
             return Duration::ZERO;
         }
         let chunk_timeout = self.find_best_timeout().unwrap_or(MAX_TIMEOUT);
-        MAX_TIMEOUT.min(chunk_timeout.mul_f64(byte_count as f64 / CHUNK_TIMEOUT_BYTES as f64))
+        MAX_TIMEOUT.min(chunk_timeout.mul_f64(byte_count as f64 / CHUNK_BYTES as f64))
     }
 
     fn find_best_timeout(&self) -> Option<Duration> {
@@ -108,7 +106,7 @@ pub(super) fn poll_probes(step: &mut Step) {
         peers.contains(peer) && now < probe.started_at + lifetime
     });
     let interval = PROBE_INTERVAL * (bandwidth.probes.len() as u32).pow(2);
-    let chunk_timeout = bandwidth.get_timeout(remote, CHUNK_TIMEOUT_BYTES);
+    let chunk_timeout = bandwidth.get_timeout(remote, CHUNK_BYTES);
     let late_bytes = std::mem::take(&mut bandwidth.late_bytes);
     let is_due = bandwidth.get_timeout(remote, late_bytes) > 2 * PROBE_DELAY
         && now >= bandwidth.probed_at + interval;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use curlew_types::{NodeIndex, NodeSet};
 
-use super::bandwidth::CHUNK_TIMEOUT_BYTES;
+use super::bandwidth::CHUNK_BYTES;
 use super::payload::MAX_PAYLOAD_BYTES;
 use super::step::Step;
 use super::{Message, Output, Query, Reply, Request};
@@ -20,8 +20,6 @@ const REMOTE_REPLY_TIMEOUT: Duration = Duration::from_millis(500);
 const REGION_ANSWER_TIMEOUT: Duration = Duration::from_millis(700);
 /// A relay gets the answer timeouts of this many sources.
 const RELAY_SOURCE_COUNT: u32 = 3;
-/// A delta gets the time of this multiple of its size, since it shares its link with live traffic.
-const DELTA_SIZE_FACTOR: usize = 2;
 /// A further request replaces the oldest.
 pub(super) const MAX_CALL_COUNT: usize = 12;
 
@@ -33,17 +31,17 @@ struct Call {
     /// Whether the answer timeout applies instead of the reply timeout.
     is_slow: bool,
     is_overdue: bool,
-    timeout_bytes: Option<usize>,
+    expected_bytes: Option<usize>,
 }
 
 impl Call {
     /// Whether the timeout has passed. An answer that crosses the wide area also gets the time that
-    /// the fastest link needs for `timeout_bytes`.
+    /// the fastest link needs for `expected_bytes`.
     fn check_overdue(&self, step: &mut Step, query: &Query) -> bool {
         let wait = step.context.now.saturating_sub(self.sent_at);
         let remote = step.context.peers - step.sources.region;
         let mut timeout = self.get_timeout(step, query);
-        if let Some(byte_count) = self.timeout_bytes
+        if let Some(byte_count) = self.expected_bytes
             && (self.may_relay || remote.contains(self.peer))
         {
             step.sources.bandwidth.record_wait(wait, byte_count);
@@ -94,7 +92,7 @@ impl Calls {
             sent_at,
             is_slow: matches!(query, Query::Chunk { .. }),
             is_overdue: false,
-            timeout_bytes: matches!(query, Query::Chunk { .. }).then_some(CHUNK_TIMEOUT_BYTES),
+            expected_bytes: matches!(query, Query::Chunk { .. }).then_some(CHUNK_BYTES),
         });
         let message = Message::Request(Request {
             id,
@@ -167,8 +165,7 @@ impl Calls {
         if let Reply::Size(byte_count) = *reply {
             if self.size_claim.is_none() && query.is_delta() {
                 self.size_claim = Some((from, byte_count));
-                self.calls[index].timeout_bytes =
-                    Some(DELTA_SIZE_FACTOR * MAX_PAYLOAD_BYTES.min(byte_count as usize));
+                self.calls[index].expected_bytes = Some(MAX_PAYLOAD_BYTES.min(byte_count as usize));
             }
             return None;
         }

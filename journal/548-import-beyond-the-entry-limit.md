@@ -5,8 +5,13 @@
 **Cause.** The ingress compared each request with its chain, and ignored its other admitted requests.
 
 **Fix.** A request that fits only if those fail waits until they are proposed or refused, and is then checked again. Refusing it at once would send the client to a node that knows none of them.
-Requests that different nodes admit within one round trip can still exceed the limit together. Validity may not depend on the table, and a proposer that dropped them would look like a censor.
 
-**Cost.** Near the limit, an ingress looks up the prefixes of its unproposed requests.
+**Second fix.** Requests of different nodes still exceeded the limit together, and the history tester (a model) found that one node with a hung disk admitted new prefixes for ever. The proposer now applies the same rule, and drops what does not fit.
+That does not look like censorship, since every node sees in its own chain that the request no longer fits. The ingress refuses it once the decided table has no room. If the term has changed since, an earlier proposer may have had room,
+so the answer is `unavailable`.
 
-**Tests.** `count_concurrent_requests_toward_max_entry_count`. `count_requests_of_different_nodes_toward_max_entry_count` is the expected failure.
+**No fix exists** for requests that hold votes from an earlier term: their voters sign nothing that omits them. For the same reason validity may not depend on the table, so a faulty node can exceed the limit.
+
+**Cost.** Near the limit, an ingress and the proposer look up the prefixes of their unproposed requests.
+
+**Tests.** `count_concurrent_requests_toward_max_entry_count`, `count_requests_of_different_nodes_toward_max_entry_count`, and `keep_proposer_and_decide_no_refused_request_while_all_nodes_fill_table`, which left 1,090 of 1,000 entries without the second fix.

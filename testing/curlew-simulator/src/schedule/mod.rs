@@ -20,7 +20,7 @@ use super::{Config, EpochChange, Fault, Resources, Simulator, Statistics, build_
 /// A new cluster has its first certificate shortly after this time.
 const STARTUP_DURATION: Duration = Duration::from_millis(2500);
 /// Allows for a cold start and a long run of terms whose proposers are outside the healed quorum.
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
 /// The size of the occasional request that makes a table span several catch-up chunks.
 const BULK_UPDATE_COUNT: u32 = 6_000;
 
@@ -32,7 +32,7 @@ pub struct SeedOptions {
     /// Use BLS and Ed25519 in every seed, instead of in one of 500
     #[arg(long = "real-signatures")]
     pub has_real_signatures: bool,
-    /// Simulated seconds that each step after the heal may take. Lower it to find slow recoveries [default: 30]
+    /// Simulated seconds that each step after the heal may take. Lower it to find slow recoveries [default: 10]
     #[arg(long, value_name = "SECONDS")]
     pub progress_timeout_s: Option<u16>,
     /// Print every fault, event and action to stderr

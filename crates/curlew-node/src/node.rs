@@ -120,20 +120,24 @@ pub fn run_node_with(config: NodeConfig, hooks: Hooks) -> Result<(), Error> {
     save_cluster_files(&cluster, directory)?;
     announce_addresses(&config);
 
-    let enter_epoch = |handover: Handover, storage: &mut Storage, cluster: &Cluster, node| {
+    let mut last_view = state.previous_view.clone();
+    let mut enter_epoch = |handover: Handover, storage: &mut Storage, cluster: &Cluster, node| {
+        let view = handover.decided.get_view().cloned().or(last_view.take());
+        last_view = view.filter(|_| !handover.is_lost);
         (handover.enter_epoch(storage, cluster, node))
+            .map(|state| DurableState {
+                previous_view: last_view.clone(),
+                ..state
+            })
             .map_err(|cause| build_storage_error(directory, cause))
     };
     if state.cluster_hash != cluster.get_hash() {
-        let view = state.decided.get_view().or(state.previous_view.as_ref());
-        let previous_view = view.filter(|_| !state.is_lost).cloned();
         state = enter_epoch(
             Handover::from_state(&state),
             &mut storage,
             &cluster,
             membership.node,
         )?;
-        state.previous_view = previous_view;
     }
     while let Some((stopped_storage, handover)) =
         host.run_epoch(cluster, membership, storage, state)?
@@ -141,6 +145,10 @@ pub fn run_node_with(config: NodeConfig, hooks: Hooks) -> Result<(), Error> {
         (storage, cluster) = (stopped_storage, host.chain.get_newest());
         membership = Membership::load(&config.key_file, &cluster)?;
         state = enter_epoch(handover, &mut storage, &cluster, membership.node)?;
+        // Only an epoch that has ended before its first publication leaves that to the next.
+        state
+            .previous_view
+            .take_if(|_| host.publisher.get_view().is_some());
     }
     tracing::info!("node stopped");
     Ok(())

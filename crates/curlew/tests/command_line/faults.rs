@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde_json::json;
 
 use crate::support::{TestCluster, get_height, wait_until};
+use crate::writers::change_epoch;
 
 #[test]
 fn serve_last_view_in_isolated_region_and_catch_up() {
@@ -113,4 +114,25 @@ fn resume_transfer_after_crash_with_torn_chunk_file() {
     let log = cluster.read_file("net/nodes/3/node.log");
     assert!(log.contains("resuming a transfer"), "{log}");
     assert!(!path.exists());
+}
+
+#[test]
+fn serve_last_view_after_missed_epoch_without_peer_links() {
+    let cluster = TestCluster::start("--nodes 4");
+    cluster.retry_json("route add 10.1.0.0/16 --next-hop 192.0.2.1 --node 3");
+    cluster.run_testnet("kill 3");
+    change_epoch(&cluster, false);
+    // Only datagrams are lost, so the node gets the next cluster file, but no view.
+    for region in 0..3 {
+        cluster.run_testnet(&format!("set-link {region} 3 --loss-percent 100"));
+    }
+    cluster.run_testnet("restart 3");
+    wait_until("node 3 has entered epoch 2", || {
+        let log = cluster.read_file("net/nodes/3/node.log");
+        log.contains("entered a new epoch").then_some(())
+    });
+    cluster.create_client("reader");
+    let read = cluster.retry_json("route get 10.1.0.0/16 --node 3 --config reader.toml");
+    assert_eq!(read["next_hops"], json!(["192.0.2.1"]));
+    assert_eq!(get_height(&read)[0], 1);
 }

@@ -148,10 +148,26 @@ impl Handover {
             is_lost,
         };
         let state = DurableState {
-            rate_limits: self.rate_limits.clone(),
+            rate_limits: self.convert_deficits(cluster),
             ..DurableState::new_epoch(cluster, table, is_lost)
         };
         (record, state)
+    }
+
+    /// Scales the deficits so that a lower rate in `cluster` lengthens none. A node that was down
+    /// cannot tell how much of one had drained before the epoch began.
+    fn convert_deficits(&self, cluster: &Cluster) -> RateLimitState {
+        let mut state = self.rate_limits.clone();
+        for (id, deficit) in &mut state.deficits {
+            let rates = [cluster.select_epoch(self.cluster_hash), cluster]
+                .map(|cluster| Some(u64::from(cluster.get_operator(*id)?.max_updates_per_second)));
+            if let [Some(previous_rate), Some(rate)] = rates
+                && rate < previous_rate
+            {
+                *deficit = (u64::from(*deficit) * rate / previous_rate) as u32;
+            }
+        }
+        state
     }
 
     /// Durably enters the epoch of `cluster` as `node`.

@@ -227,7 +227,11 @@ impl Simulator {
                 }
                 Action::Persist(record) => running.unsynced_records.push(record),
                 Action::Publish(adoption) => {
-                    (running.published, running.published_at) = (Some(adoption.view), time)
+                    let epoch = adoption.view.get_height().epoch;
+                    (running.published, running.published_at) = (Some(adoption.view), time);
+                    if epoch < self.keys.cluster.get_epoch() {
+                        self.increment_count("views_of_earlier_epochs");
+                    }
                 }
                 Action::Unpublish => running.published = None,
                 Action::Reply {

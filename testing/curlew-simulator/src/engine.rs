@@ -289,13 +289,14 @@ impl Simulator {
         Some(running.machine.get_status())
     }
 
-    /// Returns the view that the process has published last since its start.
+    /// Returns the view of this epoch that the process has published last since its start.
     pub fn get_published_view(&self, process: ProcessIndex) -> Option<&View> {
         self.processes[usize::from(process)]
             .running
             .as_ref()?
             .published
             .as_ref()
+            .filter(|view| view.get_height().epoch == self.keys.cluster.get_epoch())
     }
 
     /// Returns the highest term of any running honest node, and its proposer.

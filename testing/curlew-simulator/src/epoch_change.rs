@@ -25,6 +25,8 @@ pub struct EpochChange {
     /// The nodes whose index passes to a standby with an empty disk.
     pub replaced_nodes: NodeSet,
     pub collects_tombstones: bool,
+    /// A new rate limit for all operators.
+    pub max_updates_per_second: Option<u32>,
 }
 
 impl Simulator {
@@ -45,6 +47,11 @@ impl Simulator {
         };
         if change.collects_tombstones {
             file.minimum_request_epoch = file.epoch;
+        }
+        for operator in &mut file.operators {
+            operator.max_updates_per_second = change
+                .max_updates_per_second
+                .unwrap_or(operator.max_updates_per_second);
         }
         let starting_table = joined.remove_tombstones(file.minimum_request_epoch);
         file.starting_root = starting_table.get_root();

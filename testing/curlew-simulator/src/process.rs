@@ -146,11 +146,6 @@ impl Simulator {
             signer: self.keys.get_signer(node),
             seed: self.rng.random(),
         };
-        // The oracle checks only the views of the current epoch.
-        let state = curlew_protocol::DurableState {
-            previous_view: None,
-            ..state
-        };
         let machine = match self.config.behaviors.get(&node) {
             Some(build_machine) => build_machine(&self.keys, config, state, now),
             None => {

@@ -154,7 +154,12 @@ fn intercept_action(attack: &mut dyn Attack, context: &mut Context, action: Acti
             context.record_proposal(&message);
             attack.send_message(context, to, message);
         }
-        Action::Publish(adoption) => attack.publish_view(context, adoption),
+        // A behavior can forge only the views of its own epoch.
+        Action::Publish(adoption)
+            if adoption.view.get_height().epoch == context.config.cluster.get_epoch() =>
+        {
+            attack.publish_view(context, adoption)
+        }
         Action::Reply {
             request_ids,
             result: Ok(view),

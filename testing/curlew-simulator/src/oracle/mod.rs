@@ -89,6 +89,8 @@ pub(super) struct Oracle {
     /// Faulty nodes may sign any request in this operator's name.
     colluding_operator: OperatorId,
     ledger: Ledger,
+    /// By epoch.
+    earlier_ledgers: BTreeMap<u64, Ledger>,
     nodes: Vec<NodeState>,
     authorized_requests: HashMap<RequestId, ModelTable>,
     starting_height: Height,
@@ -111,6 +113,7 @@ impl Oracle {
         Self {
             colluding_operator,
             ledger: Ledger::new(cluster.get_node_count()),
+            earlier_ledgers: BTreeMap::new(),
             nodes: nodes.collect(),
             authorized_requests: HashMap::new(),
             starting_height: cluster.get_starting_height(),
@@ -124,7 +127,9 @@ impl Oracle {
         let Ledger {
             faulty_nodes, now, ..
         } = self.ledger;
-        self.ledger = Ledger::new(cluster.get_node_count());
+        let ledger = std::mem::replace(&mut self.ledger, Ledger::new(cluster.get_node_count()));
+        self.earlier_ledgers
+            .insert(self.starting_height.epoch, ledger);
         (self.ledger.faulty_nodes, self.ledger.now) = (faulty_nodes, now);
         self.starting_height = cluster.get_starting_height();
         self.starting_table = ModelTable::default();
@@ -135,6 +140,7 @@ impl Oracle {
         for NodeState { disk, .. } in &mut self.nodes {
             *disk = DiskState {
                 may_be_lost: disk.may_be_lost,
+                published_height: disk.published_height,
                 ..DiskState::default()
             };
         }
@@ -525,10 +531,13 @@ impl Oracle {
     }
 
     fn check_publication(&mut self, node: NodeIndex, adoption: &Adoption) -> Result<()> {
-        let (table, height) = (
-            self.check_served_view(node, &adoption.view)?,
-            adoption.view.get_height(),
-        );
+        let height = adoption.view.get_height();
+        let table = match self.earlier_ledgers.get(&height.epoch) {
+            Some(ledger) => {
+                (ledger.get_decided_table(adoption.view.get_certificate().get_header())?).clone()
+            }
+            None => self.check_served_view(node, &adoption.view)?,
+        };
         let NodeState { run, disk, .. } = &mut self.nodes[usize::from(node)];
         ensure!(
             height >= disk.published_height,

@@ -19,6 +19,8 @@ const SEGMENT_BYTES: usize = 4 << 10;
 const CONGESTED_BACKLOG: (Duration, usize) = (Duration::from_secs(1), 32 << 10);
 /// As in the mesh: once its oldest message has this age, a class discards the later ones.
 const SEND_TIMEOUT: Duration = Duration::from_secs(5);
+/// As in the mesh: except in the control class, the oldest message alone is kept this long.
+const TRANSMISSION_TIMEOUT: Duration = Duration::from_secs(120);
 /// A queue that is not empty is polled at this interval.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -86,8 +88,14 @@ impl SendQueue {
         while let Some((_, size)) = self.segments.pop_front_if(|(time, _)| *time <= now) {
             self.in_flight_bytes -= size;
         }
-        for queue in &mut self.classes {
-            if queue.is_older_than(SEND_TIMEOUT, now) {
+        for (queue, (priority, _)) in self.classes.iter_mut().zip(CLASSES) {
+            let timeout = match priority {
+                Priority::Control => SEND_TIMEOUT,
+                _ => TRANSMISSION_TIMEOUT,
+            };
+            if queue.is_older_than(timeout, now) {
+                *queue = ClassQueue::default();
+            } else if queue.is_older_than(SEND_TIMEOUT, now) {
                 queue.messages.truncate(1);
                 queue.backlog_bytes = queue.messages[0].1.len();
             }
@@ -136,6 +144,29 @@ mod tests {
             }
         }
         sent
+    }
+
+    #[test]
+    fn discard_oldest_message_after_timeout_of_its_class() {
+        let limits = LinkLimits {
+            mbit_s: 100.0,
+            window_bytes: usize::MAX,
+            round_trip: Duration::ZERO,
+        };
+        for (priority, age_s, expected_count) in [
+            (Priority::Control, 5, 2),
+            (Priority::Control, 6, 0),
+            (Priority::Stream, 120, 1),
+            (Priority::Stream, 121, 0),
+        ] {
+            let mut queue = SendQueue::default();
+            for _ in 0..2 {
+                queue.push_message(priority, &Bytes::from_static(b"message"), Duration::ZERO);
+            }
+            let messages =
+                std::iter::from_fn(|| queue.pop_message(limits, Duration::from_secs(age_s)));
+            assert_eq!(messages.count(), expected_count, "age_s {age_s}");
+        }
     }
 
     #[test]

@@ -5,14 +5,14 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use curlew_protocol::catch_up::{self, Reply};
 use curlew_protocol::message::{BatchBody, Message, Proposal};
-use curlew_simulator::{Config, Fault, Simulator, build_update};
+use curlew_simulator::{Config, DiskFault, Fault, Simulator, build_update};
 use curlew_types::{
-    Header, Height, NodeIndex, NodeSet, SignedProposal, TermVote, View, WireRequest,
+    Evidence, Header, Height, NodeIndex, NodeSet, SignedProposal, TermVote, View, WireRequest,
     compute_batch_hash,
 };
 
 use crate::{
-    Announcer, COMMIT_TIMEOUT, SECOND, build_large_updates, certify_term, commit_update,
+    Announcer, COMMIT_TIMEOUT, SECOND, TIMEOUT, build_large_updates, certify_term, commit_update,
     find_failover_term, get_region_peers, get_term, heal_and_converge, restart_nodes,
     select_others, sign_boot_record, start_cluster,
 };
@@ -458,4 +458,86 @@ fn commit_in_time_when_quorum_needs_starved_nodes_whose_catch_up_sources_stall()
         assert_eq!(view.get_height().term, next_term, "seed {seed}");
     }
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "evidence against an honest node")]
+fn sign_no_height_twice_across_loss_of_disk() {
+    const SEQUENCE: u64 = 1_000_000;
+    let (mut simulator, proposer) = start_cluster(Config::new(7, 1)).unwrap();
+    let [voter] = select_others(&simulator, proposer);
+    let (voters, (sender, votes)) = (NodeSet::from_node(voter), std::sync::mpsc::channel());
+    simulator.set_message_filter(move |_, _, message| match message {
+        Message::Vote { vote, .. } if vote.header.height.sequence == SEQUENCE => {
+            sender.send(vote.clone()).unwrap();
+            None
+        }
+        _ => Some(Duration::ZERO),
+    });
+    for _ in 0..2 {
+        let base = simulator.get_published_view(voter).unwrap().clone();
+        let proposal = build_proposal(&simulator, proposer, &base, SEQUENCE, &[]);
+        simulator
+            .inject_message(proposer, voters, &proposal)
+            .unwrap();
+        simulator.run_for(SECOND).unwrap();
+        restart_nodes(&mut simulator, voters, Fault::DamageDisk(DiskFault::Empty)).unwrap();
+        (simulator.wait_until_current(voters, base.get_height(), TIMEOUT)).unwrap();
+    }
+    let first = votes.try_recv().expect("the first proposal got no vote");
+    for second in votes.try_iter() {
+        let result = Evidence::Votes(first.clone(), second).verify(&simulator.get_keys().cluster);
+        assert!(result.is_err(), "evidence against an honest node");
+    }
+}
+
+/// During a loss of the quorum, a faulty proposer has two nodes vote for 75 MB of requests.
+/// Returns one of them.
+fn inflate_pending_requests() -> Result<(Simulator, NodeIndex)> {
+    let (mut simulator, proposer) = start_cluster(Config {
+        has_large_tables: true,
+        ..Config::new(4, 1)
+    })?;
+    let [isolated, voters @ ..] = select_others::<3>(&simulator, proposer);
+    simulator.apply_fault(NodeSet::from_node(isolated), Fault::Isolate)?;
+    take_over_proposer(&mut simulator, proposer)?;
+    simulator.run_for(SECOND)?;
+    let base = simulator
+        .get_published_view(voters[0])
+        .context("no view")?
+        .clone();
+    let (mut parent, mut table) = (base.get_height(), base.get_table().clone());
+    for index in 0..50 {
+        let updates = build_large_updates(1_000 + index, 1, 10_000);
+        let request = simulator.sign_updates_as(1, &updates)?.to_wire();
+        table = table.join_records(request.iter_records());
+        let mut message = build_proposal(
+            &simulator,
+            proposer,
+            &base,
+            parent.sequence + 100,
+            &[request],
+        );
+        if let Message::Proposal(proposal) = &mut message {
+            proposal.signed.parent = std::mem::replace(&mut parent, proposal.signed.header.height);
+        }
+        edit_proposal(&simulator, &mut message, |header, _| {
+            header.root = table.get_root()
+        });
+        simulator.inject_message(proposer, NodeSet::from_iter(voters), &message)?;
+        simulator.run_for(SECOND / 2)?;
+    }
+    Ok((simulator, voters[0]))
+}
+
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn keep_latency_promise_after_proposer_inflates_pending_requests() {
+    let (mut simulator, voter) = inflate_pending_requests().unwrap();
+    (simulator.apply_fault(simulator.get_all_processes(), Fault::Heal)).unwrap();
+    let request = (simulator.sign_updates_as(0, &[build_update(0, 1, None)])).unwrap();
+    let healed_at = simulator.get_time();
+    (simulator.commit_request(voter, &request, 6 * TIMEOUT)).unwrap();
+    let latency = simulator.get_time() - healed_at;
+    assert!(latency <= COMMIT_TIMEOUT, "P5 is violated: {latency:?}");
 }

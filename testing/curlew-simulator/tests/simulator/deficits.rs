@@ -92,3 +92,31 @@ fn keep_deficit_in_next_epoch() -> Result<()> {
         simulator.apply_fault(holders, Fault::Start)
     })
 }
+
+#[test]
+fn restore_no_ended_deficit_when_node_starts_in_epoch_with_lower_rate() -> Result<()> {
+    let (mut simulator, _) = start_cluster(Config {
+        operators: Operators {
+            max_updates_per_second: RATE,
+            ..Operators::default()
+        },
+        ..Config::new(4, 1)
+    })?;
+    let updates = (0..RATE * 20).map(|index| build_update(index, 1, Some(1)));
+    let request = simulator.sign_updates_as(0, &Vec::from_iter(updates))?;
+    simulator.commit_request(3, &request, TIMEOUT)?;
+    simulator.run_for(SECOND)?;
+    simulator.apply_fault(NodeSet::from_node(3), Fault::Kill)?;
+    simulator.run_for(20 * SECOND)?;
+    (0..3).for_each(|node| simulator.send_seal(node));
+    simulator.run_for(SECOND)?;
+    simulator.change_epoch(EpochChange {
+        holders: (0..3).collect(),
+        max_updates_per_second: Some(1),
+        ..EpochChange::default()
+    })?;
+    simulator.apply_fault(simulator.get_all_processes(), Fault::Start)?;
+    wait_until_voting(&mut simulator)?;
+    let request = simulator.sign_updates_as(0, &[build_update(0, 2, None)])?;
+    simulator.commit_request(3, &request, 2 * SECOND).map(drop)
+}

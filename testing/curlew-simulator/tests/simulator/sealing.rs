@@ -102,6 +102,7 @@ fn start_epoch_after_holder_of_starting_table_falls_silent() -> Result<()> {
             holders,
             replaced_nodes,
             collects_tombstones,
+            ..EpochChange::default()
         })?;
         simulator.mark_faulty(0)?;
 
@@ -125,7 +126,7 @@ fn withhold_votes_until_holder_of_starting_table_returns() -> Result<()> {
     simulator.change_epoch(EpochChange {
         holders,
         replaced_nodes: all - holders,
-        collects_tombstones: false,
+        ..EpochChange::default()
     })?;
     simulator.apply_fault(all - holders, Fault::Start)?;
     simulator.run_for(10 * SECOND)?;

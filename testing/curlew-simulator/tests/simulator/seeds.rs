@@ -19,6 +19,7 @@ fn pass_seed_sample_and_reach_every_recovery_path() -> Result<()> {
         "snapshots",
         "starting_tables_fetched",
         "starts_with_lost_disk",
+        "views_of_earlier_epochs",
     ];
     for seed in 0..150 {
         let node_count = if seed < 5 { 16 } else { 4 + seed % 4 };

@@ -27,15 +27,16 @@ struct Attempt {
 pub(super) struct Follower(Option<Attempt>);
 
 impl Follower {
-    pub fn is_beyond_retention(&self, gap: Duration) -> bool {
+    /// An open attempt from below the decided `height` says nothing about the remaining gap.
+    pub fn is_beyond_retention(&self, height: Height, gap: Duration) -> bool {
         let threshold = if gap > EXPECTED_RETENTION {
             1
         } else {
             NOT_RETAINED_THRESHOLD
         };
-        self.0
-            .as_ref()
-            .is_some_and(|attempt| attempt.fetch.not_retained_count >= threshold)
+        self.0.as_ref().is_some_and(|attempt| {
+            attempt.since == height && attempt.fetch.not_retained_count >= threshold
+        })
     }
 
     pub fn poll(&mut self, step: &mut Step, target: Height, is_bulk: bool) {

@@ -172,7 +172,7 @@ mod tests {
         pacing.record_proposal(Height::new(1, 1, 2), 1, RETRY_TIMEOUT * 9 / 8);
         assert_eq!(pacing.get_tick(), LONG_TICK + RETRY_TIMEOUT / 4);
         pacing.record_certificate(Height::new(1, 1, 1));
-        pacing.record_proposal(Height::new(1, 1, 3), 1, RETRY_TIMEOUT * 3);
+        pacing.record_proposal(Height::new(1, 1, 3), 1, RETRY_TIMEOUT * 17 / 8);
         assert_eq!(pacing.get_tick(), LONG_TICK);
     }
 

@@ -7,12 +7,12 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use curlew_protocol::{DurableState, EpochChange, LogRecord, RateLimitState};
+use curlew_protocol::{Deficits, DurableState, EpochChange, LogRecord, RateLimitState};
 use curlew_storage::files;
 use curlew_table::{Delta, Table};
 use curlew_types::frame::{FileFormat, Framing, HeaderError};
 use curlew_types::{
-    BootNonce, Cluster, ClusterFile, Decided, Hash, NodeIndex, Request, StartingTable,
+    Author, BootNonce, Cluster, ClusterFile, Decided, Hash, NodeIndex, Request, StartingTable,
 };
 use parking_lot::Mutex;
 
@@ -143,18 +143,52 @@ impl Handover {
             is_lost,
         };
         let state = DurableState {
-            rate_limits: self.convert_deficits(cluster),
+            rate_limits: self.convert_deficits(cluster, &table),
             ..DurableState::new_epoch(cluster, table, is_lost)
         };
         (record, state)
     }
 
+    /// Adds the pending requests that `table` of the next epoch has decided to the deficits.
+    fn charge_pending(&self, cluster: &Cluster, table: &Table) -> RateLimitState {
+        let mut state = self.rate_limits.clone();
+        if let Some(view) = self
+            .decided
+            .get_view()
+            .filter(|_| state.deficits.is_empty())
+        {
+            state.unix_us = state
+                .unix_us
+                .max(view.get_certificate().get_header().timestamp_us);
+        }
+        let mut update_counts = Deficits::new();
+        for request in &self.pending {
+            if let Author::Operator(id) = request.get_author()
+                && request.is_dominated_by(table)
+                && !request.is_dominated_by(self.decided.get_table())
+            {
+                *update_counts.entry(id).or_default() += request.get_update_count() as u32;
+            }
+        }
+        for (id, update_count) in update_counts {
+            // An epoch change may renew the burst of two seconds.
+            if let Some(operator) = cluster.get_operator(id)
+                && update_count / 2 > operator.max_updates_per_second
+            {
+                let deficit = state.deficits.entry(id).or_default();
+                *deficit = deficit.saturating_add(update_count - operator.max_updates_per_second);
+            }
+        }
+        state
+    }
+
     /// Scales the deficits so that a lower rate in `cluster` lengthens none. A node that was down
     /// cannot tell how much of one had drained before the epoch began.
-    fn convert_deficits(&self, cluster: &Cluster) -> RateLimitState {
-        let mut state = self.rate_limits.clone();
+    fn convert_deficits(&self, cluster: &Cluster, table: &Table) -> RateLimitState {
+        let previous = cluster.select_epoch(self.cluster_hash);
+        let mut state = self.charge_pending(previous, table);
         for (id, deficit) in &mut state.deficits {
-            let rates = [cluster.select_epoch(self.cluster_hash), cluster]
+            let rates = [previous, cluster]
                 .map(|cluster| Some(u64::from(cluster.get_operator(*id)?.max_updates_per_second)));
             if let [Some(previous_rate), Some(rate)] = rates
                 && rate < previous_rate

@@ -181,10 +181,12 @@ impl Pacemaker {
                 .restarted_at
                 .max(observations.heard_at.unwrap_or_default())
                 + SILENCE_TIMEOUT
-            && !links.get_reachable().contains(proposer)
+            && !(links.get_reachable() - links.get_restarting_peers() - links.get_blocked_peers())
+                .contains(proposer)
         {
-            // No backoff applies: waiting longer cannot help a proposer that no peer has a link to.
-            Some("the proposer is unreachable")
+            // No backoff applies: waiting longer cannot help a proposer that no peer has a link to,
+            // or that says that it cannot vote.
+            Some("the proposer is unreachable or cannot vote")
         } else if has_expired(self.progress_at, progress_timeout) {
             Some("no fresh certificate has arrived")
         } else if observations.has_overdue_request && has_expired(None, FORWARD_TIMEOUT) {

@@ -95,21 +95,56 @@ fn report_hung_disk_or_slow_clock_and_commit_in_time_after_long_cut() -> Result<
     Ok(())
 }
 
+fn sign_only_term_votes(simulator: &mut Simulator, node: NodeIndex) -> Result<()> {
+    simulator.set_message_filter(move |from, to, message| {
+        let may_hold_header = matches!(
+            message,
+            Message::Vote { .. }
+                | Message::Partial(_)
+                | Message::Proposal(_)
+                | Message::Envelope(_)
+        );
+        (![from, to].contains(&node) || !may_hold_header).then_some(Duration::ZERO)
+    });
+    simulator.mark_faulty(node)
+}
+
+/// The term outlasts the 1,024 proposals that a node stores. Empty ones have even sequences.
+#[test]
+fn let_returning_node_vote_in_long_term_without_certificate() -> Result<()> {
+    let (mut simulator, _, honest) = start_long_cut(sign_only_term_votes)?;
+    simulator.wait_until(20_000 * SECOND, |simulator| {
+        (simulator.get_status(honest)).is_some_and(|status| status.signed_height.sequence > 2_100)
+    })?;
+    let term = get_term(&simulator);
+    simulator.apply_fault(simulator.get_all_processes(), Fault::Heal)?;
+    let view = commit_update(&mut simulator, honest, COMMIT_TIMEOUT)?;
+    assert_eq!(view.get_height().term, term);
+    Ok(())
+}
+
+#[test]
+fn replace_restarted_proposer_in_time_after_many_failed_terms() -> Result<()> {
+    let (mut simulator, _) = start_cluster(Config::new(4, 1))?;
+    simulator.set_message_filter(|_, _, message| {
+        (!matches!(message, Message::Proposal(_) | Message::Envelope(_))).then_some(Duration::ZERO)
+    });
+    simulator.run_for(400 * SECOND)?;
+    let term = get_term(&simulator);
+    simulator.wait_until(400 * SECOND, |simulator| get_term(simulator) > term)?;
+    simulator.run_for(SECOND)?;
+    let (_, proposer) = simulator
+        .get_term_and_proposer()
+        .expect("there is a proposer");
+    simulator.apply_fault(NodeSet::from_node(proposer), Fault::Kill)?;
+    simulator.clear_faults(simulator.get_all_processes())?;
+    let [ingress] = select_others(&simulator, proposer);
+    commit_update(&mut simulator, ingress, COMMIT_TIMEOUT).map(drop)
+}
+
 #[test]
 fn commit_in_time_after_long_cut_under_proposer_that_signs_only_term_votes() -> Result<()> {
-    let (mut simulator, faulty, honest) = start_long_cut(|simulator, node| {
-        simulator.set_message_filter(move |from, to, message| {
-            let may_hold_header = matches!(
-                message,
-                Message::Vote { .. }
-                    | Message::Partial(_)
-                    | Message::Proposal(_)
-                    | Message::Envelope(_)
-            );
-            (![from, to].contains(&node) || !may_hold_header).then_some(Duration::ZERO)
-        });
-        simulator.mark_faulty(node)
-    })?;
+    let (mut simulator, faulty, honest) = start_long_cut(sign_only_term_votes)?;
     for is_proposer_expected in [false, true] {
         simulator.wait_until(2_000 * SECOND, |simulator| {
             let status = simulator.get_status(honest).expect("the node runs");

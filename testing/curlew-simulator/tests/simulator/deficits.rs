@@ -1,7 +1,10 @@
 //! One large request blocks its operator until the rate has made up for it, whatever the nodes forget.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use curlew_protocol::Refusal;
+use curlew_protocol::message::Message;
 use curlew_simulator::{Config, DiskFault, EpochChange, Fault, Operators, Simulator, build_update};
 use curlew_types::{Height, NodeSet};
 
@@ -10,13 +13,7 @@ use crate::{SECOND, TIMEOUT, restart_nodes, start_cluster};
 const RATE: u32 = 10;
 const DEFICIT_DURATION_S: u32 = 100;
 
-fn wait_until_voting(simulator: &mut Simulator) -> Result<()> {
-    simulator.wait_until_current(simulator.get_all_processes(), Height::default(), TIMEOUT)?;
-    simulator.run_for(2 * SECOND)
-}
-
-/// Node 3 misses the large request, and gets its routes by catching up.
-fn check_deficit_after(fault: impl FnOnce(&mut Simulator, NodeSet) -> Result<()>) -> Result<()> {
+fn start_limited_cluster() -> Result<Simulator> {
     let (mut simulator, _) = start_cluster(Config {
         operators: Operators {
             max_updates_per_second: RATE,
@@ -24,6 +21,17 @@ fn check_deficit_after(fault: impl FnOnce(&mut Simulator, NodeSet) -> Result<()>
         },
         ..Config::new(4, 1)
     })?;
+    Ok(simulator)
+}
+
+fn wait_until_voting(simulator: &mut Simulator) -> Result<()> {
+    simulator.wait_until_current(simulator.get_all_processes(), Height::default(), TIMEOUT)?;
+    simulator.run_for(2 * SECOND)
+}
+
+/// Node 3 misses the large request, and gets its routes by catching up.
+fn check_deficit_after(fault: impl FnOnce(&mut Simulator, NodeSet) -> Result<()>) -> Result<()> {
+    let mut simulator = start_limited_cluster()?;
     let nodes = simulator.get_all_processes();
     simulator.apply_fault(NodeSet::from_node(3), Fault::Isolate)?;
     let updates = (0..RATE * DEFICIT_DURATION_S).map(|index| build_update(index, 1, Some(1)));
@@ -95,13 +103,7 @@ fn keep_deficit_in_next_epoch() -> Result<()> {
 
 #[test]
 fn restore_no_ended_deficit_when_node_starts_in_epoch_with_lower_rate() -> Result<()> {
-    let (mut simulator, _) = start_cluster(Config {
-        operators: Operators {
-            max_updates_per_second: RATE,
-            ..Operators::default()
-        },
-        ..Config::new(4, 1)
-    })?;
+    let mut simulator = start_limited_cluster()?;
     let updates = (0..RATE * 20).map(|index| build_update(index, 1, Some(1)));
     let request = simulator.sign_updates_as(0, &Vec::from_iter(updates))?;
     simulator.commit_request(3, &request, TIMEOUT)?;
@@ -119,4 +121,39 @@ fn restore_no_ended_deficit_when_node_starts_in_epoch_with_lower_rate() -> Resul
     wait_until_voting(&mut simulator)?;
     let request = simulator.sign_updates_as(0, &[build_update(0, 2, None)])?;
     simulator.commit_request(3, &request, 2 * SECOND).map(drop)
+}
+
+#[test]
+fn charge_request_that_seal_decides() -> Result<()> {
+    let mut simulator = start_limited_cluster()?;
+    let holders = simulator.get_all_processes();
+    simulator.set_message_filter(|_, _, message| {
+        let may_hold_vote = matches!(
+            message,
+            Message::Vote { .. } | Message::Partial(_) | Message::Envelope(_)
+        );
+        (!may_hold_vote).then_some(Duration::ZERO)
+    });
+    let updates = (0..RATE * DEFICIT_DURATION_S).map(|index| build_update(index, 1, Some(1)));
+    let request = simulator.sign_updates_as(0, &Vec::from_iter(updates))?;
+    simulator.submit_request(0, &request);
+    simulator.run_for(SECOND / 2)?;
+    holders.iter().for_each(|node| simulator.send_seal(node));
+    simulator.run_for(SECOND)?;
+    simulator.change_epoch(EpochChange {
+        holders,
+        ..EpochChange::default()
+    })?;
+    simulator.clear_faults(holders)?;
+    wait_until_voting(&mut simulator)?;
+    let request = simulator.sign_updates_as(0, &[build_update(0, 2, None)])?;
+    simulator.submit_request(0, &request);
+    simulator.run_for(SECOND)?;
+    let reply = simulator.get_reply(&request);
+    assert!(
+        matches!(reply, Some(Err(Refusal::Overloaded(_)))),
+        "{reply:?}"
+    );
+    simulator.run_for(DEFICIT_DURATION_S * SECOND)?;
+    simulator.commit_request(0, &request, SECOND).map(drop)
 }

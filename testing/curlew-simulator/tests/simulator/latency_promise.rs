@@ -169,3 +169,18 @@ fn keep_latency_promise_with_half_of_the_cores() {
     let arguments = format!("half-cores {SCALED_PEAK}");
     check_recovery_then_promise(&arguments, 7 + RECOVERY_S);
 }
+
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn keep_latency_promise_behind_backlog_of_restart_at_peak() {
+    let arguments = format!("kill-all --retry-without-quorum {SCALED_PEAK}");
+    check_recovery_then_promise(&arguments, 7 + RECOVERY_S);
+}
+
+/// The busiest node needs 0.6 cores even before the fault.
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn keep_latency_promise_with_half_of_the_needed_cores() {
+    let arguments = "half-cores --nodes 8 --rate 4000 --cores 0.6 --fault-at-s 2";
+    check_recovery_then_promise(arguments, 7 + RECOVERY_S);
+}

@@ -19,6 +19,10 @@ const CENTRAL_NODE: NodeIndex = 0;
 
 /// Each node has its own region, and the central one is near all others.
 fn start_star_cluster() -> Result<Simulator> {
+    start_star_cluster_with_seed(1)
+}
+
+fn start_star_cluster_with_seed(seed: u64) -> Result<Simulator> {
     let get_round_trip_ms = |from, to| match (from, to) {
         _ if from == to => 2.0,
         (CENTRAL_NODE, _) | (_, CENTRAL_NODE) => 30.0,
@@ -32,7 +36,7 @@ fn start_star_cluster() -> Result<Simulator> {
     };
     let (simulator, proposer) = start_cluster(Config {
         topology: Some(topology),
-        ..Config::new(4, 1)
+        ..Config::new(4, seed)
     })?;
     assert_eq!(proposer, CENTRAL_NODE);
     Ok(simulator)
@@ -131,7 +135,7 @@ fn replace_proposers_whose_clocks_are_ahead_of_half_of_the_nodes() -> Result<()>
 
 /// Cuts off the best-placed node, and heals the cut while its catch-up gets no answers.
 fn start_with_lagging_node(seed: u64) -> Result<(Simulator, NodeIndex)> {
-    let (mut simulator, lagging) = start_cluster(Config::new(4, seed))?;
+    let (mut simulator, lagging) = (start_star_cluster_with_seed(seed)?, CENTRAL_NODE);
     let [ingress] = select_others(&simulator, lagging);
     simulator.apply_fault(NodeSet::from_node(lagging), Fault::Isolate)?;
     commit_update(&mut simulator, ingress, TIMEOUT)?;

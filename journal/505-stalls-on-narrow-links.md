@@ -45,3 +45,19 @@ The command of entry 483 on 32 vCPUs, with both builds side by side, failed 101,
 Neither was measured on real processes. A peer that stops reading holds one stream message for 120 s. The ingress windows and the clients' credit still count updates, since cost is part of the API.
 
 **Tests.** `narrow_links.rs` in the simulator, and `deliver_stream_message_that_needs_longer_than_send_timeout`.
+
+## A second attempt at sustained overload
+
+We counted bytes by message in the expected failure (4 nodes, 1,500 requests/s, links of 62 KB/s). The first term ends after 750 ms, before any voter has a congested link.
+Each ingress then forwards its whole backlog, up to 145 KB, and the nacks wait behind it or are not sent. From then on terms end without a certificate.
+
+| Variant, one run each | Receipts/s | Term changes |
+| --- | --- | --- |
+| None | 46 | 8 |
+| No complaints about overdue requests at all | 132 | 8 |
+| A tick of Δ during congestion | 53 | 9 |
+| Also no announcements or such complaints for 2 s after f + 1 congested links; for 16 s | 162; 193 | 9; 8 |
+| Also the smallest ingress windows, and a sixteenth of the proposer's | 51 | 8 |
+| The proposer takes only nacked batches while congested, with the hold of 2 s | 52 | 8 |
+
+The test needs 450, and none is kept. Congestion is reported after the bytes are queued, so every such rule comes too late. A fix needs a limit on the bytes that an ingress has forwarded and not seen proposed.

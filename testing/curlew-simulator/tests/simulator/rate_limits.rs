@@ -2,7 +2,8 @@
 
 use anyhow::Result;
 use curlew_protocol::Refusal;
-use curlew_simulator::{Config, Operators, build_update};
+use curlew_protocol::message::{BatchBody, Message, Nack};
+use curlew_simulator::{Config, Operators, Simulator, build_update};
 
 use crate::{COMMIT_TIMEOUT, SECOND, get_term, start_cluster};
 
@@ -127,4 +128,58 @@ fn keep_proposer_and_decide_no_refused_request_while_all_nodes_fill_table() -> R
         );
     }
     Ok(())
+}
+
+/// Every node refuses a request for a full table. A faulty one then sends it to the proposer.
+fn check_refusal_is_final(build_message: fn(&Simulator, BatchBody) -> Message) -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config {
+        operators: Operators {
+            max_entry_count: 10,
+            ..Operators::default()
+        },
+        ..Config::new(4, 1)
+    })?;
+    let updates = Vec::from_iter((0..11).map(|index| build_update(index, 1, Some(1))));
+    simulator.commit_updates(proposer, &updates[..10], SECOND)?;
+    let request = simulator.sign_updates(&updates[10..])?;
+    for node in 0..4 {
+        simulator.submit_request(node, &request);
+        simulator.run_for(SECOND)?;
+        let reply = simulator.get_reply(&request);
+        assert!(matches!(
+            reply,
+            Some(Err(curlew_protocol::Refusal::TableFull { .. }))
+        ));
+    }
+    let [faulty] = crate::select_others(&simulator, proposer);
+    let message = build_message(&simulator, BatchBody::encode([&*request]));
+    simulator.inject_message(faulty, curlew_types::NodeSet::from_node(proposer), &message)?;
+    simulator.run_for(2 * SECOND)?;
+    let table = simulator.get_status(proposer).expect("the node runs").table;
+    assert!(
+        !request.is_dominated_by(&table),
+        "a refused request is decided"
+    );
+    Ok(())
+}
+
+#[test]
+fn drop_refused_request_that_faulty_node_forwards() -> Result<()> {
+    check_refusal_is_final(|simulator, batch| Message::Forward {
+        term_certificate: crate::certify_term(simulator, get_term(simulator)).to_wire(),
+        batch,
+    })
+}
+
+#[test]
+#[should_panic(expected = "a refused request is decided")]
+fn drop_refused_request_that_faulty_node_nacks() {
+    let build_nack = |_: &Simulator, batch: BatchBody| {
+        Message::Nack(Box::new(Nack {
+            certificate: None,
+            batch_ids: vec![batch.get_id()],
+            batches: vec![batch],
+        }))
+    };
+    check_refusal_is_final(build_nack).unwrap();
 }

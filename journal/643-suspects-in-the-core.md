@@ -1,0 +1,28 @@
+# Suspects in the core
+
+A reader of the journal and the code (a model) listed these.
+
+## Evidence against a node that lost its disk (F9): reproduced, not fixed
+
+A faulty proposer has a node vote at a very high sequence. The node loses its disk, passes the fence, and votes for another header at that height. No view is affected.
+But the two votes are valid evidence, which raises `Equivocation` and keeps the node from proposing.
+
+**Attempt.** After a lost disk, a node votes only from the next term on. That passes the test. It is not kept: the node would abstain in a healthy term for ever, and it does not cover an old disk that went unnoticed, a second restart,
+or a later term whose certificate the attacker has withheld. A fix needs votes that name the process, which the aggregation of signatures excludes.
+
+`sign_no_height_twice_across_loss_of_disk` is an expected failure.
+
+## Inflated pending requests (F7): reproduced, not fixed
+
+While no quorum exists, no term ends. So a faulty proposer with a colluding operator had two of four nodes vote for 75 MB in 25 s. After the heal, the first commit took 50.6 s,
+since a node builds uncertified bytes at 4 MiB/s. Nothing was lost. By reading, a seal reply of that time would exceed the coordinator's limit of 64 MiB.
+
+**Attempt.** No vote for over 16 MiB of uncertified requests, times the backoff of Δ: 2.14 s. The limit must grow with Δ, since a quorum may need the union of all pending sets.
+But this attacker can make Δ grow by signing term votes (entry 514), so the rule would stop only the attacker of the test. It is not kept.
+
+`keep_latency_promise_after_proposer_inflates_pending_requests` is an expected failure.
+
+## An old disk serves its old view (F13): no fix is possible
+
+It does so after 2 s in which no peer has shown it a newer certificate, as `withdraw_published_view_when_disk_turns_out_old` shows. Its disk and its inputs are then exactly those of a node that was
+stopped when the copy was made, and restarts in a cut region. P4 requires that node to serve reads. The answer carries its true age, and clients refuse a height below one that they have seen.

@@ -205,6 +205,7 @@ impl Writer {
         loop {
             let signed_at = write.attempt.request.is_none().then(Instant::now);
             let commit = match self.submit_pending_changes(write, deadline.take()).await {
+                Err(Error::Refused(_)) if self.renew_ranks(&mut assigner.lock(), write) => continue,
                 // The receipt of an earlier signature stands.
                 Err(error) if error.is_refusal() => {
                     return write.attempt.commit.take().ok_or(error);
@@ -224,6 +225,21 @@ impl Writer {
                 return Ok(commit);
             }
         }
+    }
+
+    /// Applies [`RankAssigner::renew_rank`], and returns whether `write` needs another request.
+    fn renew_ranks(&self, assigner: &mut RankAssigner, write: &mut Write) -> bool {
+        if write.policy != VersionPolicy::Timestamp {
+            return false;
+        }
+        let minimum_epoch = self.client.get_cluster().get_file().minimum_request_epoch;
+        assigner.set_epoch_starts(self.client.get_connector().get_chain().get_epoch_starts());
+        let (now, mut is_renewed) = (Instant::now(), false);
+        for (change, rank) in write.changes.iter().zip(&mut write.ranks) {
+            is_renewed |= assigner.renew_rank(change, rank, minimum_epoch, now);
+        }
+        write.attempt.request.take_if(|_| is_renewed);
+        is_renewed
     }
 
     /// No command waits for a gateway, whose changes it outranks.

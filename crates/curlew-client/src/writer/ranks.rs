@@ -304,6 +304,25 @@ impl RankAssigner {
         })
     }
 
+    /// Moves `rank` to `minimum_epoch` if it has expired although `change` was issued in that epoch
+    /// or later. One node has stated the epoch's start, so that counts only shortly after the issue.
+    pub fn renew_rank(
+        &self,
+        change: &PlannedChange,
+        rank: &mut Rank,
+        minimum_epoch: u64,
+        now: Instant,
+    ) -> bool {
+        let is_renewed = rank.epoch < minimum_epoch
+            && now <= change.issued_at + SUBMIT_TIMEOUT
+            && (self.epoch_starts.iter())
+                .any(|(epoch, start)| *epoch == minimum_epoch && *start <= change.issued_at);
+        if is_renewed {
+            rank.epoch = minimum_epoch;
+        }
+        is_renewed
+    }
+
     /// Forgets the `changes` of a write that will not be submitted again.
     pub fn release_ranks(&mut self, changes: &[PlannedChange], ranks: &[Rank]) {
         for (change, rank) in changes.iter().zip(ranks) {
@@ -423,6 +442,27 @@ mod tests {
             (fixture.assigner).confirm_epoch(epoch, confirmed_at, confirmed_at);
         }
         assert_eq!(fixture.issue_change(5).1.epoch, 1);
+    }
+
+    #[test]
+    fn renew_only_recent_change_that_was_issued_after_collection() {
+        for (start_second, refusal_second, expected_epoch) in [
+            (Some(9), 11, 2),
+            (Some(11), 12, 1),
+            (Some(9), 14, 1),
+            (None, 11, 1),
+        ] {
+            let mut fixture = Fixture::new();
+            let (change, mut rank) = fixture.issue_change(10);
+            let start = start_second.map(|second| (2, fixture.get_instant(second)));
+            fixture.assigner.set_epoch_starts(Vec::from_iter(start));
+            let now = fixture.get_instant(refusal_second);
+            let results = [(); 2].map(|()| fixture.assigner.renew_rank(&change, &mut rank, 2, now));
+            assert_eq!(
+                (rank.epoch, results),
+                (expected_epoch, [expected_epoch == 2, false])
+            );
+        }
     }
 
     #[test]

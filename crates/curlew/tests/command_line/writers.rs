@@ -353,6 +353,19 @@ async fn sign_for_no_epoch_that_began_after_issue() {
     assert_eq!(commit.outcomes, [Outcome::Superseded]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn report_expiry_without_waiting_for_deadline() {
+    let cluster = TestCluster::start("--nodes 4");
+    cluster.retry_json("route add 10.0.0.0/16 --next-hop 192.0.2.1");
+    let client = cluster.open_client();
+    let request = sign_route(&cluster, 1, "192.0.2.1", Duration::ZERO);
+    change_epoch(&cluster, true);
+    let deadline = tokio::time::Instant::now() + 2 * TIMEOUT;
+    let result =
+        tokio::time::timeout(TIMEOUT, client.submit_request_until(request, deadline)).await;
+    assert!(matches!(result, Ok(Err(Error::Refused(_)))), "{result:?}");
+}
+
 #[test]
 fn wait_for_no_dry_run_whose_output_is_unread() {
     let cluster = TestCluster::start("--nodes 4");

@@ -99,8 +99,14 @@ impl Client {
         let known_height = self.get_minimum_height().unwrap_or_default();
         let client = self.get_newest();
         let mut result = client.submit_in_epoch(request.clone(), deadline).await;
+        let is_temporary = |error: &Error| match error {
+            Error::Refused(_) => {
+                request.get_epoch() >= self.get_cluster().get_file().minimum_request_epoch
+            }
+            error => matches!(error, Error::Unavailable(_)),
+        };
         // An epoch change closes all connections, and its nodes refuse until they reach a quorum.
-        while matches!(result, Err(Error::Unavailable(_) | Error::Refused(_)))
+        while result.as_ref().is_err_and(is_temporary)
             && Instant::now() + DELTA < deadline
             && client.0.connector.is_outdated()
         {

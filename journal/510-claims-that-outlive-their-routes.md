@@ -11,5 +11,4 @@ gateway's tag and another operator's signature is that gateway's. No cost.
 **Tests.** `end_claims_of_overridden_and_refused_routes`, `end_claim_at_receipt_of_withdrawal`. Three cases of `change_foreign_route_only_for_lower_metric`
 expected the gateway to own another operator's tagged route, and now expect it to leave that route.
 
-**A regression**, found by the reviewer of this fix (a model): a route that the router announced again under an override stayed unclaimed, so reversing a drain orphaned it.
-The claim now resumes (`resume_claim_of_route_that_returns_under_override`).
+Its regression is in [675](675-a-route-that-returns-under-an-override.md).

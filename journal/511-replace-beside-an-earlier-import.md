@@ -19,4 +19,4 @@ Cost: those waits, and one `flock` when a writer stops being idle.
 
 At first a drain kept its lock through its final check. In the random test on a loaded machine, repeated drains then made each other exit with 8 for up to 65 s.
 It now releases the lock at its last receipt.
-The reviewer of this fix (a model) found that a dry run held the lock while its output was unread. It now takes none (`wait_for_no_dry_run_whose_output_is_unread`).
+Its regression is in [674](674-a-dry-run-held-the-queue-lock.md).

@@ -12,9 +12,9 @@ tagged entry comes from a recovery, and a higher one from another gateway. An ab
 Cost: version 3 of the import log, with 48 more bytes per prefix. Versions 1 and 2 are converted. A false positive of the filter replaces another gateway's
 restored route until that gateway writes it again. Without a bound, a router could grow the log without limit.
 
-**What remains.** A `revert` before the upgrade from 0.2.0 set no tag, and a log of 0.2.0 also claims a manual route that merely equals the router's. The table and the log are the
-same in both cases, so withdrawing one would withdraw the other. We keep the route. A backup from before a collection can also restore a prefix whose claim the
-collection has ended.
+**What remains.** A `revert` before the upgrade from 0.2.0 set no tag, and a log of 0.2.0 also claims a manual route that merely equals the router's. The log's earlier records tell them apart,
+so the conversion now uses those (`own_restored_route_whose_submission_is_in_log_of_version_1`). But 0.2.0 drops them at each start and compaction. The table and the log are then the
+same in both cases, so withdrawing one would withdraw the other. We keep the route. Claims that a collection ended are in [666](666-a-recovery-restores-a-forgotten-route.md).
 
 **Tests.** `own_restored_route_without_receipt_or_after_many_changes`, `own_earlier_import_only_if_recovery_has_restored_it`, `read_claims_of_version_2`,
 `end_claims_of_overridden_and_refused_routes`.

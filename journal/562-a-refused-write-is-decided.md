@@ -12,5 +12,4 @@ Cost: while a node is silent, a full table's refusal takes 3.3 s and has exit co
 
 **Tests.** `keep_record_of_refused_write_that_one_node_holds`, `test_refused_write_keeps_record_while_one_node_holds_it`.
 
-**A regression**, found by the reviewer of this fix (a model): Python counted a node whose handshake had timed out as reached. It now counts established connections
-(`test_refused_write_has_no_record_despite_unanswered_handshake`).
+Its regressions are in [676](676-an-unanswered-handshake-counted-as-reached.md) and [677](677-a-confirmed-expiry-ended-as-unavailable.md).

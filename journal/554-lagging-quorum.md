@@ -15,7 +15,7 @@ complaints need. Without that condition, a certificate whose table never comes w
 | Before | 2,816 ms |
 | Lagging nodes do not count | 2,222 ms |
 | Also hedged refusals count; or claims count in a term with certificates | 2,222 ms each: there are no hedges yet, and killed nodes look alive for 1 s |
-| Lagging nodes do not count, and one refusal | Under 2 s |
+| Lagging nodes do not count, and one refusal | 1,828 ms |
 
 **Left.** The term that had certificates still ends once. A catch-up that itself takes over 2 s still delays writes, since a vote needs the table: at 4.5 µs per update,
 joining 450,000 takes 2 s. The matrix case of the report was not run again.

@@ -12,9 +12,6 @@ Cost: while a node is silent, a full table's refusal takes 3.3 s and has exit co
 
 **Tests.** `keep_record_of_refused_write_that_one_node_holds`, `test_refused_write_keeps_record_while_one_node_holds_it`.
 
-**A regression**, found by the reviewer of this fix (a model): Python counted a node whose handshake had timed out as reached. It now counts established connections
-(`test_refused_write_has_no_record_despite_unanswered_handshake`).
-
 **A faulty node that passes the request on.** An honest proposer now drops a forwarded request that does not fit (`drop_refused_request_that_faulty_node_forwards`).
 It must take a nacked one while nothing is decided, since a voter may hold it, and a faulty proposer needs no help at all. Voters cannot refuse it, because validity must not depend on the table.
 `drop_refused_request_that_faulty_node_nacks` is an expected failure. No fix was built.

@@ -6,6 +6,6 @@
 
 **Fix.** Every entry into an epoch passes it on, unless the disk is lost or a view is published already.
 
-**Cost.** The node holds the last table of the previous epoch in memory until it has handed it over.
+**Cost.** None. The first version kept that table in memory for the whole next epoch, as the admin fixer (a model) noticed.
 
 **Test.** `serve_last_view_after_missed_epoch_without_peer_links`. Its first version failed with the fix too, since its client had already seen epoch 2.

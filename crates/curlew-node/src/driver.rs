@@ -37,6 +37,7 @@ impl Driver {
             decided: status.view.map_or_else(starting, Decided::from),
             pending: self.machine.list_pending_requests(),
             is_lost: status.role == Role::Lost,
+            previous_view: status.previous_view,
             rate_limits: status.rate_limits,
         };
         (self.storage.stop(), handover)

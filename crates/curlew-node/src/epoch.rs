@@ -195,6 +195,7 @@ impl Host {
                     cluster_hash: cluster.get_hash(),
                     decided,
                     pending: Vec::new(),
+                    previous_view: None,
                     is_lost: true,
                     rate_limits: Default::default(),
                 },

@@ -12,7 +12,7 @@ use curlew_storage::files;
 use curlew_table::{Delta, Table};
 use curlew_types::frame::{FileFormat, Framing, HeaderError};
 use curlew_types::{
-    Author, BootNonce, Cluster, ClusterFile, Decided, Hash, NodeIndex, Request, StartingTable,
+    Author, BootNonce, Cluster, ClusterFile, Decided, Hash, NodeIndex, Request, StartingTable, View,
 };
 use parking_lot::Mutex;
 
@@ -88,6 +88,8 @@ pub struct Handover {
     pub cluster_hash: Hash,
     /// The decided table at the end of the log.
     pub decided: Decided,
+    /// See [`DurableState::previous_view`].
+    pub previous_view: Option<View>,
     pub pending: Vec<Request>,
     pub is_lost: bool,
     pub rate_limits: RateLimitState,
@@ -98,6 +100,7 @@ impl Handover {
         Self {
             cluster_hash: state.cluster_hash,
             decided: state.decided.clone(),
+            previous_view: state.previous_view.clone(),
             pending: state.pending.clone(),
             is_lost: state.is_lost,
             rate_limits: state.rate_limits.clone(),
@@ -144,6 +147,9 @@ impl Handover {
         };
         let state = DurableState {
             rate_limits: self.convert_deficits(cluster, &table),
+            previous_view: (self.decided.get_view().or(self.previous_view.as_ref()))
+                .filter(|_| !self.is_lost)
+                .cloned(),
             ..DurableState::new_epoch(cluster, table, is_lost)
         };
         (record, state)

@@ -120,15 +120,8 @@ pub fn run_node_with(config: NodeConfig, hooks: Hooks) -> Result<(), Error> {
     save_cluster_files(&cluster, directory)?;
     announce_addresses(&config);
 
-    let mut last_view = state.previous_view.clone();
-    let mut enter_epoch = |handover: Handover, storage: &mut Storage, cluster: &Cluster, node| {
-        let view = handover.decided.get_view().cloned().or(last_view.take());
-        last_view = view.filter(|_| !handover.is_lost);
+    let enter_epoch = |handover: Handover, storage: &mut Storage, cluster: &Cluster, node| {
         (handover.enter_epoch(storage, cluster, node))
-            .map(|state| DurableState {
-                previous_view: last_view.clone(),
-                ..state
-            })
             .map_err(|cause| build_storage_error(directory, cause))
     };
     if state.cluster_hash != cluster.get_hash() {

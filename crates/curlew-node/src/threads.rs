@@ -4,7 +4,7 @@ use std::sync::Once;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use rustix::process::{getpid, getpriority_process, setpriority_process};
+pub(crate) use curlew_server::lower_thread_priority;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::Error;
@@ -46,16 +46,6 @@ pub(crate) fn spawn_thread<T: Send + 'static>(
         .name(name.to_owned())
         .spawn(move || body().unwrap_or_else(|error| exit_with_failure(&error)))
         .map_err(|cause| Error::Thread { name, cause })
-}
-
-/// Sets the calling thread's nice value to the main thread's plus `nice_increment`. On Linux that
-/// value is an attribute of the thread, and a new thread inherits it.
-pub(crate) fn lower_thread_priority(nice_increment: i32) {
-    let result = getpriority_process(Some(getpid()))
-        .and_then(|nice| setpriority_process(None, nice + nice_increment));
-    if let Err(error) = result {
-        tracing::warn!(nice_increment, %error, "cannot lower the thread priority");
-    }
 }
 
 /// Builds a runtime with one worker. When it runs out of work it sleeps for `poll_interval`, so the

@@ -163,6 +163,8 @@ pub struct Status {
     pub table: Table,
     /// The decided view; `None` before the epoch's first certificate.
     pub view: Option<View>,
+    /// [`crate::DurableState::previous_view`], until any view is published.
+    pub previous_view: Option<View>,
     pub signed_height: Height,
     pub term: u64,
     pub proposer: Option<NodeIndex>,

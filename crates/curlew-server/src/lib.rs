@@ -14,6 +14,6 @@ pub use limits::{Charge, ConnectionLimits, raise_descriptor_limit};
 pub use log_queue::LogQueue;
 pub use publisher::{ViewPublisher, build_initial_adoption};
 pub use server::{
-    Caller, ConnectionId, GrpcServer, ServerMetrics, ServerOptions, add_health_service,
-    decode_messages, encode_messages,
+    Caller, ConnectionId, GrpcServer, SERVER_NICE_INCREMENT, ServerMetrics, ServerOptions,
+    add_health_service, decode_messages, encode_messages, lower_thread_priority,
 };

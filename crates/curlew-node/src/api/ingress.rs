@@ -60,7 +60,7 @@ impl Ingress {
         for _ in 0..core_count.min(MAX_VERIFIER_THREAD_COUNT) {
             let ingress = ingress.clone();
             spawn_thread("admission", move || {
-                lower_thread_priority(super::NICE_INCREMENT);
+                lower_thread_priority(curlew_server::SERVER_NICE_INCREMENT);
                 while let Some(batch) = ingress.queue.pop_batch() {
                     ingress.process_batch(batch);
                 }
@@ -69,7 +69,7 @@ impl Ingress {
         }
         let (receiver, runtime) = (ingress.clone(), Handle::current());
         spawn_thread("receipts", move || {
-            lower_thread_priority(super::NICE_INCREMENT);
+            lower_thread_priority(curlew_server::SERVER_NICE_INCREMENT);
             receiver.process_replies(&runtime);
             Ok(())
         })?;

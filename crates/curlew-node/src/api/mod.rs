@@ -38,10 +38,6 @@ use crate::threads::build_runtime;
 /// A wake-up costs more than a request, so busy writers' connections are polled at this interval.
 const POLL_INTERVAL: Duration = Duration::from_millis(4);
 
-/// Of the threads that serve writers. They must not take the cores from the threads that commit
-/// what they have admitted, or each delay would bring hedges that lengthen it.
-const NICE_INCREMENT: i32 = 5;
-
 /// Dropping this value stops the server.
 pub(crate) struct ApiServer {
     ingress: Option<Arc<Ingress>>,
@@ -60,7 +56,7 @@ impl ApiServer {
             (epochs.clone().into_routes()).add_service(ClusterFilesServer::new(chain.clone()));
         let participant = epochs.participant.clone();
         routes = add_health_service(routes, move |service| is_ready(&participant, service));
-        let runtime = build_runtime("api", NICE_INCREMENT, POLL_INTERVAL)?;
+        let runtime = build_runtime("api", curlew_server::SERVER_NICE_INCREMENT, POLL_INTERVAL)?;
         let _context = runtime.enter();
         let mut publisher = ViewPublisher::new();
         let mut ingress = None;

@@ -403,6 +403,7 @@ impl StateMachine for Replica {
             height: decided.get_height(),
             table: decided.get_table().clone(),
             view: decided.get_view().cloned(),
+            previous_view: self.safety.get_previous_view().cloned(),
             signed_height: self.safety.get_signed_height(),
             term: context.get_term(),
             proposer: context.get_proposer(),

@@ -69,6 +69,10 @@ impl Safety {
         self.startup.has_published
     }
 
+    pub fn get_previous_view(&self) -> Option<&View> {
+        self.startup.previous_view.as_ref()
+    }
+
     /// Returns whether honest peers may still be about to start cold, as this node has.
     pub fn is_starting_cold(&self, now: Duration) -> bool {
         (self.startup.cold_started_at).is_some_and(|time| now < time + HEARTBEAT_INTERVAL)

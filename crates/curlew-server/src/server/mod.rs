@@ -26,6 +26,7 @@ use std::time::Duration;
 use curlew_rpc::proto::FILE_DESCRIPTOR_SET;
 use curlew_rpc::tls::RetiredKey;
 use curlew_types::NodeKey;
+use rustix::process::{getpid, getpriority_process, setpriority_process};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
@@ -41,8 +42,9 @@ use self::service::ViewService;
 use crate::ViewPublisher;
 use crate::limits::{ConnectionLimits, Listener, MAX_GRPC_CONNECTION_COUNT};
 
-/// Added to the nice value of reader threads. Against a voter's thread, one gets a quarter of a core.
-const READER_NICE_INCREMENT: i32 = 5;
+/// Of the threads that serve clients. They must not take the cores from those that commit or apply
+/// views, or each delay would bring retries that lengthen it.
+pub const SERVER_NICE_INCREMENT: i32 = 5;
 /// A reflection request holds a host name and a symbol.
 const MAX_REFLECTION_REQUEST_BYTES: usize = 4 << 10;
 
@@ -122,6 +124,7 @@ impl GrpcServer {
         let reader_runtime = build_reader_runtime(options.reader_thread_count)?;
         let handshake_runtime = Builder::new_multi_thread()
             .thread_name("handshakes")
+            .on_thread_start(|| lower_thread_priority(SERVER_NICE_INCREMENT))
             .worker_threads(1)
             .enable_all()
             .build()?;
@@ -184,23 +187,23 @@ fn add_standard_services(routes: Routes) -> Result<Routes, tonic_reflection::ser
         .add_service(v1alpha.max_decoding_message_size(MAX_REFLECTION_REQUEST_BYTES)))
 }
 
+/// Sets the calling thread's nice value to the main thread's plus `nice_increment`. On Linux that
+/// value is an attribute of the thread, and a new thread inherits it.
+pub fn lower_thread_priority(nice_increment: i32) {
+    let result = getpriority_process(Some(getpid()))
+        .and_then(|nice| setpriority_process(None, nice + nice_increment));
+    if let Err(error) = result {
+        tracing::warn!(nice_increment, %error, "cannot lower the thread priority");
+    }
+}
+
 fn build_reader_runtime(thread_count: usize) -> io::Result<Runtime> {
     Builder::new_multi_thread()
         .thread_name("readers")
         .worker_threads(thread_count)
         // One more than bulk work may use, for the delta that current subscribers wait for.
         .max_blocking_threads(thread_count + 1)
-        .on_thread_start(|| {
-            // On Linux the nice value belongs to the thread, and a new thread inherits it. The
-            // process id names the main thread.
-            let main_thread = Some(rustix::process::getpid());
-            let result = rustix::process::getpriority_process(main_thread).and_then(|nice| {
-                rustix::process::setpriority_process(None, nice + READER_NICE_INCREMENT)
-            });
-            if let Err(error) = result {
-                tracing::warn!(%error, "cannot lower the priority of a reader thread");
-            }
-        })
+        .on_thread_start(|| lower_thread_priority(SERVER_NICE_INCREMENT))
         .enable_all()
         .build()
 }

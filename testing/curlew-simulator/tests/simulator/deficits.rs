@@ -14,7 +14,7 @@ const RATE: u32 = 10;
 const DEFICIT_DURATION_S: u32 = 100;
 
 fn start_limited_cluster() -> Result<Simulator> {
-    let (mut simulator, _) = start_cluster(Config {
+    let (simulator, _) = start_cluster(Config {
         operators: Operators {
             max_updates_per_second: RATE,
             ..Operators::default()

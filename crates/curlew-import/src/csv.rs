@@ -222,7 +222,8 @@ fn extract_omissions(mut line: Line, omissions: &mut Omissions) -> Result<Line> 
     }
     let delimiter = find_delimiter(&line.text);
     let (mut names, mut is_export) = (Vec::from_iter(line.text.split(delimiter)), false);
-    for name in &mut names {
+    let mut column_count = 0;
+    for (index, name) in names.iter_mut().enumerate() {
         let text = trim_field(remove_trailing_comment(name)).to_lowercase();
         if let Some(options) = text.strip_prefix(FILTER_COLUMN_START) {
             let filter: Result<_> = options.parse();
@@ -231,13 +232,16 @@ fn extract_omissions(mut line: Line, omissions: &mut Omissions) -> Result<Line> 
             let prefix = parse_field("last_prefix", prefix.trim(), "ADDRESS/LENGTH");
             (omissions.last_prefixes).push(prefix.with_context(|| line.format_position())?);
         } else {
+            if !name.is_empty() {
+                column_count = index + 1;
+            }
             continue;
         }
-        (*name, is_export) = ("", true);
+        // The rows have no field for this column, so it gets the comments that are appended to them.
+        (*name, is_export) = ("comment", true);
     }
     if is_export {
-        let text = names.join(&delimiter.to_string());
-        line.text = text.trim_end_matches(delimiter).into();
+        line.text = names[..column_count].join(&delimiter.to_string());
     }
     Ok(line)
 }

@@ -475,3 +475,14 @@ fn skip_trailing_comment_with_delimiter() {
     assert_routes(text, &["1.0.0.0/8 192.0.2.1 0"]);
     assert_error(text.replace("Inc.", "7"), &["line 1"]);
 }
+
+#[test]
+fn read_export_with_appended_comment_column() {
+    for row_end in [",Berlin", ",,Berlin"] {
+        let header = "prefix,next_hop,metric,last_prefix: 1.0.0.0/8,comment";
+        assert_routes(
+            format!("{header}\n1.0.0.0/8,192.0.2.1,5{row_end}\n"),
+            &["1.0.0.0/8 192.0.2.1 5"],
+        );
+    }
+}

@@ -234,6 +234,8 @@ fn refuse_export_that_is_cut_between_rows() {
             let expected = "truncated export, since it has no row for 10.0.2.0/24";
             assert!(refusal.to_string().contains(expected), "{refusal}");
         }
+        let notices = cluster.run_command("route diff cut.csv").stderr;
+        assert!(String::from_utf8_lossy(&notices).contains("truncated export"));
         cluster.retry_json("route import cut.csv");
 
         // Rows may be deleted, reordered and changed.

@@ -45,6 +45,9 @@ pub struct ImportArguments {
 pub async fn diff_routes(arguments: DiffArguments, options: &GlobalOptions) -> anyhow::Result<()> {
     let (client, _) = options.open_client()?;
     let file = arguments.source.read_file()?;
+    if let Err(error) = check_last_rows(&file) {
+        output::print_notice(format!("warning: {error}"));
+    }
     let view = arguments.read.run_read(&client, client.read_view()).await?;
     let prefixes = view.get_table().iter_routes().map(|(prefix, _)| prefix);
     let plan = Plan::build_replacement(&view, file, prefixes, Instant::now());
@@ -205,7 +208,7 @@ fn check_last_rows(file: &RouteFile) -> anyhow::Result<()> {
     for prefix in &file.omissions.last_prefixes {
         if (file.routes.binary_search_by_key(prefix, |row| row.0)).is_err() {
             return Err(Failure::InvalidInput.with_message(format!(
-                "nothing was submitted: the file seems to be a truncated export, since it has no \
+                "the file seems to be a truncated export, since it has no \
                  row for {prefix}; if you have deleted that row, also delete \
                  \"last_prefix: {prefix}\" from the header"
             )));

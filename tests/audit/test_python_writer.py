@@ -67,7 +67,8 @@ async def deliver_request(client, request):
 
 
 async def write_future_version(client, prefix):
-    updates = [Update(prefix, time.time_ns() // 1000 + HOUR_US, None)]
+    # The successors of this version are far from the tags of gateways, which a writer skips.
+    updates = [Update(prefix, time.time_ns() // 10**6 * 1000 + HOUR_US, None)]
     key = client.config.operator_key
     await deliver_request(client, key.sign_request(client.config.cluster, updates))
 
@@ -201,10 +202,28 @@ async def test_later_call_outranks_undecided_write_above_future_version(config):
     )
     async with Client(later_config, TIMEOUT_S) as client:
         await write_future_version(client, prefix)
-        request = await lose_write(config, {prefix: ROUTE})
+        requests = [await lose_write(config, {prefix: ROUTE}) for _ in range(2)]
         await asyncio.sleep(2)
         await write_routes(client, {prefix: None})
-        assert await deliver_request(client, request) == ["superseded"]
+        for request in requests:
+            assert await deliver_request(client, request) == ["superseded"]
+
+
+@run_in_event_loop
+async def test_change_takes_no_epoch_that_began_after_its_issue(deployment, config):
+    prefix, synchronize = next(PREFIXES), Clock.synchronize
+    async with Client(config, TIMEOUT_S) as client, Client(config, TIMEOUT_S) as later_client:
+
+        async def change_epoch_after_read():
+            await write_routes(later_client, {prefix: None})
+            await deployment.change_epoch(
+                f"{deployment.cluster.epoch:064}", collects_tombstones=False
+            )
+            await retry_write(client.read_fresh_certificate)
+            await synchronize(client._writer._clock)
+
+        client._writer._clock.synchronize = change_epoch_after_read
+        assert (await client.submit_changes({prefix: ROUTE})).outcomes == ["superseded"]
 
 
 @run_in_event_loop

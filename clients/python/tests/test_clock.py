@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from curlew import RequestError
 from curlew.clock import Clock
 
 START_US = 1_800_000_000_000_000
@@ -67,3 +68,12 @@ def test_delayed_answers_neither_postpone_nor_undo_correction(session):
         session.monotonic_us += pause_s * 10**6
         session.request_delay_us = request_delay_us
         assert measure_correction_us(clock) == expected
+
+
+def test_one_node_does_not_undo_correction_without_quorum(session):
+    clock, session.offsets_us[1:] = Clock(session), [20 * 10**6] * 6
+    assert measure_correction_us(clock) == 20 * 10**6
+    session.monotonic_us += 61 * 10**6
+    del session.connections[1:]
+    with pytest.raises(RequestError):
+        measure_correction_us(clock)

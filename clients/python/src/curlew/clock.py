@@ -82,9 +82,11 @@ class Clock:
                 return
             sample = await self._session.call_with_failover(_fetch_sample)
             previous_offset_us = self._offset_us or local_offset_us
+            # One node does not undo a correction. After a suspension, the previous result is wrong.
+            fallback_offset_us = local_offset_us if has_stepped else previous_offset_us
             usable_offsets_us = [
                 offset_us
-                for offset_us in (previous_offset_us, local_offset_us)
+                for offset_us in (previous_offset_us, fallback_offset_us)
                 if sample and sample.confirms(offset_us, MAX_OFFSET_US)
             ]
             if sample and usable_offsets_us:

@@ -134,9 +134,9 @@ class Writer:
         undecided += self._undecided.find_entries(prefixes)
         known_entries = defaultdict(list)
         for prefix, entry in current_entries.items():
-            known_entries[prefix].append((entry, self._clock.get_time_us(read_at_us)))
+            known_entries[prefix].append((entry, self._clock.get_time_us(read_at_us), True))
         for prefix, entry in undecided:
-            known_entries[prefix].append((entry, self._get_time_us() + MAX_RECORD_LEAD_US))
+            known_entries[prefix].append((entry, self._get_time_us() + MAX_RECORD_LEAD_US, False))
 
         request_epoch, updates, errors = cluster.epoch, [], list[RequestError | None]()
         for change in changes:
@@ -370,24 +370,32 @@ class Writer:
                     updates[index] = Update(update.prefix, version, update.route)
         return updates
 
-    def _rank_change(self, change: Change, entries: Sequence[tuple[Entry, int]]) -> tuple[int, int]:
-        """Returns the epoch and the version. Each of `entries` has the latest time of its issue."""
+    def _rank_change(
+        self, change: Change, entries: Sequence[tuple[Entry, int, bool]]
+    ) -> tuple[int, int]:
+        """Returns the epoch and the version.
+
+        Each of `entries` has the latest time of its issue, and whether it is certified.
+        """
         cluster = self._session.config.cluster
         issued_us = self._clock.get_time_us(change.issued_at_us)
-        epoch, version = cluster.epoch, issued_us
-        for entry, seen_us in entries:
+        issue_epoch = cluster.epoch
+        for epoch, started_at_ns in self._session.epoch_started_at_ns.items():
+            if change.issued_at_us < started_at_ns // 1000:
+                issue_epoch = min(issue_epoch, epoch - 1)
+        epoch, version = issue_epoch, issued_us
+        for entry, seen_us, is_certified in entries:
             if issued_us < entry.version <= seen_us:
                 # It is later, but any version of a later epoch would outrank it.
                 epoch = min(epoch, entry.epoch)
-            elif entry.epoch >= cluster.epoch:
-                version = max(version, compute_successor(entry.version, issued_us))
+            elif entry.epoch >= issue_epoch:
+                successor = compute_successor(entry.version, issued_us)
+                version = max(version, successor if is_certified else entry.version + 1)
         epoch, version = self._pending.order_rank(change, epoch, version)
         # A tombstone collection may have removed a withdrawal that was issued after the change.
         minimum_epoch = cluster.minimum_request_epoch
         learned_at_us = self._session.epoch_learned_at_ns.get(minimum_epoch, 0) // 1000
-        started_at_us = self._session.epoch_started_at_ns.get(minimum_epoch, 0) // 1000
-        min_issued_at_us = max(started_at_us, learned_at_us - MAX_EPOCH_DELAY_US)
-        if epoch < minimum_epoch or change.issued_at_us < min_issued_at_us:
+        if epoch < minimum_epoch or change.issued_at_us + MAX_EPOCH_DELAY_US < learned_at_us:
             reason = f"{change.prefix} may predate minimum_request_epoch {minimum_epoch}"
             raise RequestError({}, f"nothing was signed: the change of {reason}")
         return epoch, version

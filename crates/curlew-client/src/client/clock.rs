@@ -113,16 +113,22 @@ where
 
 impl Client {
     /// Learns the current epoch, and returns a clock that agrees with the nodes'. `previous`, an
-    /// earlier result, spares the calls to all nodes for `MAX_CLOCK_AGE`.
-    pub(crate) async fn read_clock(&self, previous: Option<Clock>) -> Result<Clock> {
+    /// earlier result, spares the calls to all nodes for `MAX_CLOCK_AGE`. Only a quorum replaces it,
+    /// unless the wall clock `has_stepped` against the monotonic one, as after a suspension.
+    pub(crate) async fn read_clock(
+        &self,
+        previous: Option<Clock>,
+        has_stepped: bool,
+    ) -> Result<Clock> {
         let sample = repeat_if_delayed(|| async {
             let read = self.search_nodes(self.0.floor.get_height()?, Self::fetch_certificate);
             Ok(read.await?.value)
         })
         .await?;
         let local = Clock::read_local();
+        let fallback = (previous.is_none() || has_stepped).then_some(local);
         let usable =
-            (previous.into_iter().chain([local])).find(|clock| sample.confirms(clock, MAX_OFFSET));
+            (previous.into_iter().chain(fallback)).find(|clock| sample.confirms(clock, MAX_OFFSET));
         let mut clock = usable.or(previous).unwrap_or(local);
         let (median, is_delayed) = if usable.is_some() {
             let is_recent = (clock.compared_at).is_some_and(|time| time.elapsed() < MAX_CLOCK_AGE);

@@ -257,7 +257,9 @@ impl Writer {
         }
         let started_at = Instant::now();
         let previous_clock = previous.map(|assigner| assigner.lock().get_clock());
-        let clock = self.client.read_clock(previous_clock).await;
+        let has_stepped = previous
+            .is_some_and(|assigner| assigner.lock().has_clock_stepped(&Clock::read_local()));
+        let clock = self.client.read_clock(previous_clock, has_stepped).await;
         let result = Synchronization {
             started_at,
             clock: clock.map_err(Error::report_lag_as_unavailable)?,

@@ -100,7 +100,11 @@ impl RankAssigner {
         let max_clock_age = (self.clock.compared_at).map_or(MAX_EPOCH_AGE, |_| MAX_CLOCK_AGE);
         issued_at <= self.epoch_confirmed_at + MAX_EPOCH_AGE
             && issued_at <= self.local_clock.instant + max_clock_age
-            && self.local_clock.agrees_with(local_clock)
+            && !self.has_clock_stepped(local_clock)
+    }
+
+    pub fn has_clock_stepped(&self, local_clock: &Clock) -> bool {
+        !self.local_clock.agrees_with(local_clock)
     }
 
     pub fn handle_synchronization(&mut self, result: &Synchronization) {

@@ -311,6 +311,12 @@ async fn correct_clock_error_that_first_node_shares() {
         time_us > get_unix_time_us() + HOUR_US as u64 / 2,
         "the clock is not corrected"
     );
+
+    mock.set_behavior(1..16, Behavior::Refuse(tonic::Code::Unavailable));
+    let result = writer
+        .read_time_us(Instant::now() + Duration::from_secs(2))
+        .await;
+    assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
 }
 
 /// Only an fsync of an equal or greater height removes a pending height.

@@ -31,6 +31,15 @@ impl Deployment {
         self.assemble_plan_with("--collect-tombstones");
     }
 
+    /// Gives host 0 a new `api_address`, in the plan and at its next start.
+    fn move_survivor(&self) {
+        let [old, new] = [0, 7].map(|host| self.get_addresses(host)[1].clone());
+        for name in ["node-0.toml", "specification.toml"] {
+            self.edit_file(name, &old, &new);
+        }
+        self.assemble_plan_with("--collect-tombstones");
+    }
+
     /// Returns the command of a recovery that has failed before any key signed its file.
     fn interrupt_recovery(&mut self) -> String {
         self.plan_recovery();
@@ -110,13 +119,8 @@ fn prefer_newer_survivor_to_backup() {
     deployment.add_route("192.0.2.2", "--config noc.toml");
     deployment.wait_for_route(0, "192.0.2.2");
     deployment.plan_recovery();
-    // The survivor runs at the new address that the plan lists.
-    let [old, new] = [0, 7].map(|host| deployment.get_addresses(host)[1].clone());
-    for name in ["node-0.toml", "specification.toml"] {
-        deployment.edit_file(name, &old, &new);
-    }
+    deployment.move_survivor();
     deployment.restart_nodes(0..1);
-    deployment.assemble_plan_with("--collect-tombstones");
     deployment.force_change("--backup backup");
     deployment.expect_route("192.0.2.2");
 }
@@ -136,6 +140,30 @@ fn keep_vote_of_restarted_survivor_below_client_height() {
     deployment.expect_error(1, &change, "--signer");
     deployment.replace_disk(0);
     deployment.force_change("");
+    deployment.expect_route("192.0.2.2");
+}
+
+#[test]
+fn keep_table_of_survivor_that_returns_after_survey() {
+    let mut deployment = Deployment::start_with_backup();
+    deployment.add_route("192.0.2.2", "--config noc.toml");
+    deployment.wait_for_route(0, "192.0.2.2");
+    deployment.kill_process(0);
+    deployment.plan_recovery();
+    deployment.move_survivor();
+    let change = deployment.install_interrupting_signer() + " --force --backup backup";
+    deployment.edit_file("signer.sh", "sign -", "sign - --force");
+    // The plan is signed after the survey.
+    let wait = "touch surveyed\nwhile [ -e interrupt ]; do sleep 0.05; done\ncat >";
+    deployment.edit_file("signer.sh", "cat >", wait);
+    deployment.start_process(21, &format!("{change} --timeout-s 600 --json"));
+    wait_until(|| deployment.get_path("surveyed").exists());
+    deployment.start_node(0);
+    deployment.wait_for_route(0, "192.0.2.2");
+    std::fs::remove_file(deployment.get_path("interrupt")).unwrap();
+    deployment.wait_for_log(21, "{");
+    deployment.kill_process(21);
+    deployment.run_json(&change);
     deployment.expect_route("192.0.2.2");
 }
 

@@ -5,7 +5,7 @@ use curlew_client::{ClientConfig, Connector};
 use curlew_rpc::proto::cluster_files_client::ClusterFilesClient;
 use curlew_rpc::proto::views_client::ViewsClient;
 use curlew_rpc::proto::{GetCertificateRequest, GetClusterFileRequest};
-use curlew_types::NodeKeys;
+use curlew_types::{AdministratorKey, ClusterFile, Hash, NodeKeys};
 
 use crate::common::wait_until;
 use crate::fixture::Deployment;
@@ -49,6 +49,47 @@ fn learn_own_removal_and_nothing_later() {
         answers.is_some()
     });
     assert_eq!(answers, Some((0, false)));
+}
+
+/// Host 3 returns in epoch 10, with the route of 192.0.2.1. Only host 0 runs, and has no table.
+/// The epochs in between list no running address, so host 3 has one chance to fetch the files.
+fn return_after_missed_epochs() -> Deployment {
+    let mut deployment = Deployment::start();
+    deployment.add_route("192.0.2.1", "--config noc.toml");
+    deployment.wait_for_route(3, "192.0.2.1");
+    (0..4).for_each(|host| deployment.kill_process(host));
+    std::fs::remove_dir_all(deployment.get_path("data-0")).unwrap();
+    std::fs::create_dir(deployment.get_path("data-0")).unwrap();
+    let mut file = ClusterFile::from_toml(&deployment.read_file("cluster.toml")).unwrap();
+    for epoch in 2..=10 {
+        file = ClusterFile {
+            epoch,
+            previous_hash: Some(file.compute_hash()),
+            starting_root: Hash::compute(b"a table that no host has"),
+            ..file.to_plan()
+        };
+        for (node, host) in file.nodes.iter_mut().zip(4 * u16::from(epoch < 10)..) {
+            node.api_address = deployment.get_addresses(host)[1].parse().unwrap();
+        }
+        for name in ["alice.key", "bob.key"] {
+            file.add_signature(&AdministratorKey::from_toml(&deployment.read_file(name)).unwrap());
+        }
+        deployment.write_file(&format!("data-0/epoch-{epoch}.toml"), &file.to_toml());
+    }
+    deployment.start_node(0);
+    wait_until(|| deployment.fetch_json(0, "/v1/status")["state"] == "lost");
+    deployment.start_node(3);
+    deployment
+}
+
+#[test]
+fn fetch_all_missed_cluster_files_from_one_node() {
+    return_after_missed_epochs().wait_for_log(3, "entered a new epoch epoch=10");
+}
+
+#[test]
+fn serve_last_view_after_entering_epochs_before_first_read() {
+    return_after_missed_epochs().wait_for_route(3, "192.0.2.1");
 }
 
 #[test]

@@ -29,7 +29,8 @@ use super::collected::load_collected;
 use super::host::Host;
 use super::signers::Signers;
 use super::survey::{
-    HostState, RequestsByEpoch, UNREACHABLE_TIMEOUT, is_reachable, probe_hosts, survey_hosts,
+    HostState, RequestsByEpoch, ReturnMonitor, UNREACHABLE_TIMEOUT, is_reachable, probe_hosts,
+    survey_hosts,
 };
 use crate::{Error, build_input_error, check_credential, read_backup};
 
@@ -55,6 +56,7 @@ pub struct Coordinator {
     hosts: Vec<Host>,
     /// By index in `hosts`. `None` if `views` follows the cluster, which makes a survey unnecessary.
     host_states: Option<Vec<HostState>>,
+    return_monitor: ReturnMonitor,
     /// By index in `plan`.
     members: Vec<Member>,
     views: watch::Sender<Decided>,
@@ -70,6 +72,7 @@ pub struct Coordinator {
 /// The result of the seal.
 pub struct SealedEpoch {
     pub starting_table: StartingTable,
+    pub has_quorum: bool,
     signed_replies: Vec<(NodeIndex, SignedSealReply)>,
 }
 
@@ -188,6 +191,7 @@ impl Coordinator {
         check_succession(plan, &cluster)?;
         let key = signers.find_key(&cluster)?;
         let (mut hosts, mut members) = (Vec::new(), Vec::new());
+        let mut unused_addresses = Vec::new();
         for node in cluster.get_all_nodes().iter() {
             let channel = connector.connect_node(node)?;
             hosts.push(Host::new(channel, cluster.get_node(node), key, &cluster));
@@ -220,6 +224,8 @@ impl Coordinator {
                     let moved_host = connect_member()?;
                     if !is_reachable(&hosts[node]).await && is_reachable(&moved_host).await {
                         hosts[node] = moved_host;
+                    } else {
+                        unused_addresses.push((node, moved_host));
                     }
                 }
                 Some(_) => {}
@@ -258,7 +264,15 @@ impl Coordinator {
                 (watch::Sender::new(newest), Some(states))
             }
         };
+        let mut return_monitor = ReturnMonitor::default();
+        for (index, host) in hosts.iter().cloned().enumerate().chain(unused_addresses) {
+            if (host_states.as_ref()).is_some_and(|states| states[index] == HostState::Unreachable)
+            {
+                return_monitor.watch_host(host);
+            }
+        }
         Ok(Self {
+            return_monitor,
             cluster,
             plan: plan.clone(),
             hosts,
@@ -275,6 +289,10 @@ impl Coordinator {
 
     pub fn iter_channels(&self) -> impl Iterator<Item = &Channel> {
         self.hosts.iter().map(|host| &host.channel)
+    }
+
+    pub fn check_survey(&self) -> anyhow::Result<()> {
+        self.return_monitor.check_survey()
     }
 
     /// The height of the newest table that the coordinator holds.
@@ -560,6 +578,7 @@ impl Coordinator {
                 ));
                 return Ok(SealedEpoch {
                     starting_table,
+                    has_quorum: true,
                     signed_replies: Vec::from_iter(signed_replies),
                 });
             }
@@ -582,6 +601,7 @@ impl Coordinator {
         ));
         let collected = self.collected_requests.get(&view.get_height().epoch);
         Ok(SealedEpoch {
+            has_quorum: false,
             starting_table: StartingTable::new(
                 view,
                 pending_by_node

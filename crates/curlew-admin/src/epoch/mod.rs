@@ -25,7 +25,7 @@ use curlew_types::{
 };
 
 use self::calls::{RETRY_INTERVAL, collect_quorum, retry_call};
-use self::coordinator::Coordinator;
+use self::coordinator::{Coordinator, SealedEpoch};
 use self::signers::Signers;
 use super::build_input_error;
 use super::sign::{get_proof_path, read_proof};
@@ -133,14 +133,14 @@ impl EpochChange {
         }))
     }
 
-    /// Seals the epoch, and stores the unsigned cluster file and the proof of its root.
+    /// Stores the starting table, the unsigned cluster file and the proof of its root.
     async fn close_epoch(
         &self,
         sealing: &Sealing,
+        sealed: &SealedEpoch,
         previous: &Cluster,
     ) -> anyhow::Result<ClusterFile> {
         let (coordinator, path) = (&sealing.coordinator, &self.options.plan_file);
-        let sealed = coordinator.seal_nodes(&sealing.seal).await?;
         if self.options.is_forced {
             collected::store_collected(path, previous, &sealed.starting_table)?;
         }
@@ -183,10 +183,17 @@ impl EpochChange {
         );
         let _seal_tasks = (sealing.as_ref())
             .map(|sealing| sealing.coordinator.seal_returning_nodes(&sealing.seal));
-        let mut file = match &sealing {
-            Some(sealing) => self.close_epoch(sealing, previous).await?,
-            None => self.file.clone(),
+        let (mut file, forcing_coordinator) = match &sealing {
+            Some(sealing) => {
+                let sealed = sealing.coordinator.seal_nodes(&sealing.seal).await?;
+                let file = self.close_epoch(sealing, &sealed, previous).await?;
+                (file, (!sealed.has_quorum).then_some(&sealing.coordinator))
+            }
+            None => (self.file.clone(), None),
         };
+        // A signature binds a key, and the signed file makes a survivor discard its table.
+        let check_survey = || forcing_coordinator.map_or(Ok(()), Coordinator::check_survey);
+        check_survey()?;
         let verify = |file: &ClusterFile| {
             Cluster::new(file.clone()).and_then(|next| previous.verify_successor(&next))
         };
@@ -202,6 +209,7 @@ impl EpochChange {
             verify(&file).map_err(build_input_error)?;
             files::write_atomically(path, file.to_toml())?;
         }
+        check_survey()?;
         let channels = (sealing.iter()).flat_map(|sealing| sealing.coordinator.iter_channels());
         let height = start_epoch(client, previous, &file, channels, &self.options).await?;
         Ok((file, height))

@@ -2,14 +2,17 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use curlew_client::chain::ClusterChain;
 use curlew_types::{Cluster, Decided, Height, WireRequest};
 use futures::future::join_all;
+use tokio::task::JoinSet;
 
 use super::calls::{describe_failure, retry_call};
 use super::host::Host;
+use crate::Error;
 
 /// A host that answers no call for this long is unreachable.
 pub const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -31,6 +34,33 @@ pub async fn is_reachable(host: &Host) -> bool {
     retry_call(UNREACHABLE_TIMEOUT, || host.has_cluster_file(1))
         .await
         .is_ok()
+}
+
+/// Keeps calling the hosts that a survey has not reached, since one that returns may hold a newer table.
+#[derive(Default)]
+pub struct ReturnMonitor {
+    returned_name: Arc<OnceLock<String>>,
+    tasks: JoinSet<()>,
+}
+
+impl ReturnMonitor {
+    pub fn watch_host(&mut self, host: Host) {
+        let returned_name = self.returned_name.clone();
+        self.tasks.spawn(async move {
+            while !is_reachable(&host).await {}
+            returned_name.set(host.name).ok();
+        });
+    }
+
+    /// Fails if the survey is outdated.
+    pub fn check_survey(&self) -> anyhow::Result<()> {
+        self.returned_name.get().map_or(Ok(()), |name| {
+            Err(Error::Unavailable(format!(
+                "node {name:?} has become reachable, and may hold saved updates that only another run collects"
+            ))
+            .into())
+        })
+    }
 }
 
 /// Returns whether each of `hosts` answers, and adds their cluster files to `chain`.

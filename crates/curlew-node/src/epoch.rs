@@ -78,6 +78,8 @@ pub(crate) struct Host {
     pub config: Arc<NodeConfig>,
     pub hooks: Hooks,
     pub chain: ClusterChain,
+    /// Runs the fetches of cluster files.
+    pub fetch_runtime: Runtime,
     pub signals: StopSignals,
     pub socket: UdpSocket,
     pub api_listener: TcpListener,
@@ -95,6 +97,7 @@ impl Host {
         Ok(EpochPoller {
             connector: connector.with_chain(self.chain.clone()),
             data_directory: self.config.data_directory.clone(),
+            fetch_runtime: self.fetch_runtime.handle().clone(),
             is_starting: cluster.get_epoch() == self.initial_epoch,
         })
     }

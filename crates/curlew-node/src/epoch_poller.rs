@@ -10,6 +10,7 @@ use curlew_storage::files;
 use curlew_types::ClusterFile;
 use futures::future::join_all;
 use rand::seq::IndexedRandom;
+use tokio::runtime::Handle;
 use tokio::time::sleep;
 
 /// A node that may have missed a file asks one random member at this interval.
@@ -28,6 +29,7 @@ pub(crate) fn store_plan(directory: &Path, plan: &ClusterFile) -> io::Result<()>
 pub(crate) struct EpochPoller {
     pub connector: Connector,
     pub data_directory: PathBuf,
+    pub fetch_runtime: Handle,
     /// Whether the process has just started. It then asks all nodes at once, ahead of a cold start.
     pub is_starting: bool,
 }
@@ -36,17 +38,32 @@ impl EpochPoller {
     pub async fn poll_cluster_files(self, may_be_outdated: impl Fn() -> bool) {
         if self.is_starting {
             let addresses = self.list_addresses().into_iter();
-            join_all(addresses.map(|address| self.connector.fetch_files_from(address))).await;
+            join_all(addresses.map(|address| self.fetch_files_from(address))).await;
         }
         for interval_count in 1.. {
             sleep(POLL_INTERVAL).await;
             if may_be_outdated() || interval_count % IDLE_INTERVAL_COUNT == 0 {
                 let address = self.list_addresses().choose(&mut rand::rng()).copied();
                 if let Some(address) = address {
-                    self.connector.fetch_files_from(address).await;
+                    self.fetch_files_from(address).await;
                 }
             }
         }
+    }
+
+    /// Fetches all files of the node at `address`. The first ends this poller's epoch, so the task outlives it.
+    async fn fetch_files_from(&self, address: SocketAddr) {
+        let connector = self.connector.clone();
+        let task = self.fetch_runtime.spawn(async move {
+            let get_epoch = || connector.get_chain().get_newest().get_epoch();
+            let mut epoch = 0;
+            // One fetch has a timeout, which a long chain exceeds.
+            while epoch < get_epoch() {
+                epoch = get_epoch();
+                connector.fetch_files_from(address).await;
+            }
+        });
+        task.await.ok();
     }
 
     fn list_addresses(&self) -> Vec<SocketAddr> {

@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use curlew_client::chain;
 use curlew_protocol::{DurableState, Replica, ReplicaConfig, StateMachine};
@@ -16,7 +17,7 @@ use crate::mesh::address::bind_peer_socket;
 use crate::metrics::Metrics;
 use crate::standby::Standby;
 use crate::storage::{FileDisk, Storage, StorageOptions};
-use crate::threads::{exit_with_failure, install_panic_hook};
+use crate::threads::{build_runtime, exit_with_failure, install_panic_hook};
 use crate::{Error, Membership, NodeConfig, storage};
 
 type WrapReplica = dyn Fn(Replica, ReplicaConfig) -> Box<dyn StateMachine>;
@@ -93,6 +94,7 @@ pub fn run_node_with(config: NodeConfig, hooks: Hooks) -> Result<(), Error> {
         http_listener: bind_address("http_listen", config.http_listen, TcpListener::bind)?,
         signals: StopSignals::install().map_err(Error::Signal)?,
         config: Arc::new(config.clone()),
+        fetch_runtime: build_runtime("cluster-files", 0, Duration::ZERO)?,
         hooks,
         initial_epoch: chain.get_newest().get_epoch(),
         chain,

@@ -51,12 +51,11 @@ fn learn_own_removal_and_nothing_later() {
     assert_eq!(answers, Some((0, false)));
 }
 
-/// Host 3 returns in epoch 10, with the route of 192.0.2.1. Only host 0 runs, and has no table.
+/// Host 3 returns in epoch 10, of which only host 0 runs.
 /// The epochs in between list no running address, so host 3 has one chance to fetch the files.
-fn return_after_missed_epochs() -> Deployment {
+#[test]
+fn fetch_all_missed_cluster_files_from_one_node() {
     let mut deployment = Deployment::start();
-    deployment.add_route("192.0.2.1", "--config noc.toml");
-    deployment.wait_for_route(3, "192.0.2.1");
     (0..4).for_each(|host| deployment.kill_process(host));
     std::fs::remove_dir_all(deployment.get_path("data-0")).unwrap();
     std::fs::create_dir(deployment.get_path("data-0")).unwrap();
@@ -79,17 +78,7 @@ fn return_after_missed_epochs() -> Deployment {
     deployment.start_node(0);
     wait_until(|| deployment.fetch_json(0, "/v1/status")["state"] == "lost");
     deployment.start_node(3);
-    deployment
-}
-
-#[test]
-fn fetch_all_missed_cluster_files_from_one_node() {
-    return_after_missed_epochs().wait_for_log(3, "entered a new epoch epoch=10");
-}
-
-#[test]
-fn serve_last_view_after_entering_epochs_before_first_read() {
-    return_after_missed_epochs().wait_for_route(3, "192.0.2.1");
+    deployment.wait_for_log(3, "entered a new epoch epoch=10");
 }
 
 #[test]

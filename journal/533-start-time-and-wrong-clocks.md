@@ -15,6 +15,7 @@ And the file was never synced, so a power loss lowered it.
 **Second fix.** `served-height` is synced before a view is served, also at a start, and damage to it is damage. Without it, a relay or a gateway takes its lowest height from a fresh read, which needs no clock.
 
 **Cost.** A second sync per view, not measured. A relay that has lost the file waits for a quorum, so one that reaches only an upstream relay needs its operator. Its error says what to do.
+A reviewer (a model) proposed to accept a zero-filled file beside an intact log. That was declined, since the fault that zeroes this file can also remove the end of the log.
 
 **Tests.** `correct_start_time_with_clock`, `refuse_view_of_cut_off_source_after_damage_with_slow_clock`, `refuse_replayed_views_after_damage_with_slow_clock`, `refuse_stored_view_after_loss_of_log_and_served_height`,
 `record_height_of_stored_view_before_serving_it`, and the end of the gateway's `write_and_export_while_another_process_holds_height_file_lock`. No test cuts a relay's power.

@@ -17,8 +17,10 @@ A relaying member passes the size on. Only the first size counts for a query, so
 
 **What failed.** Twice the predicted time passed in simulation, but real nodes still sent a second copy just before the first arrived. Half of a probe's padding shares a packet with its acknowledgment, so probes overrate a real link. Deltas now get four times, like chunks.
 
-**Measured** on four real nodes with a delta of 0.96 MB, over links of 1, 2 and 3 Mbit/s. Before: 5, 3 and 2 copies. After: one copy in 10 of 12 runs. The other two behaved as before.
-They ran just after a build on a shared machine, and I suppose that a late wake-up joined a probe's two packets, so that one link looked fast.
+That still left extra copies in 8 of 36 runs: one packet takes only a few milliseconds, so jitter shortens the best probe. The padding is now 4 KiB instead of 2.
+
+**Measured** on four real nodes with a delta of 0.96 MB, on 8 cores at a load average above 20. Before, links of 1, 2 and 3 Mbit/s carried 5, 3 and 2 copies.
+Now, at 1 to 4 Mbit/s, 22 of 24 runs sent one copy, and two runs at 4 Mbit/s sent a second.
 
 **Unchanged.** While no certificate forms, a reader still asks up to six more sources at once, since the quorum may need it.
 

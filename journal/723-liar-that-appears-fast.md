@@ -13,6 +13,6 @@ A median of the probes was not built, since liars that appear slow could then st
 | 32 | 3 | 323 to 362 | 2.9 to 3.1 |
 | 10 | 1 | 3,230 | 11 |
 
-Without a liar, the last case takes about 600 s. So a liar still costs time.
+These runs used probes of 2 KiB. Without a liar, the last case takes about 600 s. So a liar still costs time.
 
 **Test.** `finish_slow_transfer_although_liar_appears_fast`.

@@ -155,7 +155,8 @@ async fn wait_for_fresh_height(connector: Connector, state: Arc<State>) -> Heigh
         };
         let message = format!(
             "data_directory is damaged, and only a quorum can bound the served height: {error}; \
-             to accept an older view instead, stop the relay and delete data_directory"
+             to accept an older view instead, stop the relay and delete the file served-height, \
+             or all of data_directory if the view is damaged too"
         );
         tracing::warn!("{message}");
         state.storage_errors.lock().insert(SUBJECT, message);

@@ -12,11 +12,12 @@ use curlew_types::{NodeIndex, NodeSet};
 use super::step::Step;
 use super::{Context, Message, Output, Query, Reply, Request};
 
-pub(super) const PADDING_BYTES: usize = 2 << 10;
+/// Several packets, since the first one may also hold the acknowledgment and is then not measured.
+pub(super) const PADDING_BYTES: usize = 4 << 10;
 /// A full chunk has about this many times the bytes of a padding.
-const CHUNK_SIZE_FACTOR: u32 = 32;
+const CHUNK_SIZE_FACTOR: u32 = 16;
 pub(super) const CHUNK_BYTES: usize = PADDING_BYTES * CHUNK_SIZE_FACTOR as usize;
-/// An answer may wait behind others, and half of a padding may arrive in its acknowledgment's packet.
+/// An answer may wait behind others, and jitter shortens the best probe.
 const QUEUE_FACTOR: u32 = 4;
 /// The timeout while no probe has been answered.
 const MAX_TIMEOUT: Duration = Duration::from_secs(300);

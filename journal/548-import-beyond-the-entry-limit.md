@@ -12,6 +12,7 @@ so the answer is `unavailable`.
 
 **No fix exists** for requests that hold votes from an earlier term: their voters sign nothing that omits them. For the same reason validity may not depend on the table, so a faulty node can exceed the limit.
 
-**Cost.** Near the limit, an ingress and the proposer look up the prefixes of their unproposed requests.
+**Cost.** Near the limit, an ingress and the proposer look up the prefixes of their unproposed requests. A dropped request is refused only after a commit.
+In a reviewer's load of six streams on a busy machine, six runs each ended with 606 to 622 of 600 entries before, and with 600 after. The slowest line took 2.9 to 3.9 s before and 3.8 to 5.9 s after, but the builds differ in other fixes too.
 
 **Tests.** `count_concurrent_requests_toward_max_entry_count`, `count_requests_of_different_nodes_toward_max_entry_count`, and `keep_proposer_and_decide_no_refused_request_while_all_nodes_fill_table`, which left 1,090 of 1,000 entries without the second fix.

@@ -9,7 +9,7 @@ The highest run whose plan reaches the threshold so has enough keys that no othe
 
 Rejected, by reasoning: a reservation for the first run needs an expiry. One for the last to arrive divides the keys if two signers see different orders. A lock on the nodes ends with the coordinator's connection, while its signers may still run.
 
-**Cost.** A later run that fails after it has reserved a signer also fails the earlier one, which must be run again. A rerun on another host whose clock is slower is refused until that clock has passed the first run's start, or the named file is removed.
+**Cost.** A rerun on another host whose clock is slower is refused until that clock has passed the first run's start, or the named file is removed.
 A rerun calls each signer once more. Signers and coordinators of earlier releases work, without this protection.
 
 **Tests.** `complete_one_of_concurrent_runs_that_share_only_remote_signers`. `resume_run_after_later_one_was_interrupted` guards the rerun.

@@ -70,7 +70,7 @@ impl EpochChange {
                 "--force needs a plan assembled with --collect-tombstones, which makes readers replace their tables",
             ));
         }
-        let signers = Signers::load(&options, &file)?;
+        let signers = Signers::load(&options)?;
         Ok(Self {
             options,
             file,
@@ -198,14 +198,18 @@ impl EpochChange {
             Cluster::new(file.clone()).and_then(|next| previous.verify_successor(&next))
         };
         if verify(&file).is_err() {
-            if sealing.is_none() {
+            let proof = read_proof(path)?;
+            let sign_file = || self.signers.sign_file(&file, &proof, previous);
+            file = if sealing.is_some()
+                && let Ok(signed) = sign_file().await
+            {
+                signed
+            } else {
+                // Another run may have reserved the keys since this file's plan, and ended.
                 let (plan, hash) = (file.to_plan(), file.compute_hash());
                 self.signers.sign_plan(&plan, Some(hash), previous).await?;
-            }
-            file = self
-                .signers
-                .sign_file(&file, &read_proof(path)?, previous)
-                .await?;
+                sign_file().await?
+            };
             verify(&file).map_err(build_input_error)?;
             files::write_atomically(path, file.to_toml())?;
         }

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::process::Stdio;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Context;
@@ -24,7 +25,8 @@ pub struct Signers {
     administrators: Vec<Administrator>,
     /// Each is a program and its arguments.
     commands: Vec<Vec<String>>,
-    run_number: RunNumber,
+    /// Of the last reservation.
+    run_number: AtomicU64,
     timeout: Duration,
     report_progress: fn(String),
     _key_locks: Vec<File>,
@@ -32,7 +34,7 @@ pub struct Signers {
 
 impl Signers {
     /// Locks the local keys against other runs.
-    pub fn load(options: &EpochChangeOptions, plan: &ClusterFile) -> anyhow::Result<Self> {
+    pub fn load(options: &EpochChangeOptions) -> anyhow::Result<Self> {
         let mut administrators = Vec::<Administrator>::new();
         for path in &options.key_files {
             let administrator = Administrator::load(path)?;
@@ -45,13 +47,8 @@ impl Signers {
                 build_input_error(format!("--signer is {command:?}, expected a command"))
             })
         });
-        // A rerun outranks this host's earlier runs, even if its clock has stepped back.
-        let mut run_number = UNIX_EPOCH.elapsed()?.as_micros() as RunNumber;
-        for administrator in &administrators {
-            run_number = run_number.max(administrator.read_reservation(plan)?.saturating_add(1));
-        }
         Ok(Self {
-            run_number,
+            run_number: AtomicU64::default(),
             _key_locks: administrators
                 .iter()
                 .map(Administrator::lock_for_change)
@@ -87,8 +84,14 @@ impl Signers {
         resumed_hash: Option<Hash>,
         previous: &Cluster,
     ) -> anyhow::Result<ClusterFile> {
+        // A rerun outranks this host's earlier runs, even if its clock has stepped back.
+        let mut run_number = UNIX_EPOCH.elapsed()?.as_micros() as RunNumber;
         for administrator in &self.administrators {
-            administrator.reserve_key(plan, resumed_hash, Some(self.run_number))?;
+            run_number = run_number.max(administrator.read_reservation(plan)?.saturating_add(1));
+        }
+        self.run_number.store(run_number, Ordering::Relaxed);
+        for administrator in &self.administrators {
+            administrator.reserve_key(plan, resumed_hash, Some(run_number))?;
         }
         let attachment = resumed_hash.as_ref().map_or(&[][..], |hash| &hash.0);
         self.sign_file(plan, attachment, previous).await
@@ -106,7 +109,8 @@ impl Signers {
             signatures: Vec::new(),
             ..file.clone()
         };
-        let input = &encode_signer_input(&file, proof, self.run_number);
+        let run_number = self.run_number.load(Ordering::Relaxed);
+        let input = &encode_signer_input(&file, proof, run_number);
         let is_sealed = !file.is_plan() || !proof.is_empty();
         // Writes are stopped while the cluster file is signed, so the commands run concurrently.
         let mut runs: FuturesUnordered<_> = (self.commands.iter())
@@ -142,7 +146,7 @@ impl Signers {
         result?;
         // Last, so that a file that the other signers refuse does not bind the local keys.
         for administrator in &self.administrators {
-            administrator.sign_file(&mut file, Some(self.run_number))?;
+            administrator.sign_file(&mut file, Some(run_number))?;
         }
         Ok(file)
     }

@@ -173,3 +173,25 @@ fn resume_run_after_later_one_was_interrupted() {
     std::fs::remove_file(deployment.get_path("interrupt")).unwrap();
     assert_eq!(deployment.run_json(&change)["epoch"], 2);
 }
+
+#[test]
+fn complete_run_whose_signer_a_failed_run_has_reserved() {
+    let deployment = Deployment::start();
+    deployment.assemble_plan();
+    let change = deployment.install_interrupting_signer();
+    deployment.write_file("later.toml", &deployment.read_file("plan.toml"));
+    // The later run takes place while this signer holds the first cluster file.
+    deployment.write_file(
+        "later.sh",
+        &deployment
+            .read_file("signer.sh")
+            .replace("input", "later-input"),
+    );
+    let later_change = format!(
+        "mkdir done && {} admin change-epoch later.toml --config lab.toml --key carol.key --signer 'sh later.sh' >&2",
+        shlex::try_quote(PROGRAM).unwrap()
+    );
+    deployment.edit_file("signer.sh", "exit 1", &later_change);
+    assert_eq!(deployment.run_json(&change)["epoch"], 2);
+    assert!(deployment.get_path("later-input.toml").exists());
+}

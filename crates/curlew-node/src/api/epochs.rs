@@ -151,7 +151,10 @@ impl EpochsService {
         if height <= decided.get_height() {
             return Ok(None);
         }
-        let root = Decided::get_expected_root(certificate.as_ref(), &self.cluster);
+        let root = Decided::get_expected_root(
+            certificate.as_ref(),
+            cluster.select_epoch_number(height.epoch),
+        );
         let (table, delta) = decided
             .get_table()
             .join_delta_with_root(&message.delta, root)?;

@@ -253,6 +253,8 @@ fn restore_no_collected_route_from_vote_of_earlier_epoch() {
 #[test]
 fn recover_from_starting_table_of_earlier_epoch() {
     let mut deployment = Deployment::start_with_backup();
+    // Epoch 3 collects this tombstone, and so has another starting table.
+    deployment.run_json("route withdraw 192.0.2.2/32 --config noc.toml");
     // Without host 1, the quorum that stores the starting table includes host 0.
     deployment.kill_process(1);
     deployment.enter_epoch_without_quorum();

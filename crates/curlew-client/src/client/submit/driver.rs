@@ -56,7 +56,7 @@ pub struct Driver {
 
 impl Driver {
     /// Starts a task on the current runtime. It ends with the client, or when its epoch has ended
-    /// and none of that epoch's nodes commits.
+    /// and it expects no more receipts.
     pub fn start(client: &Client) -> mpsc::UnboundedSender<Submission> {
         let ((sender, submissions), now) = (mpsc::unbounded_channel(), Instant::now());
         let connector = client.0.connector.clone();
@@ -81,7 +81,8 @@ impl Driver {
         let mut timer = pin!(sleep_until(Instant::now()));
         let poll_step = |context: &mut Context| {
             if !self.receive_submissions(context)
-                || (self.dispatcher.is_unavailable() && self.connector.is_outdated())
+                || ((self.callers.is_empty() || self.dispatcher.is_unavailable())
+                    && self.connector.is_outdated())
             {
                 return Poll::Ready(());
             }
@@ -257,5 +258,61 @@ impl Driver {
                 self.dispatcher.cancel_request(tag);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use curlew_rpc::tls::ClientAuthority;
+    use curlew_types::ClusterFile;
+    use curlew_types::genesis::{Spec, generate_cluster};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn end_idle_driver_of_ended_epoch() {
+        let listeners = [(); 4].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let spec = Spec {
+            api_addresses: Vec::from_iter(
+                listeners
+                    .iter()
+                    .map(|listener| listener.local_addr().unwrap()),
+            ),
+            ..Spec::new(4)
+        };
+        let generated = generate_cluster(&spec, &mut rand::rng()).unwrap();
+        let credential = ClientAuthority::generate()
+            .unwrap()
+            .issue_credential("client");
+        let cluster = Arc::new(generated.cluster);
+        let connector = Connector::new(cluster.clone(), credential.unwrap(), None).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let client = Client::new(connector, directory.path()).unwrap();
+        let changes = [("192.0.2.0/24".parse().unwrap(), None)];
+        let request = client.sign_changes(&generated.operator_keys[0], &changes);
+
+        let mut file = ClusterFile {
+            epoch: 2,
+            previous_hash: Some(cluster.get_hash()),
+            signatures: Vec::new(),
+            ..cluster.get_file().clone()
+        };
+        file.add_signature(&generated.administrator_keys[0]);
+        client
+            .get_connector()
+            .get_chain()
+            .add_file(file)
+            .await
+            .unwrap();
+        let (driver, (result, receiver)) = (Driver::start(&client), oneshot::channel());
+        let submission = Submission {
+            request: request.unwrap(),
+            deadline: Instant::now(),
+            result,
+        };
+        assert!(driver.send(submission).is_ok());
+        assert!(receiver.await.unwrap().is_err());
+        let end = timeout(10 * SUBMIT_TIMEOUT, driver.closed()).await;
+        assert!(end.is_ok(), "the driver keeps its connections");
     }
 }

@@ -10,4 +10,4 @@
 
 **Test.** `prefer_newer_survivor_to_backup`, `keep_vote_of_restarted_survivor_below_client_height`.
 
-The reviewing tester (a model) found that a survivor at the new address of the plan counted as unreachable. The coordinator now uses that address if the old one does not answer.
+A review of this fix found 687.

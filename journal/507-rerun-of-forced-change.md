@@ -10,4 +10,4 @@
 
 **Test.** `keep_updates_saved_between_runs_of_forced_change`, `refuse_signed_forced_file_that_lacks_saved_updates`. `resume_forced_file_that_key_has_signed` guards the rerun that must still work.
 
-**Regression.** The reviewing tester (a model) found that a rerun dropped the votes that the first run had collected, if the survivors were gone by then. Each forced run now stores its table and requests in `PLAN.collected`, and the next starts from them. `keep_vote_of_restarted_survivor_below_client_height` covers it.
+A review of this fix found 688.

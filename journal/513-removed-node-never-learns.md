@@ -10,4 +10,4 @@
 
 **Test.** `learn_own_removal_and_nothing_later`.
 
-The reviewing tester (a model) found that replacements lacked the earlier files, and so the retired keys. The coordinator now sends those files to each standby.
+A review of this fix found 689. What remains open is in 691.

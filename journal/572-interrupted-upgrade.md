@@ -10,4 +10,4 @@
 
 **Test.** `rerun_format_upgrade_after_loss_of_one_disk`.
 
-**Regression.** The reviewing tester (a model) found that a lost node now completed the quorum that accepts a plan, so a change sealed too few voters. A node reports that it is lost, and an ordinary change needs a quorum without it: `seal_no_node_if_quorum_needs_lost_disk`.
+A review of this fix found 690.

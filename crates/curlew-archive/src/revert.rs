@@ -354,7 +354,9 @@ impl<'a> Planner<'a> {
             (self.initial_table.as_ref()).and_then(|table| table.get_entry(&prefix));
         if entry.is_none() {
             // The recovery may have returned to a selected withdrawal, and collected its tombstone.
-            let route = self.find_withdrawn_route(prefix);
+            let route = self
+                .find_withdrawn_route(prefix)
+                .or_else(|| initial_entry?.route);
             self.unattributed_routes
                 .extend(route.map(|route| (prefix, route)));
         } else if let Some(run) = runs.rfind(|run| run.base < entry && entry <= run.last)

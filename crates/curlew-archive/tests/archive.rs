@@ -692,6 +692,22 @@ fn name_selected_changes_to_which_a_recovery_may_have_returned() {
 }
 
 #[test]
+fn name_unarchived_withdrawal_to_which_a_recovery_has_returned() {
+    let mut fixture = Fixture::new();
+    fixture.archive_view(1, &[0, 1].map(|index| (1, index, Some(10))));
+    let backup = fixture.certify_view(2, &[(2, 0, None)]);
+    fixture.archive_view(9, &[0, 1].map(|index| (1, index, Some(11))));
+    fixture.table = backup.get_table().clone();
+    fixture.collect_tombstones();
+    let current = fixture.archive_view(10, &[]);
+    let plan = fixture.plan_revert((1, None), Some(2), &current).unwrap();
+    assert_eq!(
+        Vec::from_iter(plan.unattributed_routes.into_keys()),
+        [build_prefix(0)]
+    );
+}
+
+#[test]
 fn mark_changes_during_a_change_of_source_as_gap() {
     let mut fixture = Fixture::new();
     fixture.archive_view(1, &[(1, 0, Some(10))]);

@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use curlew_client::chain;
 use curlew_protocol::{DurableState, Replica, ReplicaConfig, StateMachine};
@@ -16,7 +17,7 @@ use crate::mesh::address::bind_peer_socket;
 use crate::metrics::Metrics;
 use crate::standby::Standby;
 use crate::storage::{FileDisk, Storage, StorageOptions};
-use crate::threads::{exit_with_failure, install_panic_hook};
+use crate::threads::{build_runtime, exit_with_failure, install_panic_hook};
 use crate::{Error, Membership, NodeConfig, storage};
 
 type WrapReplica = dyn Fn(Replica, ReplicaConfig) -> Box<dyn StateMachine>;
@@ -93,6 +94,7 @@ pub fn run_node_with(config: NodeConfig, hooks: Hooks) -> Result<(), Error> {
         http_listener: bind_address("http_listen", config.http_listen, TcpListener::bind)?,
         signals: StopSignals::install().map_err(Error::Signal)?,
         config: Arc::new(config.clone()),
+        fetch_runtime: build_runtime("cluster-files", 0, Duration::ZERO)?,
         hooks,
         initial_epoch: chain.get_newest().get_epoch(),
         chain,
@@ -125,15 +127,12 @@ pub fn run_node_with(config: NodeConfig, hooks: Hooks) -> Result<(), Error> {
             .map_err(|cause| build_storage_error(directory, cause))
     };
     if state.cluster_hash != cluster.get_hash() {
-        let view = state.decided.get_view().or(state.previous_view.as_ref());
-        let previous_view = view.filter(|_| !state.is_lost).cloned();
         state = enter_epoch(
             Handover::from_state(&state),
             &mut storage,
             &cluster,
             membership.node,
         )?;
-        state.previous_view = previous_view;
     }
     while let Some((stopped_storage, handover)) =
         host.run_epoch(cluster, membership, storage, state)?
@@ -141,6 +140,10 @@ pub fn run_node_with(config: NodeConfig, hooks: Hooks) -> Result<(), Error> {
         (storage, cluster) = (stopped_storage, host.chain.get_newest());
         membership = Membership::load(&config.key_file, &cluster)?;
         state = enter_epoch(handover, &mut storage, &cluster, membership.node)?;
+        // Only an epoch that has ended before its first publication leaves that to the next.
+        state
+            .previous_view
+            .take_if(|_| host.publisher.get_view().is_some());
     }
     tracing::info!("node stopped");
     Ok(())

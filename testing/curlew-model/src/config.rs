@@ -71,6 +71,16 @@ pub enum Rule {
     ExpireRequests,
     /// Section 10.5: a member without the starting table discards a table of a collected epoch.
     DiscardOldTable,
+    /// Section 10.1: an epoch without a certified view ends with its own starting table.
+    OwnStartingTable,
+    /// Forced recovery: the pending requests of a node behind the fence are joined too.
+    JoinFencedVotes,
+    /// Forced recovery: a member without the starting table keeps its previous table.
+    KeepPreviousTable,
+    /// Forced recovery: such a member also keeps its previous pending requests.
+    KeepPreviousVotes,
+    /// Forced recovery: pending requests are joined only into a table of their own epoch.
+    VotesOfSameEpoch,
 }
 
 /// The bounds of one model check.
@@ -97,6 +107,9 @@ pub struct Config {
     /// Check a whole epoch change that replaces one of 4 nodes. Heights are those of the new epoch.
     #[arg(long = "epoch-change", conflicts_with_all = ["node_count", "byzantine_count", "restarting_node_count", "has_seal"])]
     pub has_epoch_change: bool,
+    /// Also check a seal and a forced recovery of the new epoch. Every restart keeps its disk.
+    #[arg(long = "recovery", requires = "has_epoch_change")]
+    pub has_recovery: bool,
     /// Also explore steps that no shortest counterexample contains.
     // Gains a check that does not rely on the argument in `reduction.rs`. Off because it
     // multiplies the state count; turn it on after changing a rule (journal/070-model-check.md).

@@ -22,7 +22,7 @@ use anyhow::{Result, bail};
 use stateright::{Checker, CheckerBuilder, Expectation, HasDiscoveries, Model};
 
 pub use config::{Config, Rule};
-pub use epochs::{EPOCH_ORDER, EPOCH_PROGRESS};
+pub use epochs::{EPOCH_ORDER, EPOCH_PROGRESS, FORCED_RECOVERY};
 use protocol::Protocol;
 pub use protocol::{COMPARABILITY, SEAL_COMPLETENESS};
 

@@ -50,7 +50,7 @@ impl Model for Protocol {
             Step::Restart(fault) => restart::apply_restart(config, &mut next, index, fault),
             Step::Submit(record) => restart::apply_submission(&mut next.nodes[index], record),
             Step::ColdStart => restart::apply_cold_start(&mut next.nodes[index]),
-            Step::AnswerSeal => seal::apply_seal(config, &mut next, index),
+            Step::AnswerSeal | Step::StoreSeal => seal::apply_seal(config, &mut next, index),
         }
         Some(next)
     }
@@ -96,6 +96,12 @@ impl Model for Protocol {
                 |model, state| {
                     seal::list_starting_tables(&model.0, state).any(|table| table.has_update)
                 },
+            ));
+        }
+        if config.has_seal && config.is_unreduced && config.restarting_node_count > 0 {
+            properties.push(Property::<Self>::sometimes(
+                "a node stores the seal behind the fence",
+                |_, state| state.nodes[0].memory.is_sealed && state.nodes[0].seal_reply.is_none(),
             ));
         }
         properties

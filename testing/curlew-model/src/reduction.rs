@@ -36,6 +36,8 @@ pub fn is_redundant(config: &Config, state: &State, index: usize, step: Step) ->
             config.has_rule(Rule::SealStopsVotes)
                 && !(node.fence.can_restart && state.remaining_restart_count > 0)
         }
+        // It only withholds votes, and changes no later reply.
+        Step::StoreSeal => true,
         _ => false,
     }
 }

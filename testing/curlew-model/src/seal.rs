@@ -34,6 +34,8 @@ fn get_first_reply(config: &Config, state: &State, index: usize) -> Option<SealR
 pub fn list_steps(config: &Config, state: &State, node: &Node, steps: &mut Vec<Step>) {
     if config.has_seal && build_reply(config, state, node).is_some() {
         steps.push(Step::AnswerSeal);
+    } else if config.has_seal {
+        steps.push(Step::StoreSeal);
     }
 }
 

@@ -71,6 +71,8 @@ pub enum Step {
     Submit(BootRecord),
     ColdStart,
     AnswerSeal,
+    /// A node behind the fence stores the seal, and signs no reply.
+    StoreSeal,
 }
 
 /// Inserts `value` into a sorted vector that is used as a set.

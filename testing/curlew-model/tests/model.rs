@@ -4,8 +4,8 @@ use std::num::NonZeroUsize;
 
 use clap::ValueEnum;
 use curlew_model::{
-    COMPARABILITY, Config, EPOCH_ORDER, EPOCH_PROGRESS, Report, Rule, SEAL_COMPLETENESS,
-    check_model,
+    COMPARABILITY, Config, EPOCH_ORDER, EPOCH_PROGRESS, FORCED_RECOVERY, Report, Rule,
+    SEAL_COMPLETENESS, check_model,
 };
 
 /// Four nodes, one of them Byzantine. With a `restart_count` above 0, one honest node restarts.
@@ -18,6 +18,7 @@ fn build_config(max_height: u8, restart_count: u8) -> Config {
         restart_count,
         has_seal: false,
         has_epoch_change: false,
+        has_recovery: false,
         is_unreduced: false,
         removed_rule: None,
     }
@@ -34,6 +35,13 @@ fn build_epoch_config(max_height: u8, restart_count: u8) -> Config {
     Config {
         has_epoch_change: true,
         ..build_config(max_height, restart_count)
+    }
+}
+
+fn build_recovery_config(max_height: u8, restart_count: u8) -> Config {
+    Config {
+        has_recovery: true,
+        ..build_epoch_config(max_height, restart_count)
     }
 }
 
@@ -82,7 +90,17 @@ fn get_bounds(rule: Rule) -> Config {
         Rule::VoteNeedsStartingTable | Rule::NamedProcess | Rule::NamedDisk => {
             build_epoch_config(1, 1)
         }
+        Rule::OwnStartingTable
+        | Rule::KeepPreviousTable
+        | Rule::KeepPreviousVotes
+        | Rule::VotesOfSameEpoch => build_recovery_config(1, 0),
+        Rule::JoinFencedVotes => build_recovery_config(1, 1),
     }
+}
+
+#[test]
+fn check_second_seal_and_forced_recovery() {
+    assert_safe_and_covered(&build_recovery_config(1, 1));
 }
 
 #[test]
@@ -129,10 +147,14 @@ fn check_without_reduction() {
         is_unreduced: true,
         ..build_sealed_config(3, 0)
     });
-    assert_safe(&Config {
+    let report = assert_safe(&Config {
         is_unreduced: true,
         ..build_sealed_config(1, 1)
     });
+    assert_eq!(
+        report.unreached_goals,
+        ["a restarted node passes the fence and votes"]
+    );
 }
 
 #[test]
@@ -150,6 +172,8 @@ fn find_counterexample_without_each_rule() {
             | Rule::DiscardOldTable => vec![EPOCH_PROGRESS],
             // Two files violate both properties, and the search ends at the first.
             Rule::OneFile => vec![EPOCH_ORDER, EPOCH_PROGRESS],
+            Rule::OwnStartingTable => vec![SEAL_COMPLETENESS],
+            _ if config.has_recovery => vec![FORCED_RECOVERY],
             _ if config.has_epoch_change => vec![EPOCH_ORDER],
             _ if config.has_seal => vec![SEAL_COMPLETENESS],
             _ => vec![COMPARABILITY],

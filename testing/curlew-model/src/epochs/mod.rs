@@ -4,6 +4,7 @@
 //! joins. The fence is left to the model of one epoch: here a node with a lost or old disk never
 //! passes it.
 
+mod recovery;
 mod state;
 mod steps;
 
@@ -12,11 +13,15 @@ use stateright::{Model, Property};
 use self::state::{Entry, NEW_MEMBERS, State};
 use self::steps::{Step, apply_step, list_steps};
 use super::config::Config;
+use super::protocol::SEAL_COMPLETENESS;
 
 /// Safety: no certified table loses an update or restores a withdrawn route, in either epoch.
 pub const EPOCH_ORDER: &str = "no later view loses an update or restores a withdrawn route";
 /// Progress, checked in each state: the Byzantine member may fall silent at any time.
 pub const EPOCH_PROGRESS: &str = "the honest members can start a signed epoch without help";
+/// Safety of a forced recovery from any set of survivors.
+pub const FORCED_RECOVERY: &str =
+    "a forced recovery keeps every view that a survivor signed or holds";
 
 pub struct EpochChange(pub Config);
 
@@ -72,7 +77,7 @@ impl Model for EpochChange {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        vec![
+        let mut properties = vec![
             Property::<Self>::always(EPOCH_ORDER, |_, state| state.are_views_ordered()),
             Property::<Self>::always(EPOCH_PROGRESS, Self::can_progress),
             Property::<Self>::sometimes("a certified withdrawal is collected", |_, state| {
@@ -84,6 +89,17 @@ impl Model for EpochChange {
                 "a member enters without the starting table",
                 |_, state| state.nodes.iter().any(|node| node.disk.is_incomplete),
             ),
-        ]
+        ];
+        if self.0.has_recovery {
+            properties.extend([
+                Property::<Self>::always(SEAL_COMPLETENESS, |model, state| {
+                    recovery::is_seal_complete(&model.0, state)
+                }),
+                Property::<Self>::always(FORCED_RECOVERY, |model, state| {
+                    recovery::is_forced_recovery_complete(&model.0, state)
+                }),
+            ]);
+        }
+        properties
     }
 }

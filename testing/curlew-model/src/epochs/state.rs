@@ -30,7 +30,7 @@ pub struct View {
 }
 
 impl View {
-    fn get_position(&self) -> (bool, u8) {
+    pub fn get_position(&self) -> (bool, u8) {
         (self.file.is_some(), self.height)
     }
 }
@@ -61,9 +61,19 @@ pub struct Disk {
     /// The decided table is neither the starting table nor a view of the new epoch.
     pub is_incomplete: bool,
     pub stored: StoredStarts,
+    /// The decided view and the accepted entry of the old epoch. Set only with `--recovery`.
+    pub previous: Option<(View, Entry)>,
 }
 
 impl Disk {
+    pub fn get_decided(&self) -> View {
+        View {
+            file: self.file,
+            height: self.decided_height,
+            entry: self.decided_entry,
+        }
+    }
+
     pub fn get_accepted(&self) -> Entry {
         self.decided_entry
             .max(self.pending.unwrap_or(Entry::Absent))
@@ -84,6 +94,8 @@ pub struct Node {
     pub reported_nonce: Option<u8>,
     /// A bit set of the starting tables whose storage this node has confirmed.
     pub reported_entries: u8,
+    /// The last vote in each epoch, with `--recovery`. The node cannot read this.
+    pub last_votes: [Option<View>; 2],
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -125,25 +137,28 @@ impl State {
         }
     }
 
-    /// Checks each pair among the certified views and the signed starting tables.
-    pub fn are_views_ordered(&self) -> bool {
+    /// The certified views and the signed starting tables.
+    pub fn iter_views(&self) -> impl Iterator<Item = View> + Clone {
         let starts = (0..).zip(&self.files).map(|(index, file)| View {
             file: Some(index),
             height: 0,
             entry: file.starting_entry,
         });
-        let views = starts.chain(self.certified.iter().copied());
-        views.clone().all(|lower| {
-            let mut later = views
-                .clone()
-                .filter(|upper| upper.get_position() >= lower.get_position());
-            later.all(|upper| {
-                let is_withdrawn = matches!(lower.entry, Entry::Tombstone | Entry::Absent);
-                let minimum = upper
-                    .file
-                    .map_or(lower.entry, |_| self.collect_tombstone(lower.entry));
-                upper.entry >= minimum && !(is_withdrawn && upper.entry == Entry::OldRoute)
-            })
+        starts.chain(self.certified.iter().copied())
+    }
+
+    /// Whether `upper` has the update of `lower`, and restores no route that `lower` has withdrawn.
+    pub fn is_view_kept(&self, lower: View, upper: View) -> bool {
+        let is_withdrawn = matches!(lower.entry, Entry::Tombstone | Entry::Absent);
+        let minimum = (upper.file).map_or(lower.entry, |_| self.collect_tombstone(lower.entry));
+        upper.entry >= minimum && !(is_withdrawn && upper.entry == Entry::OldRoute)
+    }
+
+    pub fn are_views_ordered(&self) -> bool {
+        self.iter_views().all(|lower| {
+            (self.iter_views())
+                .filter(|upper| upper.get_position() >= lower.get_position())
+                .all(|upper| self.is_view_kept(lower, upper))
         })
     }
 }

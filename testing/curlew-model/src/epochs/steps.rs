@@ -78,7 +78,11 @@ pub fn list_steps(config: &Config, state: &State, index: usize) -> Vec<Step> {
         list_member_steps(config, state, index, &mut steps);
     }
     if state.remaining_restart_count > 0 && NEW_MEMBERS.contains(&index) {
-        steps.extend([DiskFault::Kept, DiskFault::Empty].map(Step::Restart));
+        steps.push(Step::Restart(DiskFault::Kept));
+        if config.has_recovery {
+            return steps;
+        }
+        steps.push(Step::Restart(DiskFault::Empty));
         steps.extend(
             (node.disk.stored.entries != 0).then_some(Step::Restart(DiskFault::DamagedStart)),
         );
@@ -169,7 +173,10 @@ fn list_member_steps(config: &Config, state: &State, index: usize, steps: &mut V
 pub fn apply_step(config: &Config, state: &mut State, index: usize, step: Step) {
     let node = &mut state.nodes[index];
     match step {
-        Step::Vote(view) => apply_vote(state, index, view),
+        Step::Vote(view) => {
+            node.last_votes[usize::from(view.file.is_some())] = config.has_recovery.then_some(view);
+            apply_vote(state, index, view);
+        }
         Step::Adopt(View { height, entry, .. }) => {
             let disk = &mut node.disk;
             (disk.decided_height, disk.decided_entry, disk.is_incomplete) = (height, entry, false);
@@ -292,6 +299,13 @@ fn enter_epoch(config: &Config, state: &mut State, index: usize, file: u8) {
         is_incomplete: decided_entry != starting_entry,
         ..Disk::default()
     };
+    if config.has_recovery && node.disk.is_incomplete && config.has_rule(Rule::KeepPreviousTable) {
+        let accepted = match config.has_rule(Rule::KeepPreviousVotes) {
+            true => disk.get_accepted(),
+            false => disk.decided_entry,
+        };
+        node.disk.previous = Some((disk.get_decided(), accepted));
+    }
     let is_process_named = boot_nonces[index] == Some(node.boot_nonce);
     node.is_voting = config.check_rule(Rule::NamedProcess, is_process_named)
         && !node.disk.is_lost

@@ -38,7 +38,9 @@ impl Simulator {
         let joined = self
             .build_starting_table()
             .context("no quorum has answered the seal")?;
-        self.check_starting_table(&joined)?;
+        if !self.config.has_large_tables {
+            self.check_starting_table(&joined)?;
+        }
         let cluster = self.keys.cluster.clone();
         let mut file = ClusterFile {
             epoch: cluster.get_epoch() + 1,

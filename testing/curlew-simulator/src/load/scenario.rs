@@ -11,10 +11,12 @@ use serde::Deserialize;
 use super::workload::Workload;
 use crate::byzantine::{Behavior, predict_successor};
 use crate::oracle::derive_thresholds;
-use crate::{DiskFault, Fault, LinkQuality, Simulator};
+use crate::{DiskFault, EpochChange, Fault, LinkQuality, Simulator};
 
 const FLAP_INTERVAL_MS: u128 = 2_000;
 const FLAP_DURATION_MS: u128 = 1_300;
+/// From the seal until the nodes have the next cluster file, as measured in `replay`.
+const SEALED_DURATION: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -35,6 +37,8 @@ pub enum Scenario {
     /// The first f nodes are cut off. At the heal, so many others are killed that a quorum needs them.
     LaggingQuorum,
     KillAll,
+    /// An epoch change that keeps all members.
+    Epoch,
     HalfCores,
     /// Three times the rate.
     Overload,
@@ -108,6 +112,7 @@ impl Scenario {
             | Self::KillAll
             | Self::HalfCores
             | Self::Overload => elapsed < duration,
+            Self::Epoch => elapsed < SEALED_DURATION,
             _ => true,
         }
     }
@@ -198,6 +203,10 @@ impl Scenario {
                 )
             }
             Self::KillAll => simulator.apply_fault(all_nodes, Fault::PowerLoss),
+            Self::Epoch => {
+                all_nodes.iter().for_each(|node| simulator.send_seal(node));
+                Ok(())
+            }
             Self::HalfCores => {
                 scale_cores(simulator, workload, 0.5);
                 Ok(())
@@ -219,6 +228,12 @@ impl Scenario {
     ) -> Result<()> {
         if matches!(self, Self::HalfCores) {
             scale_cores(simulator, workload, 2.0);
+        }
+        if matches!(self, Self::Epoch) {
+            simulator.change_epoch(EpochChange {
+                holders: simulator.get_all_processes(),
+                ..EpochChange::default()
+            })?;
         }
         simulator.clear_faults(simulator.get_all_processes())?;
         if matches!(self, Self::LaggingQuorum) {

@@ -81,6 +81,16 @@ fn check_each_attack(prefix: &str) -> Result<()> {
 }
 
 #[test]
+fn keep_latency_promise_through_epoch_change() -> Result<()> {
+    check_promise("epoch").map(drop)
+}
+
+#[test]
+fn keep_latency_promise_through_epoch_change_at_peak() {
+    check_recovery_then_promise(&format!("epoch {SCALED_PEAK}"), 3 + RECOVERY_S);
+}
+
+#[test]
 fn keep_latency_promise_under_each_attack() -> Result<()> {
     check_each_attack("")
 }

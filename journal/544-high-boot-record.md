@@ -1,13 +1,19 @@
-# K44: A high boot record keeps a reinstalled node lost (open)
+# K44: A high boot record kept a reinstalled node lost
 
 **Found by** the first audit (a model). A node whose key had signed a boot record with the maximum term stayed `lost` after its reinstallation.
 
-**Cause.** Voters accept a boot record of any height, and the fence needs the node's own record to be the highest.
+**Cause.** Voters accepted a boot record of any height, and the fence needs the node's own record to be the highest.
 
-**Not fixed; no fix was built.** The likely one is a rule that a vote covers only boot records below its header's height. An honest proposer must then hold such
-records back on every path, including recovered pending requests, and watchers must not complain about them, or one faulty node stops all commits.
-That changes the safety rules, and needs the model check. Two simulator tests also send records of the next term. Records that tables already hold would need a key rotation anyway.
+**Fix.** No table holds a boot record above its own height, so the next certificate's height outranks every record. A node builds no such proposal, and bans its proposer.
+A proposer drops such records, also from nacks, and other nodes start no timer for one above their decided height. An honest node repeats its request, so a drop costs it only time. A starting table omits records of later epochs, which a faulty seal reply could add.
 
-A ban outlasts a reinstallation by at most 10 minutes. Peers cannot tell a reinstalled node from a faulty one that claims to be, since both hold the same key.
+The rule only withholds votes, so the proofs and the model, which allows those votes, still cover it. It cannot stall honest nodes: a pending record is at most at `signed_height`, and a node nacks only a proposal above that.
+Checking at the vote was rejected, since the next honest proposer inherits what it has built. Outranking the decided record instead fails at the maximum.
 
-**Test.** `vote_after_own_key_signed_high_boot_record`, expected to fail.
+**Cost.** A table of an earlier release may hold such a record, and its node still needs new keys. If one is pending during the upgrade, by reasoning no certificate forms until an epoch change. Dropping it at the start could make two views incomparable.
+
+**Bans** still outlast a reinstallation, by at most 10 minutes, and no fix is possible. A reinstalled node has only the key that the faulty one had, so whatever ended its ban would let a faulty node end every ban.
+That costs time alone. New keys take an epoch change, which ends all bans.
+
+**Tests.** `reinstallation.rs`: `vote_after_own_key_signed_high_boot_record` was an expected failure. The others cover proposals with the end of a ban, nacks, timers and seal replies.
+Two flood tests and two attacks signed records of future terms, which are now ignored. They now sign accepted ones.

@@ -114,7 +114,7 @@ def test_promises_hold_with_byzantine_nodes(tmp_path):
         await scenario.inject_random_faults()
         await scenario.change_epoch(collects_tombstones=False)
         await scenario.reinstall_attackers()
-        # Last, since these nodes sign boot records that no later fence with their keys can outrank.
+        # Last, since a ban of these nodes would outlast their reinstallation.
         await scenario.start_attack("flood")
 
     assert check_promises(tmp_path, inject_faults).check_counts["rejected_answers"] > 0

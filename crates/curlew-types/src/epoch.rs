@@ -62,6 +62,9 @@ impl StartingTable {
     /// Joins the verified `requests` into the table of `view`.
     pub fn new<'a>(view: Decided, requests: impl Iterator<Item = &'a WireRequest>) -> Self {
         let mut pending: Vec<_> = requests.cloned().collect();
+        pending.retain(|request| {
+            request.is_allowed_at(Height::new(request.get_epoch(), u64::MAX, u64::MAX))
+        });
         remove_redundant_requests(&mut pending, |request| {
             request.is_dominated_by(view.get_table())
         });

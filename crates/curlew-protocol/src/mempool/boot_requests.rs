@@ -4,13 +4,27 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use curlew_types::{Author, NodeIndex, NodeSet, Request, WireRequest, verify_request};
+use curlew_types::{Author, Height, NodeIndex, NodeSet, Request, WireRequest, verify_request};
 
 use crate::context::Context;
 use crate::message::Message;
 use crate::misbehavior::{Misbehavior, check_format};
 use crate::safety::ProposalChain;
 use crate::tuning::{KEEP_ALIVE_INTERVAL, LATE_TIMEOUT, OVERDUE_TIMEOUT, RETRY_TIMEOUT};
+
+/// Returns a height that the proposer's next proposal is sure to reach, and so the highest boot
+/// record that it can be asked to propose.
+pub(super) fn get_max_boot_height(context: &Context, chain: &ProposalChain) -> Height {
+    let known_height = match context.get_proposer() == Some(context.node) {
+        true => chain.get_tip_height(),
+        false => chain.get_base_height(),
+    };
+    known_height.max(Height::new(
+        context.cluster.get_epoch(),
+        context.get_term(),
+        0,
+    ))
+}
 
 struct Watched {
     request: Request,
@@ -63,7 +77,9 @@ impl BootRequests {
         )?;
         for request in requests {
             let author = request.get_author();
-            if request.is_dominated_by(chain.get_base_table()) {
+            if request.is_dominated_by(chain.get_base_table())
+                || !request.is_allowed_at(get_max_boot_height(context, chain))
+            {
                 continue;
             }
             if context.get_proposer() == Some(context.node) {

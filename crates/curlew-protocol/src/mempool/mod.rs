@@ -34,7 +34,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 pub(crate) use self::batch::Batch;
-use self::boot_requests::BootRequests;
+use self::boot_requests::{BootRequests, get_max_boot_height};
 use self::capacity::Capacity;
 use self::censorship::CensorshipMonitor;
 use self::ingress::Ingress;
@@ -418,6 +418,7 @@ impl Mempool {
             _ => drop(self.queue_job_bytes.pop_front()),
         }
         let mut sources = NodeSet::default();
+        let max_boot_height = get_max_boot_height(context, chain);
         for (origin, id, mut result) in results {
             let mut capacity = (!matches!(origin, Origin::Nacked(_)))
                 .then(|| Capacity::new(context, chain.get_tip_table()));
@@ -448,7 +449,8 @@ impl Mempool {
                 Ok(batch) => {
                     if self.is_proposing
                         && (self.intake).add_requests(
-                            batch.get_requests(),
+                            (batch.get_requests().iter())
+                                .filter(|request| request.is_allowed_at(max_boot_height)),
                             rate_limits,
                             capacity.as_mut(),
                             context.now,

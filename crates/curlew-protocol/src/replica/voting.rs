@@ -107,12 +107,14 @@ impl Replica {
         let Some((signed, batches)) = proposals.find_next(chain, &self.mempool.store) else {
             return;
         };
-        let Some(mut batches) =
-            batches.filter(|batches| count_bytes(batches) <= MAX_PROPOSAL_BYTES)
-        else {
+        let Some(mut batches) = batches.filter(|batches| {
+            count_bytes(batches) <= MAX_PROPOSAL_BYTES
+                && (batches.iter().flat_map(Batch::get_requests))
+                    .all(|request| request.is_allowed_at(signed.header.height))
+        }) else {
             proposals.remove(signed.header.height);
             let misbehavior = Misbehavior::Malformed(
-                "a proposal names an invalid batch, or exceeds MAX_PROPOSAL_BYTES",
+                "a proposal names an invalid batch or a boot record above its height, or exceeds MAX_PROPOSAL_BYTES",
             );
             return self.context.ban_peer(signed.proposer, misbehavior);
         };

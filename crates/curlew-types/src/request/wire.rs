@@ -5,7 +5,7 @@ use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use curlew_table::{BootRecord, Entry, Prefix, Record, Table, Update};
+use curlew_table::{BootRecord, Entry, Height, Prefix, Record, Table, Update};
 use sha2::{Digest, Sha256};
 
 use super::updates::{EncodedUpdate, UpdateReader, encode_updates};
@@ -210,6 +210,13 @@ impl WireRequest {
     /// The work that the request causes at each node, in updates.
     pub fn get_cost(&self) -> usize {
         self.get_update_count() + SIGNATURE_COST
+    }
+
+    /// Whether a table of `height` may hold this request. A higher boot record could outrank all later
+    /// ones of its node, which would then never pass the fence.
+    pub fn is_allowed_at(&self, height: Height) -> bool {
+        self.get_boot_record()
+            .is_none_or(|record| record.height <= height)
     }
 
     pub fn get_boot_record(&self) -> Option<BootRecord> {

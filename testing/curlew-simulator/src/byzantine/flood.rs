@@ -8,8 +8,10 @@ use curlew_protocol::MAX_MESSAGE_BYTES;
 use curlew_protocol::catch_up::{self, Query};
 use curlew_protocol::message::{BatchBody, Fetch, Message, Nack, Proposal};
 use curlew_protocol::tuning::MAX_BATCH_BYTES;
-use curlew_table::{KeyRange, Table};
-use curlew_types::{Hash, Header, Height, NodeIndex, NodeSet, WireCertificate, WireRequest};
+use curlew_table::{BootRecord, KeyRange, Table};
+use curlew_types::{
+    Hash, Header, Height, NodeIndex, NodeSet, WireCertificate, WireRequest, sign_boot_request,
+};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
@@ -25,6 +27,8 @@ const OVERSIZED_PERIOD: u64 = 80;
 
 /// In each round of the sustained variant.
 const SUSTAINED_VOTE_COUNT: usize = 100;
+/// Voters have decided the height that is this far below a proposal.
+const MAX_UNDECIDED_SEQUENCE_COUNT: u64 = 100;
 
 #[derive(Default)]
 pub(super) struct Flood {
@@ -82,6 +86,19 @@ impl Flood {
         proposal: &Proposal,
     ) -> Vec<(&'static str, Message)> {
         let header = proposal.signed.header;
+        let record = BootRecord {
+            height: Height {
+                sequence: header
+                    .height
+                    .sequence
+                    .saturating_sub(MAX_UNDECIDED_SEQUENCE_COUNT),
+                ..header.height
+            },
+            nonce: u128::from(self.round_count).to_be_bytes(),
+        };
+        let config = &context.config;
+        let allowed_boot_record =
+            sign_boot_request(&config.cluster, config.node, &*config.signer, record).to_wire();
         let boot_record = sign_boot_record(
             context,
             Height {
@@ -115,6 +132,10 @@ impl Flood {
             ),
             ("replayed_batches", Message::Batches(self.batches.clone())),
             ("boot_records", Message::BootRequests(vec![boot_record])),
+            (
+                "boot_records",
+                Message::BootRequests(vec![allowed_boot_record]),
+            ),
             (
                 "unsolicited_votes",
                 Message::Vote {

@@ -47,8 +47,13 @@ pub(super) fn sign_fresh_updates(context: &mut Context, update_count: u64) -> Wi
     context.count_attack("fresh_requests", 1);
     let version = context.unix_us + context.fresh_request_count;
     let Some(sign_updates) = &context.operator_signer else {
-        let epoch = context.config.cluster.get_epoch();
-        return sign_boot_record(context, Height::new(epoch, u64::MAX, version));
+        let record = BootRecord {
+            height: (context.proposal.as_ref())
+                .map_or_else(Height::default, |proposal| proposal.signed.header.height),
+            nonce: u128::from(version).to_be_bytes(),
+        };
+        let config = &context.config;
+        return sign_boot_request(&config.cluster, config.node, &*config.signer, record).to_wire();
     };
     let build_update = |offset: u64| {
         let index = u64::from(context.config.node) * FRESH_PREFIX_COUNT

@@ -122,6 +122,13 @@ fn sign_boot_record(simulator: &Simulator, node: NodeIndex, height: Height) -> W
     sign_boot_request(&keys.cluster, node, &*keys.get_signer(node), record).to_wire()
 }
 
+/// Returns the highest height that all nodes have decided, and so accept in a boot record.
+fn get_common_height(simulator: &Simulator) -> Height {
+    let nodes = simulator.get_honest_nodes().iter();
+    let heights = nodes.filter_map(|node| Some(simulator.get_status(node)?.height));
+    heights.min().expect("a node runs")
+}
+
 /// Returns `update_count` updates of one prefix, each of about the maximum size.
 fn build_large_updates(prefix_index: u32, version: u64, update_count: u32) -> Vec<Update> {
     let next_hops: Vec<IpAddr> = (1..=8)

@@ -6,7 +6,7 @@
 That wait is for a failover, and for reports that could expose an old disk.
 
 **Fix.** A node skips it if every peer has reported, it holds the newest view, and the restarting nodes have left fewer than q others. Then no certificate can form, and no report is missing.
-Safety does not depend on the wait: an old disk in a cold start counts as faulty either way, and the model check has no time. The oracle checks the new condition.
+Safety does not depend on the wait: an old disk in a cold start counts as faulty either way, and the model check has no time. The oracle checks the reports and the missing quorum. A second reader (a model) found that its first version omitted the reports.
 The first version needed q current claims, and changed nothing: the first nodes to start ended that condition for the others.
 
 We did not shorten the wait when a node is absent. It may hold the only proof that the other disks are old, and keeping data comes first.

@@ -125,6 +125,9 @@ impl Simulator {
         let Some(running) = &mut process.running else {
             return Ok(None);
         };
+        if let (Event::Message { from, bytes }, false) = (&event, running.is_voting) {
+            self.oracle.record_report(node, *from, bytes);
+        }
         costs::charge_event(&event);
         let is_timer = matches!(event, Event::Timer);
         let actions = running.machine.handle_event(now, event);

@@ -47,6 +47,8 @@ struct RunState {
     /// Boot records that were first sent in this run, and that no adopted view has held yet.
     undecided_boot_records: BTreeSet<BootRecord>,
     fence_pass_count: usize,
+    /// The peers that have answered a probe of this run before it began to vote.
+    reporters: NodeSet,
     /// The cluster file names this process, which exempts it from the fence.
     is_named: bool,
 }
@@ -257,6 +259,20 @@ impl Oracle {
         Ok(())
     }
 
+    /// Records a message that `node` receives at the fence.
+    pub fn record_report(&mut self, node: NodeIndex, sender: NodeIndex, bytes: &[u8]) {
+        let is_report = match Message::decode(bytes) {
+            Ok(Message::Envelope(envelope)) if envelope.destinations.contains(node) => {
+                return self.record_report(node, envelope.origin, &envelope.payload);
+            }
+            Ok(Message::Heartbeat(heartbeat)) => heartbeat.link.echo.is_some(),
+            message => matches!(message, Ok(Message::Echo { .. })),
+        };
+        if is_report {
+            self.nodes[usize::from(node)].run.reporters.insert(sender);
+        }
+    }
+
     pub fn record_admission(&mut self, node: NodeIndex) {
         self.nodes[usize::from(node)].admitted_at = Some(self.ledger.now);
     }
@@ -267,6 +283,7 @@ impl Oracle {
             fence_pass_count,
             is_lost,
             is_named,
+            reporters,
             ..
         } = self.nodes[usize::from(node)].run;
         if fence_pass_count >= 2 || is_named || !self.checks_tables {
@@ -289,7 +306,7 @@ impl Oracle {
                     && state.admitted_at.is_some_and(|time| time < started_at)
             })
             .count();
-        if voter_count < quorum {
+        if voter_count < quorum && reporters.len() + 1 == self.nodes.len() {
             return Ok(Admission::ColdStart);
         }
         ensure!(

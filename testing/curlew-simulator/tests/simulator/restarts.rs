@@ -144,6 +144,24 @@ fn keep_term_until_quorum_has_passed_fence() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn change_term_once_at_restart_of_all_nodes() -> Result<()> {
+    for seed in 0..4 {
+        let (mut simulator, _) = start_cluster(Config::new(16, seed))?;
+        let (nodes, next_term) = (
+            simulator.get_all_processes(),
+            find_failover_term(&simulator),
+        );
+        restart_nodes(&mut simulator, nodes, Fault::PowerLoss)?;
+        simulator.wait_until(TIMEOUT, |simulator| {
+            (nodes.iter()).any(|node| get_role(simulator, node) == Some(Role::Voting))
+        })?;
+        let view = commit_update(&mut simulator, 0, COMMIT_TIMEOUT)?;
+        assert_eq!(view.get_height().term, next_term, "seed {seed}");
+    }
+    Ok(())
+}
+
 /// Three of four nodes restart with disks from before a commit. The fourth holds it, and reports late.
 #[test]
 fn wait_for_late_report_before_cold_start() -> Result<()> {

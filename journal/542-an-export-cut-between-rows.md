@@ -7,7 +7,7 @@
 **Fix.** The header states the last row's prefix, as the name of an empty column. `--replace` refuses a file without that row, and names the remedy for one that was edited.
 Other rows may be deleted, changed and reordered.
 
-**Cost.** The rows are unchanged, but a reader that compares the header, or requires equal field counts, now needs `cut -d, -f1-3`. So does an import by an earlier release.
+**Cost.** The rows are unchanged, but a reader that compares the header, or requires equal field counts, now needs `sed '1s/,last_prefix.*//'`. So does an import by an earlier release.
 Earlier exports have no such protection.
 
 | Rejected by argument | Objection |

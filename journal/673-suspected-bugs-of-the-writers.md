@@ -1,6 +1,7 @@
 # Suspected bugs of the writers that stay
 
-A model examined these by reading, and ran none of them. The manual states each limit.
+A model examined these by reading, and built no fix. The manual states each limit. The first four are reproduced by expected failures: `replace_undecided_write_of_other_state_directory`,
+`withdraw_unrecorded_route_after_restart_with_unwritable_log`, `fail_drain_of_route_that_stopped_gateway_holds_back` and `order_unread_line_before_later_command`.
 
 | Suspect | Why it stays |
 | --- | --- |

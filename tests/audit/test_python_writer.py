@@ -7,6 +7,7 @@ import itertools
 import os
 import socket
 import time
+from contextlib import suppress
 from dataclasses import replace
 from ipaddress import ip_address, ip_network
 
@@ -14,6 +15,7 @@ import pytest
 from grpclib import GRPCError, Status
 
 from audit.deployment import Deployment, run_successfully
+from audit.faulty_proxy import run_proxy
 from audit.processes import TIMEOUT_S, wait_until
 from audit.test_api import ROUTE, retry_write
 from audit.test_python_client import run_in_event_loop, write_routes
@@ -452,3 +454,45 @@ async def test_briefly_delayed_call_restores_no_collected_route(deployment, conf
         may_continue.set()
         with pytest.raises(RequestError, match="may predate minimum_request_epoch"):
             await earlier
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True)
+@run_in_event_loop
+async def test_false_age_of_one_node_expires_no_write(deployment, config, monkeypatch):
+    monkeypatch.setattr("curlew.writer.MAX_EPOCH_DELAY_US", HOUR_US)
+
+    async def reset_age(reply):
+        reply.age_us = 0
+
+    async with Client(config, TIMEOUT_S) as client:
+        await retry_write(client.read_fresh_certificate)
+    await deployment.change_epoch(f"{deployment.cluster.epoch:064}", collects_tombstones=True)
+    key_path = deployment.directory / "nodes/0/keys.toml"
+    async with run_proxy(config, key_path) as proxy, Client(proxy.config, TIMEOUT_S) as client:
+        proxy.reply_hooks = {"get_cluster_file": reset_age}
+        is_waiting, may_continue = delay_first_call(client)
+        write = asyncio.create_task(client.submit_changes({next(PREFIXES): ROUTE}))
+        await is_waiting.wait()
+
+        async def has_new_epoch():
+            with suppress(Exception):
+                await client.fetch_certificate(client.connections[0], Height())
+            return client.config.cluster.epoch == deployment.cluster.epoch
+
+        await wait_until("the cluster file of the faulty node", has_new_epoch)
+        may_continue.set()
+        try:
+            await write
+        except RequestError as error:
+            assert "may predate minimum_request_epoch" in str(error)
+            pytest.fail("the write has expired")
+
+
+@pytest.mark.xfail(raises=TimeoutError, strict=True)
+@run_in_event_loop
+async def test_write_to_silent_nodes_fails_within_promised_time(config):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        addresses = [f"127.0.0.1:{listener.getsockname()[1]}"] * len(config.node_addresses)
+        async with Client(replace(config, node_addresses=addresses)) as client:
+            with pytest.raises(RequestError):
+                await asyncio.wait_for(client.submit_changes({next(PREFIXES): ROUTE}), 3.5)

@@ -213,3 +213,40 @@ fn fail_withdrawal_from_full_table_after_new_record_of_its_prefix() {
         ["other", "applied"]
     );
 }
+
+#[test]
+#[should_panic(expected = "the unread line outranks the later command")]
+fn order_unread_line_before_later_command() {
+    let cluster = TestCluster::start("--nodes 4");
+    let mut stream = Stream::start(&cluster);
+    let process_id = stream.process.0.id();
+    let send_signal = |name| {
+        let script = format!("kill -{name} {process_id}");
+        assert!(
+            std::process::Command::new("sh")
+                .args(["-c", &script])
+                .status()
+                .unwrap()
+                .success()
+        );
+    };
+    // A full queue stops the reading in the same way.
+    send_signal("STOP");
+    wait_until("the stop of all threads", || {
+        let mut threads = std::fs::read_dir(format!("/proc/{process_id}/task")).unwrap();
+        let is_stopped = threads.all(|thread| {
+            (thread.and_then(|thread| std::fs::read_to_string(thread.path().join("status"))))
+                .is_ok_and(|status| status.contains("T (stopped)"))
+        });
+        is_stopped.then_some(())
+    });
+    stream.send_lines(&[(1, true)]);
+    cluster.retry_json("route withdraw 10.1.0.0/16");
+    send_signal("CONT");
+    stream.read_results(1);
+    assert_eq!(
+        get_next_hops(&cluster, 1),
+        json!([]),
+        "the unread line outranks the later command"
+    );
+}

@@ -395,3 +395,18 @@ fn drain_other_routes_if_one_does_not_fit_in_table() {
     assert_eq!(get_next_hops(&cluster, 1), json!([]));
     cluster.run_json("route withdraw 10.3.0.0/16", 1);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the undecided write undoes the replacement")]
+async fn replace_undecided_write_of_other_state_directory() {
+    let cluster = TestCluster::start("--nodes 4");
+    cluster.write_file("table.csv", "10.0.0.0/16,192.0.2.1\n");
+    let request = sign_route(&cluster, 1, "192.0.2.9", Duration::ZERO);
+    cluster.retry_json("route import --replace table.csv");
+    deliver_requests(&cluster, [request]).await;
+    assert_eq!(
+        get_next_hops(&cluster, 1),
+        json!([]),
+        "the undecided write undoes the replacement"
+    );
+}

@@ -371,3 +371,53 @@ fn start_on_full_disk_and_never_announce_older_view() {
     gateway.process.wait_for_log("waiting for the cluster", 1);
     assert!(gateway.fetch_path("/ready").contains("holds no view"));
 }
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+#[should_panic(expected = "the drained next hop returns")]
+fn fail_drain_of_route_that_stopped_gateway_holds_back() {
+    enter_namespace_or_panic("the drained next hop returns");
+    let cluster = start_network();
+    let prefix = "172.16.0.0/24";
+    cluster.retry_json(&format!("route add {prefix} --next-hop 10.0.0.51"));
+    let _router = start_router(&cluster, 1, &build_routes(&[(prefix, "10.0.0.51", 10)]));
+    start_gateway(&cluster, 1, "--import").wait_for_metric("overridden_routes", 1);
+    let drain = cluster.run_command("route drain 10.0.0.51");
+    let _gateway = start_gateway(&cluster, 1, "--import");
+    wait_for_next_hops(&cluster, prefix, "10.0.0.51");
+    assert_eq!(drain.status.code(), Some(8), "the drained next hop returns");
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+#[should_panic(expected = "the unrecorded route stays")]
+fn withdraw_unrecorded_route_after_restart_with_unwritable_log() {
+    enter_namespace_or_panic("the unrecorded route stays");
+    let cluster = start_network();
+    let [unrecorded, marker] = ["172.16.0.0/24", "172.17.0.0/24"];
+    let router = start_router(&cluster, 1, &build_routes(&[(unrecorded, "10.0.0.51", 0)]));
+    // The log is first written after a fresh read.
+    cluster.run_testnet("partition 0");
+    let gateway = start_gateway(&cluster, 1, "--import");
+    let directory = &cluster.list_files(cluster.load_config().state_directory, "bgp")[0];
+    let log_path = directory.join("10.0.0.1-179/imported");
+    std::fs::create_dir(&log_path).unwrap();
+    cluster.run_testnet("heal");
+    wait_for_next_hops(&cluster, unrecorded, "10.0.0.51");
+    drop((gateway, router));
+    std::fs::remove_dir(&log_path).unwrap();
+
+    let _router = start_router(&cluster, 1, &build_routes(&[(marker, "10.0.0.51", 0)]));
+    let gateway = start_gateway(&cluster, 1, "--import --grace-period-s 0");
+    wait_for_next_hops(&cluster, marker, "10.0.0.51");
+    gateway.wait_for_metric("pending_changes", 0);
+    let export = cluster.retry_json("route export --fresh");
+    assert_eq!(export["route_count"], 1, "the unrecorded route stays");
+}
+
+/// For a `should_panic` test. Panics with `expected` once the run in the namespace has done so.
+fn enter_namespace_or_panic(expected: &str) {
+    // The output of a run that fails for another reason quotes `expected` too.
+    let is_inside = std::panic::catch_unwind(enter_namespace).expect("the run has another result");
+    assert!(is_inside, "{expected}");
+}

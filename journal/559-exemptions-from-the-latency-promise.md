@@ -20,7 +20,7 @@ Scenarios whose load exceeds the peak or the links (`overload`, `slow-links`, th
 
 At 500 requests/s on 10 nodes, all 57 attacks with one or two failing proposers kept the promise in runs of 10 s, so they needed no exemption.
 
-On real processes at Peak (16 nodes, one run each, under 0.5% steal), `kill-all` now ends as `Failed` with 6,517 ms, and `epoch` with 2,253 ms. The latter has no simulated test yet.
+On real processes at Peak (16 nodes, one run each, under 0.5% steal), `kill-all` now ends as `Failed` with 6,517 ms, and `epoch` with 2,253 ms. The latter continues in 693.
 
 **Tests.** `latency_promise.rs` has an expected failure for each row. Each first asserts that no request fails and that the cluster recovers in time, with
 another panic message, so a regression there fails the run. The collusion on 0.8 cores does not recover (4,336 ms from 10 s after its start), so its

@@ -4,8 +4,8 @@
 
 **Cause.** A run reserved its keys only once.
 
-**Fix.** A run whose cluster file misses the threshold reserves the keys again under a new number, and tries once more, as a rerun would. Reserving later would only narrow the window.
+**Fix.** A reserved signer exits with 4. A run that misses the threshold for that reason reserves the keys again under a new number, and tries once more, as a rerun would. Reserving later would only narrow the window.
 
-**Cost.** A signer that fails for another reason is called twice more, and a hung one that is needed takes `--timeout-s` twice.
+**Cost.** Two more calls of each signer in that case. The first version retried after any failure, which doubled the wait for a hung signer.
 
 **Test.** `complete_run_whose_signer_a_failed_run_has_reserved`.

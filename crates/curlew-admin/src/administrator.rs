@@ -11,7 +11,7 @@ use anyhow::Context;
 use curlew_storage::files;
 use curlew_types::{AdministratorKey, ClusterFile, Hash};
 
-use super::build_input_error;
+use super::{Error, build_input_error};
 
 /// Orders the runs of `change-epoch`: about the Unix time of a run's start, in microseconds.
 pub type RunNumber = u64;
@@ -87,12 +87,14 @@ impl Administrator {
 
     fn check_reservation(&self, file: &ClusterFile, run_number: RunNumber) -> anyhow::Result<()> {
         let reserved = self.read_reservation(file)?;
-        anyhow::ensure!(
-            run_number >= reserved,
-            "a later run of change-epoch has reserved this key (run_number is {run_number}, \
+        if run_number < reserved {
+            return Err(Error::Unavailable(format!(
+                "a later run of change-epoch has reserved this key (run_number is {run_number}, \
              expected at least {reserved}): let it finish, or if it has ended, remove {}",
-            self.get_reservation_path(file).display()
-        );
+                self.get_reservation_path(file).display()
+            ))
+            .into());
+        }
         Ok(())
     }
 

@@ -26,7 +26,7 @@ use curlew_types::{
 
 use self::calls::{RETRY_INTERVAL, collect_quorum, retry_call};
 use self::coordinator::{Coordinator, SealedEpoch};
-use self::signers::Signers;
+use self::signers::{Signers, is_key_reserved};
 use super::build_input_error;
 use super::sign::{get_proof_path, read_proof};
 
@@ -201,9 +201,10 @@ impl EpochChange {
             let proof = read_proof(path)?;
             let sign_file = || self.signers.sign_file(&file, &proof, previous);
             file = if sealing.is_some()
-                && let Ok(signed) = sign_file().await
+                && let result = sign_file().await
+                && !result.as_ref().is_err_and(is_key_reserved)
             {
-                signed
+                result?
             } else {
                 // Another run may have reserved the keys since this file's plan, and ended.
                 let (plan, hash) = (file.to_plan(), file.compute_hash());

@@ -15,11 +15,13 @@ use tokio::time::timeout;
 
 use super::EpochChangeOptions;
 use crate::administrator::{Administrator, RunNumber};
-use crate::build_input_error;
 use crate::sign::encode_signer_input;
+use crate::{Error, build_input_error};
 
 /// Time that the remaining commands get once the others have met the thresholds.
 const GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// The exit code `unavailable`, with which `admin sign` reports that a later run has reserved its key.
+const RESERVED_EXIT_CODE: i32 = 4;
 
 pub struct Signers {
     administrators: Vec<Administrator>,
@@ -138,6 +140,7 @@ impl Signers {
             }
         }
         drop(runs);
+        errors.sort_by_key(is_key_reserved);
         let result =
             (self.check_thresholds(&file, previous)).map_err(|error| errors.pop().unwrap_or(error));
         for error in errors {
@@ -174,6 +177,10 @@ impl Signers {
     }
 }
 
+pub fn is_key_reserved(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Error::Unavailable(_)))
+}
+
 /// Dropping the future kills the command.
 async fn run_signer(
     command: &[String],
@@ -190,6 +197,9 @@ async fn run_signer(
     let written = stdin.write_all(input).await;
     drop(stdin);
     let output = child.wait_with_output().await?;
+    if output.status.code() == Some(RESERVED_EXIT_CODE) {
+        return Err(Error::Unavailable("a later run has reserved its key".into()).into());
+    }
     anyhow::ensure!(output.status.success(), "{}", output.status);
     written?;
     Ok(ClusterFile::from_toml(str::from_utf8(&output.stdout)?)?.signatures)

@@ -4,7 +4,10 @@ import fcntl
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
+
 from curlew.certificate import Height
+from curlew.cluster import Cluster
 from curlew.state import StateDirectory
 
 
@@ -23,3 +26,24 @@ def test_record_height_while_suspended_process_holds_lock(tmp_path: Path) -> Non
     other.raise_height(Height(1, 0, 10), is_durable=True)
     assert not list(tmp_path.glob("*.pending-heights/*"))
     assert state.read_height().height == Height(1, 0, 10)
+
+
+def test_keep_files_of_two_clusters_in_one_directory(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    # A changed cluster_id invalidates the signatures.
+    monkeypatch.setattr("curlew.cluster._verify_signatures", lambda *_: None)
+    text = (Path(__file__).parents[3] / "docs/vectors/cluster.toml").read_text()
+    (tmp_path / "epoch-1.toml").write_text(text)
+    first = Cluster.load(tmp_path / "epoch-1.toml")
+    # The Rust client has moved this cluster's file.
+    moved_path = tmp_path / f"{'01' * 32}.epoch-1.toml"
+    moved_path.write_text(text.replace(first.cluster_id.hex(), "01" * 32))
+    clusters = [first, Cluster.load(moved_path)]
+    for cluster_id in (b"\2" * 32, b"\3" * 32):
+        clusters.append(Cluster.decode(first.canonical_bytes.replace(first.cluster_id, cluster_id)))
+        StateDirectory(tmp_path, cluster_id).store_cluster_file(clusters[-1])
+    for cluster in clusters:
+        stored = StateDirectory(tmp_path, cluster.cluster_id)._load_cluster(1)
+        assert stored is not None
+        assert stored.cluster_hash == cluster.cluster_hash

@@ -339,9 +339,11 @@ fn read_toml(path: &Path) -> Option<(ClusterFile, String)> {
 /// The Python client shares `directory`, and stores the canonical bytes.
 fn read_file(directory: &Path, cluster_id: Hash, epoch: u64) -> Option<ClusterFile> {
     let paths = get_file_paths(directory, cluster_id, epoch);
+    let read_borsh =
+        |path: &PathBuf| borsh::from_slice(&std::fs::read(path.with_extension("borsh")).ok()?).ok();
     (paths.iter().filter_map(|path| Some(read_toml(path)?.0)))
+        .chain(paths.iter().filter_map(read_borsh))
         .find(|file| file.cluster_id == cluster_id)
-        .or_else(|| borsh::from_slice(&std::fs::read(paths[0].with_extension("borsh")).ok()?).ok())
 }
 
 fn get_oldest_file(cluster: &Cluster) -> &ClusterFile {

@@ -82,6 +82,7 @@ class StateDirectory:
 
     def __init__(self, path: Path, cluster_id: bytes) -> None:
         self._path = path
+        self._cluster_id = cluster_id
         self._height_path = path / f"{cluster_id.hex()}.height"
         # Heights that wait for the height file's lock. Each is an empty file EPOCH-TERM-SEQUENCE,
         # which is removed only once an equal or greater height is durable.
@@ -136,12 +137,17 @@ class StateDirectory:
         return cluster
 
     def _load_cluster(self, epoch: int, previous: Cluster | None = None) -> Cluster | None:
-        path = self._get_cluster_path(epoch)
-        with suppress(OSError, VerificationError):
-            return Cluster.decode(path.read_bytes(), previous)
-        # The Rust client stores TOML, in which damage can give a field any type or value.
-        with suppress(Exception):
-            return Cluster.load(path.with_suffix(".toml"), previous)
+        # The Rust client and earlier releases omit the cluster id from the name.
+        for path in (self._get_cluster_path(epoch), self._path / f"epoch-{epoch}.borsh"):
+            clusters = []
+            with suppress(OSError, VerificationError):
+                clusters.append(Cluster.decode(path.read_bytes(), previous))
+            # The Rust client stores TOML, in which damage can give a field any type or value.
+            with suppress(Exception):
+                clusters.append(Cluster.load(path.with_suffix(".toml"), previous))
+            for cluster in clusters:
+                if cluster.cluster_id == self._cluster_id:
+                    return cluster
         return None
 
     def store_cluster_file(self, cluster: Cluster) -> None:
@@ -150,7 +156,7 @@ class StateDirectory:
         create_file(path, cluster.canonical_bytes)
 
     def _get_cluster_path(self, epoch: int) -> Path:
-        return self._path / f"epoch-{epoch}.borsh"
+        return self._path / f"{self._cluster_id.hex()}.epoch-{epoch}.borsh"
 
     def _list_pending_heights(self) -> dict[Height, Path]:
         paths = {}

@@ -275,9 +275,9 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [539](539-checkpoint-loop.md) Checkpoints in a loop (K39)
 - [540](540-expired-deficit.md) An expired deficit returned (K40)
 - [541](541-decided-writes-reported-as-refused.md) Decided writes that were reported as refused (K41)
-- [542](542-an-export-cut-between-rows.md) An export that is cut between rows (K42, open)
+- [542](542-an-export-cut-between-rows.md) An export that is cut between rows (K42)
 - [543](543-receipt-below-a-read.md) Old disks, and a receipt below a read (K43)
-- [544](544-high-boot-record.md) K44: A high boot record keeps a reinstalled node lost (open)
+- [544](544-high-boot-record.md) K44: A high boot record kept a reinstalled node lost
 - [545](545-a-flood-of-handshakes.md) Stalled handshakes from a writer's address
 - [546](546-fresh-reads-on-long-round-trips.md) Fresh reads failed at round trips of 1 s
 - [547](547-an-expired-segment-on-a-full-disk.md) An expired segment blocked a full disk
@@ -288,6 +288,11 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [552](552-check-accepts-revoked-credential.md) K52: `admin check` accepted a revoked credential
 - [552](552-restart-after-sighup.md) systemd would not restart after SIGHUP
 - [553](553-wrong-statements-in-the-manual.md) Wrong statements in the manual (K53)
+- [554](554-lagging-quorum.md) Terms failed while a quorum caught up (K54)
+- [555](555-latency-after-an-outage.md) Slow writes after an outage (K55)
+- [556](556-collusion-at-capacity.md) A colluding operator slows honest writes (K56): not fixed
+- [557](557-faulty-proposers-in-a-row.md) Several faulty proposers in a row (K57): not fixed
+- [558](558-starved-protocol-thread.md) A shortage of processor time ended honest terms (K58)
 - [559](559-exemptions-from-the-latency-promise.md) Exemptions from the latency promise (K59)
 - [560](560-an-expiry-that-one-node-reports.md) An expiry that one node reports (K60)
 - [561](561-python-refuses-writes-after-a-collection.md) Python refused writes after a collection (K61)
@@ -307,7 +312,7 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [575](575-a-removed-region.md) A relay of a removed region did not restart
 - [576](576-crashed-standby-never-joins.md) K76: A new member that missed the cluster file never joined
 - [577](577-a-backup-that-lacks-saved-updates.md) A backup that lacks saved updates (K77)
-- [578](578-a-backup-that-expands.md) A backup that expands (K78, open)
+- [578](578-a-backup-that-expands.md) A backup that expands (K78, S45)
 - [579](579-gateway-cut-off-by-its-export.md) Six ways for an export to cut its gateway off
 - [580](580-bgpdump-output-cut-inside-a-line.md) `bgpdump -m` output that is cut inside a line (K80)
 - [581](581-a-drain-announces-a-cancelled-route.md) A drain announced a cancelled route (K81)
@@ -325,8 +330,8 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [593](593-routes-of-a-session-without-an-end.md) Routes of a session without a recorded end (K93)
 - [594](594-formula-errors-in-other-languages.md) Formula errors in other languages (K94)
 - [595](595-a-slow-period-stalls-catch-up.md) A slow period stalls catch-up (K95)
-- [596](596-a-delta-that-is-downloaded-many-times.md) A delta that is downloaded many times (K96, open)
-- [597](597-a-working-node-that-is-not-tried.md) A working node that is not tried (K97, open)
+- [596](596-a-delta-that-is-downloaded-many-times.md) A delta that is downloaded many times (K96)
+- [597](597-a-working-node-that-is-not-tried.md) A working node that is not tried (K97)
 - [600](600-clock-skew-stopped-elections.md) Clock skew stopped elections (K100)
 - [630](630-gateway-keeps-a-removed-route.md) A gateway kept a removed route of the router
 - [631](631-trial-pin-keeps-a-withdrawn-route.md) A trial pin kept a withdrawn route
@@ -335,3 +340,66 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [634](634-locked-height-file-ends-a-watch.md) A locked height file ended a watch
 - [635](635-locked-height-file-loses-a-receipt.md) A locked height file lost a receipt
 - [636](636-ready-with-a-single-view.md) Ready with a single view
+- [640](640-no-view-after-a-missed-epoch.md) No view after a missed epoch
+- [641](641-sealed-requests-were-free.md) A request that the seal decided was not charged
+- [642](642-long-wait-for-a-restarted-proposer.md) A long wait for a restarted proposer
+- [643](643-suspects-in-the-core.md) Suspects in the core
+- [644](644-tests-without-their-fixes.md) Tests that had never failed
+- [660](660-a-node-shares-the-writers-clock-error.md) A node that shares the writer's clock error
+- [661](661-a-wrong-clock-after-delayed-answers.md) A wrong clock after delayed answers
+- [662](662-a-change-takes-a-later-epoch.md) A change took an epoch that began after its issue
+- [663](663-python-above-future-versions.md) Python's writes above a version from the future
+- [664](664-a-cancelled-call-releases-its-lock.md) A cancelled Python call released its lock too early
+- [665](665-a-receipts-height-was-not-synced.md) A receipt's height was not fsynced
+- [666](666-a-recovery-restores-a-forgotten-route.md) A recovery restored a route that the gateway had forgotten
+- [667](667-a-resumed-claim-takes-a-manual-route.md) A resumed claim took a manual route
+- [668](668-a-manual-route-during-a-router-outage.md) A gateway withdrew a manual route from a router's outage
+- [669](669-a-full-disk-blocks-a-gateways-start.md) A full disk blocked a gateway's first start
+- [670](670-more-rows-skipped-as-comments.md) More rows that were skipped as comments
+- [671](671-two-bgp-peers-with-one-address.md) Two BGP peers with one address
+- [672](672-batches-compete-for-the-last-entry.md) A stream's batches compete for the last entry
+- [673](673-suspected-bugs-of-the-writers.md) Suspected bugs of the writers that stay
+- [674](674-a-dry-run-held-the-queue-lock.md) A dry run held the queue lock
+- [675](675-a-route-that-returns-under-an-override.md) A route that returned under an override
+- [676](676-an-unanswered-handshake-counted-as-reached.md) An unanswered handshake counted as a reached node
+- [677](677-a-confirmed-expiry-ended-as-unavailable.md) A confirmed expiry ended as `unavailable`
+- [678](678-a-line-expires-after-a-collection.md) A line expired after a collection had ended
+- [679](679-a-python-retry-outranks-a-later-write.md) A Python retry outranked a later write
+- [680](680-python-stays-on-a-stale-node.md) The Python client stayed on a stale node
+- [681](681-votes-of-a-survivor-that-missed-an-epoch.md) A forced recovery dropped the votes of a survivor that had missed an epoch
+- [682](682-runs-that-share-only-remote-signers.md) Two runs that share only remote signers divided the keys
+- [683](683-a-survivor-that-returns-during-a-recovery.md) A forced recovery discarded a survivor that returned during the run
+- [684](684-one-poll-for-each-missed-epoch.md) A returning node needed one poll for each missed epoch
+- [685](685-a-failed-run-keeps-its-reservation.md) A failed run made a running change fail
+- [686](686-root-of-an-earlier-starting-table.md) Nodes refused an earlier epoch's starting table
+- [687](687-a-survivor-at-its-new-address.md) A survivor at its new address counted as unreachable
+- [688](688-a-rerun-drops-collected-votes.md) The rerun of a forced change dropped the first run's votes
+- [689](689-replacements-lack-the-retired-keys.md) Replacements did not know the retired keys
+- [690](690-a-lost-node-completes-the-quorum.md) A change sealed too few voters
+- [691](691-removed-nodes-without-a-path.md) Removed nodes that reach no later node form a second cluster (open)
+- [692](692-recovery-in-the-model.md) The changed sealing rules in the model
+- [693](693-latency-of-an-epoch-change.md) The latency of an epoch change (partly open)
+- [694](694-suspects-in-administration.md) Suspects in administration
+- [700](700-a-retry-limit-on-the-wall-clock.md) A retry limit that was tested on the wall clock (F41)
+- [701](701-a-revert-across-a-gap.md) `revert` across a gap restored an older route with exit code 0 (S28)
+- [702](702-a-newer-record-in-an-archive.md) A newer release's record counted as damage in an archive
+- [703](703-a-recovery-returns-to-a-withdrawal.md) `revert` missed a withdrawal to which a recovery had returned
+- [704](704-an-undo-after-a-collection.md) A wider `revert` kept a wrong route after a collection
+- [705](705-overloaded-with-a-slow-clock.md) `overloaded` without a quorum, with a slow clock (S12)
+- [706](706-reordering-counted-as-loss.md) Reordering counted as loss (S55)
+- [707](707-a-yielded-transfer-was-aborted.md) Starting relays aborted a running read
+- [708](708-a-failed-revert-widened-the-next.md) A failed `revert` widened the next one
+- [709](709-a-revert-undid-a-drain.md) `revert` undid another operator's `drain`
+- [710](710-a-misspelled-region.md) A misspelled region passed `admin check`
+- [719](719-suspected-bugs-of-the-services.md) Suspected bugs of the services that did not show
+- [720](720-age-with-slow-clock.md) A low age after a start with a slow clock (S26)
+- [721](721-newer-and-foreign-relay-files.md) A relay replaced files that were not damaged
+- [722](722-second-transfer-after-the-first.md) A transfer that started again after its end (F46)
+- [723](723-liar-that-appears-fast.md) A liar that appears fast stalled a transfer (F26)
+- [724](724-catch-up-limits-in-an-outage.md) No limit on catch-up during an outage (F20)
+- [740](740-a-test-that-raced-a-proposal.md) A test that raced a proposal
+- [741](741-weak-tests.md) Weak tests
+- [760](760-an-outage-undoes-a-clock-correction.md) An outage undid the correction of a clock
+- [761](761-an-export-with-an-appended-column.md) An export with an appended column was refused
+- [762](762-a-false-age-expires-a-write.md) A false age expires a write (open)
+- [763](763-python-fails-late-on-silent-nodes.md) A Python write fails late on silent nodes (open)

@@ -223,6 +223,13 @@ fn extract_omissions(mut line: Line, omissions: &mut Omissions) -> Result<Line> 
     let delimiter = find_delimiter(&line.text);
     let (mut names, mut is_export) = (Vec::from_iter(line.text.split(delimiter)), false);
     let mut column_count = 0;
+    let last_value_index = names.iter().rposition(|name| {
+        let column = Column::from_name(remove_trailing_comment(name));
+        matches!(
+            column,
+            Some(Column::Prefix | Column::NextHop | Column::Metric)
+        )
+    });
     for (index, name) in names.iter_mut().enumerate() {
         let text = trim_field(remove_trailing_comment(name)).to_lowercase();
         if let Some(options) = text.strip_prefix(FILTER_COLUMN_START) {
@@ -238,7 +245,8 @@ fn extract_omissions(mut line: Line, omissions: &mut Omissions) -> Result<Line> 
             continue;
         }
         // The rows have no field for this column, so it gets the comments that are appended to them.
-        (*name, is_export) = ("comment", true);
+        let may_hold_value = Some(index) < last_value_index;
+        (*name, is_export) = (if may_hold_value { "" } else { "comment" }, true);
     }
     if is_export {
         line.text = names[..column_count].join(&delimiter.to_string());

@@ -318,6 +318,7 @@ impl RankAssigner {
         now: Instant,
     ) -> bool {
         let is_renewed = rank.epoch < minimum_epoch
+            && rank.version <= self.clock.get_time_us(now)
             && now <= change.issued_at + SUBMIT_TIMEOUT
             && (self.epoch_starts.iter())
                 .any(|(epoch, start)| *epoch == minimum_epoch && *start <= change.issued_at);
@@ -467,6 +468,16 @@ mod tests {
                 (expected_epoch, [expected_epoch == 2, false])
             );
         }
+    }
+
+    #[test]
+    fn renew_no_future_version() {
+        let mut fixture = Fixture::new();
+        let (change, mut rank) = fixture.issue_change(10);
+        let (start, now) = (fixture.get_instant(9), fixture.get_instant(11));
+        fixture.assigner.set_epoch_starts(vec![(2, start)]);
+        rank.version = get_version(3_600);
+        assert!(!fixture.assigner.renew_rank(&change, &mut rank, 2, now));
     }
 
     #[test]

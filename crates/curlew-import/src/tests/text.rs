@@ -486,3 +486,9 @@ fn read_export_with_appended_comment_column() {
         );
     }
 }
+
+#[test]
+fn ignore_no_metric_that_is_appended_to_export() {
+    let text = "prefix,next_hop,last_prefix: 1.0.0.0/8,metric\n1.0.0.0/8,192.0.2.1,50\n";
+    assert_error(text, &["line 2", "field 3"]);
+}

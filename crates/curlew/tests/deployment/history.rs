@@ -16,6 +16,7 @@ use crate::steps::CHANGE_EPOCH;
 
 const ARCHIVE_HOSTS: [u16; 2] = [22, 23];
 const LEAKED_UPDATE_COUNT: u32 = 100_000;
+const BATCH_SIZE: u32 = 5_000;
 const REVERT: &str = "route revert --since 1h --operator 2 --archive archive --config noc.toml";
 
 fn build_prefix(index: u32) -> Prefix {
@@ -41,7 +42,7 @@ fn write_with_leaked_key(deployment: &Deployment, runtime: &Runtime) {
         version: if index % 10 == 0 { u64::MAX } else { version },
         route: (index >= 100).then(|| route.clone()),
     }));
-    for batch in updates.chunks(5_000) {
+    for batch in updates.chunks(BATCH_SIZE as usize) {
         let request = sign_request(client.get_cluster(), &key, batch).unwrap();
         wait_until(
             || match runtime.block_on(client.submit_request(request.clone())) {
@@ -82,6 +83,24 @@ fn read_history(deployment: &Deployment, index: u32) -> Value {
         .collect()
 }
 
+/// Whether the history has the leaked batch with this `index` in a gap.
+fn is_batch_in_gap(deployment: &Deployment, index: u32) -> bool {
+    let prefix = build_prefix(index * BATCH_SIZE);
+    let command = format!("route history {prefix} --archive archive --cluster-file cluster.toml");
+    let mut change = Value::Null;
+    wait_until(|| {
+        let history = deployment.run_json(&command);
+        change = history["changes"]
+            .as_array()
+            .unwrap()
+            .last()
+            .cloned()
+            .unwrap_or_default();
+        change["operator_name"] == "lab"
+    });
+    change["follows_gap"] == true
+}
+
 #[test]
 fn revoke_leaked_key_and_undo_only_its_changes_under_load() {
     let (mut deployment, runtime) = (Deployment::start(), Runtime::new().unwrap());
@@ -103,6 +122,14 @@ fn revoke_leaked_key_and_undo_only_its_changes_under_load() {
     deployment.run_json(&format!(
         "route add {repaired_prefix} --next-hop 198.51.100.2 --config noc.toml"
     ));
+    // The first archiver may have missed the last leaked updates.
+    let uncertain_prefixes = Vec::from_iter(
+        (0..LEAKED_UPDATE_COUNT / BATCH_SIZE)
+            .filter(|&index| is_batch_in_gap(&deployment, index))
+            .flat_map(|index| index * BATCH_SIZE..(index + 1) * BATCH_SIZE)
+            .map(build_prefix)
+            .filter(|prefix| *prefix != repaired_prefix),
+    );
     let dry_run = deployment.run_json(&format!("{REVERT} --dry-run"));
     let counts = [
         "added",
@@ -122,9 +149,19 @@ fn revoke_leaked_key_and_undo_only_its_changes_under_load() {
     deployment.write_specification(&[0, 1, 2, 3], &["noc"]);
     deployment.assemble_plan();
     deployment.run_json(&format!("{CHANGE_EPOCH} --key bob.key"));
-    // The first archiver may have missed the last leaked updates, which then lie in a gap.
-    let has_gap = dry_run["uncertain_prefixes"] != json!([]);
-    let result = deployment.expect_exit_code(if has_gap { 8 } else { 0 }, REVERT);
+    let (exit_code, outcome) = if uncertain_prefixes.is_empty() {
+        (0, "applied")
+    } else {
+        (8, "superseded")
+    };
+    let result = deployment.expect_exit_code(exit_code, REVERT);
+    assert_eq!(result["outcome"], outcome);
+    assert!(dry_run["uncertain_prefixes"] == json!(uncertain_prefixes));
+    // The first run has undone the others.
+    let remaining = uncertain_prefixes
+        .iter()
+        .filter(|prefix| before[prefix].version == u64::MAX);
+    assert!(result["uncertain_prefixes"] == json!(Vec::from_iter(remaining)));
     assert_eq!(
         json!([result["remaining_count"], result["tied_prefixes"]]),
         json!([0, []])

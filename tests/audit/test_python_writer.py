@@ -496,3 +496,26 @@ async def test_write_to_silent_nodes_fails_within_promised_time(config):
         async with Client(replace(config, node_addresses=addresses)) as client:
             with pytest.raises(RequestError):
                 await asyncio.wait_for(client.submit_changes({next(PREFIXES): ROUTE}), 3.5)
+
+
+@run_in_event_loop
+async def test_future_version_is_not_signed_again_over_later_write(deployment, config):
+    prefix, later_config = (
+        next(PREFIXES),
+        replace(config, state_directory=config.state_directory / "b"),
+    )
+    async with Client(config, TIMEOUT_S) as client, Client(later_config, TIMEOUT_S) as later_client:
+        await retry_write(client.read_fresh_certificate)
+        await write_future_version(client, prefix)
+        submit_request = client.submit_request
+
+        async def delay_request(request):
+            client.submit_request = submit_request
+            await deployment.change_epoch(
+                f"{deployment.cluster.epoch:064}", collects_tombstones=False
+            )
+            await write_routes(later_client, {prefix: None})
+            return await retry_write(lambda: submit_request(request))
+
+        client.submit_request = delay_request
+        assert (await client.submit_changes({prefix: ROUTE})).outcomes == ["superseded"]

@@ -342,7 +342,9 @@ class Writer:
             for index, update in enumerate(request.updates)
             if (entry := proof.get_entry(update.prefix))
             and entry.version <= update.version
-            and (update.version <= now_us or entry.epoch > request.epoch)
+            and (
+                update.version <= now_us or (entry.epoch > request.epoch and entry.version > now_us)
+            )
         ]
 
     def _outrank_future_versions(self, commit: Commit) -> dict[int, Update]:

@@ -157,7 +157,12 @@ impl Simulator {
     }
 
     /// Handles the event in which an honest node leaves the fence.
-    fn admit_voter(&mut self, index: ProcessIndex, actions: Vec<Action>) -> Result<()> {
+    fn admit_voter(&mut self, index: ProcessIndex, mut actions: Vec<Action>) -> Result<()> {
+        // The event may begin with the adoption that completes the fence.
+        let adoption_count = (actions.iter())
+            .take_while(|action| matches!(action, Action::Persist(LogRecord::Adoption { .. })))
+            .count();
+        self.execute_actions(index, actions.drain(..adoption_count).collect())?;
         let process = &self.processes[usize::from(index)];
         let (node, may_have_forgotten) = (process.node, process.undamaged_disk.is_some());
         let admission = self

@@ -102,16 +102,38 @@ fn order_queued_lines_by_the_time_that_they_were_read() {
 #[tokio::test(flavor = "multi_thread")]
 async fn outrank_future_version_without_reading_it() {
     let cluster = TestCluster::start("--nodes 4");
-    let request = sign_route(&cluster, 1, "192.0.2.9", Duration::from_secs(3600));
-    let deadline = tokio::time::Instant::now() + crate::support::TIMEOUT;
-    cluster
-        .open_client()
-        .submit_request_until(request, deadline)
-        .await
-        .unwrap();
-    let results = Stream::start(&cluster).submit_lines(&[(1, true), (1, false)]);
-    assert_eq!(results, ["superseded", "applied"]);
-    assert_eq!(get_next_hops(&cluster, 1), json!([]));
+    let client = cluster.open_client();
+    for octet in 1..=3 {
+        let request = sign_route(&cluster, octet, "192.0.2.9", Duration::from_secs(3600));
+        let deadline = tokio::time::Instant::now() + crate::support::TIMEOUT;
+        (client.submit_request_until(request, deadline).await).unwrap();
+    }
+
+    // A stream's lines may or may not share a batch, so both cases are forced first.
+    let route = Route::new(&["192.0.2.1".parse().unwrap()], 0).ok();
+    let changes =
+        [route, None].map(|route| PlannedChange::new("10.1.0.0/16".parse().unwrap(), route, None));
+    let key = cluster.load_config().load_operator_key().unwrap();
+    let writer = Writer::open(client, key).unwrap();
+    let mut write = curlew_client::Write::new(changes.into(), VersionPolicy::Timestamp);
+    let result = retry_write(&writer, &mut write).await;
+    let results = writer.split_result(write, result, [1; 2]).await;
+    let outcomes =
+        (results.into_iter()).map(|result| result.unwrap().get_outcomes()[0].to_string());
+    assert_eq!(Vec::from_iter(outcomes), ["superseded", "applied"]);
+
+    let mut stream = Stream::start(&cluster);
+    for line in [(2, true), (2, false)] {
+        assert_eq!(stream.submit_lines(&[line]), ["applied"]);
+    }
+    let results = stream.submit_lines(&[(3, true), (3, false)]);
+    assert!(
+        results == ["superseded", "applied"] || results == ["applied", "applied"],
+        "{results:?}"
+    );
+    for octet in 1..=3 {
+        assert_eq!(get_next_hops(&cluster, octet), json!([]));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -77,3 +77,10 @@ fn repeat_same_events_for_same_seed() -> Result<()> {
     }
     Ok(())
 }
+
+/// The healed quorum knows a certificate whose table only an unreachable node holds.
+#[test]
+#[should_panic(expected = "with exactly a quorum healed: no receipt")]
+fn commit_while_catching_up_to_unreachable_view() {
+    run_seed(25450, SeedOptions::default()).unwrap();
+}

@@ -13,8 +13,8 @@ use curlew_types::{
 
 use crate::{
     Announcer, COMMIT_TIMEOUT, SECOND, TIMEOUT, build_large_updates, certify_term, commit_update,
-    find_failover_term, get_common_height, get_region_peers, get_term, heal_and_converge,
-    restart_nodes, select_others, sign_boot_record, start_cluster,
+    find_failover_term, get_region_peers, get_term, heal_and_converge, restart_nodes,
+    select_others, sign_accepted_boot_record, start_cluster,
 };
 
 /// Kills the idle `proposer`, so that the test can propose in its name. Returns its decided view.
@@ -272,9 +272,9 @@ fn keep_honest_proposer_under_flood_of_late_boot_records() -> Result<()> {
         get_term(&simulator),
     );
     restart_nodes(&mut simulator, NodeSet::from_node(restarted), Fault::Kill)?;
-    for _ in 0..200 {
+    for index in 0..200 {
         for node in flooders {
-            let request = sign_boot_record(&simulator, node, get_common_height(&simulator));
+            let request = sign_accepted_boot_record(&simulator, node, index);
             // The proposer learns of the request only from the nodes that would complain about it.
             simulator.inject_message(
                 node,

@@ -14,8 +14,8 @@ use curlew_types::{Height, NodeIndex, NodeSet, Request, TermVote};
 
 use crate::{
     Announcer, COMMIT_TIMEOUT, SECOND, TIMEOUT, build_large_updates, certify_term, commit_update,
-    find_failover_term, get_common_height, get_counters, get_region_peers, get_term,
-    heal_and_converge, select_others, sign_boot_record, start_cluster,
+    find_failover_term, get_counters, get_region_peers, get_term, heal_and_converge, select_others,
+    sign_accepted_boot_record, sign_boot_record, start_cluster,
 };
 
 fn is_for_proposer(message: &Message) -> bool {
@@ -88,10 +88,8 @@ fn keep_honest_forwarder_of_announced_boot_records_connected() -> Result<()> {
     });
     for second in 0..40 {
         for node in faulty {
-            let height = get_common_height(&simulator);
-            for offset in 0..70 {
-                let sequence = height.sequence.saturating_sub(offset);
-                let request = sign_boot_record(&simulator, node, Height { sequence, ..height });
+            for index in (second * 70..).take(70) {
+                let request = sign_accepted_boot_record(&simulator, node, index);
                 let message = Message::BootRequests(vec![request]);
                 simulator.inject_message(node, NodeSet::from_node(forwarder), &message)?;
             }

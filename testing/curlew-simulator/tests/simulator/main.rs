@@ -122,11 +122,15 @@ fn sign_boot_record(simulator: &Simulator, node: NodeIndex, height: Height) -> W
     sign_boot_request(&keys.cluster, node, &*keys.get_signer(node), record).to_wire()
 }
 
-/// Returns the highest height that all nodes have decided, and so accept in a boot record.
-fn get_common_height(simulator: &Simulator) -> Height {
-    let nodes = simulator.get_honest_nodes().iter();
-    let heights = nodes.filter_map(|node| Some(simulator.get_status(node)?.height));
-    heights.min().expect("a node runs")
+/// Returns a boot record at the height that all nodes have decided, and so accept. Its rank rises with `index`.
+fn sign_accepted_boot_record(simulator: &Simulator, node: NodeIndex, index: u64) -> WireRequest {
+    let (keys, nodes) = (simulator.get_keys(), simulator.get_honest_nodes().iter());
+    let heights = nodes.filter_map(|node| Some(simulator.get_published_view(node)?.get_height()));
+    let record = BootRecord {
+        height: heights.min().expect("a node has a view"),
+        nonce: u128::from(index).to_be_bytes(),
+    };
+    sign_boot_request(&keys.cluster, node, &*keys.get_signer(node), record).to_wire()
 }
 
 /// Returns `update_count` updates of one prefix, each of about the maximum size.

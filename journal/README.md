@@ -399,7 +399,14 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [724](724-catch-up-limits-in-an-outage.md) No limit on catch-up during an outage (F20)
 - [740](740-a-test-that-raced-a-proposal.md) A test that raced a proposal
 - [741](741-weak-tests.md) Weak tests
+- [742](742-two-lines-in-two-batches.md) Two lines in two batches
+- [743](743-an-admission-checked-too-early.md) An admission that the oracle checked too early
+- [744](744-a-sealed-withdrawal-is-not-charged.md) A sealed withdrawal is not charged (open)
+- [745](745-catching-up-to-an-unreachable-view.md) Catching up to an unreachable view (open)
 - [760](760-an-outage-undoes-a-clock-correction.md) An outage undid the correction of a clock
 - [761](761-an-export-with-an-appended-column.md) An export with an appended column was refused
 - [762](762-a-false-age-expires-a-write.md) A false age expires a write (open)
 - [763](763-python-fails-late-on-silent-nodes.md) A Python write fails late on silent nodes (open)
+- [764](764-an-appended-metric-was-ignored.md) An appended metric was ignored
+- [765](765-a-renewed-change-kept-a-future-version.md) A renewed change kept a future version
+- [766](766-python-carries-a-future-version.md) Python carried a future version into the next epoch

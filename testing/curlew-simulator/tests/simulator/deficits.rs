@@ -125,6 +125,17 @@ fn restore_no_ended_deficit_when_node_starts_in_epoch_with_lower_rate() -> Resul
 
 #[test]
 fn charge_request_that_seal_decides() -> Result<()> {
+    check_charge_of_sealed_request(Some(1), false)?;
+    check_charge_of_sealed_request(None, false)
+}
+
+#[test]
+#[should_panic(expected = "the request was not charged")]
+fn charge_withdrawals_that_seal_of_collection_decides() {
+    check_charge_of_sealed_request(None, true).unwrap();
+}
+
+fn check_charge_of_sealed_request(next_hop: Option<u8>, collects_tombstones: bool) -> Result<()> {
     let mut simulator = start_limited_cluster()?;
     let holders = simulator.get_all_processes();
     simulator.set_message_filter(|_, _, message| {
@@ -134,7 +145,7 @@ fn charge_request_that_seal_decides() -> Result<()> {
         );
         (!may_hold_vote).then_some(Duration::ZERO)
     });
-    let updates = (0..RATE * DEFICIT_DURATION_S).map(|index| build_update(index, 1, Some(1)));
+    let updates = (0..RATE * DEFICIT_DURATION_S).map(|index| build_update(index, 1, next_hop));
     let request = simulator.sign_updates_as(0, &Vec::from_iter(updates))?;
     simulator.submit_request(0, &request);
     simulator.run_for(SECOND / 2)?;
@@ -142,6 +153,7 @@ fn charge_request_that_seal_decides() -> Result<()> {
     simulator.run_for(SECOND)?;
     simulator.change_epoch(EpochChange {
         holders,
+        collects_tombstones,
         ..EpochChange::default()
     })?;
     simulator.clear_faults(holders)?;
@@ -152,7 +164,7 @@ fn charge_request_that_seal_decides() -> Result<()> {
     let reply = simulator.get_reply(&request);
     assert!(
         matches!(reply, Some(Err(Refusal::Overloaded(_)))),
-        "{reply:?}"
+        "the request was not charged: {reply:?}"
     );
     simulator.run_for(DEFICIT_DURATION_S * SECOND)?;
     simulator.commit_request(0, &request, SECOND).map(drop)

@@ -1,0 +1,10 @@
+# An admission that the oracle checked too early
+
+**Found by** random schedules, in about 1 of 7,000 seeds, such as 11316: "the node votes ... with fence_pass_count 1".
+
+**Cause.** The oracle was wrong. Since entry 555, a fenced node verifies its newest certificate just before it looks at the fence. So one event can adopt the view with
+the second boot record and leave the fence. The simulator checked the admission before it showed that event's adoption to the oracle.
+
+**Fix.** The oracle first sees the adoptions with which the event begins. It still requires both passes before anything is sent. The product is unchanged.
+
+**Test.** Those seeds.

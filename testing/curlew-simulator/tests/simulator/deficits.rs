@@ -135,7 +135,7 @@ fn charge_withdrawals_that_seal_of_collection_decides() {
     check_charge_of_sealed_request(None, true).unwrap();
 }
 
-fn check_charge_of_sealed_request(next_hop: Option<u8>, collects_tombstones: bool) -> Result<()> {
+fn check_charge_of_sealed_request(metric: Option<u32>, collects_tombstones: bool) -> Result<()> {
     let mut simulator = start_limited_cluster()?;
     let holders = simulator.get_all_processes();
     simulator.set_message_filter(|_, _, message| {
@@ -145,7 +145,7 @@ fn check_charge_of_sealed_request(next_hop: Option<u8>, collects_tombstones: boo
         );
         (!may_hold_vote).then_some(Duration::ZERO)
     });
-    let updates = (0..RATE * DEFICIT_DURATION_S).map(|index| build_update(index, 1, next_hop));
+    let updates = (0..RATE * DEFICIT_DURATION_S).map(|index| build_update(index, 1, metric));
     let request = simulator.sign_updates_as(0, &Vec::from_iter(updates))?;
     simulator.submit_request(0, &request);
     simulator.run_for(SECOND / 2)?;

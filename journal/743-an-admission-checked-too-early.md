@@ -7,4 +7,6 @@ the second boot record and leave the fence. The simulator checked the admission 
 
 **Fix.** The oracle first sees the adoptions with which the event begins. It still requires both passes before anything is sent. The product is unchanged.
 
-**Test.** Those seeds.
+**Test.** `admit_node_that_completes_fence_in_event_of_adoption` replays seed 11316.
+
+A second reader (a model) accepted this, but found the rule for early cold starts weak: it counts only honest nodes that voted before the start, and accepts any echo as a report.

@@ -4,7 +4,7 @@
 //! gateway records each route in a log before it submits it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -23,6 +23,9 @@ const FORMAT: FileFormat = FileFormat {
     magic: *b"CURLEWBG",
     version: 3,
 };
+const FILE_NAME: &str = "imported";
+/// Disk space that stays allocated behind the log's end: the records of about 80,000 changes.
+const RESERVED_BYTES: u64 = 16 << 20;
 /// The log is rewritten when it has this many records more than four for each claim.
 const COMPACTION_RECORD_COUNT: usize = 100_000;
 /// Most routes in [`Claim::earlier`].
@@ -285,26 +288,33 @@ impl Claims {
 /// Frames of `(Prefix, Claim)` records. The last record of a prefix counts.
 pub struct ClaimLog {
     path: PathBuf,
-    /// `None` before the first write and after a failed one, whose tail may be torn.
+    /// `None` while the log needs a snapshot: it is missing or of an earlier format, or its tail
+    /// may be torn.
     file: Option<File>,
     retry_at: Instant,
     record_count: usize,
-    _directory_lock: File,
+    directory_lock: File,
 }
 
 impl ClaimLog {
     pub fn open(directory: &Path) -> io::Result<(Self, Claims)> {
         let directory_lock = files::lock_data_directory(directory)?;
-        let path = directory.join("imported");
-        let claims = read_claims(&path).map_err(|error| files::add_path(error, "read", &path))?;
+        let path = directory.join(FILE_NAME);
+        let stored = read_log(&path)?;
         let log = Self {
-            file: None,
+            // A snapshot would not fit on a full disk, where this file has reserved space.
+            file: (stored.is_appendable.then(|| open_for_append(&path))).and_then(Result::ok),
             retry_at: Instant::now(),
             path,
-            record_count: claims.by_prefix.len(),
-            _directory_lock: directory_lock,
+            record_count: stored.record_count,
+            directory_lock,
         };
-        Ok((log, claims))
+        Ok((log, stored.claims))
+    }
+
+    /// Whether the last call of [`Self::save_changes`] has made all claims durable.
+    pub fn is_complete(&self) -> bool {
+        self.file.is_some()
     }
 
     /// Makes every change of `claims` durable. After a failure it does nothing for
@@ -314,40 +324,79 @@ impl ClaimLog {
         if Instant::now() < self.retry_at {
             return Ok(());
         }
-        (self.write_records(&records, claims))
-            .inspect_err(|_| self.retry_at = Instant::now() + STORE_RETRY_INTERVAL)
+        let result = self.write_records(&records, claims);
+        self.file.take_if(|file| !files::has_path(file, &self.path));
+        if result.is_err() && self.file.is_none() {
+            self.retry_at = Instant::now() + STORE_RETRY_INTERVAL;
+        }
+        result
     }
 
     fn write_records(&mut self, records: &[(Prefix, Claim)], claims: &Claims) -> io::Result<()> {
+        let Some(mut file) = (self.file.take()).filter(|file| files::has_path(file, &self.path))
+        else {
+            return self.write_snapshot(claims);
+        };
+        if !records.is_empty() {
+            (file.write_all(&Framing::PACKED.encode(&encode_borsh(&records))))
+                .and_then(|()| file.sync_data())
+                .map_err(|error| files::add_path(error, "write", &self.path))?;
+            files::reserve_space(&file, RESERVED_BYTES).ok();
+        }
+        self.file = Some(file);
         self.record_count += records.len();
-        let max_record_count = 4 * claims.by_prefix.len() + COMPACTION_RECORD_COUNT;
-        self.file = Some(match self.file.take() {
-            Some(file) if records.is_empty() => file,
-            Some(mut file) if self.record_count <= max_record_count => {
-                (file.write_all(&Framing::PACKED.encode(&encode_borsh(&records))))
-                    .and_then(|()| file.sync_data())
-                    .map_err(|error| files::add_path(error, "write", &self.path))?;
-                file
-            }
-            _ => {
-                self.record_count = claims.by_prefix.len();
-                write_snapshot(&self.path, claims)?
-            }
-        });
+        if self.record_count > 4 * claims.by_prefix.len() + COMPACTION_RECORD_COUNT {
+            // If the snapshot does not fit, the appends go on until the next attempt.
+            self.record_count = 4 * claims.by_prefix.len();
+            self.write_snapshot(claims)?;
+        }
+        Ok(())
+    }
+
+    fn write_snapshot(&mut self, claims: &Claims) -> io::Result<()> {
+        let directory = files::get_parent_directory(&self.path);
+        if !files::has_path(&self.directory_lock, directory) {
+            self.directory_lock = files::lock_data_directory(directory)?;
+        }
+        let frame = Framing::PACKED.encode(&encode_borsh(&Vec::from_iter(&claims.by_prefix)));
+        files::write_atomically(&self.path, [FORMAT.encode_header(), frame].concat())?;
+        // The replaced file releases its space first.
+        self.file = None;
+        self.file = Some(open_for_append(&self.path)?);
+        self.record_count = claims.by_prefix.len();
         Ok(())
     }
 }
 
-fn read_claims(path: &Path) -> io::Result<Claims> {
-    let mut claims = Claims::default();
-    let bytes = match fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(claims),
-        result => result?,
-    };
+fn open_for_append(path: &Path) -> io::Result<File> {
+    let file = (File::options().append(true).open(path))
+        .map_err(|error| files::add_path(error, "open", path))?;
+    // Without the reserve, a full disk only stops the announcements earlier.
+    files::reserve_space(&file, RESERVED_BYTES).ok();
+    Ok(file)
+}
+
+#[derive(Default)]
+struct StoredLog {
+    claims: Claims,
+    record_count: usize,
+    /// Whether the file has the current format, and ends with a whole frame.
+    is_appendable: bool,
+}
+
+fn read_log(path: &Path) -> io::Result<StoredLog> {
+    match files::read_durable(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(StoredLog::default()),
+        result => decode_log(&result?).map_err(|error| files::add_path(error, "read", path)),
+    }
+}
+
+fn decode_log(bytes: &[u8]) -> io::Result<StoredLog> {
+    let (mut claims, mut record_count) = (Claims::default(), 0);
     let format = ((1..FORMAT.version).map(|version| FileFormat { version, ..FORMAT }))
-        .find(|format| format.strip_header(&bytes).is_ok())
+        .find(|format| format.strip_header(bytes).is_ok())
         .unwrap_or(FORMAT);
-    let scan = Framing::PACKED.scan(format.strip_header(&bytes).map_err(io::Error::other)?);
+    let scan = Framing::PACKED.scan(format.strip_header(bytes).map_err(io::Error::other)?);
     // Only the last append can be torn: the first frame was written atomically.
     if scan.tail == Tail::LaterFrame || scan.payloads.is_empty() {
         return Err(io::Error::other(
@@ -360,6 +409,7 @@ fn read_claims(path: &Path) -> io::Result<Claims> {
             2 => decode_version_2(payload)?,
             _ => borsh::from_slice(payload)?,
         };
+        record_count += records.len();
         for (prefix, mut claim) in records {
             if format.version == 1 {
                 // Only an earlier record shows that the gateway has submitted `certified` itself.
@@ -375,7 +425,11 @@ fn read_claims(path: &Path) -> io::Result<Claims> {
             claims.unsaved_records.clear();
         }
     }
-    Ok(claims)
+    Ok(StoredLog {
+        claims,
+        record_count,
+        is_appendable: format.version == FORMAT.version && scan.tail == Tail::Empty,
+    })
 }
 
 fn decode_version_1(payload: &[u8]) -> io::Result<Vec<(Prefix, Claim)>> {
@@ -404,11 +458,4 @@ fn decode_version_2(payload: &[u8]) -> io::Result<Vec<(Prefix, Claim)>> {
     };
     let records: Vec<_> = borsh::from_slice(payload)?;
     Ok(records.into_iter().map(build_record).collect())
-}
-
-/// Replaces the file at `path`, and opens it for appending.
-fn write_snapshot(path: &Path, claims: &Claims) -> io::Result<File> {
-    let frame = Framing::PACKED.encode(&encode_borsh(&Vec::from_iter(&claims.by_prefix)));
-    files::write_atomically(path, [FORMAT.encode_header(), frame].concat())?;
-    (File::options().append(true).open(path)).map_err(|error| files::add_path(error, "open", path))
 }

@@ -171,8 +171,7 @@ impl Importer {
         self.view = view;
     }
 
-    /// Fills the pipeline's window. Each claim is durable before the pipeline is polled again,
-    /// unless the disk fails: the table must follow the peer even then.
+    /// Fills the pipeline's window.
     fn submit_changes(&mut self, now: Instant) -> Result<()> {
         if !self.pipeline.has_capacity() {
             return Ok(());
@@ -197,6 +196,7 @@ impl Importer {
             let mut changes: Vec<_> = (Vec::from_iter(self.pass.drain(..prefix_count)).into_iter())
                 .filter_map(|prefix| self.plan_change(prefix, claims, &is_permitted))
                 .collect();
+            changes = self.record_changes(changes, claims, &is_permitted);
             changes.sort_by_key(get_kind);
             for batch in changes.chunk_by(|first, second| get_kind(first) == get_kind(second)) {
                 let (fitting, excess) = batch.split_at(self.count_fitting_changes(batch));
@@ -204,15 +204,58 @@ impl Importer {
                     .into_iter()
                     .filter(|part| !part.is_empty())
                 {
-                    self.push_batch(part, claims);
+                    self.push_batch(part);
                 }
             }
         }
+        self.save_claims(claims);
+        Ok(())
+    }
+
+    fn save_claims(&mut self, claims: &mut Claims) {
         if let Err(error) = self.log.save_changes(claims) {
-            tracing::error!(%error, "cannot record the imported routes; still importing");
+            let is_importing = self.log.is_complete();
+            tracing::error!(%error, is_importing, "cannot record the imported routes");
             self.state.monitor.metrics.storage_errors.inc();
         }
-        Ok(())
+    }
+
+    /// Returns the changes to submit. A restarted gateway would never withdraw a route that its log
+    /// lacks, so an announcement counts as a withdrawal until its claim is durable.
+    fn record_changes(
+        &mut self,
+        changes: Vec<PlannedChange>,
+        claims: &mut Claims,
+        is_permitted: &impl Fn(Prefix, Option<&Route>) -> bool,
+    ) -> Vec<PlannedChange> {
+        let previous_claims = Vec::from_iter(
+            changes
+                .iter()
+                .map(|change| self.claim_change(change, claims)),
+        );
+        self.save_claims(claims);
+        if self.log.is_complete() {
+            return changes;
+        }
+        let is_withdrawal =
+            |prefix, route: Option<&Route>| route.is_none() && is_permitted(prefix, None);
+        let mut withdrawals = Vec::new();
+        for (change, previous_claim) in changes.into_iter().zip(previous_claims) {
+            let prefix = change.prefix;
+            if change.route.is_none() {
+                withdrawals.push(change);
+                continue;
+            }
+            claims.set_claim(prefix, previous_claim);
+            self.refused_prefixes.insert(prefix);
+            if change.is_difference() {
+                let withdrawal = self.plan_change(prefix, claims, &is_withdrawal);
+                withdrawals
+                    .extend(withdrawal.inspect(|change| _ = self.claim_change(change, claims)));
+                self.rejected_prefixes.remove(&prefix);
+            }
+        }
+        withdrawals
     }
 
     /// A full table refuses a whole request, so the new prefixes that still fit need their own.
@@ -299,28 +342,26 @@ impl Importer {
         None
     }
 
-    fn push_batch(&mut self, batch: &[PlannedChange], claims: &mut Claims) {
-        for PlannedChange {
-            prefix,
-            route,
-            current,
-            ..
-        } in batch
-        {
-            self.in_flight_prefixes.insert(*prefix);
-            let mut claim = claims.get_claim(prefix).clone();
-            if !claim.submitted.contains(route) {
-                claim.submitted.push(route.clone());
-                if claim.certified.is_none() {
-                    claim.operator_id.get_or_insert(self.get_operator_id());
-                }
+    /// Adds `change` to the claim of its prefix, and returns the previous claim.
+    fn claim_change(&self, change: &PlannedChange, claims: &mut Claims) -> Claim {
+        let previous = claims.get_claim(&change.prefix).clone();
+        let mut claim = previous.clone();
+        if !claim.submitted.contains(&change.route) {
+            claim.submitted.push(change.route.clone());
+            if claim.certified.is_none() {
+                claim.operator_id.get_or_insert(self.get_operator_id());
             }
-            if current.is_none() {
-                // The request may be a retry in a later epoch, and so expire later.
-                claim.highest_rank = claim.highest_rank.max((self.view.get_height().epoch, 0));
-            }
-            claims.update_claim(*prefix, claim, &self.view);
         }
+        if change.current.is_none() {
+            // The request may be a retry in a later epoch, and so expire later.
+            claim.highest_rank = claim.highest_rank.max((self.view.get_height().epoch, 0));
+        }
+        claims.update_claim(change.prefix, claim, &self.view);
+        previous
+    }
+
+    fn push_batch(&mut self, batch: &[PlannedChange]) {
+        (self.in_flight_prefixes).extend(batch.iter().map(|change| change.prefix));
         // The change was decided for the entry in `view`, so it must lose to any later one.
         let tag = (Instant::now(), batch.to_vec());
         let epoch = self.view.get_height().epoch;

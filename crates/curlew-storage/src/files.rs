@@ -2,10 +2,10 @@
 
 use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, FileTypeExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 
-use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
+use nix::fcntl::{FallocateFlags, PosixFadviseAdvice, fallocate, posix_fadvise};
 use tempfile::NamedTempFile;
 
 /// The file that `parameter` names cannot be read, parsed or replaced.
@@ -77,6 +77,23 @@ pub fn read_durable(path: &Path) -> io::Result<Vec<u8>> {
         Ok(bytes)
     };
     read_file().map_err(|error| add_path(error, "sync and read", path))
+}
+
+/// Allocates at least `byte_count` bytes behind the end of `file`, which appends can use on a full disk.
+pub fn reserve_space(file: &File, byte_count: u64) -> io::Result<()> {
+    /// Allocating in steps of this size keeps the file in few extents.
+    const STEP_BYTES: u64 = 1 << 20;
+    let start = file.metadata()?.len();
+    let length = (start + byte_count).next_multiple_of(STEP_BYTES) - start;
+    let flags = FallocateFlags::FALLOC_FL_KEEP_SIZE;
+    Ok(fallocate(file, flags, start as _, length as _)?)
+}
+
+/// Whether `path` still names the open `file`.
+pub fn has_path(file: &File, path: &Path) -> bool {
+    let get_id = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+    (file.metadata().map(get_id))
+        .is_ok_and(|id| fs::metadata(path).is_ok_and(|other| get_id(other) == id))
 }
 
 /// Reads a UTF-8 file and removes a leading byte order mark.

@@ -1,3 +1,6 @@
+use std::fs;
+use std::path::Path;
+
 use curlew_client::VersionTag::{Imported, Restored};
 use curlew_types::encode_borsh;
 use curlew_types::frame::{FileFormat, Framing};
@@ -172,7 +175,7 @@ fn write_log(version: u32, records: &[impl borsh::BorshSerialize]) -> tempfile::
     };
     let frame = Framing::PACKED.encode(&encode_borsh(&records));
     let bytes = [format.encode_header(), frame].concat();
-    std::fs::write(directory.path().join("imported"), bytes).unwrap();
+    fs::write(directory.path().join("imported"), bytes).unwrap();
     directory
 }
 
@@ -331,17 +334,41 @@ fn recover_claims_before_torn_append_and_refuse_damage() {
         log.save_changes(&mut claims).unwrap();
     }
     drop(log);
-    let mut bytes = std::fs::read(&path).unwrap();
-    std::fs::write(&path, &bytes[..bytes.len() - 1]).unwrap();
+    let mut bytes = fs::read(&path).unwrap();
+    fs::write(&path, &bytes[..bytes.len() - 1]).unwrap();
     let claims = ClaimLog::open(directory.path()).unwrap().1;
     assert_eq!(
         Vec::from_iter(claims.iter_prefixes()),
         [parse_prefix("10.2.0.0/16")]
     );
     bytes[80] ^= 1;
-    std::fs::write(&path, bytes).unwrap();
+    fs::write(&path, bytes).unwrap();
     let error = ClaimLog::open(directory.path()).err().unwrap();
     assert!(error.to_string().contains("invalid checksum"), "{error}");
+}
+
+#[test]
+fn store_claims_again_after_removal_of_open_log() {
+    let remove_file: fn(&Path) = |directory| fs::remove_file(directory.join("imported")).unwrap();
+    for remove_log in [remove_file, |directory| {
+        fs::remove_dir_all(directory).unwrap()
+    }] {
+        let parent = tempfile::tempdir().unwrap();
+        let directory = parent.path().join("gateway");
+        let (mut log, mut claims) = ClaimLog::open(&directory).unwrap();
+        let prefix = parse_prefix("10.1.0.0/16");
+        claims.set_claim(
+            prefix,
+            Claim::default().with_certified(build_route("10.0.0.1"), 1),
+        );
+        log.save_changes(&mut claims).unwrap();
+        remove_log(&directory);
+        log.save_changes(&mut claims).unwrap();
+        assert!(ClaimLog::open(&directory).is_err(), "the lock is lost");
+        drop(log);
+        let stored = ClaimLog::open(&directory).unwrap().1;
+        assert_eq!(stored.get_claim(&prefix), claims.get_claim(&prefix));
+    }
 }
 
 #[test]

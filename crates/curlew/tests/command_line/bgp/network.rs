@@ -7,6 +7,9 @@ use std::net::TcpStream;
 use std::path::PathBuf;
 use std::process::Command;
 
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
 use crate::namespace::{run_ip, try_ip};
 use crate::support::{ChildGuard, TestCluster, wait_until};
 
@@ -110,6 +113,10 @@ impl LoggedProcess {
             .current_dir(self.log_path.parent().unwrap())
             .output();
         String::from_utf8_lossy(&output.unwrap().stdout).into()
+    }
+
+    pub fn send_signal(&self, signal: Signal) {
+        kill(Pid::from_raw(self.process.0.id() as i32), signal).unwrap();
     }
 
     #[track_caller]

@@ -1,5 +1,7 @@
 //! Lost sessions, restarts and partitions.
 
+use nix::sys::signal::Signal;
+
 use super::network::{
     Bird, Gateway, Routes, build_routes, build_session, create_operator_option, start_network,
     wait_for_next_hops,
@@ -276,33 +278,82 @@ fn export_without_storing_view_and_never_announce_older_one() {
 
 #[test]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-fn import_while_log_cannot_be_written_and_record_routes_later() {
+fn withdraw_while_log_cannot_be_written_and_import_routes_later() {
     if !enter_namespace() {
         return;
     }
     let cluster = start_network();
-    let [withdrawn, kept] = ["172.16.0.0/24", "172.17.0.0/24"];
-    let mut routes = build_routes(&[withdrawn, kept].map(|prefix| (prefix, "10.0.0.51", 0)));
+    let [withdrawn, kept, moved, added] = [16, 17, 18, 19].map(|id| format!("172.{id}.0.0/24"));
+    let mut routes =
+        build_routes(&[&withdrawn, &kept, &moved].map(|prefix| (&**prefix, "10.0.0.51", 0)));
     let router = start_router(&cluster, 1, &routes);
-    // The log is first written after a fresh read.
-    cluster.run_testnet("partition 0");
     let gateway = start_gateway(&cluster, 1, "--import");
+    gateway.wait_for_metric("certified_updates_total", 3);
     let directory = &cluster.list_files(cluster.load_config().state_directory, "bgp")[0];
     let log_path = directory.join("10.0.0.1-179/imported");
+    // The gateway replaces a missing log, but not a directory.
+    gateway.process.send_signal(Signal::SIGSTOP);
+    std::fs::remove_file(&log_path).unwrap();
     std::fs::create_dir(&log_path).unwrap();
-    cluster.run_testnet("heal");
-    wait_for_next_hops(&cluster, withdrawn, "10.0.0.51");
-    routes.remove(withdrawn);
+    gateway.process.send_signal(Signal::SIGCONT);
+    routes.remove(&withdrawn);
+    routes.extend(build_routes(
+        &[&moved, &added].map(|prefix| (&**prefix, "10.0.0.52", 0)),
+    ));
     router.announce_routes(&routes);
-    wait_for_next_hops(&cluster, withdrawn, "");
+    wait_for_next_hops(&cluster, &withdrawn, "");
+    wait_for_next_hops(&cluster, &moved, "");
+    gateway.wait_for_metric("pending_changes", 2);
+    assert_eq!(cluster.retry_json("route export --fresh")["route_count"], 1);
     assert!(gateway.get_metric("storage_errors_total") > Some(0));
 
     std::fs::remove_dir(&log_path).unwrap();
-    wait_until("the import log", || log_path.exists().then_some(()));
+    wait_for_next_hops(&cluster, &moved, "10.0.0.52");
+    wait_for_next_hops(&cluster, &added, "10.0.0.52");
     drop((gateway, router));
-    wait_for_next_hops(&cluster, kept, "10.0.0.51");
+    wait_for_next_hops(&cluster, &kept, "10.0.0.51");
     let _gateway = start_gateway(&cluster, 1, "--import --grace-period-s 0");
-    wait_for_next_hops(&cluster, kept, "");
+    for prefix in routes.keys() {
+        wait_for_next_hops(&cluster, prefix, "");
+    }
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+fn import_and_withdraw_across_restarts_on_full_disk() {
+    if !enter_namespace() {
+        return;
+    }
+    let cluster = start_network();
+    let directory = cluster.create_client("full").state_directory;
+    let run_script = |script| {
+        let mut command = std::process::Command::new("sh");
+        let output = command.args(["-c", script]).arg(&directory).output();
+        assert!(output.unwrap().status.success(), "{script}");
+    };
+    let announce_routes = |router: &Bird, indexes: std::ops::Range<u8>| {
+        let build_row = |index| (format!("172.16.{index}.0/24"), ("10.0.0.51".into(), 0));
+        router.announce_routes(&indexes.map(build_row).collect());
+    };
+    run_script("mkdir $0 && mount -t tmpfs -o size=32m tmpfs $0");
+    let router = start_router(&cluster, 1, &Routes::new());
+    let options = "--import --export --config full.toml";
+    let gateway = start_gateway(&cluster, 1, options);
+    announce_routes(&router, 0..1);
+    gateway.wait_for_metric("certified_updates_total", 1);
+    gateway.wait_for_metric("pending_changes", 0);
+    drop(gateway);
+
+    run_script("! cp /dev/zero $0");
+    announce_routes(&router, 0..200);
+    start_gateway(&cluster, 1, options).wait_for_metric("certified_updates_total", 199);
+    announce_routes(&router, 200..201);
+    let gateway = start_gateway(&cluster, 1, options);
+    gateway.process.wait_for_log("received End-of-RIB", 2);
+    wait_for_next_hops(&cluster, "172.16.200.0/24", "10.0.0.51");
+    wait_for_next_hops(&cluster, "172.16.0.0/24", "");
+    gateway.wait_for_metric("pending_changes", 0);
+    assert_eq!(cluster.retry_json("route export --fresh")["route_count"], 1);
 }
 
 #[test]
@@ -374,15 +425,28 @@ fn start_on_full_disk_and_never_announce_older_view() {
 
 #[test]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-#[should_panic(expected = "the drained next hop returns")]
 fn fail_drain_of_route_that_stopped_gateway_holds_back() {
+    if enter_namespace() {
+        check_drain_of_route_that_stopped_gateway_holds_back("");
+    }
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+#[should_panic(expected = "the drained next hop returns")]
+fn fail_drain_of_route_that_stopped_gateway_of_other_state_directory_holds_back() {
     enter_namespace_or_panic("the drained next hop returns");
+    check_drain_of_route_that_stopped_gateway_holds_back("--config other.toml");
+}
+
+fn check_drain_of_route_that_stopped_gateway_holds_back(drain_options: &str) {
     let cluster = start_network();
+    cluster.create_client("other");
     let prefix = "172.16.0.0/24";
     cluster.retry_json(&format!("route add {prefix} --next-hop 10.0.0.51"));
     let _router = start_router(&cluster, 1, &build_routes(&[(prefix, "10.0.0.51", 10)]));
     start_gateway(&cluster, 1, "--import").wait_for_metric("overridden_routes", 1);
-    let drain = cluster.run_command("route drain 10.0.0.51");
+    let drain = cluster.run_command(&format!("route drain 10.0.0.51 {drain_options}"));
     let _gateway = start_gateway(&cluster, 1, "--import");
     wait_for_next_hops(&cluster, prefix, "10.0.0.51");
     assert_eq!(drain.status.code(), Some(8), "the drained next hop returns");
@@ -390,9 +454,53 @@ fn fail_drain_of_route_that_stopped_gateway_holds_back() {
 
 #[test]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-#[should_panic(expected = "the unrecorded route stays")]
+fn count_only_routes_that_stopped_gateway_writes_after_drain() {
+    if !enter_namespace() {
+        return;
+    }
+    let cluster = start_network();
+    let [withdrawn, stale, other, overridden] =
+        [16, 17, 18, 19].map(|id| format!("172.{id}.0.0/24"));
+    let add_route =
+        |prefix| cluster.retry_json(&format!("route add {prefix} --next-hop 10.0.0.51"));
+    [&withdrawn, &stale, &other].map(add_route);
+    let mut routes = build_routes(&[
+        (&withdrawn, "10.0.0.51", 10),
+        (&stale, "10.0.0.51", 10),
+        (&other, "10.0.0.52", 10),
+        (&overridden, "10.0.0.51", 10),
+    ]);
+    let router = start_router(&cluster, 1, &routes);
+    let gateway = start_gateway(&cluster, 1, "--import");
+    gateway.wait_for_metric("overridden_routes", 3);
+    wait_for_next_hops(&cluster, &overridden, "10.0.0.51");
+    drop(gateway);
+
+    routes.remove(&stale);
+    router.announce_routes(&routes);
+    let gateway = start_gateway(&cluster, 1, "--import");
+    gateway.process.wait_for_log("received End-of-RIB", 2);
+    gateway.wait_for_metric("overridden_routes", 2);
+    routes.remove(&withdrawn);
+    router.announce_routes(&routes);
+    gateway.wait_for_metric("overridden_routes", 1);
+    gateway.wait_for_metric("pending_changes", 0);
+    drop(gateway);
+
+    add_route(&overridden);
+    let result = cluster.run_json("route drain 10.0.0.51", 8);
+    assert_eq!(
+        [&result["certified_count"], &result["imported_count"]],
+        [4, 1]
+    );
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
 fn withdraw_unrecorded_route_after_restart_with_unwritable_log() {
-    enter_namespace_or_panic("the unrecorded route stays");
+    if !enter_namespace() {
+        return;
+    }
     let cluster = start_network();
     let [unrecorded, marker] = ["172.16.0.0/24", "172.17.0.0/24"];
     let router = start_router(&cluster, 1, &build_routes(&[(unrecorded, "10.0.0.51", 0)]));
@@ -403,7 +511,12 @@ fn withdraw_unrecorded_route_after_restart_with_unwritable_log() {
     let log_path = directory.join("10.0.0.1-179/imported");
     std::fs::create_dir(&log_path).unwrap();
     cluster.run_testnet("heal");
-    wait_for_next_hops(&cluster, unrecorded, "10.0.0.51");
+    gateway.wait_for_metric("received_routes", 1);
+    // Two attempts to write the log are 10 s apart, in which the gateway has compared the route.
+    let error_count = gateway.get_metric("storage_errors_total").unwrap();
+    wait_until("two failed writes", || {
+        (gateway.get_metric("storage_errors_total") >= Some(error_count + 2)).then_some(())
+    });
     drop((gateway, router));
     std::fs::remove_dir(&log_path).unwrap();
 

@@ -351,6 +351,58 @@ fn read_files(directory: &TempDir) -> BTreeMap<PathBuf, Vec<u8>> {
     BTreeMap::from_iter(paths.map(|path| (path.clone(), fs::read(path).unwrap())))
 }
 
+/// Returns a directory from before a view that its relay has served, and the server that holds that view.
+async fn restore_old_copy() -> (Fixture, TempDir, Server, View) {
+    let (mut fixture, directory, _) = create_data_directory().await;
+    let old_files = read_files(&directory);
+    let relay = fixture.start_relay(&directory).await;
+    let server = fixture.start_server(1, build_options());
+    let served = fixture.publish_view(&[&server], generate_routes(5, 0..10));
+    wait_for_install(&relay, &served).await;
+    relay.stop().await;
+    (read_files(&directory).into_keys()).for_each(|path| fs::remove_file(path).unwrap());
+    (old_files.iter()).for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    (fixture, directory, server, served)
+}
+
+async fn check_no_older_view(fixture: &Fixture, directory: &TempDir, served: &View) -> Relay {
+    let relay = fixture.start_relay(directory).await;
+    assert!(
+        (relay.get_view()).is_none_or(|view| view.get_height() >= served.get_height()),
+        "the relay serves an older view"
+    );
+    relay
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn serve_no_older_view_from_old_copy_beside_reachable_source() {
+    let (fixture, directory, _server, served) = restore_old_copy().await;
+    let relay = check_no_older_view(&fixture, &directory, &served).await;
+    wait_for_install(&relay, &served).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the relay serves an older view")]
+async fn serve_no_older_view_from_old_copy_without_source() {
+    let (fixture, directory, server, served) = restore_old_copy().await;
+    drop(server);
+    check_no_older_view(&fixture, &directory, &served).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn withhold_view_until_served_height_is_synced() {
+    let ((mut fixture, server), directory) = (start_cluster(), tempdir().unwrap());
+    let relay = fixture.start_relay(&directory).await;
+    // `/dev/null` can be written but not synced. The relay opens the file at its first view.
+    symlink("/dev/null", directory.path().join("served-height")).unwrap();
+    fixture.publish_view(&[&server], Delta::default());
+    wait_until(async || {
+        relay.get_view().is_some() || get_last_error(&relay).await.contains("served-height")
+    })
+    .await;
+    assert!(relay.get_view().is_none(), "the height is not synced");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn refuse_and_keep_files_of_newer_release() {
     let (fixture, directory, views) = create_data_directory().await;

@@ -139,3 +139,56 @@ pub(super) fn poll_probes(step: &mut Step) {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use curlew_table::Table;
+    use curlew_types::Height;
+
+    use super::*;
+
+    /// The simulated links deliver messages one by one. A real link delivers packets, with jitter.
+    #[test]
+    fn allow_enough_time_although_late_acknowledgment_shares_packet_with_padding() {
+        const PACKET_BYTES: usize = 1400;
+        const JITTER: Duration = Duration::from_millis(2);
+        const DELTA_BYTES: usize = 1 << 20;
+        for bits_per_second in [1e6, 2e6, 4e6] {
+            let compute_duration =
+                |byte_count| Duration::from_secs_f64(8.0 * byte_count as f64 / bits_per_second);
+            let mut bandwidth = Bandwidth::default();
+            let probe = Probe {
+                id: 0,
+                started_at: Duration::ZERO,
+                is_acknowledged: false,
+                chunk_timeout: None,
+            };
+            bandwidth.probes.insert(1, probe);
+            let acknowledged_at = compute_duration(PACKET_BYTES) + JITTER;
+            let padding = Reply::Padding([0; PADDING_BYTES].as_slice().into());
+            for (now, reply) in [
+                (acknowledged_at, Reply::Pending),
+                (
+                    compute_duration(PADDING_BYTES).max(acknowledged_at),
+                    padding,
+                ),
+            ] {
+                let context = Context {
+                    now,
+                    height: Height::default(),
+                    table: &Table::default(),
+                    view: None,
+                    peers: NodeSet::from_node(1),
+                    is_urgent: false,
+                };
+                bandwidth.handle_reply(&context, 1, 0, &reply);
+            }
+            let timeout = bandwidth.get_timeout(NodeSet::from_node(1), DELTA_BYTES);
+            let expected = compute_duration(DELTA_BYTES)..MAX_TIMEOUT;
+            assert!(
+                expected.contains(&timeout),
+                "timeout is {timeout:?} at {bits_per_second} bit/s, expected {expected:?}"
+            );
+        }
+    }
+}

@@ -67,6 +67,32 @@ fn withdraw_published_view_when_disk_turns_out_old() -> Result<()> {
 }
 
 #[test]
+#[should_panic(expected = "the node serves an older view")]
+fn serve_no_older_view_from_old_disk_without_peers() {
+    let restart_with_old_disk = || -> Result<_> {
+        let (mut simulator, proposer) = start_cluster(Config::new(4, 2))?;
+        let [node] = select_others(&simulator, proposer);
+        let nodes = NodeSet::from_node(node);
+        let get_published_height =
+            |simulator: &Simulator| Some(simulator.get_published_view(node)?.get_height());
+        simulator.apply_fault(nodes, Fault::SaveDisk)?;
+        let served = commit_update(&mut simulator, proposer, TIMEOUT)?.get_height();
+        simulator.wait_until(TIMEOUT, |simulator| {
+            get_published_height(simulator) >= Some(served)
+        })?;
+        simulator.apply_fault(nodes, Fault::Isolate)?;
+        restart_nodes(&mut simulator, nodes, Fault::DamageDisk(DiskFault::Old))?;
+        simulator.run_for(TIMEOUT)?;
+        Ok((served, get_published_height(&simulator)))
+    };
+    let (served, published) = restart_with_old_disk().unwrap();
+    assert!(
+        published.is_none_or(|height| height >= served),
+        "the node serves an older view"
+    );
+}
+
+#[test]
 fn name_lost_disks_and_remedy_when_too_few_nodes_can_vote() -> Result<()> {
     let (mut simulator, proposer) = start_cluster(Config::new(7, 3))?;
     let lost = NodeSet::from_iter(select_others::<3>(&simulator, proposer));

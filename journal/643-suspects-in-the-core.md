@@ -26,3 +26,6 @@ But this attacker can make Δ grow by signing term votes (entry 514), so the rul
 
 It does so after 2 s in which no peer has shown it a newer certificate, as `withdraw_published_view_when_disk_turns_out_old` shows. Its disk and its inputs are then exactly those of a node that was
 stopped when the copy was made, and restarts in a cut region. P4 requires that node to serve reads. The answer carries its true age, and clients refuse a height below one that they have seen.
+
+A second reader (a model) looked for a part that can be fixed, and found none. While newer certificates or chunks arrive, the node keeps waiting (`withhold_reads_of_old_disk_while_fresh_certificates_arrive`), and a certificate with a forgotten vote withdraws the view.
+Once they stop, the node cannot know that it ever served the newer view. The case breaks N3 as written, so `serve_no_older_view_from_old_disk_without_peers` is an expected failure.

@@ -7,6 +7,6 @@
 **Fix.** Until its second view, a relay or a gateway also uses the time that its source reports with each certificate. A slow clock beside an honest source gives the same inputs as a correct clock beside a lying one,
 and a cut-off region has fewer than f + 1 nodes to ask. So one of the two errors must remain, and too high an age is the safer one. A relay is never ready in that period, so a liar cannot change its readiness.
 
-**No fix exists** without any source, or for an old copy of a whole directory (499).
+**No fix exists** without any source. An old copy of a whole directory is in [882](882-an-old-copy-of-a-relays-directory.md).
 
 **Test.** `report_age_of_cut_off_source_after_start_with_slow_clock`.

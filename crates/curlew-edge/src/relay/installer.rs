@@ -6,18 +6,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_client::Connector;
-use curlew_client::follower::Follower;
+use curlew_client::follower::{Follower, FollowerStatus};
 use curlew_server::build_initial_adoption;
 use curlew_storage::view_store::ViewStore;
 use curlew_types::{Adoption, Height, View};
+use tokio::sync::{oneshot, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::State;
 
 /// Pause after a failed write. The retry of a view writes a whole snapshot.
 pub(super) const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// A starting relay serves its stored view once its sources have sent no chunk for this long.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
+/// Limit on the whole wait, which a faulty source could otherwise extend.
+const MAX_CATCH_UP_DURATION: Duration = Duration::from_secs(30);
 
 /// The key of the view's files in [`State::storage_errors`].
 const SUBJECT: &str = "the view";
@@ -29,35 +35,31 @@ pub(super) struct Installer {
     needs_new_view: bool,
     /// An upper bound of the heights that a damaged store has lost. `None` until a fresh read gives one.
     served_height: Option<Height>,
+    /// Set while intact stored views are withheld, since the directory may be an old copy.
+    /// Dropping it tells the receiver that the wait has ended.
+    catch_up: Option<oneshot::Sender<()>>,
     /// The newest view whose write failed, and the time of the next attempt.
     unstored: Option<(Adoption, Instant)>,
 }
 
 impl Installer {
-    /// Serves the view of `store`.
-    pub async fn new(state: Arc<State>, store: ViewStore) -> io::Result<Self> {
+    /// Drops `catch_up` once it serves the view of `store` or a later one, or at once without such a view.
+    pub fn new(state: Arc<State>, store: ViewStore, catch_up: oneshot::Sender<()>) -> Self {
         if let Some(damage) = store.get_damage() {
             let message =
                 format!("the stored view is damaged: {damage}; waiting for a newly certified view");
             tracing::error!("{message}");
             state.storage_errors.lock().insert(SUBJECT, message);
         }
-        let installer = Self {
+        let is_intact = store.get_view().is_some() && store.get_damage().is_none();
+        Self {
             state,
             needs_new_view: store.get_damage().is_some(),
             served_height: store.get_served_height(),
+            catch_up: is_intact.then_some(catch_up),
             store,
             unstored: None,
-        };
-        installer
-            .run_blocking(|installer| {
-                if let Some(view) = installer.store.get_view()
-                    && !installer.needs_new_view
-                {
-                    installer.serve_view(build_initial_adoption(view.clone()), false);
-                }
-            })
-            .await
+        }
     }
 
     pub async fn install_views(
@@ -67,6 +69,8 @@ impl Installer {
         shutdown: CancellationToken,
     ) -> io::Result<()> {
         let mut fresh_height = pin!(wait_for_fresh_height(connector, Arc::clone(&self.state)));
+        let stall = wait_for_stall(follower.watch_status());
+        let mut stall = pin!(timeout(MAX_CATCH_UP_DURATION, stall));
         loop {
             let retry_at = self.unstored.as_ref().map(|(_, retry_at)| *retry_at);
             let adoption = tokio::select! {
@@ -80,8 +84,17 @@ impl Installer {
                     self.served_height = Some(height);
                     None
                 }
-                // The follower's status reports its errors.
-                result = follower.receive_adoption() => result.ok(),
+                _ = &mut stall, if self.catch_up.is_some() => {
+                    self = self.run_blocking(Self::end_catch_up).await?;
+                    None
+                }
+                result = follower.receive_adoption() => {
+                    // No source has a view. The follower's status reports the error.
+                    if result.is_err() && self.catch_up.is_some() {
+                        self = self.run_blocking(Self::end_catch_up).await?;
+                    }
+                    result.ok()
+                }
             };
             match (adoption, &mut self.unstored) {
                 (Some(adoption), Some((unstored, _))) => *unstored = adoption,
@@ -124,9 +137,23 @@ impl Installer {
             return;
         }
         let view = adoption.view.clone();
-        self.serve_view(adoption, true);
+        if self.catch_up.is_none() {
+            self.serve_view(adoption, true);
+        } else {
+            self.state.freshness.record_view(&view);
+            if self.state.freshness.is_after_start(&view) {
+                self.end_catch_up();
+            }
+        }
         let age = self.state.freshness.get_age(&view);
         self.state.metrics.install_age.observe(age.as_secs_f64());
+    }
+
+    fn end_catch_up(&mut self) {
+        if let Some(view) = self.store.get_view() {
+            self.serve_view(build_initial_adoption(view.clone()), false);
+        }
+        self.catch_up = None;
     }
 
     fn serve_view(&self, adoption: Adoption, is_from_source: bool) {
@@ -143,6 +170,18 @@ impl Installer {
             self.state.freshness.record_view(&view);
         }
         self.state.views.send_replace(Some(view));
+    }
+}
+
+/// Returns after `CATCH_UP_TIMEOUT` without a chunk.
+async fn wait_for_stall(status: watch::Receiver<FollowerStatus>) {
+    let mut chunk_bytes = 0;
+    loop {
+        sleep(CATCH_UP_TIMEOUT).await;
+        let previous_bytes = std::mem::replace(&mut chunk_bytes, status.borrow().chunk_bytes);
+        if chunk_bytes == previous_bytes {
+            return;
+        }
     }
 }
 

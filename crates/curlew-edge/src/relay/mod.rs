@@ -147,8 +147,16 @@ pub struct Relay {
 }
 
 impl Relay {
-    /// Returns once the stored view, if any, is served. It does not wait for a node.
-    pub async fn start(mut config: RelayConfig) -> Result<Self> {
+    /// Returns once the stored view, if any, or a later one is served. It needs no node, but first
+    /// catches up with a reachable source, for up to 30 s.
+    pub async fn start(config: RelayConfig) -> Result<Self> {
+        let (relay, catch_up) = Self::start_tasks(config).await?;
+        catch_up.await.ok();
+        Ok(relay)
+    }
+
+    /// Also returns a channel that closes when [`Self::start`] would return.
+    async fn start_tasks(mut config: RelayConfig) -> Result<(Self, oneshot::Receiver<()>)> {
         config.follower.chunk_directory = Some(config.data_directory.clone());
         let connector = config.follower.get_connector().clone();
         let http_listener = bind_listener("HTTP", config.http_listen).await?;
@@ -226,7 +234,8 @@ impl Relay {
             relay.spawn_task(server);
             relay.grpc_address = Some(address);
         }
-        let installer = Installer::new(Arc::clone(&state), store).await?;
+        let (catch_up_sender, catch_up) = oneshot::channel();
+        let installer = Installer::new(Arc::clone(&state), store, catch_up_sender);
         relay
             .tasks
             .spawn(installer.install_views(follower, connector, relay.shutdown.clone()));
@@ -239,7 +248,7 @@ impl Relay {
             relay.spawn_task(serve_http(listener, http::build_router(state)));
             relay.http_address = Some(address);
         }
-        Ok(relay)
+        Ok((relay, catch_up))
     }
 
     /// The installed view, which is on disk.
@@ -325,13 +334,14 @@ impl Drop for Relay {
 
 /// Runs a relay until SIGTERM or SIGINT, or until one of its tasks fails.
 ///
-/// Once all ports are bound, one line that starts with `listening` goes to standard output.
+/// Once all ports are bound and a stored view is served, one line that starts with `listening` goes
+/// to standard output.
 pub async fn run_edge(config: RelayConfig) -> Result<()> {
     let (mut terminate, mut interrupt) = (
         signal(SignalKind::terminate())?,
         signal(SignalKind::interrupt())?,
     );
-    let mut relay = Relay::start(config).await?;
+    let (mut relay, catch_up) = Relay::start_tasks(config).await?;
     let addresses = [
         ("http", relay.get_http_address()),
         ("grpc", relay.get_grpc_address()),
@@ -341,7 +351,10 @@ pub async fn run_edge(config: RelayConfig) -> Result<()> {
         .filter_map(|(name, address)| Some(format!(" {name}={}", address?)))
         .collect();
     // Standard output may be a full pipe.
-    std::thread::spawn(move || writeln!(io::stdout(), "listening{addresses}"));
+    std::thread::spawn(move || {
+        catch_up.blocking_recv().ok();
+        writeln!(io::stdout(), "listening{addresses}")
+    });
     tokio::select! {
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}

@@ -21,7 +21,7 @@ use crate::retry::STORE_RETRY_INTERVAL;
 const FORMAT: FileFormat = FileFormat {
     name: "BGP import log",
     magic: *b"CURLEWBG",
-    version: 3,
+    version: 4,
 };
 const FILE_NAME: &str = "imported";
 /// Disk space that stays allocated behind the log's end: the records of about 80,000 changes.
@@ -224,11 +224,16 @@ fn compute_filter_bits(route: &Route) -> [u64; 4] {
     (crc32fast::hash(&encode_borsh(route)).to_le_bytes()).map(|byte| 1 << (byte % 64))
 }
 
+/// A prefix with its claim and its overridden route.
+type Record = (Prefix, Claim, Option<Route>);
+
 /// The importer writes the claims, and the exporter reads them.
 #[derive(Default)]
 pub struct Claims {
     by_prefix: BTreeMap<Prefix, Claim>,
-    unsaved_records: Vec<(Prefix, Claim)>,
+    /// The peer's routes that yield to another writer's. The table does not show them to a drain.
+    overridden_routes: BTreeMap<Prefix, Route>,
+    unsaved_prefixes: BTreeSet<Prefix>,
     /// The prefixes whose claim has changed, while an exporter runs.
     pub changed_prefixes: Option<BTreeSet<Prefix>>,
 }
@@ -253,11 +258,46 @@ impl Claims {
             self.by_prefix.insert(prefix, claim.clone())
         };
         if previous.unwrap_or_default() != claim {
-            self.unsaved_records.push((prefix, claim));
+            self.unsaved_prefixes.insert(prefix);
             if let Some(prefixes) = &mut self.changed_prefixes {
                 prefixes.insert(prefix);
             }
         }
+    }
+
+    pub fn set_overridden_route(&mut self, prefix: Prefix, route: Option<&Route>) {
+        if self.overridden_routes.get(&prefix) != route {
+            match route {
+                Some(route) => self.overridden_routes.insert(prefix, route.clone()),
+                None => self.overridden_routes.remove(&prefix),
+            };
+            self.unsaved_prefixes.insert(prefix);
+        }
+    }
+
+    /// The routes that the peer may have announced last.
+    pub fn iter_announced_routes(&self, prefix: &Prefix) -> impl Iterator<Item = &Route> {
+        let overridden = self.overridden_routes.get(prefix);
+        let claimed = self.get_claim(prefix).iter_routes();
+        (overridden.into_iter()).chain(claimed.filter(move |_| overridden.is_none()))
+    }
+
+    fn count_records(&self) -> usize {
+        self.by_prefix.len() + self.overridden_routes.len()
+    }
+
+    /// Encodes the [`Record`] of each of `prefixes`.
+    fn encode_frame(&self, prefixes: &BTreeSet<Prefix>) -> Vec<u8> {
+        let get_record = |prefix| {
+            (
+                prefix,
+                self.get_claim(prefix),
+                self.overridden_routes.get(prefix),
+            )
+        };
+        Framing::PACKED.encode(&encode_borsh(&Vec::from_iter(
+            prefixes.iter().map(get_record),
+        )))
     }
 
     /// Sets a claim that follows from `view`, with the rank of the prefix in it.
@@ -282,10 +322,11 @@ impl Claims {
         (self.by_prefix.iter())
             .filter(|(_, claim)| claim.certified.is_some() || !claim.submitted.is_empty())
             .map(|(prefix, _)| *prefix)
+            .chain(self.overridden_routes.keys().copied())
     }
 }
 
-/// Frames of `(Prefix, Claim)` records. The last record of a prefix counts.
+/// Frames of [`Record`]s. The last record of a prefix counts.
 pub struct ClaimLog {
     path: PathBuf,
     /// `None` while the log needs a snapshot: it is missing or of an earlier format, or its tail
@@ -320,11 +361,11 @@ impl ClaimLog {
     /// Makes every change of `claims` durable. After a failure it does nothing for
     /// `STORE_RETRY_INTERVAL`, and then writes all claims.
     pub fn save_changes(&mut self, claims: &mut Claims) -> io::Result<()> {
-        let records = std::mem::take(&mut claims.unsaved_records);
+        let prefixes = std::mem::take(&mut claims.unsaved_prefixes);
         if Instant::now() < self.retry_at {
             return Ok(());
         }
-        let result = self.write_records(&records, claims);
+        let result = self.write_records(&prefixes, claims);
         self.file.take_if(|file| !files::has_path(file, &self.path));
         if result.is_err() && self.file.is_none() {
             self.retry_at = Instant::now() + STORE_RETRY_INTERVAL;
@@ -332,22 +373,22 @@ impl ClaimLog {
         result
     }
 
-    fn write_records(&mut self, records: &[(Prefix, Claim)], claims: &Claims) -> io::Result<()> {
+    fn write_records(&mut self, prefixes: &BTreeSet<Prefix>, claims: &Claims) -> io::Result<()> {
         let Some(mut file) = (self.file.take()).filter(|file| files::has_path(file, &self.path))
         else {
             return self.write_snapshot(claims);
         };
-        if !records.is_empty() {
-            (file.write_all(&Framing::PACKED.encode(&encode_borsh(&records))))
+        if !prefixes.is_empty() {
+            (file.write_all(&claims.encode_frame(prefixes)))
                 .and_then(|()| file.sync_data())
                 .map_err(|error| files::add_path(error, "write", &self.path))?;
             files::reserve_space(&file, RESERVED_BYTES).ok();
         }
         self.file = Some(file);
-        self.record_count += records.len();
-        if self.record_count > 4 * claims.by_prefix.len() + COMPACTION_RECORD_COUNT {
+        self.record_count += prefixes.len();
+        if self.record_count > 4 * claims.count_records() + COMPACTION_RECORD_COUNT {
             // If the snapshot does not fit, the appends go on until the next attempt.
-            self.record_count = 4 * claims.by_prefix.len();
+            self.record_count = 4 * claims.count_records();
             self.write_snapshot(claims)?;
         }
         Ok(())
@@ -358,12 +399,15 @@ impl ClaimLog {
         if !files::has_path(&self.directory_lock, directory) {
             self.directory_lock = files::lock_data_directory(directory)?;
         }
-        let frame = Framing::PACKED.encode(&encode_borsh(&Vec::from_iter(&claims.by_prefix)));
+        let prefixes = claims
+            .iter_prefixes()
+            .chain(claims.overridden_routes.keys().copied());
+        let frame = claims.encode_frame(&prefixes.collect());
         files::write_atomically(&self.path, [FORMAT.encode_header(), frame].concat())?;
         // The replaced file releases its space first.
         self.file = None;
         self.file = Some(open_for_append(&self.path)?);
-        self.record_count = claims.by_prefix.len();
+        self.record_count = claims.count_records();
         Ok(())
     }
 }
@@ -374,6 +418,11 @@ fn open_for_append(path: &Path) -> io::Result<File> {
     // Without the reserve, a full disk only stops the announcements earlier.
     files::reserve_space(&file, RESERVED_BYTES).ok();
     Ok(file)
+}
+
+/// Reads the claims in `directory` without its lock. The log may end in an unfinished append.
+pub fn read_claims(directory: &Path) -> io::Result<Claims> {
+    Ok(read_log(&directory.join(FILE_NAME))?.claims)
 }
 
 #[derive(Default)]
@@ -407,10 +456,11 @@ fn decode_log(bytes: &[u8]) -> io::Result<StoredLog> {
         let records = match format.version {
             1 => decode_version_1(payload)?,
             2 => decode_version_2(payload)?,
+            3 => decode_version_3(payload)?,
             _ => borsh::from_slice(payload)?,
         };
         record_count += records.len();
-        for (prefix, mut claim) in records {
+        for (prefix, mut claim, overridden_route) in records {
             if format.version == 1 {
                 // Only an earlier record shows that the gateway has submitted `certified` itself.
                 let previous = claims.get_claim(&prefix);
@@ -422,7 +472,8 @@ fn decode_log(bytes: &[u8]) -> io::Result<StoredLog> {
                     }));
             }
             claims.set_claim(prefix, claim);
-            claims.unsaved_records.clear();
+            claims.set_overridden_route(prefix, overridden_route.as_ref());
+            claims.unsaved_prefixes.clear();
         }
     }
     Ok(StoredLog {
@@ -432,20 +483,20 @@ fn decode_log(bytes: &[u8]) -> io::Result<StoredLog> {
     })
 }
 
-fn decode_version_1(payload: &[u8]) -> io::Result<Vec<(Prefix, Claim)>> {
+fn decode_version_1(payload: &[u8]) -> io::Result<Vec<Record>> {
     let build_record = |(prefix, certified, submitted)| {
         let claim = Claim {
             certified,
             submitted,
             ..Claim::default()
         };
-        (prefix, claim)
+        (prefix, claim, None)
     };
     let records: Vec<_> = borsh::from_slice(payload)?;
     Ok(records.into_iter().map(build_record).collect())
 }
 
-fn decode_version_2(payload: &[u8]) -> io::Result<Vec<(Prefix, Claim)>> {
+fn decode_version_2(payload: &[u8]) -> io::Result<Vec<Record>> {
     let build_record = |(prefix, certified, submitted, earlier, operator_id)| {
         let claim = Claim {
             certified,
@@ -454,8 +505,16 @@ fn decode_version_2(payload: &[u8]) -> io::Result<Vec<(Prefix, Claim)>> {
             operator_id,
             ..Claim::default()
         };
-        (prefix, claim)
+        (prefix, claim, None)
     };
     let records: Vec<_> = borsh::from_slice(payload)?;
     Ok(records.into_iter().map(build_record).collect())
+}
+
+fn decode_version_3(payload: &[u8]) -> io::Result<Vec<Record>> {
+    let records: Vec<_> = borsh::from_slice(payload)?;
+    Ok((records
+        .into_iter()
+        .map(|(prefix, claim)| (prefix, claim, None)))
+    .collect())
 }

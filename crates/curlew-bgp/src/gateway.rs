@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::GatewayConfig;
 use crate::claims::{ClaimLog, Claims};
+use crate::directories::get_gateways_directory;
 use crate::handshake::{Connection, HANDSHAKE_TIMEOUT, Parameters, has_notification, open_session};
 use crate::import::{Importer, wait_for_fresh_view};
 use crate::known_routes::KnownRoutes;
@@ -36,9 +37,8 @@ pub async fn run_gateway(
     client: Client,
     client_config: &ClientConfig,
 ) -> Result<Infallible> {
-    let directory = client_config.state_directory.join(format!(
-        "{}.bgp/{}-{}",
-        client.get_cluster().get_file().cluster_id,
+    let directory = get_gateways_directory(&client).join(format!(
+        "{}-{}",
         config.peer.ip(),
         config.listen.unwrap_or(config.peer).port(),
     ));

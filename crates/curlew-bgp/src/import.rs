@@ -288,15 +288,18 @@ impl Importer {
             self.rejected_prefixes.insert(prefix);
             announcement = None;
         }
+        let announced = match &announcement {
+            Some(Announcement::Stale { .. }) => return None,
+            Some(Announcement::Current(route)) => Some(route),
+            None => None,
+        };
         let (claim, operator_id) = (claims.get_claim(&prefix), self.get_operator_id());
+        let action = select_action(announcement.clone(), claim, current.as_ref(), operator_id);
+        claims.set_overridden_route(prefix, announced.filter(|_| action == Action::Yield));
+        let claim = claims.get_claim(&prefix);
         let (view, writer) = (&self.view, self.pipeline.get_writer());
-        match select_action(announcement.clone(), claim, current.as_ref(), operator_id) {
+        match action {
             Action::Keep | Action::Yield => {
-                let announced = match &announcement {
-                    Some(Announcement::Stale { .. }) => return None,
-                    Some(Announcement::Current(route)) => Some(route),
-                    None => None,
-                };
                 self.overridden_prefixes.extend(announced.map(|_| prefix));
                 claims.update_claim(
                     prefix,

@@ -263,6 +263,19 @@ fn withdraw_late_request_that_replaces_equal_manual_route() {
 }
 
 #[test]
+fn read_claims_of_version_3() {
+    let prefix = parse_prefix("10.1.0.0/16");
+    let claim = Claim::default().with_certified(build_route("10.0.0.1"), 1);
+    let directory = write_log(3, &[(prefix, &claim)]);
+    // The first iteration rewrites the file.
+    for _ in 0..2 {
+        let (mut log, mut claims) = ClaimLog::open(directory.path()).unwrap();
+        log.save_changes(&mut claims).unwrap();
+        assert_eq!(*claims.get_claim(&prefix), claim);
+    }
+}
+
+#[test]
 fn read_claims_of_version_2() {
     let prefix = parse_prefix("10.1.0.0/16");
     let claim = Claim {

@@ -126,7 +126,7 @@ impl Client {
         Self::open(connector, &config.state_directory, false)
     }
 
-    pub(crate) fn get_state_directory(&self) -> &Path {
+    pub fn get_state_directory(&self) -> &Path {
         &self.0.state_directory
     }
 

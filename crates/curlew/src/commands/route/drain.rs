@@ -80,6 +80,7 @@ pub async fn drain_next_hop(
             .collect()
     };
     let mut rewrite = Rewrite::read_table(options, arguments.dry_run).await?;
+    rewrite.drained_next_hop = Some(arguments.next_hop);
     let table = rewrite.get_view().get_table();
     let mut routes: BTreeMap<_, _> = (find_routes(table).iter())
         .map(|(prefix, route)| Ok((*prefix, arguments.drain_route(route)?)))

@@ -1,6 +1,7 @@
 //! Writes that derive from a fresh read and yield to concurrent changes: `drain` and `revert`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -15,7 +16,7 @@ use tokio::time::Instant;
 
 use super::bulk::submit_changes;
 use super::plan::{Plan, Refusal};
-use super::{format_prefixes, open_writer};
+use super::{format_prefixes, has_next_hop, open_writer};
 use crate::exit::Failure;
 use crate::{GlobalOptions, output};
 
@@ -35,6 +36,8 @@ pub struct Rewrite {
     /// Whether an earlier command of the `state_directory` was still writing at the read.
     has_earlier_writes: bool,
     queue_lock: Option<QueueLock>,
+    /// No gateway should write a route with this next hop in place of a withdrawn one.
+    pub drained_next_hop: Option<IpAddr>,
     json: bool,
 }
 
@@ -63,6 +66,7 @@ impl Rewrite {
             selected_entries: BTreeMap::new(),
             has_earlier_writes,
             queue_lock,
+            drained_next_hop: None,
             client,
             writer,
             watch,
@@ -243,6 +247,20 @@ impl Rewrite {
                 remaining.remove(&change.prefix);
             }
         }
+        // A stopped gateway has not written the routes that these withdrawals release.
+        let released_prefixes = (withdrawals.clone().map(|change| change.prefix))
+            .filter(|prefix| {
+                table
+                    .get_entry(prefix)
+                    .is_none_or(|entry| entry.route.is_none())
+            })
+            .collect();
+        let released_prefixes = &released_prefixes - &BTreeSet::from_iter(imported_prefixes);
+        let imported_count = imported_count
+            + (self.drained_next_hop).map_or(0, |next_hop| {
+                count_returning_routes(&self.client, &released_prefixes, next_hop)
+            });
+        fields["imported_count"] = json!(imported_count);
         let (tied_prefixes, remaining_count) = (progress.find_ties(table), remaining.len());
         let (certified_count, superseded_count) =
             (progress.certified_count, progress.superseded_count);
@@ -296,6 +314,26 @@ impl Rewrite {
         }
         Ok(())
     }
+}
+
+/// Counts the `prefixes` that a gateway of this `state_directory` will write with `next_hop`.
+fn count_returning_routes(client: &Client, prefixes: &BTreeSet<Prefix>, next_hop: IpAddr) -> usize {
+    let result = curlew_bgp::find_announced_prefixes(client, prefixes, |route| {
+        has_next_hop(route, next_hop)
+    });
+    let prefixes = result.unwrap_or_else(|error| {
+        output::print_notice(format!(
+            "warning: a stopped BGP gateway may restore {next_hop}: {error}"
+        ));
+        BTreeSet::new()
+    });
+    if !prefixes.is_empty() {
+        output::print_notice(format!(
+            "warning: the router of a BGP gateway announces {} via {next_hop}",
+            format_prefixes(&Vec::from_iter(prefixes.iter().copied()))
+        ));
+    }
+    prefixes.len()
 }
 
 /// A gateway yields to another writer's route, but not to a withdrawal or to an earlier route of its own.

@@ -463,7 +463,9 @@ fn count_only_routes_that_stopped_gateway_writes_after_drain() {
         [16, 17, 18, 19].map(|id| format!("172.{id}.0.0/24"));
     let add_route =
         |prefix| cluster.retry_json(&format!("route add {prefix} --next-hop 10.0.0.51"));
-    [&withdrawn, &stale, &other].map(add_route);
+    for prefix in [&withdrawn, &stale, &other] {
+        add_route(prefix);
+    }
     let mut routes = build_routes(&[
         (&withdrawn, "10.0.0.51", 10),
         (&stale, "10.0.0.51", 10),

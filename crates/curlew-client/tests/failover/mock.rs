@@ -1,9 +1,10 @@
 //! gRPC servers that share one table and certify it with every node's key. Each can misbehave.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use curlew_client::{Client, Connector, get_unix_time_us};
+use curlew_rpc::proto::cluster_files_server::{ClusterFiles, ClusterFilesServer};
 use curlew_rpc::proto::updates_server::{Updates, UpdatesServer};
 use curlew_rpc::proto::views_server::{Views, ViewsServer};
 use curlew_rpc::proto::*;
@@ -11,7 +12,7 @@ use curlew_rpc::tls::{self, ClientAuthority, Credential};
 use curlew_table::{Prefix, Proof, Table};
 use curlew_types::genesis::{Generated, Spec, generate_cluster};
 use curlew_types::{
-    Header, Height, NodeIndex, PartialCertificate, RequestId, View, Vote, WireRequest,
+    Cluster, Header, Height, NodeIndex, PartialCertificate, RequestId, View, Vote, WireRequest,
     encode_borsh, verify_certificate, verify_request,
 };
 use futures::stream::{self, BoxStream};
@@ -46,6 +47,9 @@ pub struct MockCluster {
     pub generated: Generated,
     pub credential: Credential,
     pub state_directory: TempDir,
+    cluster: Mutex<Arc<Cluster>>,
+    /// When each node claims to have received the newest cluster file.
+    epoch_starts: Mutex<Vec<Instant>>,
     views: Mutex<Vec<View>>,
     behaviors: Mutex<Vec<Behavior>>,
     clock_offsets_us: Mutex<Vec<i64>>,
@@ -69,8 +73,11 @@ impl MockCluster {
                 .collect(),
             ..Spec::new(listeners.len())
         };
+        let generated = generate_cluster(&spec, &mut rand::rng()).unwrap();
         let mock = Arc::new(Self {
-            generated: generate_cluster(&spec, &mut rand::rng()).unwrap(),
+            cluster: Mutex::new(Arc::new(generated.cluster.clone())),
+            epoch_starts: Mutex::new(vec![Instant::now(); listeners.len()]),
+            generated,
             credential: authority.issue_credential("client").unwrap(),
             state_directory: tempfile::tempdir().unwrap(),
             views: Mutex::default(),
@@ -98,6 +105,7 @@ impl MockCluster {
             });
             let server = Server::builder()
                 .add_service(UpdatesServer::from_arc(Arc::clone(&service)))
+                .add_service(ClusterFilesServer::from_arc(Arc::clone(&service)))
                 .add_service(ViewsServer::from_arc(service));
             tokio::spawn(server.serve_with_incoming(streams));
         }
@@ -134,14 +142,32 @@ impl MockCluster {
         }
     }
 
+    /// Starts epoch 2 with the same nodes.
+    pub fn change_epoch(&self, collects_tombstones: bool) {
+        let first = Arc::clone(&self.cluster.lock());
+        let mut file = first.get_file().clone();
+        (file.epoch, file.previous_hash) = (2, Some(first.get_hash()));
+        file.minimum_request_epoch += u64::from(collects_tombstones);
+        file.add_signature(&self.generated.administrator_keys[0]);
+        *self.cluster.lock() = Arc::new(first.build_successor(file).unwrap());
+        self.set_epoch_start(0..16, Instant::now());
+        self.certify_view(Duration::ZERO, Table::clone);
+    }
+
+    pub fn set_epoch_start(&self, nodes: impl IntoIterator<Item = usize>, start: Instant) {
+        for node in nodes {
+            self.epoch_starts.lock()[node] = start;
+        }
+    }
+
     fn certify_view(&self, age: Duration, change: impl FnOnce(&Table) -> Table) {
-        let cluster = &self.generated.cluster;
+        let cluster = &Arc::clone(&self.cluster.lock());
         let mut views = self.views.lock();
         let table = change(views.last().map_or(&Table::default(), View::get_table));
         let header = Header {
             cluster_hash: cluster.get_hash(),
             height: Height {
-                epoch: 1,
+                epoch: cluster.get_epoch(),
                 term: 1,
                 sequence: views.len() as u64,
             },
@@ -209,7 +235,8 @@ impl MockNode {
             .submissions
             .lock()
             .push((self.node, request.get_id()));
-        let request = verify_request(request, &self.mock.generated.cluster)
+        let cluster = Arc::clone(&self.mock.cluster.lock());
+        let request = verify_request(request, &cluster)
             .map_err(|error| Status::permission_denied(error.to_string()))?;
         if matches!(
             self.get_behavior(),
@@ -275,6 +302,33 @@ impl Updates for MockNode {
                 .and_then(move |request| node.clone().answer_request(request))
                 .boxed(),
         ))
+    }
+}
+
+#[tonic::async_trait]
+impl ClusterFiles for MockNode {
+    async fn get_cluster_file(
+        &self,
+        request: Request<GetClusterFileRequest>,
+    ) -> Reply<GetClusterFileResponse> {
+        if let Behavior::Refuse(code) = self.get_behavior() {
+            return Err(Status::new(code, "mock refusal"));
+        }
+        let cluster = Arc::clone(&self.mock.cluster.lock());
+        let age = self.mock.epoch_starts.lock()[usize::from(self.node)].elapsed();
+        let response = GetClusterFileResponse {
+            cluster_file: encode_borsh(cluster.get_file()).into(),
+            age_us: Some(age.as_micros() as u64),
+        };
+        let has_file = request.get_ref().epoch == cluster.get_epoch();
+        Ok(Response::new(has_file.then_some(response).unwrap_or_default()))
+    }
+
+    async fn add_cluster_file(
+        &self,
+        _: Request<AddClusterFileRequest>,
+    ) -> Reply<AddClusterFileResponse> {
+        Err(Status::unimplemented("AddClusterFile"))
     }
 }
 

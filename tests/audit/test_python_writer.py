@@ -132,10 +132,10 @@ async def test_delayed_write_keeps_its_order_across_epochs(deployment, config, d
     async with Client(config, TIMEOUT_S) as client, Client(later_config) as later_client:
         method = getattr(client, delayed_method)
 
-        async def delay_call(argument):
+        async def delay_call(argument, **options):
             is_waiting.set()
             await may_continue.wait()
-            return await method(argument)
+            return await method(argument, **options)
 
         setattr(client, delayed_method, delay_call)
         write = asyncio.create_task(client.submit_changes({withdrawn: ROUTE, other: ROUTE}))
@@ -456,7 +456,15 @@ async def test_briefly_delayed_call_restores_no_collected_route(deployment, conf
             await earlier
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True)
+async def learn_epoch_from_first_node(deployment, client):
+    async def has_new_epoch():
+        with suppress(Exception):
+            await client.fetch_certificate(client.connections[0], Height())
+        return client.config.cluster.epoch == deployment.cluster.epoch
+
+    await wait_until("the cluster file of the faulty node", has_new_epoch)
+
+
 @run_in_event_loop
 async def test_false_age_of_one_node_expires_no_write(deployment, config, monkeypatch):
     monkeypatch.setattr("curlew.writer.MAX_EPOCH_DELAY_US", HOUR_US)
@@ -473,19 +481,69 @@ async def test_false_age_of_one_node_expires_no_write(deployment, config, monkey
         is_waiting, may_continue = delay_first_call(client)
         write = asyncio.create_task(client.submit_changes({next(PREFIXES): ROUTE}))
         await is_waiting.wait()
-
-        async def has_new_epoch():
-            with suppress(Exception):
-                await client.fetch_certificate(client.connections[0], Height())
-            return client.config.cluster.epoch == deployment.cluster.epoch
-
-        await wait_until("the cluster file of the faulty node", has_new_epoch)
+        await learn_epoch_from_first_node(deployment, client)
         may_continue.set()
         try:
             await write
         except RequestError as error:
             assert "may predate minimum_request_epoch" in str(error)
             pytest.fail("the write has expired")
+
+
+@run_in_event_loop
+async def test_false_age_of_one_node_restores_no_collected_route(deployment, config, monkeypatch):
+    monkeypatch.setattr("curlew.writer.MAX_EPOCH_DELAY_US", HOUR_US)
+    monkeypatch.setattr("curlew.writer.EPOCH_POLL_DELAY_S", 3600)
+
+    async def raise_age(reply):
+        reply.age_us = HOUR_US
+
+    prefix, key_path = next(PREFIXES), deployment.directory / "nodes/0/keys.toml"
+    async with Client(config, TIMEOUT_S) as later_client, run_proxy(config, key_path) as proxy:
+        await retry_write(later_client.read_fresh_certificate)
+        proxy.reply_hooks = {"get_cluster_file": raise_age}
+        async with Client(proxy.config, TIMEOUT_S) as client:
+            is_waiting, may_continue = delay_first_call(client)
+            earlier = asyncio.create_task(client.submit_changes({prefix: ROUTE}))
+            await is_waiting.wait()
+            await write_routes(later_client, {prefix: None})
+            await deployment.change_epoch(
+                f"{deployment.cluster.epoch:064}", collects_tombstones=True
+            )
+            await learn_epoch_from_first_node(deployment, client)
+            may_continue.set()
+            with pytest.raises(RequestError, match="may predate minimum_request_epoch"):
+                await earlier
+
+
+@pytest.mark.parametrize("is_batched", [False, True])
+@run_in_event_loop
+async def test_stale_read_expires_only_changes_from_before_collection(
+    deployment, config, monkeypatch, is_batched
+):
+    monkeypatch.setattr("curlew.writer.EPOCH_POLL_DELAY_S", 3600)
+
+    async def read_stale_view(_, prefixes):
+        return [None] * len(prefixes)
+
+    monkeypatch.setattr(Client, "_read_entries_for_write", read_stale_view)
+    async with Client(config, TIMEOUT_S) as client:
+        await retry_write(client.read_fresh_certificate)
+        writer = client._writer
+        await writer._clock.synchronize()
+        earlier = writer.build_change(next(PREFIXES), ROUTE, get_monotonic_us())
+        await deployment.change_epoch(f"{deployment.cluster.epoch:064}", collects_tombstones=True)
+        # A node's report of the start is late by the delay of its answer.
+        await asyncio.sleep(2)
+        if is_batched:
+            changes = [earlier, writer.build_change(next(PREFIXES), ROUTE, get_monotonic_us())]
+            with writer.track_call(changes):
+                error, result = await writer.commit_batch(await writer.sign_batch(changes))
+            assert "request expired" in str(error)
+            commit = result.commit
+        else:
+            commit = await client.submit_changes({next(PREFIXES): ROUTE})
+    assert commit.outcomes == ["applied"]
 
 
 @pytest.mark.xfail(raises=TimeoutError, strict=True)

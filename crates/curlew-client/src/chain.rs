@@ -3,7 +3,7 @@
 //! Stored data can be of any epoch, and `cluster_file` can be replaced with any later one. So a
 //! process stores every file that it knows, and fetches those that it lacks in both directions.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -47,7 +47,9 @@ pub struct ClusterChain {
     /// Locked while a file is added.
     directory: Arc<Mutex<Option<PathBuf>>>,
     failure_policy: Arc<OnceLock<FailurePolicy>>,
-    epoch_starts: Arc<Mutex<HashMap<u64, Option<Instant>>>>,
+    created_at: Instant,
+    /// When each epoch was added that is later than those of `created_at`.
+    learned_at: Arc<Mutex<BTreeMap<u64, Instant>>>,
 }
 
 impl ClusterChain {
@@ -57,7 +59,8 @@ impl ClusterChain {
             newest: watch::Sender::new(cluster),
             directory: Arc::default(),
             failure_policy: Arc::default(),
-            epoch_starts: Arc::default(),
+            created_at: Instant::now(),
+            learned_at: Arc::default(),
         }
     }
 
@@ -141,15 +144,9 @@ impl ClusterChain {
         self.newest.borrow().clone()
     }
 
-    /// Returns when an administrator sent the file of `epoch`, by the claim of that file's source.
-    pub(crate) fn get_epoch_start(&self, epoch: u64) -> Option<Instant> {
-        *self.epoch_starts.lock().get(&epoch)?
-    }
-
-    pub(crate) fn get_epoch_starts(&self) -> Vec<(u64, Instant)> {
-        (self.epoch_starts.lock().iter())
-            .filter_map(|(epoch, started_at)| Some((*epoch, (*started_at)?)))
-            .collect()
+    /// Returns when this process learned each epoch that it did not know at its start.
+    pub(crate) fn get_learned_epochs(&self) -> BTreeMap<u64, Instant> {
+        self.learned_at.lock().clone()
     }
 
     pub async fn wait_for_epoch_after(&self, epoch: u64) {
@@ -185,7 +182,8 @@ impl ClusterChain {
         let chain = self.clone();
         run_computation(move || {
             let directory = chain.directory.lock();
-            let next = extend(&chain.get_newest());
+            let (current, received_at) = (chain.get_newest(), Instant::now());
+            let next = extend(&current);
             let Some(next) = next.map_err(|error| Error::VerificationFailed(error.to_string()))?
             else {
                 return Ok(());
@@ -205,6 +203,9 @@ impl ClusterChain {
                     }
                 }
             }
+            if next.get_epoch() > current.get_epoch() {
+                (chain.learned_at.lock()).insert(next.get_epoch(), received_at);
+            }
             chain.newest.send_replace(Arc::new(next));
             Ok(())
         })
@@ -220,6 +221,7 @@ impl ClusterChain {
             let oldest = get_oldest_file(&newest);
             let request = GetClusterFileRequest {
                 epoch: oldest.epoch - 1,
+                omits_file: false,
             };
             let bytes = client
                 .get_cluster_file(request)
@@ -227,7 +229,7 @@ impl ClusterChain {
                 .into_inner()
                 .cluster_file;
             if !bytes.is_empty() {
-                self.add_bytes(&bytes, None).await?;
+                self.add_bytes(&bytes).await?;
             }
             if get_oldest_file(&self.get_newest()).epoch == oldest.epoch {
                 break;
@@ -242,12 +244,14 @@ impl ClusterChain {
         loop {
             let epoch = self.get_newest().get_epoch() + 1;
             let response = client
-                .get_cluster_file(GetClusterFileRequest { epoch })
+                .get_cluster_file(GetClusterFileRequest {
+                    epoch,
+                    omits_file: false,
+                })
                 .await?;
             let response = response.into_inner();
             if !response.cluster_file.is_empty() {
-                self.add_bytes(&response.cluster_file, response.age_us)
-                    .await?;
+                self.add_bytes(&response.cluster_file).await?;
             }
             if self.get_newest().get_epoch() < epoch {
                 return Ok(());
@@ -255,15 +259,10 @@ impl ClusterChain {
         }
     }
 
-    async fn add_bytes(&self, bytes: &[u8], age_us: Option<u64>) -> Result<(), Status> {
-        let file: ClusterFile = borsh::from_slice(bytes).map_err(|error| {
+    async fn add_bytes(&self, bytes: &[u8]) -> Result<(), Status> {
+        let file = borsh::from_slice(bytes).map_err(|error| {
             Status::invalid_argument(format!("cluster_file is malformed: {error}"))
         })?;
-        if file.epoch == self.get_newest().get_epoch() + 1 {
-            let age = age_us.map(Duration::from_micros);
-            let started_at = age.and_then(|age| Instant::now().checked_sub(age));
-            self.epoch_starts.lock().insert(file.epoch, started_at);
-        }
         (self.add_file(file).await).map_err(|error| Status::failed_precondition(error.to_string()))
     }
 }
@@ -282,10 +281,13 @@ impl ClusterFiles for ClusterChain {
                 let retired_key = request.extensions().get::<RetiredKey>();
                 retired_key.is_none_or(|key| cluster.get_epoch() <= key.removal_epoch)
             });
-        let bytes = cluster.map(|cluster| encode_borsh(cluster.get_file()));
-        let started_at = cluster.and_then(|cluster| self.get_epoch_start(cluster.get_epoch()));
+        let bytes = (cluster.filter(|_| !request.get_ref().omits_file))
+            .map(|cluster| encode_borsh(cluster.get_file()));
+        let learned_at = cluster.map(|cluster| {
+            *(self.learned_at.lock().get(&cluster.get_epoch())).unwrap_or(&self.created_at)
+        });
         Ok(Response::new(GetClusterFileResponse {
-            age_us: started_at.map(|time| time.elapsed().as_micros() as u64),
+            age_us: learned_at.map(|time| time.elapsed().as_micros() as u64),
             cluster_file: bytes.unwrap_or_default().into(),
         }))
     }
@@ -294,8 +296,7 @@ impl ClusterFiles for ClusterChain {
         &self,
         request: Request<AddClusterFileRequest>,
     ) -> Result<Response<AddClusterFileResponse>, Status> {
-        self.add_bytes(&request.get_ref().cluster_file, Some(0))
-            .await?;
+        self.add_bytes(&request.get_ref().cluster_file).await?;
         Ok(Response::new(AddClusterFileResponse {}))
     }
 }

@@ -122,7 +122,9 @@ class Client(Session):
         with warn_of_storage_error("the write continues without the height file"):
             known_height = max(known_height, self._state.read_height().height)
         try:
-            commit = await self.call_with_failover(call_node)
+            commit = await self.call_with_failover(
+                call_node, is_final=lambda error: self._writer.has_expired(request, error)
+            )
         except RequestError as error:
             pairs = enumerate(self.connections)
             error.unreached_nodes = {

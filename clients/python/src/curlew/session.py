@@ -44,8 +44,6 @@ class Session:
         self.minimum_height = Height()
         # The monotonic time at which each epoch was fetched.
         self.epoch_learned_at_ns: dict[int, int] = {}
-        # The monotonic time at which it began, if the node that sent its file knew that.
-        self.epoch_started_at_ns: dict[int, int] = {}
         self._written_height = self._synced_height = Height()
         self.pool = NodePool(self.config)
         # Calls may still be using these. The nodes close their connections at an epoch change.
@@ -88,18 +86,26 @@ class Session:
         )
 
     async def call_with_failover(
-        self, call: NodeCall[T], excluded_nodes: Collection[int] = ()
+        self,
+        call: NodeCall[T],
+        excluded_nodes: Collection[int] = (),
+        is_final: Callable[[RequestError], bool] = lambda _: False,
     ) -> T:
-        """Like `NodePool.call_with_failover`, but continues in the next epoch if there is one."""
+        """Like `NodePool.call_with_failover`, but continues in the next epoch if there is one.
+
+        It does not continue after an error that `is_final`.
+        """
         first_pool, deadline_s = self.pool, time.monotonic() + self.timeout_s
         self.probe_own_region()
         while True:
             pool = self.pool
             try:
                 return (await pool.call_with_failover(call, self.timeout_s, excluded_nodes))[1]
-            except RequestError:
+            except RequestError as error:
                 if self.pool is pool:
                     await self.poll_epoch()
+                if is_final(error):
+                    raise
                 if self.pool is pool and (pool is first_pool or time.monotonic() > deadline_s):
                     raise
             excluded_nodes = ()
@@ -248,9 +254,7 @@ class Session:
         reply = await self._fetch_cluster_file(connection, cluster.epoch + 1)
         if self.config.cluster.epoch == cluster.epoch:
             successor = Cluster.decode(reply.cluster_file, self.config.cluster)
-            self.epoch_learned_at_ns[successor.epoch] = now_ns = time.monotonic_ns()
-            if reply.HasField("age_us"):
-                self.epoch_started_at_ns[successor.epoch] = now_ns - reply.age_us * 1000
+            self.epoch_learned_at_ns[successor.epoch] = time.monotonic_ns()
             self._store_cluster_file(successor)
             self._earlier_pools.append(self.pool)
             self.config = self.config.move_to_epoch(successor)

@@ -10,6 +10,7 @@ from grpclib.const import Status
 
 from curlew.certificate import Certificate
 from curlew.clock import Clock, get_monotonic_us
+from curlew.epoch_starts import EpochStarts
 from curlew.pending import Change, PendingChanges, compute_successor
 from curlew.pool import RequestError, cancel_tasks
 from curlew.queue_lock import LockDirectory
@@ -21,7 +22,7 @@ from curlew.undecided import UndecidedRequests
 
 # The version of a request that was just recorded may be this far ahead of another writer's clock.
 MAX_RECORD_LEAD_US = 100_000
-# An epoch that is learned within this time after a change was issued counts as its epoch.
+# An epoch of unknown age counts as a change's if it is learned within this time after the issue.
 MAX_EPOCH_DELAY_US = 1_500_000
 # A change is signed again if a version from the future has superseded it within this time.
 MAX_CORRECTION_DELAY_US = 3_300_000
@@ -83,6 +84,7 @@ class Writer:
         self._read_fresh_entries = read_fresh_entries
         self._submit_request = submit_request
         self._clock = Clock(session)
+        self._epoch_starts = EpochStarts(session)
         path = session.config.state_directory / session.config.cluster.cluster_id.hex()
         self._pending = PendingChanges(LockDirectory(path.with_suffix(".queued")))
         self._undecided = UndecidedRequests(path.with_suffix(".undecided"))
@@ -113,6 +115,10 @@ class Writer:
         operator_id = self._get_key().operator_id
         return self._session.config.cluster.find_violation(operator_id, change.prefix, change.route)
 
+    def has_expired(self, request: Request, error: RequestError) -> bool:
+        minimum_epoch = self._session.config.cluster.minimum_request_epoch
+        return request.epoch < minimum_epoch and self._is_refusal(error)
+
     async def sign_changes(self, changes: Sequence[Change]) -> Write:
         write = (await self.sign_batch(changes, is_atomic=True)).write
         assert write is not None
@@ -128,6 +134,8 @@ class Writer:
         read_at_us = get_monotonic_us()
         self._epoch_confirmed_at_us = max(self._epoch_confirmed_at_us, started_at_us)
         await self._clock.synchronize()
+        issued_at_us = min((change.issued_at_us for change in changes), default=read_at_us)
+        await self._epoch_starts.confirm_starts(issued_at_us)
         current_entries = {prefix: entry for prefix, entry in pairs if entry}
         cluster = self._session.config.cluster
         self._undecided.remove_dominated(current_entries, cluster.minimum_request_epoch)
@@ -165,6 +173,10 @@ class Writer:
         try:
             return await self.commit_request(write.request)
         except RequestError as error:
+            if self.has_expired(write.request, error):
+                indexes = await self._find_renewable_indexes(write)
+                if len(indexes) == len(write.changes):
+                    return await self.commit_atomically(await self._renew_write(write, indexes))
             if not all(self._is_blocked_withdrawal(change, error) for change in write.changes):
                 raise
         indexes = list(range(len(write.changes)))
@@ -223,6 +235,12 @@ class Writer:
             if not self._is_refusal(error):
                 raise
             results: list[ChangeResult | Exception] = [error] * len(updates)
+            has_expired = self.has_expired(write.request, error)
+        if has_expired and (indexes := await self._find_renewable_indexes(write)):
+            renewed = await self._commit_separately(await self._renew_write(write, indexes))
+            for index, result in zip(indexes, renewed, strict=True):
+                results[index] = result
+            return results
 
         async def commit_indexes(indexes: list[int]) -> bool:
             """Sets the results of `indexes`, and returns whether they are committed."""
@@ -273,6 +291,30 @@ class Writer:
         if remaining_indexes := [i for i in blocked_indexes if i not in absent_indexes]:
             await commit_indexes(remaining_indexes)
         return results
+
+    async def _find_renewable_indexes(self, write: Write) -> list[int]:
+        """Returns the changes of an expired `write` that were issued after the collection."""
+        minimum_epoch = self._session.config.cluster.minimum_request_epoch
+        await self._epoch_starts.confirm_starts(min(item.issued_at_us for item in write.changes))
+        start_us = self._epoch_starts.get_starts_us().get(minimum_epoch)
+        return [
+            index
+            for index, update in enumerate(write.request.updates)
+            if start_us is not None
+            and start_us <= write.changes[index].issued_at_us
+            and update.version <= self._get_time_us()
+            and not self.find_violation(update)
+        ]
+
+    async def _renew_write(self, write: Write, indexes: list[int]) -> Write:
+        """Signs the updates of `indexes` for minimum_request_epoch, with the same versions."""
+        cluster = self._session.config.cluster
+        request = self._get_key().sign_request(
+            cluster.select_epoch(cluster.minimum_request_epoch),
+            [write.request.updates[index] for index in indexes],
+        )
+        await self._undecided.add_request(request)
+        return Write(request, [write.changes[index] for index in indexes], write.current_entries)
 
     async def _read_outcomes(self, request: Request) -> Commit | None:
         """An epoch's nodes refuse a revoked or expired request, even if their table holds it."""
@@ -382,8 +424,9 @@ class Writer:
         cluster = self._session.config.cluster
         issued_us = self._clock.get_time_us(change.issued_at_us)
         issue_epoch = cluster.epoch
-        for epoch, started_at_ns in self._session.epoch_started_at_ns.items():
-            if change.issued_at_us < started_at_ns // 1000:
+        starts_us = self._epoch_starts.get_starts_us()
+        for epoch, start_us in starts_us.items():
+            if change.issued_at_us < start_us:
                 issue_epoch = min(issue_epoch, epoch - 1)
         epoch, version = issue_epoch, issued_us
         for entry, seen_us, is_certified in entries:
@@ -397,7 +440,8 @@ class Writer:
         # A tombstone collection may have removed a withdrawal that was issued after the change.
         minimum_epoch = cluster.minimum_request_epoch
         learned_at_us = self._session.epoch_learned_at_ns.get(minimum_epoch, 0) // 1000
-        if epoch < minimum_epoch or change.issued_at_us + MAX_EPOCH_DELAY_US < learned_at_us:
+        is_late = change.issued_at_us + MAX_EPOCH_DELAY_US < learned_at_us
+        if epoch < minimum_epoch or (is_late and minimum_epoch not in starts_us):
             reason = f"{change.prefix} may predate minimum_request_epoch {minimum_epoch}"
             raise RequestError({}, f"nothing was signed: the change of {reason}")
         return epoch, version

@@ -69,7 +69,10 @@ impl Host {
     pub async fn has_cluster_file(&self, epoch: u64) -> anyhow::Result<bool> {
         let mut client = ClusterFilesClient::new(self.channel.clone());
         let response = client
-            .get_cluster_file(proto::GetClusterFileRequest { epoch })
+            .get_cluster_file(proto::GetClusterFileRequest {
+                epoch,
+                omits_file: false,
+            })
             .await?;
         Ok(!response.get_ref().cluster_file.is_empty())
     }

@@ -3,6 +3,7 @@
 mod attempts;
 pub(crate) mod certificates;
 pub(crate) mod clock;
+pub(crate) mod epoch_starts;
 mod epochs;
 pub(crate) mod failure;
 mod floor;

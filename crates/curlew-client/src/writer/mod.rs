@@ -31,6 +31,7 @@ use self::ranks::{RankAssigner, Synchronization};
 use self::undecided::{RecordDirectory, UndecidedRequests, iter_entries};
 pub use self::write::Write;
 use crate::client::clock::Clock;
+use crate::client::epoch_starts::EpochStarts;
 use crate::{Client, Error, Result, SUBMIT_TIMEOUT};
 
 /// Signs and submits for one operator key.
@@ -39,6 +40,7 @@ pub struct Writer {
     key: OperatorKey,
     /// The newest epoch that the client knew in [`Self::open`].
     initial_epoch: u64,
+    epoch_starts: EpochStarts,
     records: RecordDirectory,
     locks: LockDirectory,
     undecided: Mutex<UndecidedRequests>,
@@ -58,6 +60,7 @@ impl Writer {
         }
         Ok(Self {
             initial_epoch: client.get_cluster().get_epoch(),
+            epoch_starts: EpochStarts::default(),
             locks: LockDirectory::new(client.get_state_directory(), client.get_cluster()),
             client,
             key,
@@ -205,7 +208,7 @@ impl Writer {
         loop {
             let signed_at = write.attempt.request.is_none().then(Instant::now);
             let commit = match self.submit_pending_changes(write, deadline.take()).await {
-                Err(Error::Refused(_)) if self.renew_ranks(&mut assigner.lock(), write) => continue,
+                Err(Error::Refused(_)) if self.renew_ranks(&assigner, write).await? => continue,
                 // The receipt of an earlier signature stands.
                 Err(error) if error.is_refusal() => {
                     return write.attempt.commit.take().ok_or(error);
@@ -228,18 +231,32 @@ impl Writer {
     }
 
     /// Applies [`RankAssigner::renew_rank`], and returns whether `write` needs another request.
-    fn renew_ranks(&self, assigner: &mut RankAssigner, write: &mut Write) -> bool {
-        if write.policy != VersionPolicy::Timestamp {
-            return false;
-        }
+    async fn renew_ranks(&self, assigner: &Mutex<RankAssigner>, write: &mut Write) -> Result<bool> {
         let minimum_epoch = self.client.get_cluster().get_file().minimum_request_epoch;
-        assigner.set_epoch_starts(self.client.get_connector().get_chain().get_epoch_starts());
+        if write.policy != VersionPolicy::Timestamp
+            || write.ranks.iter().all(|rank| rank.epoch >= minimum_epoch)
+        {
+            return Ok(false);
+        }
+        self.confirm_epoch_starts(write).await?;
+        let mut assigner = assigner.lock();
+        assigner.set_epoch_starts(self.epoch_starts.get_starts(&self.client));
         let (now, mut is_renewed) = (Instant::now(), false);
         for (change, rank) in write.changes.iter().zip(&mut write.ranks) {
             is_renewed |= assigner.renew_rank(change, rank, minimum_epoch, now);
         }
         write.attempt.request.take_if(|_| is_renewed);
-        is_renewed
+        Ok(is_renewed)
+    }
+
+    /// A derived write has the epoch of its view, so it needs no node's report.
+    async fn confirm_epoch_starts(&self, write: &Write) -> Result<()> {
+        match write.changes.iter().map(|change| change.issued_at).min() {
+            Some(issued_at) if write.policy == VersionPolicy::Timestamp => {
+                Box::pin(self.epoch_starts.confirm_starts(&self.client, issued_at)).await
+            }
+            _ => Ok(()),
+        }
     }
 
     /// No command waits for a gateway, whose changes it outranks.
@@ -282,7 +299,12 @@ impl Writer {
             return Ok(Arc::clone(assigner));
         }
         let issued_at = write.changes.iter().map(|change| change.issued_at).max();
-        let synchronization = self.get_assigner(issued_at.unwrap_or_else(Instant::now));
+        let synchronization = async {
+            let shared = self
+                .get_assigner(issued_at.unwrap_or_else(Instant::now))
+                .await?;
+            self.confirm_epoch_starts(write).await.map(|()| shared)
+        };
         let shared = match deadline {
             Some(deadline) => timeout_at(deadline, synchronization).await.map_err(|_| {
                 Error::Unavailable(
@@ -298,7 +320,7 @@ impl Writer {
         };
         let (mut assigner, now) = (shared.lock(), Instant::now());
         assigner.observe_epoch(self.client.get_cluster().get_epoch(), now);
-        assigner.set_epoch_starts(self.client.get_connector().get_chain().get_epoch_starts());
+        assigner.set_epoch_starts(self.epoch_starts.get_starts(&self.client));
         for (prefix, entry) in recorded_requests.iter().flat_map(iter_entries) {
             assigner.observe_entry(prefix, &entry, now);
         }

@@ -309,7 +309,7 @@ impl RankAssigner {
     }
 
     /// Moves `rank` to `minimum_epoch` if it has expired although `change` was issued in that epoch
-    /// or later. One node has stated the epoch's start, so that counts only shortly after the issue.
+    /// or later.
     pub fn renew_rank(
         &self,
         change: &PlannedChange,
@@ -319,7 +319,6 @@ impl RankAssigner {
     ) -> bool {
         let is_renewed = rank.epoch < minimum_epoch
             && rank.version <= self.clock.get_time_us(now)
-            && now <= change.issued_at + SUBMIT_TIMEOUT
             && (self.epoch_starts.iter())
                 .any(|(epoch, start)| *epoch == minimum_epoch && *start <= change.issued_at);
         if is_renewed {
@@ -450,11 +449,11 @@ mod tests {
     }
 
     #[test]
-    fn renew_only_recent_change_that_was_issued_after_collection() {
+    fn renew_only_change_that_was_issued_after_collection() {
         for (start_second, refusal_second, expected_epoch) in [
             (Some(9), 11, 2),
             (Some(11), 12, 1),
-            (Some(9), 14, 1),
+            (Some(9), 14, 2),
             (None, 11, 1),
         ] {
             let mut fixture = Fixture::new();

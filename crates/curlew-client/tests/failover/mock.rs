@@ -321,7 +321,9 @@ impl ClusterFiles for MockNode {
             age_us: Some(age.as_micros() as u64),
         };
         let has_file = request.get_ref().epoch == cluster.get_epoch();
-        Ok(Response::new(has_file.then_some(response).unwrap_or_default()))
+        Ok(Response::new(
+            has_file.then_some(response).unwrap_or_default(),
+        ))
     }
 
     async fn add_cluster_file(

@@ -101,7 +101,10 @@ fn revoke_credential() {
     let is_served = || {
         let mut client = ClusterFilesClient::new(channel.clone());
         runtime
-            .block_on(client.get_cluster_file(GetClusterFileRequest { epoch: 1 }))
+            .block_on(client.get_cluster_file(GetClusterFileRequest {
+                epoch: 1,
+                omits_file: false,
+            }))
             .is_ok()
     };
     wait_until(is_served);

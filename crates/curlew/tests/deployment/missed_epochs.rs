@@ -38,7 +38,10 @@ fn learn_own_removal_and_nothing_later() {
             let channel = connector.connect_node(0).unwrap();
             let mut files = ClusterFilesClient::new(channel.clone());
             let response = files
-                .get_cluster_file(GetClusterFileRequest { epoch: 3 })
+                .get_cluster_file(GetClusterFileRequest {
+                    epoch: 3,
+                    omits_file: false,
+                })
                 .await
                 .ok()?;
             let read = ViewsClient::new(channel)

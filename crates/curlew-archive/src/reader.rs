@@ -3,12 +3,12 @@
 use std::num::NonZero;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fmt, fs, io, thread};
 
 use curlew_client::chain::ClusterChain;
 use curlew_storage::files::add_path;
-use curlew_types::{Certificate, Cluster, Height, WireCertificate, verify_certificate};
+use curlew_types::{Certificate, Cluster, Header, Height, WireCertificate, verify_certificate};
 
 use crate::corrections::{ClockCorrection, CorrectionFinder};
 use crate::segment::{Segment, Step, list_segments};
@@ -16,6 +16,7 @@ use crate::{Error, Result, Time};
 
 /// A longer interval between two archived views is a gap, whatever the archiver has recorded.
 pub(crate) const MAX_VIEW_INTERVAL: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A period of which the archive holds only the net change, in the view at `end`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -129,6 +130,29 @@ impl Archive {
         }
         let cluster = ClusterChain::load(trusted, directory).get_newest();
         Ok(Self { cluster, segments })
+    }
+
+    /// Like [`Self::open`], once a running archiver has had the time to store the table of `header`.
+    pub async fn wait_for_view(
+        directory: &Path,
+        trusted: &Cluster,
+        header: &Header,
+    ) -> Result<Self> {
+        let deadline = Instant::now() + MAX_VIEW_INTERVAL;
+        loop {
+            let archive = Self::open(directory, trusted.clone())?;
+            let steps = archive.read_steps(&archive.segments[archive.segments.len() - 1])?;
+            let is_pending = |last: &Header| {
+                let age = Time::from_header(header).get_duration_since(Time::from_header(last));
+                last.height < header.height && last.root != header.root && age <= MAX_VIEW_INTERVAL
+            };
+            if Instant::now() >= deadline
+                || !(steps.last()).is_some_and(|step| is_pending(&step.certificate.header))
+            {
+                return Ok(archive);
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// Rebuilds the table of every view, and checks its root and its certificate.

@@ -11,6 +11,7 @@ use curlew_table::{Entry, Prefix, Route, Table};
 use curlew_types::{Cluster, Header, OperatorId, View, WireCertificate};
 
 use crate::rollback::{find_rollbacks, get_collection_epoch};
+use crate::segment::Step;
 use crate::{Archive, Coverage, Error, Gap, Result, Time};
 
 /// The changes in the views from `since` to `until`, both included.
@@ -79,7 +80,8 @@ pub struct RevertPlan {
 
 impl Archive {
     /// Plans to undo `selection` in `current`, which is read as the archive's last view. So the
-    /// plan is complete even if the archiver lags or has stopped.
+    /// plan is complete even if the archiver lags or has stopped. The changes after its last view
+    /// are a gap, however recent that is: see [`Self::wait_for_view`].
     pub fn plan_revert(&self, selection: Selection, current: &View) -> Result<RevertPlan> {
         if let Some(id) = selection.operator_id
             && (self.cluster.iter_epochs()).all(|cluster| cluster.get_operator(id).is_none())
@@ -95,9 +97,13 @@ impl Archive {
         let certificate = current.get_certificate().as_wire();
         let mut planner = Planner::new(selection, &self.cluster);
         let mut coverage = self.start_coverage(segments, Some(certificate))?;
+        let mut next_step = None;
         for segment in segments {
             let mut steps = self.read_steps(segment)?;
-            steps.retain(|step| step.certificate.header.height <= current.get_height());
+            let is_later = |step: &mut Step| step.certificate.header.height > current.get_height();
+            for step in steps.extract_if(.., is_later) {
+                next_step.get_or_insert((segment, step));
+            }
             let result = segment.replay_steps(&steps, &self.cluster, |step, table| {
                 let gap = coverage.add_step(segment, step)?;
                 planner.add_view(&step.certificate.header, table, &coverage, gap)
@@ -108,7 +114,15 @@ impl Archive {
             result?;
         }
         if coverage.height < Some(current.get_height()) {
-            let gap = coverage.add_view(certificate, false);
+            // Only a later view without a gap shows that the archiver was recording until `current`.
+            let is_recorded = match next_step {
+                Some((segment, step)) => coverage.clone().add_step(segment, &step)?.is_none(),
+                None => false,
+            };
+            let has_changes = (planner.previous.as_ref()).is_some_and(|(_, table, _)| {
+                !current.get_table().list_changed_prefixes(table).is_empty()
+            });
+            let gap = coverage.add_view(certificate, has_changes && !is_recorded);
             planner.add_view(&certificate.header, current.get_table(), &coverage, gap)?;
         }
         let end = coverage.end.min(selection.until.unwrap_or(coverage.end));

@@ -740,6 +740,71 @@ fn name_prefixes_whose_earlier_route_a_gap_may_hide() {
 }
 
 #[test]
+fn mark_unarchived_changes_as_gap_however_recent() {
+    let mut fixture = Fixture::new();
+    fixture.archive_view(1, &[(1, 0, Some(10))]);
+    let idle = fixture.certify_view(2, &[]);
+    let plan = fixture.plan_revert((1, None), Some(2), &idle).unwrap();
+    assert_eq!(plan.gaps, []);
+    fixture.certify_view(2, &[(1, 0, Some(20))]);
+    let current = fixture.certify_view(4, &[(2, 0, Some(66))]);
+    let check_gap = |fixture: &Fixture| {
+        let plan = fixture.plan_revert((1, None), Some(2), &current).unwrap();
+        assert_eq!(plan.gaps, [build_gap(1, 4)]);
+        assert_eq!(plan.uncertain_prefixes, [build_prefix(0)]);
+        for period in [(3, None), (1, Some(3))] {
+            let result = fixture.plan_revert(period, None, &current);
+            assert!(matches!(result, Err(Error::InsideGap { .. })));
+        }
+    };
+    check_gap(&fixture);
+    fixture.restart_writer();
+    fixture.archive_view(4, &[]);
+    check_gap(&fixture);
+}
+
+#[tokio::test]
+async fn wait_until_running_archiver_has_stored_current_view() {
+    let mut fixture = Fixture::new();
+    fixture.archive_view(1, &[(1, 0, Some(10))]);
+    let current = fixture.certify_view(2, &[(2, 0, Some(66))]);
+    let (directory, cluster) = (fixture.directory.path().to_owned(), fixture.cluster.clone());
+    let header = current.get_certificate().get_header();
+    let mut wait = std::pin::pin!(Archive::wait_for_view(&directory, &cluster, header));
+    assert!(
+        tokio::time::timeout(Duration::ZERO, &mut wait)
+            .await
+            .is_err()
+    );
+    fixture.archive_view(2, &[]);
+    let selection = Selection {
+        since: build_time(1),
+        until: None,
+        operator_id: Some(2),
+    };
+    let plan = wait
+        .await
+        .unwrap()
+        .plan_revert(selection, &current)
+        .unwrap();
+    assert_eq!(
+        (list_metrics(&plan), plan.gaps),
+        (vec![(0, Some(10))], vec![])
+    );
+}
+
+#[test]
+fn mark_no_gap_before_view_that_running_archiver_has_merged() {
+    let mut fixture = Fixture::new();
+    fixture.archive_view(1, &[(1, 0, Some(10))]);
+    let current = fixture.certify_view(2, &[(2, 0, Some(66))]);
+    fixture.archive_view(2, &[(1, 1, Some(11))]);
+    let plan = fixture.plan_revert((2, None), Some(2), &current).unwrap();
+    assert_eq!(list_metrics(&plan), [(0, Some(10))]);
+    assert_eq!((plan.gaps, plan.uncertain_prefixes), (vec![], vec![]));
+}
+
+#[test]
 fn refuse_and_keep_segment_with_unknown_record() {
     let edits: [fn(&Fixture); 2] = [
         |fixture| fixture.edit_steps(|steps| steps[0].2[0] += 1),

@@ -7,7 +7,7 @@ use clap::Args;
 use curlew_archive::{Archive, Time, TimeExpression};
 use curlew_client::ClientConfig;
 use curlew_table::{Prefix, Route};
-use curlew_types::{Cluster, OperatorId};
+use curlew_types::OperatorId;
 use serde_json::json;
 
 use super::revert_period::RevertPeriod;
@@ -47,7 +47,8 @@ pub async fn revert_changes(
     let period =
         RevertPeriod::resolve_times(times, arguments.operator, now, &config.state_directory)?;
     let selection = period.selection;
-    let archive = Archive::open(&arguments.archive, Cluster::clone(rewrite.get_cluster()))?;
+    let header = rewrite.get_view().get_certificate().get_header();
+    let archive = Archive::wait_for_view(&arguments.archive, rewrite.get_cluster(), header).await?;
     let plan = archive.plan_revert(selection, rewrite.get_view())?;
     for gap in &plan.gaps {
         output::print_notice(format!(

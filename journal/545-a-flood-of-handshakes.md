@@ -15,6 +15,14 @@ All clients also share the kernel's queue of connections.
 **A failed attempt** (a model). Evicting the most recently active handshake only moves the failure: the server sees the same messages whichever of them is the client's,
 so for each order of eviction some position of the client loses. The test now tries every position. Session tickets could distinguish a returning client cheaply, but not a command's first connection.
 
-**Cost.** 80 more bytes in each `ClientHello`. Earlier servers ignore the name.
+**A second fix, also in part** (a model). Clients also offer their credential's fingerprint. A server remembers the credentials that have completed a handshake, across epochs,
+and gives each its own group below the address. Unknown names share one group, so inventing them gains nothing. A group above the address was rejected: relays show their
+certificates to anyone, and a flood with many such names would have evicted clients of other addresses.
+With 6,000 connections that offer the cluster's name and random fingerprints, a writer that had connected before succeeded in 0 of 5 writes before, and 3 of 5 after, at load averages of 46 and 90.
+The other two exceeded the client's 2 s for a connection. A credential's first connection still failed in 5 of 5.
 
-**Tests.** `keep_handshake_beside_flood_without_cluster_file`. `keep_handshake_beside_flood_with_cluster_file` is expected to fail.
+That case needs a certificate and a signature in the first message. We did not build it: the server would verify both before any queue, so the flood would slow the accepting of all addresses.
+
+**Cost.** 163 more bytes in each `ClientHello`, which identify the credential to an observer. 16 bytes of server memory per credential. Earlier servers ignore the names.
+
+**Tests.** `keep_handshake_beside_flood_without_cluster_file`, `keep_handshake_of_known_credential_beside_flood_with_cluster_file`. `keep_handshake_beside_flood_with_cluster_file`, a first connection, is expected to fail.

@@ -11,6 +11,7 @@ from audit.deployment import Deployment
 from audit.processes import wait_until
 from curlew import ClientConfig
 from curlew.cluster import split_address
+from curlew.connection import compute_fingerprint
 from curlew.pool import NodePool, cancel_tasks
 from curlew.v1.views_pb2 import GetCertificateRequest
 
@@ -62,3 +63,8 @@ def test_silent_connection_is_replaced_although_its_calls_are_cancelled(tmp_path
             await deployment.stop()
 
     asyncio.run(run_test())
+
+
+def test_offered_fingerprint_is_that_of_the_command_line(tmp_path):
+    path, expected = asyncio.run(Deployment(tmp_path).issue_credential("client", is_foreign=True))
+    assert compute_fingerprint(path).hex() == expected

@@ -68,6 +68,11 @@ def build_tls_context(
     return context
 
 
+def compute_fingerprint(credential_file: Path) -> bytes:
+    key = x509.load_pem_x509_certificate(credential_file.read_bytes()).public_key()
+    return compute_hash(key.public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo))
+
+
 class Method(Generic[Reply]):
     """A gRPC method with one request, whose replies have at most `max_size` bytes each."""
 
@@ -120,7 +125,13 @@ class Connection:
         context = build_tls_context(credential_file, identity_key)
         if cluster_id is not None:
             # Separates this handshake from those of strangers (docs/security.md, Server limits).
-            context.set_alpn_protocols(["h2", f"curlew-cluster-{compute_hash(cluster_id).hex()}"])
+            context.set_alpn_protocols(
+                [
+                    "h2",
+                    f"curlew-cluster-{compute_hash(cluster_id).hex()}",
+                    f"curlew-credential-{compute_fingerprint(credential_file).hex()}",
+                ]
+            )
         self._channel = channel = Channel(
             *split_address(address), ssl=context, config=CHANNEL_CONFIG
         )

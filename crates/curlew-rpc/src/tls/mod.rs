@@ -27,6 +27,8 @@ const HTTP2_PROTOCOL: &[u8] = b"h2";
 pub const LOW_PRIORITY_PROTOCOL: &[u8] = b"curlew-low-priority";
 /// Starts the ALPN name by which a client shows that it has the cluster file. Servers prefer HTTP/2's.
 pub const CLUSTER_PROTOCOL_PREFIX: &str = "curlew-cluster-";
+/// Starts the ALPN name that holds the fingerprint of a client's credential. It is never selected.
+pub const CREDENTIAL_PROTOCOL_PREFIX: &str = "curlew-credential-";
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -120,6 +122,11 @@ pub fn build_client_config(
     };
     let mut config = build_client_config_with(verifier, credential, HTTP2_PROTOCOL)?;
     config.alpn_protocols.push(build_cluster_protocol(cluster));
+    let name = format!(
+        "{CREDENTIAL_PROTOCOL_PREFIX}{}",
+        credential.get_fingerprint()
+    );
+    config.alpn_protocols.push(name.into_bytes());
     Ok(config)
 }
 

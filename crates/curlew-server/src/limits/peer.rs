@@ -8,7 +8,8 @@ use std::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 /// Identifies the nested groups of a connection: credential, network, address, and the connection itself.
-pub(super) type GroupPath = [u128; 4];
+/// During a handshake, an address has one more level.
+pub(super) type GroupPath = Vec<u128>;
 
 pub(crate) struct Peer {
     pub(super) path: GroupPath,
@@ -30,7 +31,7 @@ impl Peer {
         let network = address >> host_bit_count << host_bit_count;
         let connection_id = CONNECTION_COUNT.fetch_add(1, Ordering::Relaxed);
         let peer = Self {
-            path: [credential_id, network, address, connection_id.into()],
+            path: vec![credential_id, network, address, connection_id.into()],
             closure: shutdown.child_token(),
             active_at_ns: AtomicU64::new(0),
         };
@@ -38,11 +39,14 @@ impl Peer {
         Arc::new(peer)
     }
 
-    /// Returns the same connection in the group of `credential_id`.
-    pub fn with_credential_id(&self, credential_id: u128) -> Arc<Self> {
-        let [_, network, address, connection_id] = self.path;
+    /// Returns the same connection in the groups of its unverified claims. `claimed_id` only divides
+    /// its address's share, so false claims gain nothing against other addresses.
+    pub fn with_handshake_claims(&self, has_cluster_file: bool, claimed_id: u128) -> Arc<Self> {
+        let mut path = self.path.clone();
+        path[0] = has_cluster_file.into();
+        path.insert(path.len() - 1, claimed_id);
         Arc::new(Self {
-            path: [credential_id, network, address, connection_id],
+            path,
             closure: self.closure.clone(),
             active_at_ns: self.get_activity_time().into(),
         })

@@ -3,13 +3,18 @@
 //! A follower marks its `ClientHello` as low priority, and its handshake waits for its turn on the
 //! reader threads. All other handshakes run on the handshake thread, at normal priority.
 //! Those that show their knowledge of the cluster file share each limit as one credential, and all
-//! others as a second one.
+//! others as a second one. Within an address, those that name a known credential have its own share.
 
+use std::collections::HashSet;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use curlew_rpc::tls::{CLUSTER_PROTOCOL_PREFIX, LOW_PRIORITY_PROTOCOL, compute_fingerprint};
+use curlew_rpc::tls::{
+    CLUSTER_PROTOCOL_PREFIX, CREDENTIAL_PROTOCOL_PREFIX, LOW_PRIORITY_PROTOCOL, compute_fingerprint,
+};
+use curlew_types::Hash;
+use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
@@ -30,6 +35,10 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_KEY_EXCHANGE_COUNT: usize = 8;
 /// Most input that is read and discarded after a failed handshake.
 const MAX_DISCARDED_BYTES: u64 = 64 << 10;
+
+/// The credentials that have completed a handshake with this process, in any epoch. Only an authority
+/// can add to them, whereas a flood could invent a name, and so a share, for each connection.
+static KNOWN_CREDENTIAL_IDS: LazyLock<Mutex<HashSet<u128>>> = LazyLock::new(Mutex::default);
 
 pub(super) struct Handshaker {
     config: Arc<rustls::ServerConfig>,
@@ -82,7 +91,10 @@ impl Handshaker {
             let has_cluster_file = (self.config.alpn_protocols.iter()).any(|name| {
                 name.starts_with(CLUSTER_PROTOCOL_PREFIX.as_bytes()) && is_offered(name)
             });
-            let peer = peer.with_credential_id(has_cluster_file.into());
+            let claimed_id = (start.client_hello().alpn().into_iter().flatten())
+                .find_map(parse_credential_id)
+                .filter(|id| KNOWN_CREDENTIAL_IDS.lock().contains(id));
+            let peer = peer.with_handshake_claims(has_cluster_file, claimed_id.unwrap_or(0));
             let _charge = charge_peer(&self.handshakes, &peer)?;
             let handshake = Arc::clone(self).answer_hello(
                 start,
@@ -103,7 +115,8 @@ impl Handshaker {
             .and_then(<[_]>::first)
             .ok_or_else(|| io::Error::other("the client has no certificate"))?;
         let fingerprint = compute_fingerprint(certificate).map_err(io::Error::other)?;
-        let credential_id = u128::from_be_bytes(std::array::from_fn(|index| fingerprint.0[index]));
+        let credential_id = get_credential_id(fingerprint);
+        KNOWN_CREDENTIAL_IDS.lock().insert(credential_id);
         Ok((stream, credential_id))
     }
 
@@ -130,6 +143,17 @@ impl Handshaker {
     }
 }
 
+fn get_credential_id(fingerprint: Hash) -> u128 {
+    u128::from_be_bytes(std::array::from_fn(|index| fingerprint.0[index]))
+}
+
+fn parse_credential_id(protocol: &[u8]) -> Option<u128> {
+    let fingerprint = str::from_utf8(protocol)
+        .ok()?
+        .strip_prefix(CREDENTIAL_PROTOCOL_PREFIX)?;
+    fingerprint.parse().ok().map(get_credential_id)
+}
+
 async fn finish_handshake(handshake: Accept<TcpStream>) -> io::Result<TlsStream<TcpStream>> {
     let (error, mut stream) = match handshake.into_fallible().await {
         Ok(stream) => return Ok(stream),
@@ -150,11 +174,17 @@ mod tests {
     use curlew_rpc::tls::{self, ClientAuthority, ServerIdentity};
     use curlew_types::genesis::{Spec, generate_cluster};
     use tokio::net::TcpListener;
+    use tokio_rustls::TlsConnector;
 
     use super::*;
 
     /// A client's handshake waits for its second round trip while two others from its address stall.
-    async fn check_handshake_beside_flood(has_flood_cluster_file: bool, client_index: usize) {
+    /// Each of those claims a credential of its own.
+    async fn check_handshake_beside_flood(
+        has_flood_cluster_file: bool,
+        is_client_known: bool,
+        client_index: usize,
+    ) {
         let authority = ClientAuthority::generate().unwrap();
         let credential = authority.issue_credential("client").unwrap();
         let spec = Spec {
@@ -171,17 +201,32 @@ mod tests {
         let config = tls::build_server_config(&cluster, &credential).unwrap();
         let handshaker = Handshaker::new(config, Handle::current(), 2, &ServerMetrics::default());
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        if is_client_known {
+            let config = tls::build_client_config(&cluster, &credential, ServerIdentity::Relay);
+            let client = TlsConnector::from(Arc::new(config.unwrap())).connect(
+                tls::SERVER_NAME.try_into().unwrap(),
+                TcpStream::connect(address).await.unwrap(),
+            );
+            let stream = listener.accept().await.unwrap().0;
+            let server = handshaker.run_handshake(stream, Peer::from_text(0, "::1"));
+            tokio::try_join!(client, server).unwrap();
+        }
         let mut connections = Vec::new();
-        let mut clusters = [flood_cluster; 3];
-        clusters[client_index] = &cluster;
-        for cluster in clusters {
+        let flood_authority = ClientAuthority::generate().unwrap();
+        let mut clients = [(); 3].map(|()| {
+            (
+                flood_cluster,
+                flood_authority.issue_credential("flood").unwrap(),
+            )
+        });
+        clients[client_index] = (&cluster, credential);
+        for (cluster, credential) in clients {
             let config = tls::build_client_config(cluster, &credential, ServerIdentity::Relay);
             let (name, mut hello) = (tls::SERVER_NAME.try_into().unwrap(), Vec::new());
             let mut session = rustls::ClientConnection::new(config.unwrap().into(), name).unwrap();
             session.write_tls(&mut hello).unwrap();
-            let mut client = TcpStream::connect(listener.local_addr().unwrap())
-                .await
-                .unwrap();
+            let mut client = TcpStream::connect(address).await.unwrap();
             client.write_all(&hello).await.unwrap();
             let (stream, peer) = (
                 listener.accept().await.unwrap().0,
@@ -203,16 +248,23 @@ mod tests {
     #[tokio::test]
     async fn keep_handshake_beside_flood_without_cluster_file() {
         for client_index in 0..3 {
-            check_handshake_beside_flood(false, client_index).await;
+            check_handshake_beside_flood(false, false, client_index).await;
         }
     }
 
-    /// An open bug: before its certificate, nothing distinguishes the client from such a flood.
+    #[tokio::test]
+    async fn keep_handshake_of_known_credential_beside_flood_with_cluster_file() {
+        for client_index in 0..3 {
+            check_handshake_beside_flood(true, true, client_index).await;
+        }
+    }
+
+    /// An open bug: before its certificate, nothing distinguishes a credential's first connection from such a flood.
     #[tokio::test]
     #[should_panic(expected = "the client's handshake was evicted")]
     async fn keep_handshake_beside_flood_with_cluster_file() {
         for client_index in 0..3 {
-            check_handshake_beside_flood(true, client_index).await;
+            check_handshake_beside_flood(true, false, client_index).await;
         }
     }
 }

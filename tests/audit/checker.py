@@ -64,6 +64,10 @@ BOOT_RECORD_PATH = "00000010"
 MAX_TIMESTAMP_LEAD_US = 500_000
 # After this long, a restarted node may serve the view on its disk (docs/protocol.md section 7).
 CATCH_UP_TIMEOUT_US = 2_000_000
+# The same, once it knows of a newer view.
+TRANSFER_TIMEOUT_US = 10_000_000
+# A cold start needs 2 s without a new certificate. Clients learn of each one somewhat later.
+MIN_COLD_START_STALL_US = 1_000_000
 
 Answer = Call | SessionRead
 
@@ -380,9 +384,38 @@ class Checker:
             peer_height = min(heights_by_peer.values(), default=Height())
             for node in rollback.nodes:
                 for height, read in self._get_table_reads(node, rollback)[:1]:
-                    has_timed_out = read.end_us >= rollback.start_us + CATCH_UP_TIMEOUT_US
-                    failure = f"{height} from an old disk, expected at least {peer_height}"
-                    self._check("old_disk", height >= peer_height or has_timed_out, read, failure)
+                    period = Interval(start_us=rollback.start_us, end_us=read.end_us)
+                    expected = min(peer_height, self._find_catch_up_height(node, period))
+                    failure = f"{height} from an old disk, expected at least {expected}"
+                    self._check("old_disk", height >= expected, read, failure)
+
+    def _find_catch_up_height(self, node: int, period: Interval) -> Height:
+        """Returns the height for which `node` must wait, if it serves no view during `period`."""
+        duration_us = period.end_us - period.start_us
+        if duration_us < CATCH_UP_TIMEOUT_US:
+            return Height(epoch=2**64)
+        if duration_us >= TRANSFER_TIMEOUT_US or self._has_stall(period):
+            return Height()
+        return max(
+            (
+                Height(*read.target_height)
+                for read in self._history.table_reads
+                if read.node == node and read.status == "UNAVAILABLE" and period.contains(read)
+            ),
+            default=Height(),
+        )
+
+    def _has_stall(self, period: Interval) -> bool:
+        """Returns whether certificates may have stopped for so long that a node can start cold."""
+        times_us, newest_height = [period.start_us], Height()
+        for certificate, answer in self._answers:
+            if certificate.height > newest_height and answer.end_us < period.end_us:
+                newest_height = certificate.height
+                times_us.append(max(answer.end_us, period.start_us))
+        return any(
+            end_us - start_us >= MIN_COLD_START_STALL_US
+            for start_us, end_us in pairwise([*times_us, period.end_us])
+        )
 
     def _check_relay_lookups(self) -> None:
         """A relay that has served a view serves one whenever it listens."""

@@ -50,6 +50,8 @@ class Write(Call):
 class TableRead(Call):
     # Whether the read named every prefix that was submitted before it ended.
     is_complete: bool = True
+    # After a refused read, the target of the catch-up that the node reported before this one.
+    target_height: tuple[int, ...] = ()
 
 
 @dataclass(kw_only=True)

@@ -378,11 +378,7 @@ async def start_scenario(directory: Path) -> AsyncIterator[Scenario]:
             scenario = Scenario(deployment, workload, sessions)
             await scenario.wait_for_recovery()
             yield scenario
-            # A gRPC call that fails at the same moment replaces the cancellation with its error.
-            while [task for task in tasks if task.cancel()]:
-                await asyncio.wait(tasks, timeout=5)
-        for connection in workload.connections.values():
-            connection.close()
+            await workload.stop_clients(tasks)
         sessions.verify_receipts()
     except ExceptionGroup:
         print(await run_curlew("status", "--config", deployment.config_path))

@@ -90,6 +90,19 @@ def add_older_relay_view(history):
     add_table_read(history, -1, 27, 4, SAVED_TABLE)
 
 
+def add_old_view_during_catch_up(history, target_height=(1, 1, 4), sequences=range(7, 12)):
+    """Node 0 refuses a read at 8 s, and serves its old view at 10 s. Node 2 shows new views."""
+    refusal = TableRead(node=0, status="UNAVAILABLE", **build_interval(8))
+    history.table_reads.append(replace(refusal, target_height=target_height))
+    for sequence in sequences:
+        answer = build_answer(sequence, sequence, SAVED_TABLE)
+        time_us = (sequence + 7) * 500_000 + 500_000
+        history.table_reads.append(
+            TableRead(node=2, **answer | {"start_us": time_us, "end_us": time_us})
+        )
+    add_table_read(history, 0, 10, 2, SAVED_TABLE)
+
+
 def remove_signer(history):
     """Leaves a valid aggregate of q - 1 votes."""
     header = history.writes[0].certificate[: HEADER.size]
@@ -144,6 +157,13 @@ def test_correct_history_passes_every_check():
     assert all(checker.check_counts[promise] for promise in PROMISES)
 
 
+@pytest.mark.parametrize("arguments", [{"target_height": ()}, {"sequences": ()}])
+def test_old_view_without_news_or_certificates_is_no_violation(arguments):
+    history = build_history()
+    add_old_view_during_catch_up(history, **arguments)
+    assert "old_disk" not in Checker(history).violations
+
+
 def test_collected_tombstone_is_no_violation():
     history = build_history()
     add_next_epoch(history, COLLECTING_CLUSTER, {B: LOW, C: LOW})
@@ -175,6 +195,7 @@ VIOLATIONS = [
     ("lost_disk", lambda history: add_table_read(history, 2, 15, 15, SAVED_TABLE)),
     ("lost_disk", lambda history: add_table_read(history, 2, 30, 4, SAVED_TABLE)),
     ("old_disk", lambda history: add_table_read(history, 0, 8, 2, SAVED_TABLE)),
+    ("old_disk", add_old_view_during_catch_up),
     ("saved", lambda history: add_next_epoch(history, NEXT_CLUSTER, {B: LOW, C: LOW})),
     ("saved", lambda history: add_next_epoch(history, COLLECTING_CLUSTER, FULL_TABLE)),
     ("saved", lambda history: add_next_epoch(history, COLLECTING_CLUSTER, {}, withdraws=False)),

@@ -9,6 +9,7 @@ import pytest
 from audit.checker import PROMISES, Checker, list_latencies_us
 from audit.scenario import FOLLOWER_SESSIONS, start_scenario
 from audit.settings import ALL_NODES, CHECKS_LATENCY
+from audit.slow_catch_up import record_slow_catch_up
 from audit.timed_writer import WRITE_TIMEOUT_S
 from audit.workload import FORBIDDEN_PREFIXES, RESTRICTED_PREFIX
 from curlew.table import encode_key
@@ -130,6 +131,14 @@ def test_promises_hold_with_invalid_signatures(tmp_path):
         await scenario.reinstall_attackers()
 
     check_promises(tmp_path, inject_faults)
+
+
+@pytest.mark.xdist_group("second_worker")
+def test_old_disk_serves_no_view_during_slow_catch_up(tmp_path):
+    """Has no writers, whose load would not fit the links that keep the transfer slow."""
+    checker = Checker(asyncio.run(record_slow_catch_up(tmp_path / "testnet")))
+    assert checker.check_counts["old_disk"] == 1
+    assert checker.violations["old_disk"] == []
 
 
 @pytest.fixture(scope="module")

@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import random
 from collections.abc import Awaitable, Coroutine
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import replace
 from ipaddress import IPv4Address, IPv4Network, IPv6Address, IPv6Network
 from pathlib import Path
@@ -21,6 +21,7 @@ from curlew import ClientConfig, Route
 from curlew.connection import CALL_ERRORS, Connection
 from curlew.request import OperatorKey, Request, Update
 from curlew.table import Address, encode_key
+from curlew.v1.monitor_pb2 import GetStatusRequest
 from curlew.v1.updates_pb2 import SubmitRequest, SubmitResponse
 from curlew.v1.views_pb2 import GetEntriesRequest, ProofResponse
 
@@ -81,11 +82,18 @@ class Workload:
     def build_clients(self) -> list[Coroutine[None, None, None]]:
         return [
             *map(self._run_writer, ALL_NODES),
-            *map(self._run_table_reader, ALL_NODES),
-            *(self._run_table_reader(relay.node, relay) for relay in self._deployment.relays),
+            *map(self.run_table_reader, ALL_NODES),
+            *(self.run_table_reader(relay.node, relay) for relay in self._deployment.relays),
             self._run_unauthorized_writer(),
             self._run_restricted_writer(),
         ]
+
+    async def stop_clients(self, tasks: list[asyncio.Task[None]]) -> None:
+        # A gRPC call that fails at the same moment replaces the cancellation with its error.
+        while [task for task in tasks if task.cancel()]:
+            await asyncio.wait(tasks, timeout=5)
+        for connection in self.connections.values():
+            connection.close()
 
     def generate_route(self) -> Route:
         return self._random.choice(self._routes)
@@ -192,16 +200,26 @@ class Workload:
             await self._record_reply(write, connection.submit(message))
         return [read, write]
 
-    async def _run_table_reader(self, node: int, relay: Relay | None = None) -> None:
+    async def _fetch_target_height(self, node: int) -> tuple[int, ...]:
+        with suppress(*CALL_ERRORS):
+            async with asyncio.timeout(TIMEOUT_S / 2):
+                status = await self.connections[node].get_status(GetStatusRequest())
+            return tuple(status.catch_up.target_height)
+        return ()
+
+    async def run_table_reader(self, node: int, relay: Relay | None = None) -> None:
+        is_refused = False
         fixed_prefixes = list(map(str, UNPAIRED_PREFIXES))
         paired_prefixes = [str(prefix) for pair in PREFIX_PAIRS for prefix in pair]
         while True:
             while relay and not relay.is_listening:
                 await asyncio.sleep(RETRY_INTERVAL_S)
+            target_height = await self._fetch_target_height(node) if is_refused else ()
             pair_count = self._request_count + READ_AHEAD_PAIR_COUNT
             message = GetEntriesRequest(prefixes=fixed_prefixes + paired_prefixes[: 2 * pair_count])
-            read = TableRead(node=node)
+            read = TableRead(node=node, target_height=target_height)
             await self._record_reply(read, self.connections[node].get_entries(message))
             read.is_complete = min(self._request_count, len(PREFIX_PAIRS)) <= pair_count
             self._history.table_reads.append(read)
+            is_refused = read.status == "UNAVAILABLE" and not relay
             await asyncio.sleep(READ_INTERVAL_S if read.status == "OK" else RETRY_INTERVAL_S)

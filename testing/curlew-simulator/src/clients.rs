@@ -74,7 +74,9 @@ impl Simulator {
         timeout: Duration,
     ) -> Result<View> {
         let deadline = self.now + timeout;
-        self.awaited_reply = Some((ingress, request.get_id()));
+        // A cold start from an old disk can make an honest `ingress` count as faulty during the wait.
+        self.awaited_reply =
+            (self.get_honest_nodes().contains(ingress)).then(|| (ingress, request.get_id()));
         self.submit_request(ingress, request);
         loop {
             let start_count = self.get_process(ingress).start_count;

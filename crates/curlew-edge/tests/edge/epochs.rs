@@ -70,3 +70,29 @@ async fn store_collected_table_during_compaction() {
         collected.view.get_height()
     );
 }
+
+#[tokio::test]
+async fn refuse_append_after_maximum_segment_number() {
+    let (mut fixture, directory) = (Fixture::new(), tempdir().unwrap());
+    let [first, second] =
+        [1, 2].map(|version| fixture.certify_view(generate_routes(version, 0..10)));
+    let open_store = || ViewStore::open(directory.path(), fixture.connector.get_cluster()).unwrap();
+    let mut store = open_store();
+    store.write_view(&first).unwrap();
+    store.write_view(&second).unwrap();
+    drop(store);
+    let last_path = directory.path().join(format!("log-{}", u64::MAX));
+    std::fs::rename(directory.path().join("log-0"), last_path).unwrap();
+
+    let third = fixture.certify_view(generate_routes(3, 0..10));
+    let open_store = || ViewStore::open(directory.path(), fixture.connector.get_cluster()).unwrap();
+    let error = open_store().write_view(&third).unwrap_err();
+    assert!(
+        error.to_string().contains("maximum segment number"),
+        "{error}"
+    );
+    assert_eq!(
+        open_store().get_view().unwrap().get_height(),
+        second.view.get_height()
+    );
+}

@@ -151,7 +151,7 @@ impl Deployment {
         self.write_file(name, &text.replace(from, to));
     }
 
-    fn build_command(&self, arguments: &str) -> Command {
+    pub fn build_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(&self.program);
         if let Some(limits) = self.descriptor_limits {
             command = Command::new("prlimit");
@@ -164,16 +164,16 @@ impl Deployment {
     }
 
     pub fn start_process(&mut self, host: u16, arguments: &str) {
+        self.start_command(host, &mut self.build_command(arguments));
+    }
+
+    pub fn start_command(&mut self, host: u16, command: &mut Command) {
         let log = File::options()
             .create(true)
             .append(true)
             .open(self.get_path(&format!("{host}.log")))
             .unwrap();
-        let child = self
-            .build_command(arguments)
-            .stdout(log.try_clone().unwrap())
-            .stderr(log)
-            .spawn();
+        let child = command.stdout(log.try_clone().unwrap()).stderr(log).spawn();
         self.processes.insert(host, Process(child.unwrap()));
     }
 

@@ -1,7 +1,8 @@
 //! The runbook for a leaked operator key.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
+use std::time::{Duration, Instant};
 
 use curlew_client::{Client, ClientConfig, Error, get_unix_time_us};
 use curlew_table::{Entry, Prefix, Record, Route, Update};
@@ -17,6 +18,10 @@ use crate::steps::CHANGE_EPOCH;
 const ARCHIVE_HOSTS: [u16; 2] = [22, 23];
 const LEAKED_UPDATE_COUNT: u32 = 100_000;
 const BATCH_SIZE: u32 = 5_000;
+/// No archiver runs during the later ones.
+const ARCHIVED_BATCH_COUNT: u32 = 10;
+/// A longer interval between two archived views is a gap.
+const MAX_VIEW_INTERVAL: Duration = Duration::from_secs(3);
 const REVERT: &str = "route revert --since 1h --operator 2 --archive archive --config noc.toml";
 
 fn build_prefix(index: u32) -> Prefix {
@@ -24,12 +29,15 @@ fn build_prefix(index: u32) -> Prefix {
 }
 
 fn start_archiver(deployment: &mut Deployment, host: u16) {
-    deployment.start_process(host, "archive --data-directory archive --config noc.toml");
+    let mut command =
+        deployment.build_command("archive --data-directory archive --config noc.toml");
+    command.env("CURLEW_LOG", "info,curlew_client::follower=debug");
+    deployment.start_command(host, &mut command);
     deployment.wait_for_log(host, "archiving");
 }
 
 /// Every tenth update has the maximum version, and the first 100 are withdrawals.
-fn write_with_leaked_key(deployment: &Deployment, runtime: &Runtime) {
+fn write_with_leaked_key(deployment: &Deployment, runtime: &Runtime, batch_index: u32) {
     let config = ClientConfig::load(&deployment.get_path("lab.toml")).unwrap();
     let (client, key) = (
         Client::from_config(&config, None).unwrap(),
@@ -37,20 +45,19 @@ fn write_with_leaked_key(deployment: &Deployment, runtime: &Runtime) {
     );
     let route = Route::new(&[[203, 0, 113, 66].into()], 0).unwrap();
     let version = get_unix_time_us() + 60_000_000;
-    let updates = Vec::from_iter((0..LEAKED_UPDATE_COUNT).map(|index| Update {
+    let indexes = batch_index * BATCH_SIZE..(batch_index + 1) * BATCH_SIZE;
+    let updates = Vec::from_iter(indexes.map(|index| Update {
         prefix: build_prefix(index),
         version: if index % 10 == 0 { u64::MAX } else { version },
         route: (index >= 100).then(|| route.clone()),
     }));
-    for batch in updates.chunks(BATCH_SIZE as usize) {
-        let request = sign_request(client.get_cluster(), &key, batch).unwrap();
-        wait_until(
-            || match runtime.block_on(client.submit_request(request.clone())) {
-                Err(Error::Unavailable(_) | Error::Overloaded(_)) => false,
-                result => result.map(|_| true).unwrap(),
-            },
-        );
-    }
+    let request = sign_request(client.get_cluster(), &key, &updates).unwrap();
+    wait_until(
+        || match runtime.block_on(client.submit_request(request.clone())) {
+            Err(Error::Unavailable(_) | Error::Overloaded(_)) => false,
+            result => result.map(|_| true).unwrap(),
+        },
+    );
 }
 
 fn read_entries(deployment: &Deployment, runtime: &Runtime) -> BTreeMap<Prefix, Entry> {
@@ -83,22 +90,30 @@ fn read_history(deployment: &Deployment, index: u32) -> Value {
         .collect()
 }
 
-/// Whether the history has the leaked batch with this `index` in a gap.
-fn is_batch_in_gap(deployment: &Deployment, index: u32) -> bool {
-    let prefix = build_prefix(index * BATCH_SIZE);
-    let command = format!("route history {prefix} --archive archive --cluster-file cluster.toml");
-    let mut change = Value::Null;
-    wait_until(|| {
-        let history = deployment.run_json(&command);
-        change = history["changes"]
-            .as_array()
-            .unwrap()
-            .last()
-            .cloned()
-            .unwrap_or_default();
-        change["operator_name"] == "lab"
+/// Writes the batches that the first archiver records. Returns the indexes of those that a gap may hold
+/// nevertheless, since the machine has stalled or the archiver has changed its source.
+fn write_archived_batches(deployment: &Deployment, runtime: &Runtime) -> Vec<u32> {
+    let count_subscriptions = || {
+        let log = deployment.read_file(&format!("{}.log", ARCHIVE_HOSTS[0]));
+        log.matches("subscribed source=").count()
+    };
+    assert!(count_subscriptions() > 0);
+    let mut previous_start = None;
+    let mut indexes = Vec::from_iter(0..ARCHIVED_BATCH_COUNT);
+    indexes.retain(|&index| {
+        let start = (Instant::now(), count_subscriptions());
+        write_with_leaked_key(deployment, runtime, index);
+        wait_until(|| {
+            read_history(deployment, index * BATCH_SIZE)
+                .to_string()
+                .contains("lab")
+        });
+        // The archive has a view from after the previous batch's start.
+        (previous_start.replace(start)).is_none_or(|(time, count)| {
+            time.elapsed() >= MAX_VIEW_INTERVAL || count != count_subscriptions()
+        })
     });
-    change["follows_gap"] == true
+    indexes
 }
 
 #[test]
@@ -115,21 +130,17 @@ fn revoke_leaked_key_and_undo_only_its_changes_under_load() {
     start_archiver(&mut deployment, ARCHIVE_HOSTS[0]);
     wait_until(|| read_history(&deployment, 0) != json!([]));
     let load = Load::start(&deployment, 1);
-    write_with_leaked_key(&deployment, &runtime);
+    let disturbed_batches = write_archived_batches(&deployment, &runtime);
+    println!("disturbed_batches is {disturbed_batches:?}");
     deployment.kill_process(ARCHIVE_HOSTS[0]);
+    for index in ARCHIVED_BATCH_COUNT..LEAKED_UPDATE_COUNT / BATCH_SIZE {
+        write_with_leaked_key(&deployment, &runtime, index);
+    }
     start_archiver(&mut deployment, ARCHIVE_HOSTS[1]);
     let repaired_prefix = build_prefix(501);
     deployment.run_json(&format!(
         "route add {repaired_prefix} --next-hop 198.51.100.2 --config noc.toml"
     ));
-    // The first archiver may have missed the last leaked updates.
-    let uncertain_prefixes = Vec::from_iter(
-        (0..LEAKED_UPDATE_COUNT / BATCH_SIZE)
-            .filter(|&index| is_batch_in_gap(&deployment, index))
-            .flat_map(|index| index * BATCH_SIZE..(index + 1) * BATCH_SIZE)
-            .map(build_prefix)
-            .filter(|prefix| *prefix != repaired_prefix),
-    );
     let dry_run = deployment.run_json(&format!("{REVERT} --dry-run"));
     let counts = [
         "added",
@@ -149,19 +160,21 @@ fn revoke_leaked_key_and_undo_only_its_changes_under_load() {
     deployment.write_specification(&[0, 1, 2, 3], &["noc"]);
     deployment.assemble_plan();
     deployment.run_json(&format!("{CHANGE_EPOCH} --key bob.key"));
-    let (exit_code, outcome) = if uncertain_prefixes.is_empty() {
-        (0, "applied")
-    } else {
-        (8, "superseded")
-    };
-    let result = deployment.expect_exit_code(exit_code, REVERT);
-    assert_eq!(result["outcome"], outcome);
-    assert!(dry_run["uncertain_prefixes"] == json!(uncertain_prefixes));
-    // The first run has undone the others.
-    let remaining = uncertain_prefixes
-        .iter()
-        .filter(|prefix| before[prefix].version == u64::MAX);
-    assert!(result["uncertain_prefixes"] == json!(Vec::from_iter(remaining)));
+    let result = deployment.expect_exit_code(8, REVERT);
+    assert_eq!(result["outcome"], "superseded");
+    let disturbed_prefixes = BTreeSet::from_iter(
+        (disturbed_batches.iter())
+            .flat_map(|index| index * BATCH_SIZE..(index + 1) * BATCH_SIZE)
+            .map(build_prefix),
+    );
+    // The first run has undone all but the maximum versions.
+    for (output, step) in [(&dry_run, 1), (&result, 10)] {
+        let mut prefixes: Vec<Prefix> =
+            serde_json::from_value(output["uncertain_prefixes"].clone()).unwrap();
+        prefixes.retain(|prefix| !disturbed_prefixes.contains(prefix));
+        let indexes = (ARCHIVED_BATCH_COUNT * BATCH_SIZE..LEAKED_UPDATE_COUNT).step_by(step);
+        assert!(prefixes.into_iter().eq(indexes.map(build_prefix)));
+    }
     assert_eq!(
         json!([result["remaining_count"], result["tied_prefixes"]]),
         json!([0, []])

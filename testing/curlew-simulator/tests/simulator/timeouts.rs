@@ -132,6 +132,43 @@ fn commit_in_time_under_slow_proposer_that_keeps_its_term() -> Result<()> {
     Ok(())
 }
 
+/// Covers the strongest such attack whatever the timeouts are, since the delay grows until it ends the term.
+#[test]
+fn commit_in_time_at_each_delay_of_announcements_until_term_ends() -> Result<()> {
+    for seed in 0..3 {
+        for delay_ms in (400..).step_by(50) {
+            let (mut simulator, proposer) = start_cluster(Config::new(16, seed))?;
+            let faulty_nodes: NodeSet = (proposer..).take(5).map(|node| node % 16).collect();
+            for node in faulty_nodes.iter() {
+                simulator.mark_faulty(node)?;
+            }
+            // Too few to complain: the others are served at once.
+            let delayed_nodes: NodeSet = simulator.get_honest_nodes().iter().take(8).collect();
+            simulator.set_message_filter(move |from, to, message| match message {
+                Message::Forward { .. } if to == proposer && delayed_nodes.contains(from) => None,
+                Message::Announcement { .. } | Message::Offer(_) if to == proposer => {
+                    Some(Duration::from_millis(delay_ms))
+                }
+                Message::Complaint { .. } | Message::TermVote(_) if faulty_nodes.contains(from) => {
+                    None
+                }
+                _ => Some(Duration::ZERO),
+            });
+            let term = get_term(&simulator);
+            let latencies = measure_latencies(&mut simulator, 200)?;
+            println!(
+                "seed {seed}, delay_ms {delay_ms}: median {:?}, maximum {:?}",
+                latencies[100], latencies[199]
+            );
+            if get_term(&simulator) != term {
+                assert!(delay_ms > 400, "the first delay already ends the term");
+                break;
+            }
+        }
+    }
+    Ok(())
+}
+
 /// The load has the bytes of 20,000 updates/s. Its first burst gives the proposer a backlog to start from.
 #[test]
 fn commit_in_time_under_proposer_that_releases_requests_in_bursts() -> Result<()> {

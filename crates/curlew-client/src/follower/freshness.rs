@@ -17,6 +17,10 @@ use crate::get_unix_time_us;
 /// At each view, the derived time loses this fraction of the time since the previous one. That
 /// exceeds the drift of a clock, and undoes a timestamp that was ahead.
 const DECAY_DIVISOR: u64 = 1000;
+/// The derived time is dropped once the timestamps have stayed this close to the system clock for this
+/// long, since the nodes' clocks may have been set back. A source that falls behind does not keep that pace.
+const MAX_AGREEING_OFFSET_US: u64 = 1_000_000;
+const MIN_AGREEMENT_DURATION: Duration = Duration::from_secs(10);
 
 pub struct Freshness {
     started_at: Instant,
@@ -30,6 +34,8 @@ struct State {
     /// A lower bound of the cluster's time at `observed_at`.
     cluster_time_us: u64,
     observed_at: Instant,
+    /// Every view since then had a timestamp close to the system clock.
+    agreed_since: Option<Instant>,
     has_received_view: bool,
     /// An earlier run may have served a later view than any that this one has seen.
     may_be_rolled_back: bool,
@@ -51,6 +57,7 @@ impl Freshness {
             state: Mutex::new(State {
                 cluster_time_us: stored_time_us.unwrap_or(0),
                 observed_at: Instant::now(),
+                agreed_since: None,
                 has_received_view: false,
                 may_be_rolled_back: stored_time_us.is_some(),
                 is_age_unknown: false,
@@ -76,15 +83,28 @@ impl Freshness {
 
     /// Call it once a view from a source is served.
     pub fn record_view(&self, view: &View) {
-        let (timestamp_us, mut state) = (get_timestamp_us(view), self.state.lock());
-        let elapsed_us = state.observed_at.elapsed().as_micros() as u64;
+        self.record_timestamp(get_timestamp_us(view), Instant::now());
+    }
+
+    fn record_timestamp(&self, timestamp_us: u64, now: Instant) {
+        let mut state = self.state.lock();
+        let elapsed_us = (now - state.observed_at).as_micros() as u64;
         let derived_us = state.cluster_time_us + elapsed_us - elapsed_us / DECAY_DIVISOR;
         let is_first = !state.has_received_view;
+        let agreed_since = (timestamp_us.abs_diff((self.read_clock)()) <= MAX_AGREEING_OFFSET_US)
+            .then(|| state.agreed_since.unwrap_or(now));
+        let is_confirmed = agreed_since.is_some_and(|time| now - time >= MIN_AGREEMENT_DURATION);
         *state = State {
-            cluster_time_us: timestamp_us.max(if is_first { 0 } else { derived_us }),
-            observed_at: Instant::now(),
+            cluster_time_us: timestamp_us.max(if is_first || is_confirmed {
+                0
+            } else {
+                derived_us
+            }),
+            observed_at: now,
+            agreed_since,
             has_received_view: true,
-            may_be_rolled_back: state.may_be_rolled_back && !self.is_after_start(view),
+            may_be_rolled_back: state.may_be_rolled_back
+                && timestamp_us < self.compute_start_time_us(),
             is_age_unknown: is_first,
         };
     }
@@ -137,5 +157,39 @@ mod tests {
             let expected = corrected_us - HOUR_US..=corrected_us;
             assert!(expected.contains(&freshness.compute_start_time_us()));
         }
+    }
+
+    /// Records a view each second. Returns the age of the last by the derived time.
+    fn measure_derived_age_s(
+        freshness: &Freshness,
+        clock_us: &AtomicU64,
+        offsets_s: impl Iterator<Item = i64>,
+    ) -> u64 {
+        let mut timestamp_us = 0;
+        for offset_s in offsets_s {
+            clock_us.fetch_add(1_000_000, Ordering::Relaxed);
+            timestamp_us =
+                (clock_us.load(Ordering::Relaxed)).wrapping_add_signed(offset_s * 1_000_000);
+            let now = freshness.state.lock().observed_at + Duration::from_secs(1);
+            freshness.record_timestamp(timestamp_us, now);
+        }
+        (freshness.state.lock().cluster_time_us - timestamp_us) / 1_000_000
+    }
+
+    #[test]
+    fn follow_corrected_clocks_of_nodes_but_no_source_that_falls_behind() {
+        static CLOCK_US: AtomicU64 = AtomicU64::new(3_600_000_000);
+        let build_freshness = || Freshness::with_clock(None, || CLOCK_US.load(Ordering::Relaxed));
+        let offsets_s = [0, 60, 60].into_iter().chain([0; 11]);
+        assert_eq!(
+            measure_derived_age_s(&build_freshness(), &CLOCK_US, offsets_s),
+            0
+        );
+        // The system clock is 60 s slow, and the source delivers the views at half their rate.
+        let offsets_s = (-120..=120).rev().map(|half_seconds| half_seconds / 2);
+        assert_eq!(
+            measure_derived_age_s(&build_freshness(), &CLOCK_US, offsets_s),
+            119
+        );
     }
 }

@@ -6,13 +6,17 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::BuildHasher;
 
-use curlew_client::{PlannedChange, RouteChange, VersionTag};
+use curlew_client::{RouteChange, VersionTag};
 use curlew_table::{Entry, Prefix, Route, Table};
 use curlew_types::{Cluster, Header, OperatorId, View, WireCertificate};
 
 use crate::rollback::{find_rollbacks, get_collection_epoch};
 use crate::segment::Step;
 use crate::{Archive, Coverage, Error, Gap, Result, Time};
+
+/// Each run of an interrupted command outranks the undecided updates of the previous one, by about
+/// 100,000 at most. The version of an ordinary write is a time, so this is one second of those.
+const MAX_UNDO_INCREMENT: u64 = 1_000_000;
 
 /// The changes in the views from `since` to `until`, both included.
 #[derive(Clone, Copy, Debug)]
@@ -281,7 +285,11 @@ impl<'a> Planner<'a> {
                     .insert(route_hash, self.runs[&prefix].len() - 1);
                 is_used = true;
             } else if let Some(&index) = self.run_indexes.get(&route_hash)
-                && is_undo(prefix, previous_table.get_entry(&prefix), entry.as_ref())
+                && may_be_undo(
+                    previous_table.get_entry(&prefix),
+                    entry.as_ref(),
+                    gap.is_some(),
+                )
             {
                 let base = self.runs[&prefix][index].base.clone();
                 self.routes.remove(&prefix);
@@ -297,9 +305,11 @@ impl<'a> Planner<'a> {
             } else if entry.is_none() && self.find_withdrawn_route(prefix).is_some() {
                 self.roll_back_prefix(prefix, None);
             } else {
-                is_used |= self.reinstated_routes.remove(&prefix).is_some();
+                if get_route(table, &prefix) != previous_route {
+                    is_used |= self.reinstated_routes.remove(&prefix).is_some();
+                    is_used |= self.unattributed_routes.remove(&prefix).is_some();
+                }
                 is_used |= self.run_indexes.remove(&route_hash).is_some();
-                is_used |= self.unattributed_routes.remove(&prefix).is_some();
                 if self.routes.remove(&prefix).is_some() {
                     self.overwritten_prefixes.insert(prefix);
                     is_used = true;
@@ -440,18 +450,19 @@ fn get_route(table: &Table, prefix: &Prefix) -> Option<Route> {
     table.get_entry(prefix)?.route
 }
 
-/// Whether `entry` replaces the route of `previous` with the version that `revert` and `drain` choose.
-fn is_undo(prefix: Prefix, previous: Option<Entry>, entry: Option<&Entry>) -> bool {
-    let Some(entry) = entry else {
-        return false;
-    };
-    let change = PlannedChange {
-        version_tag: VersionTag::from_entry(entry).filter(|tag| *tag == VersionTag::Restored),
-        ..PlannedChange::new(prefix, entry.route.clone(), None)
-    };
-    let has_base = |base| entry.version == change.compute_derived_version(base);
-    previous.as_ref().map_or(has_base(None), |previous| {
-        entry.route != previous.route
-            && (has_base(Some(previous)) || entry.epoch > previous.epoch && has_base(None))
+/// Whether `revert` or `drain` may have written `entry`. Their version is just above that of `previous`,
+/// or restarts in a later epoch. It may also derive from an entry that is in no archived view: one of
+/// a gap, or an undecided one, which they cancel by writing the route of `previous` again.
+fn may_be_undo(previous: Option<Entry>, entry: Option<&Entry>, follows_gap: bool) -> bool {
+    let entry = entry.filter(|entry| VersionTag::from_entry(entry) != Some(VersionTag::Imported));
+    entry.is_some_and(|entry| {
+        let has_base = |version| {
+            (entry.version.checked_sub(version))
+                .is_some_and(|increment| increment <= MAX_UNDO_INCREMENT)
+        };
+        follows_gap
+            || has_base(0)
+            || previous
+                .is_some_and(|previous| has_base(previous.version) || previous.route == entry.route)
     })
 }

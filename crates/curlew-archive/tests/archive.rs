@@ -627,8 +627,9 @@ fn find_selected_routes_that_another_revert_has_restored() {
     fixture.archive_view(1, &[0, 1, 2].map(|index| (1, index, Some(10))));
     fixture.archive_view(2, &[0, 1, 2].map(|index| (2, index, Some(66))));
     fixture.archive_view(3, &[(2, 0, Some(30)), (3, 1, Some(31)), (2, 2, Some(32))]);
-    // The next version is that of an undo, and any later one that of an ordinary write.
+    // The next version is that of an undo, and one of 2 s later that of an ordinary write.
     fixture.archive_view(4, &[(1, 0, Some(66)), (1, 1, Some(66))]);
+    fixture.sequence += 2_000_000;
     let current = fixture.archive_view(5, &[(1, 2, Some(66))]);
     let plan = fixture.plan_revert((2, None), Some(2), &current).unwrap();
     assert_eq!(list_metrics(&plan), []);
@@ -638,6 +639,68 @@ fn find_selected_routes_that_another_revert_has_restored() {
     );
     let plan = fixture.plan_revert((3, None), Some(2), &current).unwrap();
     assert_eq!(list_metrics(&plan), []);
+}
+
+#[test]
+fn find_selected_route_that_an_interrupted_or_unarchived_revert_has_restored() {
+    let mut fixture = Fixture::new();
+    let list_reinstated = |fixture: &mut Fixture, time_s| {
+        let current = fixture.archive_view(time_s, &[]);
+        let plan = fixture.plan_revert((2, None), Some(2), &current).unwrap();
+        Vec::from_iter(plan.reinstated_routes.into_keys())
+    };
+    fixture.sequence = 10_000_000;
+    fixture.archive_view(1, &[0, 1, 2, 3].map(|index| (1, index, Some(10))));
+    fixture.archive_view(2, &[0, 1, 2, 3].map(|index| (2, index, Some(66))));
+    fixture.archive_view(3, &[0, 1, 2].map(|index| (2, index, Some(67))));
+    fixture.archive_view(4, &[1, 2].map(|index| (1, index, Some(66))));
+    // A second run outranks the first, whether or not that was decided.
+    fixture.archive_view(5, &[0, 1].map(|index| (1, index, Some(66))));
+    assert_eq!(
+        list_reinstated(&mut fixture, 5),
+        [0, 1, 2].map(build_prefix)
+    );
+
+    // The undo is signed again in the next epoch.
+    let mut entry = fixture.table.get_entry(&build_prefix(2)).unwrap();
+    fixture.collect_tombstones();
+    entry.epoch += 1;
+    fixture
+        .table
+        .extend([Record::Route(build_prefix(2), entry)]);
+    assert_eq!(
+        list_reinstated(&mut fixture, 6),
+        [0, 1, 2].map(build_prefix)
+    );
+
+    // A gap hides the change from which the undo derives.
+    fixture.sequence += 2_000_000;
+    fixture.certify_view(8, &[(2, 3, Some(67))]);
+    fixture.certify_view(9, &[(1, 3, Some(66))]);
+    assert_eq!(
+        list_reinstated(&mut fixture, 10),
+        [0, 1, 2, 3].map(build_prefix)
+    );
+
+    fixture.archive_view(11, &[0, 1, 2, 3].map(|index| (1, index, Some(11))));
+    assert_eq!(list_reinstated(&mut fixture, 12), []);
+}
+
+#[test]
+fn find_selected_route_that_a_cancellation_has_signed_again() {
+    let mut fixture = Fixture::new();
+    fixture.archive_view(1, &[0, 1].map(|index| (1, index, Some(10))));
+    fixture.archive_view(2, &[(2, 0, Some(66)), (2, 1, None)]);
+    for time_s in [3, 4] {
+        // The version is just above that of an undecided write, which is in no view.
+        fixture.sequence += 2_000_000;
+        let current = fixture.archive_view(time_s, &[(1, 0, Some(66)), (1, 1, None)]);
+        let plan = fixture.plan_revert((2, None), Some(2), &current).unwrap();
+        assert_eq!(
+            Vec::from_iter(plan.reinstated_routes.into_keys()),
+            [0, 1].map(build_prefix)
+        );
+    }
 }
 
 #[test]

@@ -9,4 +9,4 @@ and lies in another operator's scopes, and exits with 8. Without `--operator` th
 
 **Cost.** Exit code 8 also where nobody else has written. An operator with two archivers can use the one without the gap.
 
-**Test.** `name_prefixes_whose_earlier_route_a_gap_may_hide`.
+**Test.** `name_prefixes_whose_earlier_route_a_gap_may_hide`, which fails without the fix.

@@ -12,8 +12,7 @@ Checking at the vote was rejected, since the next honest proposer inherits what 
 
 **Cost.** A table of an earlier release may hold such a record, and its node still needs new keys. If one is pending during the upgrade, by reasoning no certificate forms until an epoch change. Dropping it at the start could make two views incomparable.
 
-**Bans** still outlast a reinstallation, by at most 10 minutes, and no fix is possible. A reinstalled node has only the key that the faulty one had, so whatever ended its ban would let a faulty node end every ban.
-That costs time alone. New keys take an epoch change, which ends all bans.
+**Bans** also outlasted a reinstallation: [841](841-bans-outlasted-a-reinstallation.md).
 
 **Tests.** `reinstallation.rs`: `vote_after_own_key_signed_high_boot_record` was an expected failure. The others cover proposals with the end of a ban, nacks, timers and seal replies.
 Two flood tests and two attacks signed records of future terms, which are now ignored. They now sign accepted ones.

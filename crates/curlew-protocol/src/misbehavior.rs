@@ -12,9 +12,9 @@ use crate::context::Context;
 use crate::interface::Action;
 use crate::message::Message;
 
-/// A peer's first ban. Each further one lasts four times as long, up to `MAX_BAN_DURATION`.
-const MIN_BAN_DURATION: Duration = Duration::from_secs(10);
-const MAX_BAN_DURATION: Duration = Duration::from_secs(600);
+/// It bounds the work that a faulty peer causes. It does not grow, because a reinstalled node has
+/// the same key and may be needed for a quorum.
+const BAN_DURATION: Duration = Duration::from_secs(10);
 
 /// Something that no honest node sends.
 #[derive(Debug, thiserror::Error)]
@@ -51,21 +51,16 @@ pub(crate) fn check_format(is_well_formed: bool, cause: &'static str) -> Result<
         .ok_or(Misbehavior::Malformed(cause))
 }
 
-struct Ban {
-    ends_at: Duration,
-    duration: Duration,
-}
-
 #[derive(Default)]
 pub(crate) struct Penalties {
-    /// Each peer's latest ban.
-    bans: BTreeMap<NodeIndex, Ban>,
+    /// The end of each peer's latest ban.
+    bans: BTreeMap<NodeIndex, Duration>,
     pub evidence: BTreeMap<NodeIndex, Evidence>,
 }
 
 impl Context {
     pub fn is_banned(&self, peer: NodeIndex) -> bool {
-        (self.penalties.bans.get(&peer)).is_some_and(|ban| self.now < ban.ends_at)
+        (self.penalties.bans.get(&peer)).is_some_and(|ends_at| self.now < *ends_at)
     }
 
     pub fn has_evidence(&self, node: NodeIndex) -> bool {
@@ -76,15 +71,11 @@ impl Context {
         if peer == self.node || self.is_banned(peer) {
             return;
         }
-        let duration = (self.penalties.bans.get(&peer)).map_or(MIN_BAN_DURATION, |ban| {
-            MAX_BAN_DURATION.min(ban.duration * 4)
-        });
-        let ends_at = self.now + duration;
-        self.penalties.bans.insert(peer, Ban { ends_at, duration });
+        self.penalties.bans.insert(peer, self.now + BAN_DURATION);
         self.counters.disconnect_count += 1;
         self.outbox.push_action(Action::Disconnect {
             peer,
-            duration,
+            duration: BAN_DURATION,
             reason: misbehavior.to_string(),
         });
     }

@@ -4,10 +4,12 @@ use anyhow::Result;
 use curlew_protocol::Role;
 use curlew_protocol::message::{BatchBody, Message, Nack};
 use curlew_simulator::{Config, DiskFault, Fault, Simulator};
-use curlew_types::{Height, NodeIndex, NodeSet, StartingTable, WireRequest};
+use curlew_types::{Height, NodeIndex, NodeSet, StartingTable, TermVote, WireRequest};
 
 use crate::attacks::build_proposal;
-use crate::{SECOND, TIMEOUT, restart_nodes, select_others, sign_boot_record, start_cluster};
+use crate::{
+    SECOND, TIMEOUT, get_counters, restart_nodes, select_others, sign_boot_record, start_cluster,
+};
 
 fn sign_high_record(simulator: &Simulator, node: NodeIndex) -> WireRequest {
     sign_boot_record(simulator, node, Height::new(1, u64::MAX, 0))
@@ -42,6 +44,21 @@ fn vote_after_proposing_own_high_boot_record() -> Result<()> {
     let voters = simulator.get_honest_nodes() - NodeSet::from_node(proposer);
     simulator.inject_message(proposer, voters, &proposal)?;
     check_reinstallation(simulator, proposer)
+}
+
+#[test]
+fn vote_soon_after_reinstallation_despite_repeated_bans() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(4, 1))?;
+    let [node] = select_others(&simulator, proposer);
+    let peers = simulator.get_honest_nodes() - NodeSet::from_node(node);
+    let keys = simulator.get_keys();
+    // It names another node as its author.
+    let vote = TermVote::sign(&keys.cluster, 1, proposer, &*keys.get_signer(node));
+    while get_counters(&simulator, proposer).disconnect_count < 3 {
+        simulator.inject_message(node, peers, &Message::TermVote(vote.clone()))?;
+        simulator.run_for(SECOND)?;
+    }
+    check_reinstallation(simulator, node)
 }
 
 #[test]

@@ -16,6 +16,11 @@ use super::{Error, build_input_error};
 /// Orders the runs of `change-epoch`: about the Unix time of a run's start, in microseconds.
 pub type RunNumber = u64;
 
+/// The context of the error of a key that this later run has reserved.
+#[derive(Debug, thiserror::Error)]
+#[error("run {0} has reserved the key")]
+pub struct Reservation(pub RunNumber);
+
 pub struct Administrator {
     pub(crate) key: AdministratorKey,
     /// `KEY_FILE.signed`, with an unsigned copy of each file that the key has signed.
@@ -88,12 +93,8 @@ impl Administrator {
     fn check_reservation(&self, file: &ClusterFile, run_number: RunNumber) -> anyhow::Result<()> {
         let reserved = self.read_reservation(file)?;
         if run_number < reserved {
-            return Err(Error::Unavailable(format!(
-                "a later run of change-epoch has reserved this key (run_number is {run_number}, \
-             expected at least {reserved}): let it finish, or if it has ended, remove {}",
-                self.get_reservation_path(file).display()
-            ))
-            .into());
+            let message = format!("run_number is {run_number}, expected at least {reserved}");
+            return Err(Error::Unavailable(message)).context(Reservation(reserved));
         }
         Ok(())
     }

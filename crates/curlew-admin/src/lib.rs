@@ -14,4 +14,6 @@ pub use epoch::{EpochChange, EpochChangeOptions};
 pub use error::{Error, build_input_error};
 pub use inputs::{check_credential, read_backup};
 pub use keys::KeyFiles;
-pub use sign::{SignerInput, check_and_sign_file, read_proof, read_signer_input};
+pub use sign::{
+    SignerInput, check_and_sign_file, encode_reservation, read_proof, read_signer_input,
+};

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use curlew_storage::files;
 use curlew_types::{ClusterFile, Hash, verify_starting_root};
 
-use crate::administrator::RunNumber;
+use crate::administrator::{Reservation, RunNumber};
 use crate::{Administrator, build_input_error};
 
 /// On standard input, separates the cluster file from the proof of its `starting_root`.
@@ -29,6 +29,17 @@ pub(crate) fn encode_signer_input(
 ) -> Vec<u8> {
     let text = format!("{RUN_NUMBER_PREFIX}{run_number}\n{}", file.to_toml());
     [text.as_bytes(), &[PROOF_SEPARATOR], proof].concat()
+}
+
+/// Returns the line with which a signer tells the coordinator which run has caused `error`.
+pub fn encode_reservation(error: &anyhow::Error) -> Option<String> {
+    let Reservation(run_number) = error.downcast_ref()?;
+    Some(format!("{RUN_NUMBER_PREFIX}{run_number}"))
+}
+
+pub(crate) fn decode_reservation(output: &[u8]) -> Option<RunNumber> {
+    let line = str::from_utf8(output).ok()?.lines().next()?;
+    line.strip_prefix(RUN_NUMBER_PREFIX)?.parse().ok()
 }
 
 pub fn get_proof_path(cluster_file: &Path) -> PathBuf {

@@ -14,8 +14,8 @@ use tokio::process::Command;
 use tokio::time::timeout;
 
 use super::EpochChangeOptions;
-use crate::administrator::{Administrator, RunNumber};
-use crate::sign::encode_signer_input;
+use crate::administrator::{Administrator, Reservation, RunNumber};
+use crate::sign::{decode_reservation, encode_signer_input};
 use crate::{Error, build_input_error};
 
 /// Time that the remaining commands get once the others have met the thresholds.
@@ -86,8 +86,26 @@ impl Signers {
         resumed_hash: Option<Hash>,
         previous: &Cluster,
     ) -> anyhow::Result<ClusterFile> {
+        let result = self.reserve_keys(plan, resumed_hash, previous, 0).await;
+        // The other run may have ended, on a host whose clock is ahead.
+        match (result.as_ref().err()).and_then(anyhow::Error::downcast_ref) {
+            Some(&Reservation(other)) => {
+                self.reserve_keys(plan, resumed_hash, previous, other).await
+            }
+            None => result,
+        }
+    }
+
+    async fn reserve_keys(
+        &self,
+        plan: &ClusterFile,
+        resumed_hash: Option<Hash>,
+        previous: &Cluster,
+        other_run_number: RunNumber,
+    ) -> anyhow::Result<ClusterFile> {
+        let mut run_number = (UNIX_EPOCH.elapsed()?.as_micros() as RunNumber)
+            .max(other_run_number.saturating_add(1));
         // A rerun outranks this host's earlier runs, even if its clock has stepped back.
-        let mut run_number = UNIX_EPOCH.elapsed()?.as_micros() as RunNumber;
         for administrator in &self.administrators {
             run_number = run_number.max(administrator.read_reservation(plan)?.saturating_add(1));
         }
@@ -140,7 +158,7 @@ impl Signers {
             }
         }
         drop(runs);
-        errors.sort_by_key(is_key_reserved);
+        errors.sort_by_key(|error| error.downcast_ref().map(|&Reservation(number)| number));
         let result =
             (self.check_thresholds(&file, previous)).map_err(|error| errors.pop().unwrap_or(error));
         for error in errors {
@@ -178,7 +196,7 @@ impl Signers {
 }
 
 pub fn is_key_reserved(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(Error::Unavailable(_)))
+    error.is::<Reservation>()
 }
 
 /// Dropping the future kills the command.
@@ -198,7 +216,8 @@ async fn run_signer(
     drop(stdin);
     let output = child.wait_with_output().await?;
     if output.status.code() == Some(RESERVED_EXIT_CODE) {
-        return Err(Error::Unavailable("a later run has reserved its key".into()).into());
+        let reservation = Reservation(decode_reservation(&output.stdout).unwrap_or_default());
+        return Err(Error::Unavailable("let that run finish".into())).context(reservation);
     }
     anyhow::ensure!(output.status.success(), "{}", output.status);
     written?;

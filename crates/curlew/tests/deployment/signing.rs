@@ -195,3 +195,17 @@ fn complete_run_whose_signer_a_failed_run_has_reserved() {
     assert_eq!(deployment.run_json(&change)["epoch"], 2);
     assert!(deployment.get_path("later-input.toml").exists());
 }
+
+#[test]
+fn complete_run_whose_signer_a_host_with_fast_clock_has_reserved() {
+    let deployment = Deployment::start();
+    deployment.assemble_plan();
+    let change = deployment.install_interrupting_signer();
+    std::fs::remove_file(deployment.get_path("interrupt")).unwrap();
+    let plan = ClusterFile::from_toml(&deployment.read_file("plan.toml")).unwrap();
+    std::fs::create_dir_all(deployment.get_path("bob.key.signed")).unwrap();
+    let next_year_us = curlew_client::get_unix_time_us() + 365 * 86_400_000_000;
+    let name = format!("bob.key.signed/{}-2.run", plan.cluster_id);
+    deployment.write_file(&name, &next_year_us.to_string());
+    assert_eq!(deployment.run_json(&change)["epoch"], 2);
+}

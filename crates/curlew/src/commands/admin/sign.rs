@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 
 use clap::Args;
 use curlew_admin::{
-    Administrator, SignerInput, check_and_sign_file, read_proof, read_signer_input,
+    Administrator, SignerInput, check_and_sign_file, encode_reservation, read_proof,
+    read_signer_input,
 };
 use curlew_storage::files;
 use curlew_types::ClusterFile;
@@ -46,7 +47,8 @@ pub(super) fn sign_file(arguments: &SignArguments) -> anyhow::Result<Report> {
         input,
         arguments.plan.as_deref(),
         arguments.force,
-    )?;
+    )
+    .inspect_err(|error| _ = encode_reservation(error).map(crate::output::print_line))?;
     if is_piped {
         return Ok(Report {
             text: file.to_toml(),

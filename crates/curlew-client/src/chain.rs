@@ -17,7 +17,7 @@ use curlew_rpc::proto::{
 use curlew_rpc::tls::RetiredKey;
 use curlew_rpc::transport::Channel;
 use curlew_storage::files;
-use curlew_types::{Cluster, ClusterFile, Hash, encode_borsh};
+use curlew_types::{Cluster, ClusterFile, Domain, Hash, encode_borsh};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -166,10 +166,16 @@ impl ClusterChain {
                 return Ok(link_predecessors(current, vec![file]));
             }
             let hash = file.compute_hash();
-            let is_known = current.select_epoch(hash).get_hash() == hash;
-            (!is_known)
-                .then(|| current.build_successor(file))
-                .transpose()
+            if current.select_epoch(hash).get_hash() == hash {
+                return Ok(None);
+            }
+            // Any credential can send a file, and decoding its keys would keep the true one waiting.
+            current.verify_administrator_signatures(
+                Domain::ClusterFile,
+                &hash.0,
+                &file.signatures,
+            )?;
+            current.build_successor(file).map(Some)
         })
         .await
     }
@@ -370,6 +376,46 @@ mod tests {
     use curlew_types::genesis::{Spec, generate_cluster};
 
     use super::*;
+
+    #[tokio::test]
+    async fn refuse_unsigned_file_before_decoding_its_keys() {
+        let cluster = generate_cluster(&Spec::new(4), &mut rand::rng())
+            .unwrap()
+            .cluster;
+        let mut file = cluster.get_file().clone();
+        (file.epoch, file.previous_hash) = (2, Some(cluster.get_hash()));
+        file.nodes[3].vote_key.0.fill(0xff);
+        let error = ClusterChain::new(cluster.into())
+            .add_file(file)
+            .await
+            .unwrap_err();
+        assert!(error.to_string().contains("signatures"), "{error}");
+    }
+
+    #[tokio::test]
+    async fn keep_configured_addresses_and_pinned_node_after_key_rotation() {
+        let authority = curlew_rpc::tls::ClientAuthority::generate().unwrap();
+        let generated = generate_cluster(&Spec::new(4), &mut rand::rng()).unwrap();
+        let mut file = generated.cluster.get_file().clone();
+        (file.epoch, file.previous_hash) = (2, Some(generated.cluster.get_hash()));
+        let other = generate_cluster(&Spec::new(4), &mut rand::rng())
+            .unwrap()
+            .cluster;
+        file.nodes[1].identity_key = other.get_node(1).identity_key;
+        file.add_signature(&generated.administrator_keys[0]);
+        let addresses = Vec::from_iter((1..5).map(|port| ([127, 0, 0, 9], port).into()));
+        let credential = authority.issue_credential("client").unwrap();
+        let connector = crate::Connector::new(
+            generated.cluster.into(),
+            credential,
+            Some(addresses.clone()),
+        );
+        let connector = connector.unwrap().with_pinned_node(1).unwrap();
+        connector.get_chain().add_file(file).await.unwrap();
+        let newest = connector.to_newest_epoch();
+        assert_eq!(newest.get_node_addresses(), addresses);
+        assert_eq!(newest.get_nodes(), connector.get_nodes());
+    }
 
     #[test]
     fn keep_files_of_two_clusters_in_one_directory() {

@@ -176,17 +176,23 @@ impl Connector {
     }
 
     /// Returns the connector of the chain's newest epoch. Addresses, the pinned node and the region
-    /// carry over if that epoch still has their node or region.
+    /// carry over if that epoch still has their `api_address`, node or region.
     pub fn to_newest_epoch(&self) -> Self {
         let cluster = self.chain.get_newest();
+        let find_address = |cluster: &Cluster, address| {
+            let mut nodes = cluster.get_all_nodes().iter();
+            nodes.find(|node| cluster.get_node(*node).api_address == address)
+        };
         let addresses = cluster.get_file().nodes.iter().map(|node| {
-            (self.cluster.find_node(&node.identity_key))
-                .filter(|&index| self.cluster.get_node(index).api_address == node.api_address)
+            find_address(&self.cluster, node.api_address)
                 .map_or(node.api_address, |index| self.addresses[usize::from(index)])
         });
         let pinned_node = (self.nodes.iter().next())
             .filter(|_| self.nodes.len() == 1)
-            .and_then(|node| cluster.find_node(&self.cluster.get_node(node).identity_key));
+            .map(|node| self.cluster.get_node(node))
+            .and_then(|node| {
+                (cluster.find_node(&node.identity_key)).or(find_address(&cluster, node.api_address))
+            });
         let region_name = self.cluster.get_file().regions.get(self.region);
         let region = cluster
             .get_file()
@@ -229,7 +235,7 @@ impl Connector {
 
     /// Like [`Self::connect_node`], for an edge relay at `address` (`HOST:PORT`) that serves other relays.
     pub fn connect_relay(&self, address: impl ToString) -> Result<Channel> {
-        let dialer = self.build_dialer(address.to_string(), ServerIdentity::Relay)?;
+        let dialer = self.build_fetching_dialer(address.to_string(), ServerIdentity::Relay)?;
         Ok(self.build_lazy_channel(dialer))
     }
 
@@ -240,7 +246,7 @@ impl Connector {
     }
 
     /// Like [`Self::connect_node`], but accepts any server. Only for data that authenticates itself.
-    pub(crate) fn connect_unverified(&self, address: SocketAddr) -> Result<Channel> {
+    pub(crate) fn connect_unverified(&self, address: impl ToString) -> Result<Channel> {
         let dialer = self.build_dialer(address.to_string(), ServerIdentity::Unverified)?;
         Ok(self.build_lazy_channel(dialer))
     }
@@ -280,15 +286,20 @@ impl Connector {
 
     fn build_node_dialer(&self, node: NodeIndex) -> Result<Dialer> {
         let identity = ServerIdentity::Node(self.cluster.get_node(node).identity_key);
-        let (address, connector) = (self.addresses[usize::from(node)], self.clone());
-        let mut dialer = self.build_dialer(address.to_string(), identity)?;
+        self.build_fetching_dialer(self.addresses[usize::from(node)].to_string(), identity)
+    }
+
+    /// Fetches the cluster files of a server whose certificate this epoch does not accept.
+    fn build_fetching_dialer(&self, address: String, identity: ServerIdentity) -> Result<Dialer> {
+        let (mut dialer, connector) = (self.build_dialer(address.clone(), identity)?, self.clone());
         Ok(BoxService::new(tower::service_fn(move |uri| {
-            let (handshakes, connector) = (dialer.call(uri), connector.clone());
+            let (handshakes, connector, address) =
+                (dialer.call(uri), connector.clone(), address.clone());
             async move {
                 let result = handshakes.await;
                 let cause =
                     (result.as_ref().err()).and_then(|error| error.get_ref()?.downcast_ref());
-                // A later epoch may have given this address another key.
+                // A later epoch may have given this address another key, or added an authority.
                 if matches!(cause, Some(rustls::Error::InvalidCertificate(_))) {
                     // The task completes even if the caller is cancelled.
                     tokio::spawn(async move { connector.fetch_files_from(address).await })

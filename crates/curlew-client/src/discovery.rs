@@ -1,6 +1,5 @@
 //! Asks the nodes what a process with outdated or incomplete cluster files has missed.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -17,7 +16,8 @@ const MAX_CONCURRENT_FETCH_COUNT: usize = 16;
 impl Connector {
     /// Adds the cluster files of the server at `address` to the chain. The files authenticate
     /// themselves, so the server may have any key, as after a rotation.
-    pub async fn fetch_files_from(&self, address: SocketAddr) {
+    pub async fn fetch_files_from(&self, address: impl ToString) {
+        let address = &address.to_string();
         let fetch = async {
             let channel = self
                 .connect_unverified(address)

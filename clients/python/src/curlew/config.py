@@ -34,15 +34,10 @@ class ClientConfig:
         )
 
     def move_to_epoch(self, cluster: Cluster) -> Self:
-        """Keeps the configured address of each node whose key and `api_address` are unchanged."""
-        addresses = {
-            (node.identity_key.public_bytes_raw(), node.api_address): address
-            for node, address in zip(self.cluster.nodes, self.node_addresses, strict=True)
-        }
+        """Keeps the configured address of each `api_address`, whichever key is behind it."""
+        pairs = zip(self.cluster.nodes, self.node_addresses, strict=True)
+        addresses = {node.api_address: address for node, address in pairs}
         node_addresses = [
-            addresses.get(
-                (node.identity_key.public_bytes_raw(), node.api_address), node.api_address
-            )
-            for node in cluster.nodes
+            addresses.get(node.api_address, node.api_address) for node in cluster.nodes
         ]
         return replace(self, cluster=cluster, node_addresses=node_addresses)

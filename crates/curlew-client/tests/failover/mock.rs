@@ -321,9 +321,10 @@ impl ClusterFiles for MockNode {
             age_us: Some(age.as_micros() as u64),
         };
         let has_file = request.get_ref().epoch == cluster.get_epoch();
-        Ok(Response::new(
-            has_file.then_some(response).unwrap_or_default(),
-        ))
+        Ok(Response::new(match has_file {
+            true => response,
+            false => Default::default(),
+        }))
     }
 
     async fn add_cluster_file(

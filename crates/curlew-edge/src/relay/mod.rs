@@ -168,7 +168,11 @@ impl Relay {
         );
         let check_cluster = move || ViewStore::check_cluster(&directory, &cluster);
         (spawn_blocking(check_cluster).await).map_err(io::Error::from)??;
-        connector.complete_chain().await;
+        let upstream_fetches = (config.follower.upstream_relays.iter())
+            .filter(|_| !connector.get_chain().is_complete())
+            .map(|address| connector.fetch_files_from(address));
+        let upstream_fetches = futures::future::join_all(upstream_fetches);
+        tokio::join!(connector.complete_chain(), upstream_fetches);
         let chain = connector.get_chain().clone();
         let cluster = chain.get_newest();
         let open_files = move || {

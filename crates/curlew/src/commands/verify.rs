@@ -88,8 +88,21 @@ fn build_failure(error: impl std::fmt::Display) -> anyhow::Error {
     Failure::VerificationFailed.with_message(format!("verification failed: {error}"))
 }
 
+fn check_epoch(epoch: u64, cluster: &Cluster) -> anyhow::Result<()> {
+    let oldest_epoch = cluster.iter_epochs().last().unwrap_or(cluster).get_epoch();
+    let known_epochs = oldest_epoch..=cluster.get_epoch();
+    if !known_epochs.contains(&epoch) {
+        return Err(build_failure(format!(
+            "epoch is {epoch}, expected one of the known {known_epochs:?}: run `curlew status` to fetch \
+             the other cluster files, or pass that epoch's as --cluster-file"
+        )));
+    }
+    Ok(())
+}
+
 fn verify_receipt(text: &str, cluster: &Cluster, json: bool) -> anyhow::Result<()> {
     let receipt = Receipt::from_json(text).map_err(build_failure)?;
+    check_epoch(receipt.certificate.header.height.epoch, cluster)?;
     let verified = receipt.verify(cluster).map_err(build_failure)?;
     let author = receipt.request.get_author();
     let mut lines = vec![format!("valid receipt for a request of {author}")];
@@ -124,6 +137,7 @@ fn verify_receipt(text: &str, cluster: &Cluster, json: bool) -> anyhow::Result<(
 fn verify_evidence(text: &str, cluster: &Cluster, json: bool) -> anyhow::Result<()> {
     let evidence = Evidence::from_json(text).map_err(build_failure)?;
     let epoch = evidence.get_height().epoch;
+    check_epoch(epoch, cluster)?;
     let cluster = (cluster
         .iter_epochs()
         .find(|cluster| cluster.get_epoch() == epoch))

@@ -1,13 +1,21 @@
-# Removed nodes that reach no later node form a second cluster (open)
+# Removed nodes formed a second cluster (open without a network path)
 
-**Found by** the recovery tester (a model), and reproduced after 513. After a forced recovery, three removed nodes returned while no later node was reachable. They issued a receipt to a client that knew only their epoch.
+**Found by** the recovery tester (a model), and reproduced after 513. After a forced recovery, a quorum of the removed nodes returned, and issued receipts to a client that knew only their epoch.
 
-**No fix is possible without a path.** Their disks and the messages that they receive are the same as after a power loss with one node down and no recovery. There they must resume writes by themselves.
+**With a path.** Removed nodes asked only the addresses of their own epoch. Without a survivor at one of those, they never learned of the recovery. With one, running nodes asked a random address every 10 s.
+
+**Fix.** The later nodes call. If a quorum is unreachable, the coordinator assigns each such node to four members, which store that duty and send it the cluster file every 400 ms until it accepts.
+A node whose view is over 5 s old at its start admits no request for 1 s, so the call comes before its first receipt.
+
+We had rejected this, because old nodes would have to accept unknown keys. But each member already holds a token by which an administrator of the old epoch has signed its key. It presents that in the TLS handshake, and may then only call `AddClusterFile`.
+
+**Cost.** Ten connection attempts per second to each lost node's address, until an operator removes `unreachable-nodes-N`. A node that was down for 5 s answers its first writes up to 1 s later.
+
+**Limits.** The call takes about three round trips, so above 200 ms, or with all four callers down, a receipt can come first. Nodes that ran on behind a partition stop within a call's time of its end.
+The duty ends with the callers' disks or keys.
+
+**No fix is possible without a path.** The nodes' disks and the messages that they receive are the same as after a power loss with one node down and no recovery. There they must resume writes by themselves.
 A forced recovery seals fewer than a quorum by definition, so nothing that it writes is on their side. A lease from the administrators would make every healthy cluster depend on its renewal.
 
-**Options for a working network without a survivor**, reasoned about and not built. The removed nodes know no address of a later node, so that side would have to call them.
-The members would call retired addresses for ever, which may belong to others by then, and every node would have to accept calls from unknown keys, against A5.
-
-So the runbook's conditions stay: the missing nodes stay off, and without a survivor every client gets the new file.
-
-**Test.** `issue_no_receipt_from_removed_nodes_that_reach_no_later_node`, expected to fail.
+**Tests.** `stop_removed_nodes_that_know_no_later_node`, `issue_no_receipt_in_first_second_after_long_downtime`, `allow_only_add_cluster_file_to_key_with_own_token`.
+`issue_no_receipt_from_removed_nodes_that_reach_no_later_node` is expected to fail.

@@ -4,6 +4,7 @@
 
 The recorded `other` errors are refusals of a full table, and expiries. Most of those were issued before the collection, as documented. But a stream in a cut-off region got expiries for lines from up to 3 s after `change-epoch` had ended.
 Our own Python load, on 4 nodes, had no failure in five plain epoch changes. In three collections 30 of 538 writes expired, most of them after 5 to 7 s.
+The operations tester (a model) showed it with nodes that were paused for 2 to 5 s.
 
 **Cause.** A stale node confirms the old epoch, so the change is signed for it. Rust signed it again only within 3.3 s of its issue, because one node had stated the epoch's start. Python never did,
 and repeated the expired request until its timeout.

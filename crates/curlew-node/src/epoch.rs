@@ -34,6 +34,7 @@ use crate::standby::Standby;
 use crate::starting_table::fetch_starting_table;
 use crate::storage::{Storage, StorageEvent, StorageThread};
 use crate::threads::{build_runtime, exit_with_failure, spawn_thread};
+use crate::unreachable_nodes::notify_unreachable_nodes;
 use crate::{Error, Hooks, Membership, NodeConfig, http, previous_view};
 
 /// The HTTP server runs below the priority of votes and receipts.
@@ -144,6 +145,10 @@ impl Host {
         runtime.spawn(fetch_starting_table(
             shared.clone(),
             poller.connector.clone(),
+        ));
+        runtime.spawn(notify_unreachable_nodes(
+            poller.connector.clone(),
+            self.config.data_directory.clone(),
         ));
         runtime.spawn(previous_view::remove_when_replaced(
             shared.clone(),

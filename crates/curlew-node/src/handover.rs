@@ -21,13 +21,21 @@ use crate::storage::{self, Storage};
 
 /// Holds one frame for each [`StoredStart`].
 pub const FILE_NAME: &str = "starting-table";
-/// Each run of a coordinator stores two. Past this count, the oldest is dropped.
+/// Each run of a coordinator stores two. Past this count, its administrator's oldest is dropped.
 const MAX_STORED_START_COUNT: usize = 32;
 const FORMAT: FileFormat = FileFormat {
     name: "starting table",
     magic: *b"CURLEWST",
     version: 1,
 };
+
+/// Each administrator has a file, so that one key cannot evict the start of another's run.
+fn get_file_name(administrator_index: usize) -> String {
+    match administrator_index {
+        0 => FILE_NAME.into(),
+        index => format!("{FILE_NAME}-{index}"),
+    }
+}
 
 /// What a node stores for the next epoch before that epoch's cluster file exists.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -41,10 +49,14 @@ pub struct StoredStart {
 impl StoredStart {
     /// Adds this start to those in `directory`. The earlier ones stay, because the administrators
     /// may sign the cluster file of an earlier run.
-    pub(crate) fn append_to(self, directory: &Path) -> storage::Result<()> {
+    pub(crate) fn append_to(
+        self,
+        directory: &Path,
+        administrator_index: usize,
+    ) -> storage::Result<()> {
         static WRITE_LOCK: Mutex<()> = Mutex::new(());
         let _guard = WRITE_LOCK.lock();
-        let path = directory.join(FILE_NAME);
+        let path = directory.join(get_file_name(administrator_index));
         let mut starts = match std::fs::read(&path) {
             Ok(bytes) => decode_stored_starts(&bytes)?,
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
@@ -133,20 +145,26 @@ impl Handover {
         let complete = stored
             .into_iter()
             .rev()
-            .map(|stored| build_change(self.decided.get_table(), stored.delta, raised_epoch))
-            .find(|(_, table)| table.get_root() == starting_root);
-        let (change, table) = match complete {
-            Some(complete) => complete,
-            None if raised_epoch.is_some() => (EpochChange::Discard, Table::default()),
-            None => build_change(self.decided.get_table(), Delta::default(), None),
-        };
+            .map(|stored| {
+                let sealed_table = self.decided.get_table().join_delta(&stored.delta);
+                let (change, table) = build_change(&sealed_table, stored.delta, raised_epoch);
+                (change, table, sealed_table)
+            })
+            .find(|(_, table, _)| table.get_root() == starting_root);
+        let (change, table, sealed_table) = complete.unwrap_or_else(|| {
+            let (change, table) = match raised_epoch {
+                Some(_) => (EpochChange::Discard, Table::default()),
+                None => build_change(self.decided.get_table(), Delta::default(), None),
+            };
+            (change, table.clone(), table)
+        });
         let record = LogRecord::Epoch {
             cluster_hash: cluster.get_hash(),
             change,
             is_lost,
         };
         let state = DurableState {
-            rate_limits: self.convert_deficits(cluster, &table),
+            rate_limits: self.convert_deficits(cluster, &sealed_table),
             previous_view: (self.decided.get_view().or(self.previous_view.as_ref()))
                 .filter(|_| !self.is_lost)
                 .cloned(),
@@ -155,7 +173,8 @@ impl Handover {
         (record, state)
     }
 
-    /// Adds the pending requests that `table` of the next epoch has decided to the deficits.
+    /// Adds the pending requests that the seal has decided to the deficits. `table` is its result,
+    /// before any collection of tombstones.
     fn charge_pending(&self, cluster: &Cluster, table: &Table) -> RateLimitState {
         let mut state = self.rate_limits.clone();
         if let Some(view) = self
@@ -213,9 +232,14 @@ impl Handover {
         node: Option<NodeIndex>,
     ) -> storage::Result<DurableState> {
         let disk = storage.get_disk().clone();
-        let has_file = disk.has_file(FILE_NAME)?;
-        let bytes = has_file.then(|| disk.read_durable(FILE_NAME)).transpose()?;
-        let stored = decode_stored_starts(&bytes.unwrap_or_default())?;
+        let previous = cluster.select_epoch(self.cluster_hash).get_file();
+        let (mut stored, mut file_names) = (Vec::new(), Vec::new());
+        for name in (0..previous.administrator_keys.len()).map(get_file_name) {
+            if disk.has_file(&name)? {
+                stored.extend(decode_stored_starts(&disk.read_durable(&name)?)?);
+                file_names.push(name);
+            }
+        }
         let (record, state) = self.build_epoch_record(stored, cluster, node);
         if node.is_some() && state.decided.get_height() < cluster.get_starting_height() {
             let requests = self.pending.iter().map(|request| &**request);
@@ -224,8 +248,8 @@ impl Handover {
         // The new rates must not apply to the time before this record.
         storage.commit_records(&[record, LogRecord::RateLimits(state.rate_limits.clone())])?;
         // Its boot nonce must not vouch for this disk again after a later loss.
-        if has_file {
-            disk.remove_file(FILE_NAME)?;
+        for name in file_names {
+            disk.remove_file(&name)?;
             disk.sync_directory()?;
         }
         storage.reset_driver();
@@ -240,13 +264,13 @@ impl Handover {
     }
 }
 
-/// Returns the change that joins `delta` into `table` and collects tombstones, and its result.
+/// Returns the change that joins `delta` and collects tombstones, and its result. `table` holds `delta`.
 fn build_change(
     table: &Table,
     mut delta: Delta,
     minimum_request_epoch: Option<u64>,
 ) -> (EpochChange, Table) {
-    let mut table = table.join_delta(&delta);
+    let mut table = table.clone();
     if let Some(epoch) = minimum_request_epoch {
         let collected = table.remove_tombstones(epoch);
         // An unfinished snapshot will lack these tombstones, while its log may still hold

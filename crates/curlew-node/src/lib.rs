@@ -24,6 +24,7 @@ mod starting_table;
 mod status_log;
 pub mod storage;
 mod threads;
+mod unreachable_nodes;
 mod voters;
 mod write_health;
 

@@ -145,7 +145,8 @@ impl SealReplies {
 }
 
 /// Proves to one node that its caller holds an administrator key of one epoch. It is bound to the
-/// node's identity key, so a faulty node cannot use it at another.
+/// node's identity key, so a faulty node cannot use it at another. With that key, it also lets the
+/// node send cluster files to the nodes of that epoch.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct CoordinatorToken(AdministratorSignature);
 
@@ -154,14 +155,13 @@ impl CoordinatorToken {
         Self(key.sign_message(Domain::Coordinator, &Self::build_message(cluster, node)))
     }
 
-    pub fn verify(&self, cluster: &Cluster, node: &NodeKey) -> Result<()> {
+    /// Returns the index of its signer in `administrator_keys`.
+    pub fn verify(&self, cluster: &Cluster, node: &NodeKey) -> Result<usize> {
         let (Self(signed), message) = (self, Self::build_message(cluster, node));
-        if !(cluster.get_file().administrator_keys).contains(&signed.public_key)
-            || !signed.verify_message(Domain::Coordinator, &message)
-        {
-            return Err(Error::InvalidSignature("coordinator token"));
-        }
-        Ok(())
+        (cluster.get_file().administrator_keys.iter())
+            .position(|key| *key == signed.public_key)
+            .filter(|_| signed.verify_message(Domain::Coordinator, &message))
+            .ok_or(Error::InvalidSignature("coordinator token"))
     }
 
     fn build_message(cluster: &Cluster, node: &NodeKey) -> Vec<u8> {

@@ -40,6 +40,9 @@ const CHECK_GRACE_PERIOD: Duration = Duration::from_secs(3);
 /// and a member that misses it only has to fetch the table from another.
 const STORE_GRACE_PERIOD: Duration = Duration::from_millis(50);
 
+/// Members that call each node that a forced change has not reached.
+const CALLER_COUNT: usize = 4;
+
 struct Member {
     /// In `Coordinator::hosts`.
     host_index: usize,
@@ -302,15 +305,19 @@ impl Coordinator {
 
     /// Checks the members' keys and gives the table to the new ones, while writes go on.
     pub async fn prepare_members(&mut self) -> anyhow::Result<()> {
+        let standbys = self.hosts[self.cluster.get_node_count()..].iter();
+        let deliveries = join_all(standbys.map(|host| self.update_standby(host)));
+        tokio::time::timeout(self.timeout, deliveries).await.ok();
         let plan = proto::CheckPlanRequest {
             plan: encode_borsh(&self.plan).into(),
-            node: 0,
+            ..Default::default()
         };
         let checks = self.members.iter().zip(0..).map(|(member, node)| {
             let (mut client, request) = (
                 self.hosts[member.host_index].client.clone(),
                 proto::CheckPlanRequest {
                     node,
+                    unreachable_nodes: self.assign_unreachable_nodes(node as usize),
                     ..plan.clone()
                 },
             );
@@ -366,10 +373,6 @@ impl Coordinator {
         if !self.is_forced {
             self.check_quorum_without_lost_nodes()?;
         }
-        // A standby cannot fetch the earlier files, whose keys it must know. Earlier releases refuse them.
-        let standbys = self.hosts[self.cluster.get_node_count()..].iter();
-        let deliveries = join_all(standbys.map(|host| host.send_missed_files(&self.cluster)));
-        tokio::time::timeout(self.timeout, deliveries).await.ok();
 
         // The second pass sends what changed during the first.
         for _ in 0..2 {
@@ -395,6 +398,41 @@ impl Coordinator {
             self.base_table = decided.get_table().clone();
         }
         Ok(())
+    }
+
+    /// A standby cannot fetch cluster files. It needs the later ones to accept the coordinator's
+    /// token, and the earlier ones, which earlier releases refuse, to know the retired keys.
+    async fn update_standby(&self, host: &Host) -> anyhow::Result<()> {
+        if !host.has_cluster_file(self.cluster.get_epoch()).await? {
+            // It closes its connections as it enters each epoch.
+            let enter_epoch = || async {
+                host.send_missed_files(&self.cluster).await.ok();
+                host.pin_table(&self.cluster).await
+            };
+            retry_call(self.timeout, enter_epoch).await?;
+        }
+        host.send_missed_files(&self.cluster).await
+    }
+
+    /// Returns the nodes to which the member at `index` must send the next cluster file. Fewer than
+    /// a quorum need no call, since they certify nothing without a node that has the file.
+    fn assign_unreachable_nodes(&self, index: usize) -> Vec<u32> {
+        let nodes = self.cluster.get_all_nodes().iter();
+        let unreachable = Vec::from_iter(nodes.filter(|node| self.is_unreachable(*node)));
+        if !self.is_forced || unreachable.len() < self.cluster.get_quorum() {
+            return Vec::new();
+        }
+        let has_lost_address = |node: &NodeIndex| {
+            let info = self.cluster.get_node(*node);
+            (self.plan.nodes.iter()).any(|member| {
+                member.api_address == info.api_address && member.identity_key != info.identity_key
+            })
+        };
+        (unreachable.into_iter())
+            .filter(|node| (usize::from(*node) + index) % self.members.len() < CALLER_COUNT)
+            .filter(|node| !has_lost_address(node))
+            .map(u32::from)
+            .collect()
     }
 
     /// A lost node can accept the plan, but its seal reply does not count.

@@ -10,8 +10,8 @@ use curlew_rpc::proto::epochs_server::{Epochs, EpochsServer};
 use curlew_rpc::proto::{self, COORDINATOR_TOKEN_KEY, CertifiedDelta};
 use curlew_table::{Delta, Table};
 use curlew_types::{
-    BootNonce, Cluster, ClusterFile, CoordinatorToken, NodeKey, NodeKeys, Seal, SignedSealReply,
-    WireRequest, decode_optional_certificate, verify_pending_requests,
+    BootNonce, Cluster, ClusterFile, CoordinatorToken, NodeIndex, NodeKey, NodeKeys, Seal,
+    SignedSealReply, WireRequest, decode_optional_certificate, verify_pending_requests,
 };
 use parking_lot::Mutex;
 use tonic::service::Routes;
@@ -24,6 +24,7 @@ use crate::membership::check_plan_keys;
 use crate::shared::Shared;
 use crate::standby::Standby;
 use crate::threads::exit_with_failure;
+use crate::unreachable_nodes::UnreachableNodes;
 use crate::{NodeConfig, previous_view};
 
 /// Fits a whole table. Only an administrator's messages are decoded.
@@ -51,13 +52,31 @@ pub(crate) struct EpochsService {
     pub pinned_table: Arc<Mutex<Table>>,
 }
 
-fn check_token(request: &Request<()>, cluster: &Cluster, identity_key: &NodeKey) -> StepResult<()> {
+/// An extension of each request.
+#[derive(Clone)]
+struct VerifiedToken {
+    token: CoordinatorToken,
+    administrator_index: usize,
+}
+
+fn get_token<T>(request: &Request<T>) -> Result<VerifiedToken, Status> {
+    (request.extensions().get().cloned()).ok_or_else(|| Status::internal("the token is unverified"))
+}
+
+fn check_token(
+    request: &Request<()>,
+    cluster: &Cluster,
+    identity_key: &NodeKey,
+) -> StepResult<VerifiedToken> {
     let value = request
         .metadata()
         .get_bin(COORDINATOR_TOKEN_KEY)
         .ok_or("it is missing")?;
     let token: CoordinatorToken = borsh::from_slice(&value.to_bytes()?)?;
-    Ok(token.verify(cluster, identity_key)?)
+    Ok(VerifiedToken {
+        administrator_index: token.verify(cluster, identity_key)?,
+        token,
+    })
 }
 
 fn convert_result<T>(result: StepResult<T>) -> Result<Response<T>, Status> {
@@ -70,16 +89,19 @@ impl EpochsService {
     pub(super) fn into_routes(self) -> Routes {
         let (cluster, identity_key) = (self.cluster.clone(), self.keys.get_identity_key());
         let server = EpochsServer::new(self).max_decoding_message_size(MAX_MESSAGE_BYTES);
-        Routes::new(InterceptedService::new(server, move |request| {
-            check_token(&request, &cluster, &identity_key)
-                .map(|()| request)
+        Routes::new(InterceptedService::new(
+            server,
+            move |mut request: Request<()>| {
+                check_token(&request, &cluster, &identity_key)
+                .map(|token| { request.extensions_mut().insert(token); request })
                 .map_err(|error| {
                     Status::permission_denied(format!(
                         "expected the token of an administrator of this node's epoch {}: {error}",
                         cluster.get_epoch()
                     ))
                 })
-        }))
+            },
+        ))
     }
 
     async fn run_step<T: Send + 'static>(
@@ -169,10 +191,10 @@ impl EpochsService {
     }
 
     /// Stores `delta` under this process's boot nonce, and returns that nonce.
-    fn store_start(&self, delta: Delta) -> StepResult<Bytes> {
+    fn store_start(&self, delta: Delta, token: &VerifiedToken) -> StepResult<Bytes> {
         let boot_nonce = self.boot_nonce;
         StoredStart { boot_nonce, delta }
-            .append_to(&self.config.data_directory)
+            .append_to(&self.config.data_directory, token.administrator_index)
             .unwrap_or_else(|error| exit_with_failure(&error));
         Ok(boot_nonce.to_vec().into())
     }
@@ -209,7 +231,7 @@ impl Epochs for EpochsService {
         &self,
         request: Request<proto::CheckPlanRequest>,
     ) -> Result<Response<proto::CheckPlanResponse>, Status> {
-        let message = request.into_inner();
+        let (token, message) = (get_token(&request)?, request.into_inner());
         self.run_step(move |service| {
             let plan: ClusterFile = borsh::from_slice(&message.plan)?;
             // A plan that TOML cannot hold must not reach `store_plan`.
@@ -218,9 +240,19 @@ impl Epochs for EpochsService {
             (service.config).check_address_families(&plan, message.node as usize)?;
             store_plan(&service.config.data_directory, &plan)
                 .unwrap_or_else(|error| exit_with_failure(&error));
+            let nodes = (message.unreachable_nodes.iter())
+                .map(|&node| NodeIndex::try_from(node))
+                .collect::<Result<Vec<_>, _>>()?;
+            (nodes.iter()).try_for_each(|&node| service.cluster.check_node(node))?;
+            UnreachableNodes {
+                token: token.token.clone(),
+                nodes,
+            }
+            .store(&service.config.data_directory, service.cluster.get_epoch())
+            .unwrap_or_else(|error| exit_with_failure(&error));
             Ok(proto::CheckPlanResponse {
                 is_lost: service.is_lost_member(),
-                boot_nonce: service.store_start(Delta::default())?,
+                boot_nonce: service.store_start(Delta::default(), &token)?,
             })
         })
         .await
@@ -293,7 +325,7 @@ impl Epochs for EpochsService {
         &self,
         request: Request<proto::StoreStartingTableRequest>,
     ) -> Result<Response<proto::StoreStartingTableResponse>, Status> {
-        let message = request.into_inner();
+        let (token, message) = (get_token(&request)?, request.into_inner());
         self.run_step(move |service| {
             let (decided, is_durable) = service.get_decided()?;
             let newer =
@@ -323,7 +355,7 @@ impl Epochs for EpochsService {
                 &Table::default()
             };
             Ok(proto::StoreStartingTableResponse {
-                boot_nonce: service.store_start(table.diff(durable_table))?,
+                boot_nonce: service.store_start(table.diff(durable_table), &token)?,
             })
         })
         .await

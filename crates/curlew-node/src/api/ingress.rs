@@ -22,6 +22,7 @@ use super::responses::{Waiter, queue_receipt, send_receipts, send_refusals};
 use crate::Error;
 use crate::shared::Shared;
 use crate::threads::{lower_thread_priority, spawn_thread};
+use crate::unreachable_nodes::{ADMISSION_DELAY, MIN_DOWNTIME};
 
 const MAX_VERIFIER_THREAD_COUNT: usize = 4;
 /// The proof of a request with more updates is built on a blocking thread, so it delays no small one.
@@ -47,6 +48,9 @@ impl Ingress {
     /// Starts threads that run until [`Self::stop`]. Must be called within the API's runtime.
     pub fn start(shared: Arc<Shared>) -> Result<Arc<Self>, Error> {
         let admitted = AdmittedRequests::new(shared.cluster.get_node_count());
+        // The members of a forced recovery that this node has missed get the time to call it.
+        let was_down = (shared.get_status().protocol.view.as_ref())
+            .is_some_and(|view| shared.get_view_age(view) >= MIN_DOWNTIME);
         let ingress = Arc::new(Self {
             shared,
             queue: RequestQueue::default(),
@@ -61,6 +65,9 @@ impl Ingress {
             let ingress = ingress.clone();
             spawn_thread("admission", move || {
                 lower_thread_priority(curlew_server::SERVER_NICE_INCREMENT);
+                if was_down {
+                    std::thread::sleep(ADMISSION_DELAY);
+                }
                 while let Some(batch) = ingress.queue.pop_batch() {
                     ingress.process_batch(batch);
                 }

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use curlew_storage::files;
-use curlew_types::{DerCertificate, Hash, NodeKeys};
+use curlew_types::{CoordinatorToken, DerCertificate, Hash, NodeKeys, encode_borsh};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, date_time_ymd,
@@ -14,6 +14,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 
+use super::verifier::TOKEN_PREFIX;
 use super::{Error, SERVER_NAME, compute_fingerprint, get_crypto_provider};
 
 /// The bytes that precede an Ed25519 secret in its PKCS #8 encoding (RFC 8410 section 7).
@@ -55,6 +56,16 @@ impl Credential {
 
     fn from_parts(certificate: &rcgen::Certificate, key: &KeyPair) -> Result<Self, Error> {
         Self::from_pem(&(certificate.pem() + &key.serialize_pem()))
+    }
+
+    /// Also presents `token`, which is bound to this credential's key, after the certificate.
+    pub fn with_token(&self, token: &CoordinatorToken) -> Self {
+        let mut certified_key = CertifiedKey::clone(&self.certified_key);
+        (certified_key.cert).push([TOKEN_PREFIX, &encode_borsh(token)].concat().into());
+        Self {
+            certified_key: Arc::new(certified_key),
+            ..self.clone()
+        }
     }
 
     /// The result holds the private key: store it with [`files::write_secret`].

@@ -17,7 +17,7 @@ use rustls::crypto::{CryptoProvider, ring};
 use rustls::server::{NoServerSessionStorage, VerifierBuilderError};
 use rustls::version::TLS13;
 pub use signing_request::SigningRequest;
-pub use verifier::{PeerVerifier, compute_fingerprint, get_identity_key};
+pub use verifier::{PeerVerifier, compute_fingerprint, find_token, get_identity_key};
 
 /// The DNS name in every certificate. Keys identify peers, so it carries no information.
 pub const SERVER_NAME: &str = "curlew";
@@ -89,7 +89,7 @@ pub fn build_server_config(
 }
 
 /// Like [`build_server_config`], for a node. Its peers may connect too, to fetch cluster files.
-/// So may the keys of [`list_retired_keys`], which the server must restrict.
+/// So may the keys of [`list_retired_keys`] and those of [`find_token`], which the server must restrict.
 pub fn build_node_server_config(
     cluster: &Cluster,
     keys: &NodeKeys,
@@ -101,7 +101,8 @@ pub fn build_node_server_config(
         .map(|node| node.identity_key)
         .chain(list_retired_keys(cluster).into_keys());
     let mut config = build_server_config_with(
-        PeerVerifier::for_credentials_and_nodes(cluster.get_file(), node_keys.collect())?,
+        PeerVerifier::for_credentials_and_nodes(cluster.get_file(), node_keys.collect())?
+            .with_tokens(cluster),
         &Credential::from_node_keys(keys)?,
         HTTP2_PROTOCOL,
     )?;

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use curlew_types::{Cluster, ClusterFile, Hash, NodeKey};
+use curlew_types::{Cluster, ClusterFile, CoordinatorToken, Hash, NodeKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
@@ -26,6 +26,15 @@ pub fn get_identity_key(certificate: &CertificateDer<'_>) -> Option<NodeKey> {
     key_info.strip_prefix(ED25519_SPKI_PREFIX)?.try_into().ok()
 }
 
+/// Starts the element of a certificate chain that holds a coordinator's token instead of a certificate.
+pub(super) const TOKEN_PREFIX: &[u8] = b"curlew-token";
+
+/// Returns the token among the elements that follow a peer's certificate. A server must let such a
+/// peer do nothing but send cluster files.
+pub fn find_token<'a>(intermediates: &'a [CertificateDer<'_>]) -> Option<&'a [u8]> {
+    intermediates.first()?.strip_prefix(TOKEN_PREFIX)
+}
+
 /// A rustls verifier for either side of a connection.
 #[derive(Debug)]
 pub struct PeerVerifier(Policy);
@@ -40,6 +49,8 @@ enum Policy {
         /// Accepted without an issuer.
         node_keys: Vec<NodeKey>,
     },
+    /// Also accepts a client whose key has the token of an administrator of this epoch.
+    WithTokens(Arc<PeerVerifier>, Cluster),
 }
 
 impl PeerVerifier {
@@ -77,6 +88,19 @@ impl PeerVerifier {
         })))
     }
 
+    pub(super) fn with_tokens(self: Arc<Self>, cluster: &Cluster) -> Arc<Self> {
+        Arc::new(Self(Policy::WithTokens(self, cluster.clone())))
+    }
+
+    fn is_valid_token(&self, certificate: &CertificateDer<'_>, token: &[u8]) -> bool {
+        let (Policy::WithTokens(_, cluster), Some(key)) = (&self.0, get_identity_key(certificate))
+        else {
+            return false;
+        };
+        borsh::from_slice(token)
+            .is_ok_and(|token: CoordinatorToken| token.verify(cluster, &key).is_ok())
+    }
+
     /// Checks that a peer with `credential` would be accepted now.
     pub fn verify_credential(&self, credential: &Credential) -> Result<(), rustls::Error> {
         self.verify_peer(credential.get_certificate(), UnixTime::now())
@@ -89,6 +113,7 @@ impl PeerVerifier {
     ) -> Result<(), rustls::Error> {
         match &self.0 {
             Policy::Any => Ok(()),
+            Policy::WithTokens(verifier, _) => verifier.verify_peer(certificate, now),
             Policy::Pinned(keys) => match get_identity_key(certificate) {
                 Some(key) if keys.contains(&key) => Ok(()),
                 _ => Err(CertificateError::UnknownIssuer.into()),
@@ -173,9 +198,12 @@ impl ClientCertVerifier for PeerVerifier {
     fn verify_client_cert(
         &self,
         certificate: &CertificateDer<'_>,
-        _intermediates: &[CertificateDer<'_>],
+        intermediates: &[CertificateDer<'_>],
         now: UnixTime,
     ) -> Result<ClientCertVerified, rustls::Error> {
+        if find_token(intermediates).is_some_and(|token| self.is_valid_token(certificate, token)) {
+            return Ok(ClientCertVerified::assertion());
+        }
         self.verify_peer(certificate, now)
             .map(|()| ClientCertVerified::assertion())
     }

@@ -13,7 +13,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use curlew_rpc::proto::views_server::ViewsServer;
-use curlew_rpc::tls::{RetiredKey, get_identity_key};
+use curlew_rpc::tls::{RetiredKey, find_token, get_identity_key};
 use curlew_rpc::transport::{Repoll, TaskGroup};
 use curlew_types::NodeKey;
 use futures::future::BoxFuture;
@@ -39,7 +39,7 @@ use super::batched_stream::BatchedStream;
 use super::caller::RemoteCaller;
 use super::feed::Feed;
 use super::handshake::Handshaker;
-use super::request_body::MessageReader;
+use super::request_body::{MAX_CLUSTER_FILE_BYTES, MAX_MESSAGE_BYTES, MessageReader};
 use super::response_body::ResponseBody;
 use super::service::ViewService;
 use super::{Caller, Runtimes, ServerMetrics};
@@ -47,6 +47,7 @@ use crate::limits::{Account, Budget, Charge, Listener, Overflow, Peer};
 
 const VIEWS_PATH_PREFIX: &str = "/curlew.v1.Views/";
 const GET_CLUSTER_FILE_PATH: &str = "/curlew.v1.ClusterFiles/GetClusterFile";
+const ADD_CLUSTER_FILE_PATH: &str = "/curlew.v1.ClusterFiles/AddClusterFile";
 const SUBSCRIBE_PATH: &str = "/curlew.v1.Views/Subscribe";
 /// This service bounds the requests that it has decoded. Its methods stream, except [`SUBMIT_PATH`].
 const UPDATES_PATH_PREFIX: &str = "/curlew.v1.Updates/";
@@ -157,6 +158,8 @@ impl Acceptor {
                 .get(&get_identity_key(chain.first()?)?)
                 .copied()
         });
+        let has_token = (stream.get_ref().1.peer_certificates())
+            .is_some_and(|chain| chain.get(1..).and_then(find_token).is_some());
         // The connection's task runs its reads, so they wake no thread and their responses leave together.
         let (reader_calls, mut call_driver) = TaskGroup::new();
         let stream = BatchedStream::new(stream);
@@ -164,6 +167,7 @@ impl Acceptor {
         let executor = Executor(Arc::new(ConnectionState {
             reader_calls,
             retired_key,
+            has_token,
             acceptor: Arc::clone(self),
             calls: self.budgets.calls.open_account(&peer),
             caller: Arc::new(RemoteCaller {
@@ -237,6 +241,7 @@ struct Executor(Arc<ConnectionState>);
 
 struct ConnectionState {
     retired_key: Option<RetiredKey>,
+    has_token: bool,
     acceptor: Arc<Acceptor>,
     caller: Arc<RemoteCaller>,
     calls: Arc<Account>,
@@ -256,6 +261,11 @@ impl Executor {
         &self,
         mut request: Request<Incoming>,
     ) -> Result<impl Future<Output = Result<Response<Body>, Infallible>> + use<>, Status> {
+        if self.0.has_token && request.uri().path() != ADD_CLUSTER_FILE_PATH {
+            let message =
+                "a coordinator's token in place of a credential allows only AddClusterFile";
+            return Err(Status::permission_denied(message));
+        }
         if let Some(key) = self.0.retired_key {
             if request.uri().path() != GET_CLUSTER_FILE_PATH {
                 let message = format!("epoch {} has removed this node key", key.removal_epoch);
@@ -272,6 +282,10 @@ impl Executor {
         let is_update = path.starts_with(UPDATES_PATH_PREFIX);
         let is_reflection = path.starts_with(REFLECTION_PATH_PREFIX);
         let is_streaming = is_reflection || is_update && path != SUBMIT_PATH;
+        let max_message_bytes = match path {
+            ADD_CLUSTER_FILE_PATH => MAX_CLUSTER_FILE_BYTES,
+            _ => MAX_MESSAGE_BYTES,
+        };
         let unsent_bytes = (!is_administrative && path != SUBSCRIBE_PATH)
             .then(|| Arc::clone(&caller.response_bytes));
         let buffer_charge = is_reflection.then(|| caller.charge_response(REFLECTION_CALL_BYTES));
@@ -286,7 +300,7 @@ impl Executor {
             if is_administrative {
                 return body;
             }
-            let reader = MessageReader::new(body, request_charge);
+            let reader = MessageReader::new(body, max_message_bytes, request_charge);
             if !is_streaming {
                 return reader.into_body();
             }

@@ -19,22 +19,26 @@ use crate::limits::Charge;
 /// A gRPC message starts with a flag byte and a 32-bit length.
 const MESSAGE_HEADER_BYTES: usize = 5;
 /// No service takes a longer message from a client that is not an administrator.
-const MAX_MESSAGE_BYTES: usize = 2 << 20;
+pub(super) const MAX_MESSAGE_BYTES: usize = 2 << 20;
+/// The one exception. It fits the largest plan with its signatures.
+pub(super) const MAX_CLUSTER_FILE_BYTES: usize = 4 << 20;
 /// Charged for each queued message in addition to its length.
 const MESSAGE_OVERHEAD_BYTES: usize = 128;
 
 pub(super) struct MessageReader {
     body: Body,
+    max_message_bytes: usize,
     buffer: BytesMut,
     /// Grows by each received byte.
     charge: Arc<Mutex<Charge>>,
 }
 
 impl MessageReader {
-    pub fn new(body: Body, charge: Arc<Mutex<Charge>>) -> Self {
+    pub fn new(body: Body, max_message_bytes: usize, charge: Arc<Mutex<Charge>>) -> Self {
         let buffer = BytesMut::new();
         Self {
             body,
+            max_message_bytes,
             buffer,
             charge,
         }
@@ -103,9 +107,10 @@ impl MessageReader {
             return Ok(None);
         };
         let length = u32::from_be_bytes(*length) as usize;
-        if length > MAX_MESSAGE_BYTES {
+        if length > self.max_message_bytes {
             return Err(Status::out_of_range(format!(
-                "message length is {length}, expected at most {MAX_MESSAGE_BYTES}"
+                "message length is {length}, expected at most {}",
+                self.max_message_bytes
             )));
         }
         let end = MESSAGE_HEADER_BYTES + length;
@@ -132,7 +137,11 @@ mod tests {
         for frame_size in 1..=bytes.len() {
             let frames = bytes.chunks(frame_size).map(Bytes::copy_from_slice);
             let body = build_body(stream::iter(Vec::from_iter(frames.map(Ok))));
-            let mut reader = MessageReader::new(body, Arc::new(account.create_charge().into()));
+            let mut reader = MessageReader::new(
+                body,
+                MAX_MESSAGE_BYTES,
+                Arc::new(account.create_charge().into()),
+            );
             for message in &messages {
                 assert_eq!(reader.read_message().await.unwrap().unwrap(), message);
             }

@@ -276,6 +276,37 @@ fn recover_from_starting_table_of_earlier_epoch() {
     deployment.expect_route("192.0.2.1");
 }
 
+/// The removed nodes know no address of epoch 2, and its nodes have restarted since the recovery.
+#[test]
+fn stop_removed_nodes_that_know_no_later_node() {
+    let mut deployment = Deployment::start_with_backup();
+    (0..4).for_each(|host| deployment.kill_process(host));
+    (4..8).for_each(|host| deployment.start_standby(host));
+    deployment.write_specification(&[4, 5, 6, 7], &["noc"]);
+    deployment.assemble_plan_with("--collect-tombstones");
+    deployment.force_change("--backup backup");
+    deployment.restart_nodes(4..8);
+    (0..4).for_each(|host| deployment.start_node(host));
+    (0..4).for_each(|host| deployment.wait_until_standby(host));
+    for host in 4..8 {
+        let path = deployment.get_path(&format!("data-{host}/unreachable-nodes-1"));
+        wait_until(|| !path.exists());
+    }
+}
+
+/// That is the time in which the nodes of a later epoch call it.
+#[test]
+fn issue_no_receipt_in_first_second_after_long_downtime() {
+    let mut deployment = Deployment::start_with_backup();
+    (0..4).for_each(|host| deployment.kill_process(host));
+    std::thread::sleep(Duration::from_secs(5));
+    let started_at = Instant::now();
+    (0..4).for_each(|host| deployment.start_node(host));
+    deployment.add_route("192.0.2.2", "--config noc.toml");
+    let delay = started_at.elapsed();
+    assert!(delay >= Duration::from_secs(1), "a receipt after {delay:?}");
+}
+
 /// An open bug: these nodes cannot tell their removal from a power loss during a partition.
 #[test]
 #[should_panic(expected = "the removed nodes have issued a receipt")]

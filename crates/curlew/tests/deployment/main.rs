@@ -15,4 +15,5 @@ mod review;
 mod setup;
 mod signing;
 mod steps;
+mod tokens;
 mod upgrade;

@@ -202,3 +202,70 @@ fn report_revoked_credential_in_check() {
     (0..4).for_each(|host| deployment.wait_until_voting(host, 2));
     wait_until(|| deployment.run_once("admin check leaked.toml").status.code() == Some(6));
 }
+
+#[test]
+fn add_standby_that_has_waited_through_other_changes() {
+    let mut deployment = Deployment::start();
+    deployment.start_standby(4);
+    deployment.change_epoch();
+    deployment.change_epoch();
+    deployment.write_specification(&[0, 1, 2, 4], &["noc"]);
+    deployment.change_epoch();
+    deployment.wait_until_voting(4, 4);
+}
+
+#[test]
+fn deliver_cluster_file_of_nearly_maximum_size() {
+    let deployment = Deployment::start();
+    deployment.assemble_plan();
+    let mut plan = ClusterFile::from_toml(&deployment.read_file("plan.toml")).unwrap();
+    let fingerprints = (0..90_000_u32).map(|index| Hash::compute(&index.to_le_bytes()));
+    plan.revoked_credentials.extend(fingerprints);
+    plan.revoked_credentials.sort();
+    deployment.write_file("plan.toml", &plan.to_toml());
+    deployment.run_json(&format!("{CHANGE_EPOCH} --key bob.key"));
+    deployment.add_route("192.0.2.1", "--config lab.toml");
+}
+
+/// The downstream relay reaches no node, and its epoch lacks the authority of its upstream.
+#[test]
+fn follow_upstream_whose_authority_a_missed_epoch_has_added() {
+    let mut deployment = Deployment::start();
+    deployment.run_json("admin generate-key authority new.key");
+    deployment.edit_file(
+        "specification.toml",
+        "'authority.key.pub'",
+        "'authority.key.pub', 'new.key.pub'",
+    );
+    deployment.change_epoch();
+    deployment.add_route("192.0.2.1", "--config noc.toml");
+    std::fs::remove_file(deployment.get_path("noc.pem")).unwrap();
+    deployment.run_json("admin issue-credential noc.pem --authority new.key --name noc");
+    deployment.start_relay();
+    deployment.wait_for_route(RELAY_HOST, "192.0.2.1");
+
+    let unused_addresses = [4, 5, 6, 7].map(|host| deployment.get_addresses(host)[1].clone());
+    let config =
+        deployment.read_file("lab.toml") + &format!("node_addresses = {unused_addresses:?}");
+    deployment.write_file("lab.toml", &config);
+    let ([_, upstream, _], [.., http]) = (
+        deployment.get_addresses(RELAY_HOST),
+        deployment.get_addresses(21),
+    );
+    deployment.start_process(21, &format!(
+        "edge --config lab.toml --data-directory downstream --listen {http} --upstream {upstream}"));
+    deployment.wait_for_route(21, "192.0.2.1");
+}
+
+#[test]
+fn name_missing_cluster_files_of_receipt_after_skipped_epoch() {
+    let deployment = Deployment::start();
+    deployment.add_route("192.0.2.1", "--config lab.toml --receipt receipt.json");
+    deployment.change_epoch();
+    deployment.change_epoch();
+    deployment.edit_file("lab.toml", "cluster.toml", "plan.toml");
+    let verify = "verify receipt.json --config lab.toml";
+    deployment.expect_error(7, verify, "run `curlew status`");
+    deployment.run_json("status --config lab.toml");
+    deployment.run_json(verify);
+}

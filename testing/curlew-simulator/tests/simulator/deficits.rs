@@ -130,9 +130,8 @@ fn charge_request_that_seal_decides() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "the request was not charged")]
-fn charge_withdrawals_that_seal_of_collection_decides() {
-    check_charge_of_sealed_request(None, true).unwrap();
+fn charge_withdrawals_that_seal_of_collection_decides() -> Result<()> {
+    check_charge_of_sealed_request(None, true)
 }
 
 fn check_charge_of_sealed_request(metric: Option<u32>, collects_tombstones: bool) -> Result<()> {

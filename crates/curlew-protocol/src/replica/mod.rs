@@ -55,7 +55,8 @@ impl Replica {
         mempool
             .rate_limits
             .restore_state(&context, &state.rate_limits);
-        Self {
+        let recent_adoption = state.recent_adoption.take();
+        let mut replica = Self {
             pacemaker: Pacemaker::new(&mut context, state.term_certificate.take()),
             dissemination: Dissemination::new(&mut context, certificate),
             mempool,
@@ -70,7 +71,11 @@ impl Replica {
             is_lagging: false,
             awaited_sync: None,
             context,
+        };
+        if let Some(adoption) = recent_adoption {
+            replica.catch_up.record_adoption(&adoption);
         }
+        replica
     }
 
     /// See [`CatchUp::resume_transfer`].

@@ -8,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use curlew_table::{Delta, Table};
 pub use curlew_types::Decided;
 use curlew_types::{
-    Cluster, Evidence, Hash, Height, OperatorId, Request, RequestId, TermCertificate, View,
-    WireCertificate, WireRequest, WireTermCertificate,
+    Adoption, Cluster, Evidence, Hash, Height, OperatorId, Request, RequestId, TermCertificate,
+    View, WireCertificate, WireRequest, WireTermCertificate,
 };
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -132,6 +132,8 @@ pub struct DurableState {
     pub rate_limits: RateLimitState,
     /// The last view of an earlier epoch, if `decided` has none and a restart has ended its publication.
     pub previous_view: Option<View>,
+    /// The changes that led to `decided` shortly before the restart, for peers that lack them.
+    pub recent_adoption: Option<Adoption>,
 }
 
 impl DurableState {
@@ -153,6 +155,7 @@ impl DurableState {
             evidence: Vec::new(),
             rate_limits: RateLimitState::default(),
             previous_view: None,
+            recent_adoption: None,
         }
     }
 

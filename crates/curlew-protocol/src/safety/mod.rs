@@ -6,6 +6,7 @@ mod acceptor;
 mod chain;
 pub(crate) mod durable;
 mod fence;
+mod recent_adoptions;
 pub(crate) mod recovery;
 mod sealing;
 mod startup;
@@ -150,6 +151,7 @@ impl Safety {
             evidence: context.penalties.evidence.values().cloned().collect(),
             rate_limits: Default::default(),
             previous_view: None,
+            recent_adoption: None,
         };
         context.outbox.persist_record(state.to_checkpoint());
     }

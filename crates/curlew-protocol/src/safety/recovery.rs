@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use curlew_table::{Delta, Table};
 use curlew_types::{
-    Cluster, CompressedChange, Hash, RequestId, View, WireCertificate, WireRequest,
+    Cluster, CompressedChange, Hash, Header, Height, RequestId, View, WireCertificate, WireRequest,
     verify_certificate, verify_requests, verify_term_certificate,
 };
 use indexmap::IndexMap;
 
 use super::durable::{Checkpoint, Decided, DurableState, LogRecord, LoggedChange, RateLimitState};
+use super::recent_adoptions::RecentAdoptions;
 
 /// Recovery joins this many table records at once, since a large join hashes less per record.
 const RECOVERY_JOIN_RECORD_COUNT: usize = 500_000;
@@ -41,6 +42,7 @@ pub struct Recovery {
     rate_limits: RateLimitState,
     /// The view before the last `LogRecord::Epoch`, until the next adoption.
     previous_view: Option<(WireCertificate, Table)>,
+    recent_adoptions: RecentAdoptions,
 }
 
 impl Recovery {
@@ -54,6 +56,7 @@ impl Recovery {
             state: None,
             rate_limits: RateLimitState::default(),
             previous_view: None,
+            recent_adoptions: RecentAdoptions::default(),
         }
     }
 
@@ -85,9 +88,10 @@ impl Recovery {
             ) => {
                 let height = certificate.header.height;
                 let is_reset = height >= state.signed_height;
-                state.certificate = Some(certificate);
+                let header = certificate.header;
+                let base = (state.certificate.replace(certificate)).map(|last| last.header.height);
                 self.previous_view = None;
-                self.apply_change(change)?;
+                self.apply_change(base, &header, change)?;
                 if is_reset {
                     self.pending.clear();
                 }
@@ -116,6 +120,7 @@ impl Recovery {
                     self.previous_view = Some((certificate, self.table.clone()));
                 }
                 self.table = change.apply(&self.table);
+                self.recent_adoptions = RecentAdoptions::default();
                 let state = DurableState {
                     cluster_hash,
                     is_lost,
@@ -127,30 +132,47 @@ impl Recovery {
         Ok(())
     }
 
-    fn apply_change(&mut self, change: LoggedChange) -> Result<(), RecoveryError> {
-        match change {
+    /// `base` is `None` at the first adoption of an epoch.
+    fn apply_change(
+        &mut self,
+        base: Option<Height>,
+        header: &Header,
+        change: LoggedChange,
+    ) -> Result<(), RecoveryError> {
+        let records = match change {
             LoggedChange::Requests {
                 pending_ids,
                 mut requests,
             } => {
                 // A request of several batches is named once for each, and joined for the first.
                 requests.extend((pending_ids.iter()).filter_map(|id| self.pending.swap_remove(id)));
-                for request in requests {
+                for request in &requests {
                     self.unjoined_record_count +=
                         request.get_update_count() + REQUEST_OVERHEAD_RECORD_COUNT;
-                    self.unjoined_requests.push(request);
+                    self.unjoined_requests.push(request.clone());
                 }
                 if self.unjoined_record_count >= RECOVERY_JOIN_RECORD_COUNT {
                     self.join_requests();
                 }
+                Some((requests, None))
             }
-            LoggedChange::Delta(delta) => self.table = self.table.join_delta(&delta),
+            LoggedChange::Delta(delta) => {
+                self.table = self.table.join_delta(&delta);
+                Some((Vec::new(), Some(delta)))
+            }
             LoggedChange::Compressed(parts) => {
                 for bytes in parts.iter() {
                     let part = Delta::decode(bytes, CompressedChange::PART_RECORD_COUNT)?;
                     self.table = self.table.join_delta(&part);
                 }
+                None
             }
+        };
+        match base.zip(records) {
+            Some((base, (requests, delta))) => {
+                (self.recent_adoptions).push_adoption(base, header, requests, delta)
+            }
+            None => self.recent_adoptions = RecentAdoptions::default(),
         }
         Ok(())
     }
@@ -189,6 +211,8 @@ impl Recovery {
         });
         Ok(DurableState {
             cluster_hash: state.cluster_hash,
+            recent_adoption: (decided.get_view())
+                .and_then(|view| self.recent_adoptions.merge_steps(view)),
             decided,
             pending: verify_requests(pending, cluster)?,
             signed_height: state.signed_height,

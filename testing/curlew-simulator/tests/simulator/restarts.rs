@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use curlew_protocol::message::Message;
 use curlew_protocol::tuning::SILENCE_TIMEOUT;
-use curlew_protocol::{Refusal, Role};
+use curlew_protocol::{Refusal, Role, catch_up};
 use curlew_simulator::{Config, DiskFault, Fault, Simulator, build_update};
 use curlew_types::{NodeIndex, NodeSet};
 
@@ -158,6 +158,31 @@ fn change_term_once_at_restart_of_all_nodes() -> Result<()> {
         })?;
         let view = commit_update(&mut simulator, 0, COMMIT_TIMEOUT)?;
         assert_eq!(view.get_height().term, next_term, "seed {seed}");
+    }
+    Ok(())
+}
+
+/// A transfer takes several round trips more than a delta, and the cold start waits for it.
+#[test]
+fn fetch_last_views_as_delta_after_restart_of_all_nodes() -> Result<()> {
+    for seed in 0..4 {
+        let (mut simulator, proposer) = start_cluster(Config::new(16, seed))?;
+        let nodes = simulator.get_all_processes();
+        let lagging = NodeSet::from_iter(select_others::<5>(&simulator, proposer));
+        simulator.apply_fault(lagging, Fault::Kill)?;
+        let view = commit_update(&mut simulator, proposer, COMMIT_TIMEOUT)?;
+        simulator.apply_fault(nodes - lagging, Fault::PowerLoss)?;
+        simulator.set_message_filter(move |from, _, message| {
+            if let Message::CatchUp(message) = message
+                && let catch_up::Message::Request(request) = &**message
+            {
+                let is_plan = matches!(request.query, catch_up::Query::Plan { .. });
+                assert!(!is_plan, "seed {seed}: node {from} starts a chunk transfer");
+            }
+            Some(Duration::ZERO)
+        });
+        simulator.apply_fault(nodes, Fault::Start)?;
+        simulator.wait_until_current(nodes, view.get_height(), TIMEOUT)?;
     }
     Ok(())
 }

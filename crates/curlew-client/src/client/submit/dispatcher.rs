@@ -76,6 +76,10 @@ impl Dispatcher {
         self.requests.total_cost > 0 && self.set.have_all_failed()
     }
 
+    pub fn has_demoted_stream(&self) -> bool {
+        (self.set.streams.iter()).any(|stream| stream.health >= Health::Late)
+    }
+
     /// `tag` is greater than all earlier tags.
     pub fn submit_request(
         &mut self,

@@ -56,7 +56,7 @@ pub struct Driver {
 
 impl Driver {
     /// Starts a task on the current runtime. It ends with the client, or when its epoch has ended
-    /// and it expects no more receipts.
+    /// and it is idle or has a fault: only the newest epoch's driver fails over.
     pub fn start(client: &Client) -> mpsc::UnboundedSender<Submission> {
         let ((sender, submissions), now) = (mpsc::unbounded_channel(), Instant::now());
         let connector = client.0.connector.clone();
@@ -81,7 +81,7 @@ impl Driver {
         let mut timer = pin!(sleep_until(Instant::now()));
         let poll_step = |context: &mut Context| {
             if !self.receive_submissions(context)
-                || ((self.callers.is_empty() || self.dispatcher.is_unavailable())
+                || ((self.callers.is_empty() || self.dispatcher.has_demoted_stream())
                     && self.connector.is_outdated())
             {
                 return Poll::Ready(());

@@ -98,6 +98,7 @@ impl Client {
         // A height file that cannot be read does not stop a write.
         let known_height = self.get_minimum_height().unwrap_or_default();
         let client = self.get_newest();
+        let mut last_client = client;
         let mut result = client.submit_in_epoch(request.clone(), deadline).await;
         let is_temporary = |error: &Error| match error {
             Error::Refused(_) => {
@@ -110,11 +111,11 @@ impl Client {
             && Instant::now() + DELTA < deadline
             && client.0.connector.is_outdated()
         {
-            Box::pin(tokio::time::sleep(DELTA)).await;
-            result = self
-                .get_newest()
-                .submit_in_epoch(request.clone(), deadline)
-                .await;
+            if !last_client.0.connector.is_outdated() {
+                Box::pin(tokio::time::sleep(DELTA)).await;
+            }
+            last_client = self.get_newest();
+            result = last_client.submit_in_epoch(request.clone(), deadline).await;
         }
         let commit = result?;
         // A lagging node can answer a repeated or superseded request from an older view. But if no

@@ -72,7 +72,7 @@ impl Dispatcher {
     }
 
     /// Whether requests are pending, and all streams have failed.
-    pub fn is_unavailable(&self) -> bool {
+    fn is_unavailable(&self) -> bool {
         self.requests.total_cost > 0 && self.set.have_all_failed()
     }
 

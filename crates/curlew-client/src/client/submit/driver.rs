@@ -263,14 +263,17 @@ impl Driver {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use curlew_rpc::tls::ClientAuthority;
     use curlew_types::ClusterFile;
     use curlew_types::genesis::{Spec, generate_cluster};
 
     use super::*;
 
-    #[tokio::test]
-    async fn end_idle_driver_of_ended_epoch() {
+    /// Submits a request to the driver of an ended epoch whose nodes are silent. Returns how long
+    /// the request waited there.
+    async fn submit_in_ended_epoch(timeout_duration: Duration) -> Duration {
         let listeners = [(); 4].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
         let spec = Spec {
             api_addresses: Vec::from_iter(
@@ -305,14 +308,28 @@ mod tests {
             .await
             .unwrap();
         let (driver, (result, receiver)) = (Driver::start(&client), oneshot::channel());
+        let submitted_at = Instant::now();
         let submission = Submission {
             request: request.unwrap(),
-            deadline: Instant::now(),
+            deadline: submitted_at + timeout_duration,
             result,
         };
         assert!(driver.send(submission).is_ok());
-        assert!(receiver.await.unwrap().is_err());
+        assert!(!matches!(receiver.await, Ok(Ok(_))));
+        let wait_duration = submitted_at.elapsed();
         let end = timeout(10 * SUBMIT_TIMEOUT, driver.closed()).await;
         assert!(end.is_ok(), "the driver keeps its connections");
+        wait_duration
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn end_idle_driver_of_ended_epoch() {
+        assert_eq!(submit_in_ended_epoch(Duration::ZERO).await, Duration::ZERO);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn release_late_request_of_ended_epoch() {
+        let wait_duration = submit_in_ended_epoch(SUBMIT_TIMEOUT).await;
+        assert!(wait_duration < 2 * HEDGE_TIMEOUT, "{wait_duration:?}");
     }
 }

@@ -80,15 +80,18 @@ impl Driver {
     async fn run(mut self) {
         let mut timer = pin!(sleep_until(Instant::now()));
         let poll_step = |context: &mut Context| {
-            if !self.receive_submissions(context)
-                || ((self.callers.is_empty() || self.dispatcher.has_demoted_stream())
-                    && self.connector.is_outdated())
-            {
+            if !self.receive_submissions(context) {
                 return Poll::Ready(());
             }
             let mut is_ready = self.receive_responses(context);
             let now = Instant::now();
-            is_ready |= self.execute_commands(now);
+            let commands = self.dispatcher.poll_commands(now);
+            if (self.callers.is_empty() || self.dispatcher.has_demoted_stream())
+                && self.connector.is_outdated()
+            {
+                return Poll::Ready(());
+            }
+            is_ready |= self.execute_commands(commands);
             self.remove_cancelled(now);
             if let Some(deadline) = self.dispatcher.get_deadline(now) {
                 // A timer that is too early costs less than a reset for each request.
@@ -213,9 +216,9 @@ impl Driver {
     }
 
     /// Returns whether it opened a stream, whose events have not been polled yet.
-    fn execute_commands(&mut self, now: Instant) -> bool {
+    fn execute_commands(&mut self, commands: Vec<Command>) -> bool {
         let mut has_opened = false;
-        for command in self.dispatcher.poll_commands(now) {
+        for command in commands {
             match command {
                 Command::Open(node) => {
                     let (stream, events) = RequestStream::open(&self.connector, node);
@@ -271,9 +274,9 @@ mod tests {
 
     use super::*;
 
-    /// Submits a request to the driver of an ended epoch whose nodes are silent. Returns how long
-    /// the request waited there.
-    async fn submit_in_ended_epoch(timeout_duration: Duration) -> Duration {
+    /// Submits a request to the driver of an ended epoch whose nodes are silent. Returns how many
+    /// streams it opened before it ended.
+    async fn submit_in_ended_epoch(timeout_duration: Duration) -> u64 {
         let listeners = [(); 4].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
         let spec = Spec {
             api_addresses: Vec::from_iter(
@@ -308,28 +311,26 @@ mod tests {
             .await
             .unwrap();
         let (driver, (result, receiver)) = (Driver::start(&client), oneshot::channel());
-        let submitted_at = Instant::now();
         let submission = Submission {
             request: request.unwrap(),
-            deadline: submitted_at + timeout_duration,
+            deadline: Instant::now() + timeout_duration,
             result,
         };
         assert!(driver.send(submission).is_ok());
         assert!(!matches!(receiver.await, Ok(Ok(_))));
-        let wait_duration = submitted_at.elapsed();
         let end = timeout(10 * SUBMIT_TIMEOUT, driver.closed()).await;
         assert!(end.is_ok(), "the driver keeps its connections");
-        wait_duration
+        client.0.submits.counts.lock().opened_stream_count
     }
 
-    #[tokio::test(start_paused = true)]
+    #[tokio::test]
     async fn end_idle_driver_of_ended_epoch() {
-        assert_eq!(submit_in_ended_epoch(Duration::ZERO).await, Duration::ZERO);
+        submit_in_ended_epoch(Duration::ZERO).await;
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn release_late_request_of_ended_epoch() {
-        let wait_duration = submit_in_ended_epoch(SUBMIT_TIMEOUT).await;
-        assert!(wait_duration < 2 * HEDGE_TIMEOUT, "{wait_duration:?}");
+    #[tokio::test]
+    async fn leave_failover_to_driver_of_newest_epoch() {
+        let stream_count = submit_in_ended_epoch(10 * SUBMIT_TIMEOUT).await;
+        assert!(stream_count < 4, "it has tried all {stream_count} nodes");
     }
 }

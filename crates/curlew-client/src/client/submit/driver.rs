@@ -331,6 +331,6 @@ mod tests {
     #[tokio::test]
     async fn leave_failover_to_driver_of_newest_epoch() {
         let stream_count = submit_in_ended_epoch(10 * SUBMIT_TIMEOUT).await;
-        assert!(stream_count < 4, "it has tried all {stream_count} nodes");
+        assert!(stream_count < 4, "it opened {stream_count} streams");
     }
 }

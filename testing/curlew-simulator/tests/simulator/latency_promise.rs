@@ -183,8 +183,10 @@ fn keep_latency_promise_with_half_of_the_cores() {
 #[test]
 #[should_panic(expected = "P5 is violated")]
 fn keep_latency_promise_behind_backlog_of_restart_at_peak() {
-    let arguments = format!("kill-all --retry-without-quorum {SCALED_PEAK}");
-    check_recovery_then_promise(&arguments, 7 + RECOVERY_S);
+    for seed in 1..=5 {
+        let arguments = format!("kill-all --retry-without-quorum {SCALED_PEAK} --seed {seed}");
+        check_recovery_then_promise(&arguments, 7 + RECOVERY_S);
+    }
 }
 
 /// The busiest node needs 0.6 cores even before the fault.

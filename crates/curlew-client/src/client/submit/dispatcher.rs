@@ -72,8 +72,12 @@ impl Dispatcher {
     }
 
     /// Whether requests are pending, and all streams have failed.
-    pub fn is_unavailable(&self) -> bool {
+    fn is_unavailable(&self) -> bool {
         self.requests.total_cost > 0 && self.set.have_all_failed()
+    }
+
+    pub fn has_demoted_stream(&self) -> bool {
+        (self.set.streams.iter()).any(|stream| stream.health >= Health::Late)
     }
 
     /// `tag` is greater than all earlier tags.

@@ -187,7 +187,8 @@ impl Coordinator {
             true => Err(
                 Error::Unavailable("no reachable node holds a table: add --backup".into()).into(),
             ),
-            false => client.watch_views().await.map_err(anyhow::Error::from),
+            // Sealed nodes cannot give the fresh read that a lost height file calls for.
+            false => (client.get_connector().watch_views().await).map_err(anyhow::Error::from),
         };
         let connector = client.get_connector();
         let cluster = connector.get_cluster().clone();

@@ -35,9 +35,15 @@ struct HeightReport {
 impl Connector {
     /// Returns the height of a [`Client::read_fresh_certificate`], without a `state_directory`.
     pub async fn read_fresh_height(&self) -> Result<Height> {
-        let client = Client::from_parts(self.clone(), Path::new("").into(), Arc::default());
-        let read = client.read_fresh_certificate().await?;
+        let read = self
+            .build_stateless_client()
+            .read_fresh_certificate()
+            .await?;
         Ok(read.certificate.get_height())
+    }
+
+    pub(super) fn build_stateless_client(&self) -> Client {
+        Client::from_parts(self.clone(), Path::new("").into(), Arc::default())
     }
 }
 

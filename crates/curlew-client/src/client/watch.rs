@@ -5,14 +5,21 @@ use tokio::sync::watch;
 
 use super::Client;
 use super::floor::Durability;
-use crate::Result;
 use crate::follower::{Follower, FollowerConfig, FollowerStatus};
+use crate::{Connector, Result};
 
 /// A verified copy of the table that follows the cluster until it is dropped.
 pub struct ViewWatch {
     client: Client,
     follower: Follower,
     view: View,
+}
+
+impl Connector {
+    /// Like [`Client::watch_views`], without a `state_directory` and its minimum height.
+    pub async fn watch_views(&self) -> Result<ViewWatch> {
+        self.build_stateless_client().watch_views().await
+    }
 }
 
 impl Client {

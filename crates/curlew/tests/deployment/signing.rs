@@ -209,3 +209,22 @@ fn complete_run_whose_signer_a_host_with_fast_clock_has_reserved() {
     deployment.write_file(&name, &next_year_us.to_string());
     assert_eq!(deployment.run_json(&change)["epoch"], 2);
 }
+
+#[test]
+fn rerun_on_sealed_nodes_after_loss_of_height_file() {
+    let deployment = Deployment::start();
+    deployment.add_route("192.0.2.1", "--config noc.toml");
+    deployment.assemble_plan();
+    let change = deployment.install_interrupting_signer();
+    deployment.expect_error(1, &change, "--signer");
+    // As after a crash between the seal and the cluster file.
+    let plan = deployment.read_file("reviewed.toml");
+    let cluster_id = ClusterFile::from_toml(&plan).unwrap().cluster_id;
+    deployment.write_file("plan.toml", &plan);
+    let height_file = format!("noc-state/{cluster_id}.height");
+    assert!(deployment.get_path(&height_file).exists());
+    deployment.write_file(&height_file, "");
+    std::fs::remove_file(deployment.get_path("interrupt")).unwrap();
+    assert_eq!(deployment.run_json(&change)["epoch"], 2);
+    deployment.wait_for_route(0, "192.0.2.1");
+}

@@ -167,3 +167,27 @@ fn serve_empty_disk_after_catching_up_from_previous_epoch() -> Result<()> {
     }
     Ok(())
 }
+
+/// That view may hold millions of collected tombstones.
+#[test]
+fn release_view_of_previous_epoch_at_first_publication() -> Result<()> {
+    let (mut simulator, _) = start_cluster(Config::new(4, 0))?;
+    let holders = simulator.get_all_processes();
+    simulator.commit_updates(0, &[build_update(7, 1, None)], TIMEOUT)?;
+    holders.iter().for_each(|node| simulator.send_seal(node));
+    simulator.run_for(SECOND)?;
+    simulator.change_epoch(EpochChange {
+        holders,
+        collects_tombstones: true,
+        ..EpochChange::default()
+    })?;
+    let count_previous_views = |simulator: &Simulator| {
+        let statuses = holders.iter().filter_map(|node| simulator.get_status(node));
+        statuses.filter_map(|status| status.previous_view).count()
+    };
+    simulator.apply_fault(holders, Fault::Start)?;
+    assert_eq!(count_previous_views(&simulator), 4);
+    heal_and_converge(&mut simulator)?;
+    assert_eq!(count_previous_views(&simulator), 0);
+    Ok(())
+}

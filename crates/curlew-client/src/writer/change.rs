@@ -71,6 +71,11 @@ impl PlannedChange {
         round_up_version(minimum, self.version_tag)
     }
 
+    /// When the change was ready for a request. Its timeouts start there.
+    pub(super) fn get_ready_at(&self) -> Instant {
+        self.issued_at.max(self.read_at)
+    }
+
     pub(super) fn is_imported(&self) -> bool {
         self.version_tag == Some(VersionTag::Imported)
     }

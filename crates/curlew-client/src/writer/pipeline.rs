@@ -25,7 +25,7 @@ const TARGET_LATENCY: Duration = Duration::from_millis(600);
 /// Pause after a refusal. It doubles with each consecutive refusal, up to `MAX_BACKOFF`.
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
-/// While requests fail, a batch fails this long after its issue and the last receipt.
+/// While requests fail, a batch fails this long after it was ready and after the last receipt.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Congestion control: the number of requests in flight, and when the next may be sent.
@@ -60,7 +60,7 @@ impl Window {
 struct Submission<T> {
     write: Write,
     tag: T,
-    issued_at: Instant,
+    ready_at: Instant,
     _queue_lock: Option<QueueLock>,
 }
 
@@ -120,7 +120,7 @@ impl<T: Send + 'static> Pipeline<T> {
             _queue_lock: self.writer.lock_queue_for(&write),
             write,
             tag,
-            issued_at: (batch.iter().map(|change| change.issued_at).min())
+            ready_at: (batch.iter().map(PlannedChange::get_ready_at).min())
                 .unwrap_or_else(Instant::now),
         });
     }
@@ -192,7 +192,7 @@ impl<T: Send + 'static> Pipeline<T> {
     }
 
     fn is_stalled(&self, submission: &Submission<T>) -> bool {
-        self.progressed_at.max(submission.issued_at).elapsed() >= STALL_TIMEOUT
+        self.progressed_at.max(submission.ready_at).elapsed() >= STALL_TIMEOUT
     }
 
     fn handle_ranking(

@@ -21,7 +21,8 @@ const CURRENT_FILE_NAME: &str = "current";
 /// Interval between a holder's checks for a new file, and between a waiting command's attempts.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Later commands of the `state_directory` wait until it is dropped.
+/// Later commands of the `state_directory` wait until it and its clones are dropped.
+#[derive(Clone)]
 #[must_use]
 pub struct QueueLock {
     _file: Option<Arc<File>>,

@@ -291,7 +291,9 @@ impl RankAssigner {
                 version = rank.version;
             }
             // Its time is unknown. Unless this change has waited, it cannot be a later command's.
-            Some(entry) if entry.version > now_us && now <= change.issued_at + SUBMIT_TIMEOUT => {
+            Some(entry)
+                if entry.version > now_us && now <= change.get_ready_at() + SUBMIT_TIMEOUT =>
+            {
                 if entry.epoch == receipt_epoch {
                     version = compute_successor(entry.version, issued_us);
                     (version > entry.version).then_some(())?;

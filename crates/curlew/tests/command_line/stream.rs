@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use curlew_client::{Error, PlannedChange, VersionPolicy, Writer};
 use curlew_table::Route;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use serde_json::{Value, json};
 
 use crate::support::{ChildGuard, TestCluster, wait_until};
@@ -35,6 +37,22 @@ impl Stream {
         };
         assert_eq!(stream.submit_lines(&[(0, true)]), ["applied"]);
         stream
+    }
+
+    fn send_signal(&self, signal: Signal) {
+        kill(Pid::from_raw(self.process.0.id() as i32), signal).unwrap();
+    }
+
+    fn suspend_process(&self) {
+        self.send_signal(Signal::SIGSTOP);
+        let directory = format!("/proc/{}/task", self.process.0.id());
+        wait_until("the stop of all threads", || {
+            let is_stopped = std::fs::read_dir(&directory).unwrap().all(|thread| {
+                (thread.and_then(|thread| std::fs::read_to_string(thread.path().join("status"))))
+                    .is_ok_and(|status| status.contains("T (stopped)"))
+            });
+            is_stopped.then_some(())
+        });
     }
 
     /// Each line has the second octet of a prefix, and whether to announce or withdraw it.
@@ -237,38 +255,54 @@ fn fail_withdrawal_from_full_table_after_new_record_of_its_prefix() {
 }
 
 #[test]
-#[should_panic(expected = "the unread line outranks the later command")]
 fn order_unread_line_before_later_command() {
     let cluster = TestCluster::start("--nodes 4");
     let mut stream = Stream::start(&cluster);
-    let process_id = stream.process.0.id();
-    let send_signal = |name| {
-        let script = format!("kill -{name} {process_id}");
-        assert!(
-            std::process::Command::new("sh")
-                .args(["-c", &script])
-                .status()
-                .unwrap()
-                .success()
-        );
-    };
-    // A full queue stops the reading in the same way.
-    send_signal("STOP");
-    wait_until("the stop of all threads", || {
-        let mut threads = std::fs::read_dir(format!("/proc/{process_id}/task")).unwrap();
-        let is_stopped = threads.all(|thread| {
-            (thread.and_then(|thread| std::fs::read_to_string(thread.path().join("status"))))
-                .is_ok_and(|status| status.contains("T (stopped)"))
-        });
-        is_stopped.then_some(())
-    });
+    stream.suspend_process();
     stream.send_lines(&[(1, true)]);
     cluster.retry_json("route withdraw 10.1.0.0/16");
-    send_signal("CONT");
+    stream.send_signal(Signal::SIGCONT);
     stream.read_results(1);
     assert_eq!(
         get_next_hops(&cluster, 1),
         json!([]),
         "the unread line outranks the later command"
     );
+}
+
+#[test]
+fn fail_unread_line_that_may_be_later_than_command() {
+    let cluster = TestCluster::start("--nodes 4");
+    cluster.retry_json("route withdraw 10.3.0.0/16");
+    let mut stream = Stream::start(&cluster);
+    stream.suspend_process();
+    cluster.retry_json("route withdraw 10.1.0.0/16");
+    cluster.retry_json("route export --fresh");
+    stream.send_lines(&[(1, true), (2, true), (2, false), (3, true)]);
+    stream.send_signal(Signal::SIGCONT);
+    let results = stream.read_results(4);
+    assert_eq!(results[0], "other");
+    assert!(results[1] == "superseded" || results[1] == "applied");
+    assert_eq!(results[2..], ["applied", "applied"]);
+    assert_eq!(stream.submit_lines(&[(1, true)]), ["applied"]);
+}
+
+#[test]
+fn order_line_behind_full_queue_before_later_command() {
+    let cluster = TestCluster::start("--nodes 4");
+    let mut stream = Stream::start(&cluster);
+    cluster.run_testnet("partition 0");
+    cluster.retry_json("route add 10.2.0.0/16 --next-hop 192.0.2.9 --node 1");
+    // Invalid lines need no request, but wait behind the requests that fill the window.
+    for _ in 0..12 {
+        stream.send_lines(&[(0, true)]);
+        sleep(Duration::from_millis(30));
+    }
+    let input = stream.process.0.stdin.as_mut().unwrap();
+    input.write_all("x\n".repeat(25_000).as_bytes()).unwrap();
+    stream.send_lines(&[(1, true)]);
+    cluster.retry_json("route withdraw 10.1.0.0/16 --node 1");
+    cluster.run_testnet("heal");
+    stream.read_results(25_013);
+    assert_eq!(get_next_hops(&cluster, 1), json!([]));
 }

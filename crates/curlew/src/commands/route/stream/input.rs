@@ -1,11 +1,12 @@
-//! Reads the lines of a stream, and notes when each was issued.
+//! Parses the lines of a stream.
 
 use std::io::{self, BufRead, Read};
 
 use anyhow::anyhow;
-use curlew_client::{PlannedChange, QueueLock, Writer};
+use curlew_client::PlannedChange;
 use tokio::sync::mpsc;
 
+use super::arrivals::{Arrival, DatedInput};
 use crate::exit::Failure;
 
 const MAX_LINE_BYTES: usize = 64 << 10;
@@ -15,10 +16,10 @@ pub type Line<T> = (u64, anyhow::Result<T>);
 
 /// Sends each line of standard input that is not blank, until its end.
 pub fn read_lines(
-    writer: &Writer,
-    sender: &mpsc::Sender<(Line<PlannedChange>, QueueLock)>,
+    mut input: DatedInput,
+    sender: &mpsc::Sender<(Line<PlannedChange>, Arrival)>,
 ) -> io::Result<()> {
-    let (mut input, mut bytes) = (io::stdin().lock(), Vec::new());
+    let mut bytes = Vec::new();
     for number in 1.. {
         bytes.clear();
         if (&mut input)
@@ -36,14 +37,16 @@ pub fn read_lines(
         } else {
             curlew_import::parse_route_line(&bytes)
         };
+        let arrival = (input.get_arrival().cloned()).expect("the input ends with a line ending");
         let change = match parsed {
-            Ok((prefix, route)) => Ok(PlannedChange::new(prefix, route, None)),
+            // With any later time, the line could silently outrank a later command.
+            Ok((prefix, route)) => Ok(PlannedChange {
+                issued_at: arrival.empty_at,
+                ..PlannedChange::new(prefix, route, None)
+            }),
             Err(error) => Err(Failure::InvalidInput.with_message(error)),
         };
-        if sender
-            .blocking_send(((number, change), writer.lock_queue()))
-            .is_err()
-        {
+        if sender.blocking_send(((number, change), arrival)).is_err() {
             break;
         }
     }

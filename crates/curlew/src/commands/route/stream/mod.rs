@@ -1,5 +1,6 @@
 //! `curlew route stream`: JSON Lines in, and one result line out for each, in the same order.
 
+mod arrivals;
 mod input;
 mod output;
 mod results;
@@ -12,12 +13,13 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
+use self::arrivals::DatedInput;
 use self::output::ResultOutput;
 use self::results::ResultQueue;
 use super::open_writer;
 use crate::GlobalOptions;
 
-/// Most parsed lines that wait for a request. Beyond that, the producer blocks on its pipe.
+/// Most parsed lines that wait for a request.
 const MAX_QUEUED_LINE_COUNT: usize = 16_384;
 /// Most batches whose results wait for an earlier batch.
 const MAX_UNPRINTED_BATCH_COUNT: usize = 512;
@@ -27,13 +29,12 @@ const MAX_SPLIT_BATCH_COUNT: usize = 16;
 const BATCH_INTERVAL: Duration = Duration::from_millis(10);
 
 pub async fn stream_routes(options: &GlobalOptions) -> anyhow::Result<()> {
+    let started_at = Instant::now();
     let mut pipeline = Pipeline::new(open_writer(options)?);
     let writer = Arc::clone(pipeline.get_writer());
     let (sender, mut receiver) = mpsc::channel(MAX_QUEUED_LINE_COUNT);
-    let reader = tokio::task::spawn_blocking({
-        let writer = Arc::clone(&writer);
-        move || input::read_lines(&writer, &sender)
-    });
+    let input = DatedInput::start(Arc::clone(&writer), started_at);
+    let reader = tokio::task::spawn_blocking(move || input::read_lines(input, &sender));
     // A controller learns of a missing quorum or an unknown key before its first line.
     let read = writer.get_client().read_fresh_certificate();
     // The first lines need their epoch in time. After a failure, the pipeline asks again.

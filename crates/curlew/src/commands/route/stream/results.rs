@@ -1,26 +1,38 @@
 //! Puts the results of a stream in the order of its lines.
 
-use std::collections::BTreeMap;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, HashMap};
 use std::fmt::Write;
+use std::sync::Arc;
+use std::time::Duration;
 
-use curlew_client::{BatchResult, PlannedChange, QueueLock};
-use curlew_table::Prefix;
+use anyhow::ensure;
+use curlew_client::{BatchResult, PlannedChange};
+use curlew_table::{Prefix, Record};
+use curlew_types::Outcome;
 use serde_json::json;
 
+use super::arrivals::Arrival;
 use super::input::Line;
 use crate::exit::describe_error;
+
+/// Writes that are issued closer together are concurrent, and may have either order.
+const MIN_COMMIT_LATENCY: Duration = Duration::from_millis(10);
 
 struct Batch {
     lines: Vec<Line<Prefix>>,
     /// One per valid line.
     results: Option<Vec<BatchResult>>,
-    _queue_locks: Vec<QueueLock>,
+    /// One per line.
+    arrivals: Vec<Arrival>,
 }
 
 #[derive(Default)]
 pub struct ResultQueue {
     /// The batches that are not printed yet, by the number of their first line.
     batches: BTreeMap<u64, Batch>,
+    /// The number of the last line of each prefix in `batches`.
+    last_numbers: HashMap<Prefix, u64>,
     error_count: u64,
     first_error: Option<(u64, anyhow::Error)>,
 }
@@ -33,9 +45,9 @@ impl ResultQueue {
     /// Returns the batch's key and its valid changes, if it has any.
     pub fn add_batch(
         &mut self,
-        lines: Vec<(Line<PlannedChange>, QueueLock)>,
+        lines: Vec<(Line<PlannedChange>, Arrival)>,
     ) -> Option<(u64, Vec<PlannedChange>)> {
-        let (lines, queue_locks): (Vec<_>, _) = lines.into_iter().unzip();
+        let (lines, arrivals): (Vec<_>, _) = lines.into_iter().unzip();
         let (first_number, mut changes) = (lines.first()?.0, Vec::with_capacity(lines.len()));
         let mut keep_change = |change: PlannedChange| changes.push_mut(change).prefix;
         let lines =
@@ -43,8 +55,11 @@ impl ResultQueue {
         let batch = Batch {
             lines: lines.collect(),
             results: changes.is_empty().then(Vec::new),
-            _queue_locks: queue_locks,
+            arrivals,
         };
+        let numbers =
+            (batch.lines.iter()).flat_map(|(number, line)| Some((*line.as_ref().ok()?, *number)));
+        self.last_numbers.extend(numbers);
         self.batches.insert(first_number, batch);
         (!changes.is_empty()).then_some((first_number, changes))
     }
@@ -62,13 +77,27 @@ impl ResultQueue {
         while let Some(mut entry) = self.batches.first_entry()
             && let Some(results) = entry.get_mut().results.take()
         {
-            let mut results = results.into_iter();
-            for (number, line) in entry.remove().lines {
+            let superseding_delays = LazyCell::new(|| compute_superseding_delays(&results));
+            let (batch, mut results) = (entry.remove(), results.iter().cloned());
+            for ((number, line), arrival) in batch.lines.into_iter().zip(batch.arrivals) {
                 let result = line.and_then(|prefix| {
-                    Ok((
-                        prefix,
-                        results.next().expect("each valid line has a result")?,
-                    ))
+                    let is_last = self.last_numbers.get(&prefix) == Some(&number);
+                    if is_last {
+                        self.last_numbers.remove(&prefix);
+                    }
+                    let part = results.next().expect("each valid line has a result")?;
+                    let unread_duration = arrival.read_at - arrival.empty_at;
+                    let is_order_unknown = is_last
+                        && part.get_outcomes()[0] == Outcome::Superseded
+                        && unread_duration > MIN_COMMIT_LATENCY
+                        && (superseding_delays.get(&prefix))
+                            .is_some_and(|delay| *delay < unread_duration - MIN_COMMIT_LATENCY);
+                    ensure!(
+                        !is_order_unknown,
+                        "{prefix} keeps another write, which may be earlier or later than this line: \
+                         the stream read no input for {unread_duration:.1?}; send the line again if it still applies"
+                    );
+                    Ok((prefix, part))
                 });
                 match result {
                     Ok((prefix, part)) => writeln!(
@@ -102,4 +131,26 @@ impl ResultQueue {
         self.first_error.get_or_insert((number, error));
         fields
     }
+}
+
+/// Returns how long after each superseded update the entry that holds its prefix was issued.
+fn compute_superseding_delays(results: &[BatchResult]) -> HashMap<Prefix, Duration> {
+    let mut commits = Vec::from_iter(results.iter().flatten().map(|part| &part.commit));
+    commits.dedup_by(|first, second| Arc::ptr_eq(first, second));
+    let mut delays = HashMap::new();
+    for receipt in commits.into_iter().flat_map(|commit| &commit.receipts) {
+        let proven = receipt.verify_proof().into_iter();
+        let entries: HashMap<_, _> = proven
+            .flat_map(|proven| proven.superseding_entries)
+            .collect();
+        for record in receipt.request.iter_records() {
+            if let Record::Route(prefix, update) = record
+                && let Some(entry) = entries.get(&prefix)
+            {
+                let delay_us = entry.version.saturating_sub(update.version);
+                delays.insert(prefix, Duration::from_micros(delay_us));
+            }
+        }
+    }
+    delays
 }

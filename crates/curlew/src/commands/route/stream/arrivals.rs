@@ -1,0 +1,138 @@
+//! Reads standard input ahead of the parser, and bounds the time at which each byte was written.
+
+use std::io::{self, BufRead, Cursor, Read};
+use std::os::fd::AsFd;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use curlew_client::{QueueLock, Writer};
+use nix::errno::Errno;
+use nix::poll::{PollFd, PollFlags, poll};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
+
+/// Most bytes that wait for the parser: about a million lines. Beyond that, the producer blocks.
+const MAX_BUFFERED_BYTES: usize = 64 << 20;
+/// Exceeds the capacity of a pipe, so a shorter read has emptied the input.
+const MAX_READ_BYTES: usize = 2 << 20;
+/// A line is dated up to this much too early, which must stay below the latency of a commit.
+const POLL_INTERVAL_MS: u8 = 2;
+
+/// A pipe has no timestamps, so the time of a write is only known to lie between two instants.
+#[derive(Clone)]
+pub struct Arrival {
+    /// When the input was last seen empty.
+    pub empty_at: Instant,
+    pub read_at: Instant,
+    pub queue_lock: QueueLock,
+}
+
+/// The result of one read.
+struct Chunk {
+    bytes: Cursor<Vec<u8>>,
+    arrival: Arrival,
+    _buffer_space: OwnedSemaphorePermit,
+}
+
+pub struct DatedInput {
+    chunks: mpsc::Receiver<io::Result<Chunk>>,
+    current: Option<Chunk>,
+}
+
+impl DatedInput {
+    /// Input that is already waiting counts as written at `started_at`.
+    pub fn start(writer: Arc<Writer>, started_at: Instant) -> Self {
+        let (sender, chunks) = mpsc::channel();
+        std::thread::spawn(move || {
+            if let Err(error) = read_chunks(&writer, started_at, &sender) {
+                sender.send(Err(error)).ok();
+            }
+        });
+        Self {
+            chunks,
+            current: None,
+        }
+    }
+
+    /// Returns the arrival of the last byte that was consumed, until the end of the input.
+    pub fn get_arrival(&self) -> Option<&Arrival> {
+        self.current.as_ref().map(|chunk| &chunk.arrival)
+    }
+}
+
+impl Chunk {
+    fn is_consumed(&self) -> bool {
+        self.bytes.position() == self.bytes.get_ref().len() as u64
+    }
+}
+
+impl BufRead for DatedInput {
+    fn fill_buf(&mut self) -> io::Result<&[u8]> {
+        if self.current.as_ref().is_none_or(Chunk::is_consumed) {
+            // No command may wait for the lock of a consumed chunk while the input is idle.
+            self.current = None;
+            self.current = self.chunks.recv().ok().transpose()?;
+        }
+        (self.current.as_mut()).map_or(Ok(&[]), |chunk| chunk.bytes.fill_buf())
+    }
+
+    fn consume(&mut self, byte_count: usize) {
+        if let Some(chunk) = &mut self.current {
+            chunk.bytes.consume(byte_count);
+        }
+    }
+}
+
+impl Read for DatedInput {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let byte_count = self.fill_buf()?.read(buffer)?;
+        self.consume(byte_count);
+        Ok(byte_count)
+    }
+}
+
+fn read_chunks(
+    writer: &Writer,
+    mut empty_at: Instant,
+    sender: &mpsc::Sender<io::Result<Chunk>>,
+) -> io::Result<()> {
+    let (mut input, mut buffer) = (io::stdin().lock(), vec![0; MAX_READ_BYTES]);
+    let space = Arc::new(Semaphore::new(MAX_BUFFERED_BYTES));
+    loop {
+        let polled_at = Instant::now();
+        let descriptor = PollFd::new(input.as_fd(), PollFlags::POLLIN);
+        match poll(&mut [descriptor], POLL_INTERVAL_MS) {
+            Ok(0) => {
+                empty_at = polled_at + Duration::from_millis(POLL_INTERVAL_MS.into());
+                continue;
+            }
+            Err(Errno::EINTR) => continue,
+            result => result?,
+        };
+        let (started_at, byte_count) = (Instant::now(), input.read(&mut buffer)?);
+        let arrival = Arrival {
+            empty_at,
+            read_at: Instant::now(),
+            queue_lock: writer.lock_queue(),
+        };
+        if byte_count < buffer.len() {
+            empty_at = started_at;
+        }
+        // The last line needs no line ending.
+        let bytes = if byte_count == 0 {
+            b"\n"
+        } else {
+            &buffer[..byte_count]
+        };
+        let permit =
+            Arc::clone(&space).acquire_many_owned((bytes.len() + size_of::<Chunk>()) as u32);
+        let chunk = Chunk {
+            bytes: Cursor::new(bytes.to_vec()),
+            arrival,
+            _buffer_space: futures::executor::block_on(permit).map_err(io::Error::other)?,
+        };
+        if sender.send(Ok(chunk)).is_err() || byte_count == 0 {
+            return Ok(());
+        }
+    }
+}

@@ -86,7 +86,7 @@ async def test_version_follows_clocks_of_nodes(config, monkeypatch, offset_us):
 
 @run_in_event_loop
 async def test_version_skips_tags_of_gateways(config, monkeypatch):
-    monkeypatch.setattr("curlew.pending.MAX_VERSION_INCREMENT", 1, raising=False)
+    monkeypatch.setattr("curlew.writer.compute_successor", lambda version, _: version + 1)
     prefix, base = next(PREFIXES), time.time_ns() // 10**6 * 1000 + HOUR_US
     async with Client(config) as client:
         for current, expected in ((996, 997), (1997, 2000), (2998, 3000)):
@@ -178,6 +178,26 @@ async def test_later_call_wins_over_slow_read(config, lead_us):
         earlier = asyncio.create_task(client.submit_change(prefix, ROUTE))
         await is_waiting.wait()
         await write_routes(client, {prefix: None})
+        may_continue.set()
+        assert (await earlier).outcome == "superseded"
+
+
+@pytest.mark.parametrize("later_writer", ["python", "command_line"])
+@run_in_event_loop
+async def test_slow_read_outranks_no_later_process_above_future_version(
+    deployment, config, later_writer
+):
+    prefix, later_config = next(PREFIXES), ClientConfig.load(deployment.config_path)
+    async with Client(config, TIMEOUT_S) as client, Client(later_config, TIMEOUT_S) as later_client:
+        await write_future_version(client, prefix)
+        is_waiting, may_continue = delay_first_call(client)
+        earlier = asyncio.create_task(client.submit_change(prefix, ROUTE))
+        await is_waiting.wait()
+        await asyncio.sleep(2.1)
+        if later_writer == "python":
+            await write_routes(later_client, {prefix: None})
+        else:
+            await run_successfully("route", "withdraw", prefix, "--config", deployment.config_path)
         may_continue.set()
         assert (await earlier).outcome == "superseded"
 

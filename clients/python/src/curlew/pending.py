@@ -8,21 +8,10 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from curlew.queue_lock import LockDirectory
+from curlew.successor import VERSION_TAGS
 from curlew.table import Prefix, Route
 
 MAX_VERSION = 2**64 - 1
-# A version that ends in these three digits marks a route of a BGP gateway.
-VERSION_TAGS = (998, 999)
-# Largest increment over a version that is ahead of the clock.
-MAX_VERSION_INCREMENT = 100_000
-
-
-def compute_successor(version: int, issued_us: int) -> int:
-    """Above a future `version`, the result grows each second, so the later of two writers wins."""
-    if version < issued_us:
-        return version + 1
-    lead_s = (version - issued_us) // 1_000_000
-    return version + MAX_VERSION_INCREMENT - lead_s % MAX_VERSION_INCREMENT
 
 
 def skip_version_tags(version: int, step: int) -> int:

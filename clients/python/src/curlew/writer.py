@@ -10,12 +10,13 @@ from grpclib.const import Status
 
 from curlew.certificate import Certificate
 from curlew.clock import Clock, get_monotonic_us
-from curlew.pending import Change, PendingChanges, compute_successor
+from curlew.pending import Change, PendingChanges
 from curlew.pool import RequestError, cancel_tasks
 from curlew.queue_lock import LockDirectory
 from curlew.receipt import Outcome, Receipt
 from curlew.request import OperatorKey, Request, Update
 from curlew.session import Session
+from curlew.successor import compute_successor, is_issued_between
 from curlew.table import Entry, Prefix, Proof, Route, normalize_prefix
 from curlew.undecided import UndecidedRequests
 
@@ -363,6 +364,7 @@ class Writer:
                 entry
                 and newest
                 and newest.version == update.version <= now_us < entry.version
+                and not is_issued_between(entry.version, update.version, now_us)
                 and get_monotonic_us() <= newest.issued_at_us + MAX_CORRECTION_DELAY_US
             ):
                 change = Change(update.prefix, update.route, newest.issued_at_us)
@@ -387,7 +389,7 @@ class Writer:
                 issue_epoch = min(issue_epoch, epoch - 1)
         epoch, version = issue_epoch, issued_us
         for entry, seen_us, is_certified in entries:
-            if issued_us < entry.version <= seen_us:
+            if is_issued_between(entry.version, issued_us, seen_us):
                 # It is later, but any version of a later epoch would outrank it.
                 epoch = min(epoch, entry.epoch)
             elif entry.epoch >= issue_epoch:

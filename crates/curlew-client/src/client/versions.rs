@@ -36,6 +36,11 @@ impl VersionTracker {
         *highest = version.max(*highest);
     }
 
+    /// Returns the highest version of `prefix` that was ahead of the clock, or 0.
+    pub fn get_version(&self, prefix: &Prefix) -> u64 {
+        self.versions_ahead.get(prefix).copied().unwrap_or(0)
+    }
+
     /// Forgets the versions that are ahead of the clock.
     pub fn clear_versions(&mut self) {
         self.versions_ahead.clear();
@@ -65,11 +70,7 @@ impl VersionTracker {
         let mut prefixes = std::collections::HashSet::with_capacity(updates.len());
         for update in updates {
             let minimum = clock_us + u64::from(!prefixes.insert(update.prefix));
-            let seen = self
-                .versions_ahead
-                .get(&update.prefix)
-                .copied()
-                .unwrap_or(0);
+            let seen = self.get_version(&update.prefix);
             let minimum = update.version.max(minimum).max(seen.saturating_add(1));
             update.version = round_up_version(minimum, None);
             self.observe_version(update.prefix, update.version, now_us);

@@ -11,6 +11,7 @@ mod pipeline;
 mod queue_lock;
 mod ranks;
 mod refusal;
+mod successor;
 mod undecided;
 mod write;
 

@@ -7,6 +7,7 @@ use curlew_table::{Entry, Prefix, Update};
 use tokio::time::Instant;
 
 use super::change::{PlannedChange, VersionPolicy};
+use super::successor::{advance_successor, compute_successor, is_successor_issued_between};
 use crate::SUBMIT_TIMEOUT;
 use crate::client::clock::{Clock, MAX_CLOCK_AGE};
 use crate::client::versions::VersionTracker;
@@ -23,8 +24,6 @@ const MAX_RECORD_LEAD: Duration = Duration::from_millis(100);
 const MAX_VERSION_LEAD: Duration = Duration::from_secs(1);
 /// Changes within this period get the same version, which a request stores only once.
 const TIME_RESOLUTION: Duration = Duration::from_millis(1);
-/// Largest increment over a version that is ahead of the clock.
-const MAX_VERSION_INCREMENT: u64 = 100_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Rank {
@@ -150,8 +149,12 @@ impl RankAssigner {
     }
 
     fn is_issued_between(&self, entry: &Entry, start: Instant, end: Instant) -> bool {
-        self.clock.get_time_us(start) < entry.version
-            && entry.version <= self.clock.get_time_us(end)
+        let [start_us, end_us] = [start, end].map(|time| self.clock.get_time_us(time));
+        if entry.version <= end_us {
+            return start_us < entry.version;
+        }
+        VersionTag::from_entry(entry).is_none()
+            && is_successor_issued_between(entry.version, start_us, end_us)
     }
 
     /// Ranks `changes`. `undecided` holds the highest update of earlier writes for each prefix.
@@ -190,6 +193,13 @@ impl RankAssigner {
                 VersionTracker::default().raise_versions(&mut updates, time_us);
             } else if policy == VersionPolicy::Timestamp {
                 self.newest_issued_at = Some(issued_at);
+                let max_time_us = self.clock.get_time_us(issued_at + MAX_VERSION_LEAD);
+                for update in &mut updates {
+                    let previous = self.versions.get_version(&update.prefix);
+                    if previous > max_time_us {
+                        update.version = update.version.max(advance_successor(previous, time_us));
+                    }
+                }
                 self.versions.raise_versions(&mut updates, time_us);
             }
             for (epoch, update) in epochs.into_iter().zip(updates) {
@@ -290,6 +300,7 @@ impl RankAssigner {
             {
                 version = rank.version;
             }
+            Some(entry) if self.is_issued_between(entry, change.issued_at, now) => return None,
             // Its time is unknown. Unless this change has waited, it cannot be a later command's.
             Some(entry)
                 if entry.version > now_us && now <= change.get_ready_at() + SUBMIT_TIMEOUT =>
@@ -355,15 +366,6 @@ impl RankAssigner {
             .map(|(epoch, _)| epoch - 1)
             .fold(newest.unwrap_or(&self.epochs[0]).epoch, u64::min)
     }
-}
-
-/// Returns a version above `version`. If that is ahead of the clock, the result grows by 1 each
-/// second, so the later of two writers who read the same entry outranks the other.
-fn compute_successor(version: u64, now_us: u64) -> u64 {
-    let increment = version.checked_sub(now_us).map_or(1, |lead_us| {
-        MAX_VERSION_INCREMENT - lead_us / 1_000_000 % MAX_VERSION_INCREMENT
-    });
-    version.saturating_add(increment)
 }
 
 #[cfg(test)]
@@ -544,7 +546,8 @@ mod tests {
             (2, Some((2, get_version(11))), 30, None),
             (2, Some((1, get_version(11))), 30, None),
             (1, Some((1, get_version(11))), 12, None),
-            (1, Some((1, future)), 11, Some((1, future + 96_400))),
+            (1, Some((1, future)), 11, Some((1, future + 107_224))),
+            (1, Some((1, compute_successor(future, get_version(12)))), 13, None),
             (1, Some((1, future)), 30, None),
             (1, Some((1, u64::MAX)), 11, None),
             (2, Some((1, u64::MAX)), 11, Some((2, own))),
@@ -573,12 +576,12 @@ mod tests {
     }
 
     #[test]
-    fn order_successors_of_future_version_by_time() {
-        let version = get_version(3_600);
-        let first = compute_successor(version, START_US);
-        assert_eq!(first, version + 96_400);
-        assert_eq!(compute_successor(version, get_version(3)), first + 3);
-        assert_eq!(compute_successor(START_US - 1, START_US), START_US);
-        assert_eq!(compute_successor(u64::MAX - 1, START_US), u64::MAX);
+    fn date_each_line_above_future_version() {
+        let (mut fixture, future) = (Fixture::new(), get_version(3_600));
+        let (change, rank) = fixture.issue_change(10);
+        let (entry, now) = (build_entry(1, future), fixture.get_instant(11));
+        (fixture.assigner).correct_rank(&change, VersionPolicy::Timestamp, rank, 1, Some(&entry), now);
+        let (_, rank) = fixture.issue_change(20);
+        assert_eq!(rank.version, compute_successor(future, get_version(20)));
     }
 }

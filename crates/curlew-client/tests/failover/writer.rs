@@ -275,7 +275,6 @@ async fn fail_batch_that_has_waited_behind_stalled_one_without_attempt() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the earlier change outranks the later one")]
 async fn outrank_no_later_write_above_future_version() {
     let mock = MockCluster::start().await;
     let build_change =

@@ -4,9 +4,11 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use curlew_client::{Error, Pipeline, PlannedChange, VersionPolicy, Write, WriteCommit, Writer};
+use curlew_client::{
+    Error, Pipeline, PlannedChange, SUBMIT_TIMEOUT, VersionPolicy, Write, WriteCommit, Writer,
+};
 use curlew_table::{Route, Update};
 use curlew_types::{Hash, Outcome, WireRequest, sign_request};
 use serde_json::{Value, json};
@@ -409,4 +411,43 @@ async fn replace_undecided_write_of_other_state_directory() {
         json!([]),
         "the undecided write undoes the replacement"
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn report_write_of_other_state_directory_that_running_node_decides_late() {
+    let cluster = TestCluster::start("--nodes 4");
+    let _archiver = start_archiver(&cluster, "");
+    cluster.write_file("table.csv", "10.0.0.0/16,192.0.2.1\n");
+    let since_s = curlew_client::get_unix_time_us() / 1_000_000;
+    let revert = format!("route revert --archive archive --since {since_s}");
+    for (octet, arguments, expected_next_hops) in [
+        (1, "route import --replace table.csv", json!(["192.0.2.1"])),
+        (
+            2,
+            "route drain 192.0.2.9 --to 192.0.2.2",
+            json!(["192.0.2.2"]),
+        ),
+        (3, &revert, json!([])),
+    ] {
+        cluster.retry_json("route add 10.0.0.0/16 --next-hop 192.0.2.9");
+        let request = sign_route(&cluster, octet, "192.0.2.9", Duration::ZERO);
+        let (started_at, mut command) = (Instant::now(), cluster.build_command(arguments));
+        let mut process = ChildGuard(command.stdout(Stdio::null()).spawn().unwrap());
+        wait_until("the command's update", || {
+            let has_failed =
+                (process.0.try_wait().unwrap()).is_some_and(|status| status.code() == Some(4));
+            (has_failed || get_next_hops(&cluster, 0) == expected_next_hops).then_some(())
+        });
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        deliver_requests(&cluster, [request]).await;
+        // Only an overloaded machine delivers the request later than a node could hold it.
+        let is_in_time = started_at.elapsed() < SUBMIT_TIMEOUT;
+        let exit_code = process.0.wait().unwrap().code();
+        assert!(
+            matches!(exit_code, Some(4 | 8)) || !is_in_time,
+            "{arguments} has missed the late write: {exit_code:?}"
+        );
+        cluster.retry_json(arguments);
+        assert_ne!(get_next_hops(&cluster, octet), json!(["192.0.2.9"]));
+    }
 }

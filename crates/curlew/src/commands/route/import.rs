@@ -1,15 +1,18 @@
 //! `curlew route import` and `curlew route diff`.
 
+use std::collections::BTreeSet;
+
 use clap::Args;
-use curlew_client::{Error, VersionPolicy, Writer};
+use curlew_client::{Client, Error, VersionPolicy, ViewWatch, Writer};
 use curlew_import::{Omissions, RouteFile};
 use curlew_table::Prefix;
 use serde_json::json;
 use tokio::time::Instant;
 
 use super::bulk::submit_changes;
+use super::late_writes::{REQUEST_DRAIN_DELAY, list_late_prefixes, refresh_view_at};
 use super::plan::{FileArguments, Plan};
-use super::{ReadArguments, open_writer};
+use super::{ReadArguments, format_prefixes, open_writer};
 use crate::exit::Failure;
 use crate::{GlobalOptions, output};
 
@@ -83,7 +86,7 @@ pub async fn import_routes(
         )));
     }
 
-    let client = writer.get_client();
+    let client = writer.get_client().clone();
     let (read, synchronization) = tokio::join!(
         client.read_fresh_certificate(),
         writer.synchronize(issued_at)
@@ -107,21 +110,21 @@ pub async fn import_routes(
         }
     }
     let progress_bar = output::start_progress_bar("{spinner} reading the certified table");
-    let (mut plan, undecided_prefixes) = if arguments.replace {
+    let (mut plan, mut replacement) = if arguments.replace {
         let max_withdrawals =
             (arguments.max_withdrawals).or((announcement_count == 0).then_some(usize::MAX));
-        plan_replacement(&writer, file, max_withdrawals, issued_at).await?
+        let (plan, replacement) =
+            plan_replacement(&writer, file, max_withdrawals, issued_at).await?;
+        (plan, Some(replacement))
     } else {
         let plan = Plan::fetch_entries(&writer, file, arguments.dry_run, issued_at).await;
-        (plan.map_err(Error::report_lag_as_unavailable)?, Vec::new())
+        (plan.map_err(Error::report_lag_as_unavailable)?, None)
     };
     drop(progress_bar);
     let (summary, mut fields) = plan.summarize_changes();
-    plan.remove_changes(|change| {
-        arguments.replace
-            && !change.is_difference()
-            && undecided_prefixes.binary_search(&change.prefix).is_err()
-    });
+    if let Some(replacement) = &mut replacement {
+        replacement.remove_unchanged_rows(&mut plan);
+    }
     if let Some(refusal) = plan.remove_refused_changes(&writer)? {
         return Err(refusal.reason.context("nothing was submitted"));
     }
@@ -132,10 +135,15 @@ pub async fn import_routes(
     let progress = submit_changes(writer, &mut plan.changes, VersionPolicy::Timestamp).await?;
     let (certified_count, superseded_count) = (progress.certified_count, progress.superseded_count);
     let duration = started_at.elapsed();
+    let late_prefixes = match replacement {
+        Some(replacement) => replacement.find_late_prefixes(&client, &plan).await?,
+        None => Vec::new(),
+    };
+    let is_complete = superseded_count == 0 && late_prefixes.is_empty();
     output::merge_fields(
         &mut fields,
         json!({
-            "outcome": if superseded_count == 0 { "applied" } else { "superseded" },
+            "outcome": if is_complete { "applied" } else { "superseded" },
             "format": format.to_string(),
             "row_count": row_count,
             "skipped_count": skipped_count,
@@ -143,6 +151,7 @@ pub async fn import_routes(
             "withdrawal_count": withdrawal_count,
             "certified_count": certified_count,
             "superseded_count": superseded_count,
+            "remaining_count": late_prefixes.len(),
             "duration_ms": duration.as_millis() as u64,
         }),
     );
@@ -157,6 +166,12 @@ pub async fn import_routes(
         &progress.certificate.unwrap_or(plan.certificate),
         options.json,
     )?;
+    if !late_prefixes.is_empty() {
+        return Err(Failure::Superseded.with_message(format!(
+            "superseded: an earlier write has changed {} since the comparison; run the command again",
+            format_prefixes(&late_prefixes)
+        )));
+    }
     if superseded_count > 0 {
         return Err(Failure::Superseded.with_message(format!(
             "superseded: the table holds higher-ranked entries for {superseded_count} prefixes"
@@ -165,26 +180,79 @@ pub async fn import_routes(
     Ok(())
 }
 
-/// Plans to make the operator's scopes equal to `file`. Also returns the sorted prefixes that need
-/// an update even without a difference, since an undecided request could still change them.
+/// The prefixes that `--replace` covers, and the view that it compares them with.
+struct Replacement {
+    watch: ViewWatch,
+    issued_at: Instant,
+    issued_us: u64,
+    /// Sorted. These need an update even without a difference, since a recorded request could change them.
+    undecided_prefixes: Vec<Prefix>,
+    /// Sorted. The rows that need no update.
+    unchanged_prefixes: Vec<Prefix>,
+    is_in_scope: Box<dyn Fn(&Prefix) -> bool>,
+    omissions: Omissions,
+    skipped_prefixes: Vec<Prefix>,
+}
+
+impl Replacement {
+    fn remove_unchanged_rows(&mut self, plan: &mut Plan) {
+        self.unchanged_prefixes = plan.remove_changes(|change| {
+            !change.is_difference()
+                && self
+                    .undecided_prefixes
+                    .binary_search(&change.prefix)
+                    .is_err()
+        });
+    }
+
+    /// Returns the prefixes without an update in `plan` that an earlier write has changed since the comparison.
+    async fn find_late_prefixes(
+        mut self,
+        client: &Client,
+        plan: &Plan,
+    ) -> anyhow::Result<Vec<Prefix>> {
+        let before = self.watch.get_view().get_table().clone();
+        refresh_view_at(
+            client,
+            &mut self.watch,
+            self.issued_at + REQUEST_DRAIN_DELAY,
+        )
+        .await?;
+        let table = self.watch.get_view().get_table();
+        let mut prefixes = BTreeSet::from_iter(list_late_prefixes(table, &before, self.issued_us));
+        for change in &plan.changes {
+            prefixes.remove(&change.prefix);
+        }
+        prefixes.retain(|prefix| {
+            (self.is_in_scope)(prefix)
+                && (self.unchanged_prefixes.binary_search(prefix).is_ok()
+                    || self.omissions.covers_prefix(prefix)
+                        && self.skipped_prefixes.binary_search(prefix).is_err())
+        });
+        Ok(Vec::from_iter(prefixes))
+    }
+}
+
+/// Plans to make the operator's scopes equal to `file`.
 async fn plan_replacement(
     writer: &Writer,
     file: RouteFile,
     max_withdrawals: Option<usize>,
     issued_at: Instant,
-) -> anyhow::Result<(Plan, Vec<Prefix>)> {
-    let view = writer.get_client().read_view().await;
-    let view = view.map_err(Error::report_lag_as_unavailable)?;
+) -> anyhow::Result<(Plan, Replacement)> {
+    let watch = writer.get_client().watch_views().await;
+    let watch = watch.map_err(Error::report_lag_as_unavailable)?;
+    let view = watch.get_view();
     let is_in_scope = writer.build_scope_filter()?;
     let mut undecided_prefixes = writer.find_undecided_prefixes(view.get_table());
     undecided_prefixes.retain(&is_in_scope);
     let mut route_count = 0;
     let replaced_prefixes = (view.get_table().iter_routes().map(|(prefix, _)| prefix))
-        .filter(is_in_scope)
+        .filter(&is_in_scope)
         .inspect(|_| route_count += 1)
         .chain(undecided_prefixes.iter().copied());
-    let omissions = file.omissions.clone();
-    let plan = Plan::build_replacement(&view, file, replaced_prefixes, issued_at);
+    let (omissions, skipped_prefixes) = (file.omissions.clone(), file.skipped_prefixes.clone());
+    let plan = Plan::build_replacement(view, file, replaced_prefixes, issued_at);
     check_completeness(&omissions, &plan)?;
 
     let withdrawn_count = (plan.changes.iter())
@@ -200,7 +268,17 @@ async fn plan_replacement(
              --max-withdrawals {withdrawn_count}"
         )));
     }
-    Ok((plan, undecided_prefixes))
+    let replacement = Replacement {
+        watch,
+        issued_at,
+        issued_us: writer.read_time_us(issued_at).await?,
+        undecided_prefixes,
+        unchanged_prefixes: Vec::new(),
+        is_in_scope: Box::new(is_in_scope),
+        omissions,
+        skipped_prefixes,
+    };
+    Ok((plan, replacement))
 }
 
 /// Refuses a CSV export that was cut between two rows.

@@ -5,6 +5,7 @@ mod drain;
 mod export;
 mod history;
 mod import;
+mod late_writes;
 mod plan;
 mod read;
 mod revert;

@@ -10,6 +10,7 @@ use curlew_table::{Prefix, Route};
 use curlew_types::{Cluster, OperatorId};
 use serde_json::json;
 
+use super::late_writes::list_late_prefixes;
 use super::revert_period::RevertPeriod;
 use super::rewrite::Rewrite;
 use super::{describe_route, format_prefixes};
@@ -126,6 +127,9 @@ pub async fn revert_changes(
     // An operator whose key is still valid may write again while its changes are undone.
     let active_operator = selection.operator_id.filter(|_| selection.until.is_none());
     let list_remaining = |table: &curlew_table::Table| {
+        if selection.operator_id.is_none() && selection.until.is_none() {
+            return list_late_prefixes(table, &before, now.0);
+        }
         let mut prefixes = table.list_changed_prefixes(&before);
         prefixes.retain(|prefix| {
             (table.get_entry(prefix))

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::Context;
 use curlew_client::{
     Client, Error, PlannedChange, QueueLock, SUBMIT_TIMEOUT, VersionPolicy, VersionTag, ViewWatch,
     Writer,
@@ -14,6 +13,7 @@ use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use super::bulk::submit_changes;
+use super::late_writes::{REQUEST_DRAIN_DELAY, refresh_view_at};
 use super::plan::{Plan, Refusal};
 use super::{format_prefixes, open_writer};
 use crate::exit::Failure;
@@ -26,6 +26,7 @@ pub struct Rewrite {
     client: Client,
     writer: Writer,
     watch: ViewWatch,
+    started_at: Instant,
     read_at: Instant,
     read_time_us: u64,
     /// The updates of earlier commands that may still enter the table, in the order of their ranks.
@@ -40,7 +41,7 @@ pub struct Rewrite {
 
 impl Rewrite {
     pub async fn read_table(options: &GlobalOptions, is_dry_run: bool) -> anyhow::Result<Self> {
-        let writer = open_writer(options)?;
+        let (writer, started_at) = (open_writer(options)?, Instant::now());
         let client = writer.get_client().clone();
         let (earlier_writes, queue_lock) = (
             writer.find_earlier_writes(),
@@ -66,6 +67,7 @@ impl Rewrite {
             client,
             writer,
             watch,
+            started_at,
             read_at,
             read_time_us,
             json: options.json,
@@ -222,11 +224,11 @@ impl Rewrite {
         .await?;
         drop(self.queue_lock);
         let withdrawals = plan.changes.iter().filter(|change| change.route.is_none());
+        let mut check_at = self.started_at + REQUEST_DRAIN_DELAY;
         if withdrawals.clone().next().is_some() {
-            tokio::time::sleep(RESTORATION_DELAY).await;
+            check_at = check_at.max(Instant::now() + RESTORATION_DELAY);
         }
-        (refresh_view(&self.client, &mut self.watch).await)
-            .context("the updates are certified, but their result is not checked")?;
+        refresh_view_at(&self.client, &mut self.watch, check_at).await?;
         let view = self.watch.get_view();
         let table = view.get_table();
         let mut remaining: BTreeSet<_> = list_remaining(table)
@@ -307,19 +309,4 @@ fn is_undone_by_gateway(change: &PlannedChange) -> bool {
         .is_some()
         && change.is_difference()
         && (change.route.is_none() || change.version_tag.is_some())
-}
-
-async fn refresh_view(client: &Client, watch: &mut ViewWatch) -> anyhow::Result<()> {
-    let height = client
-        .read_fresh_certificate()
-        .await?
-        .certificate
-        .get_height();
-    while watch.get_view().get_height() < height {
-        let result = tokio::time::timeout(SUBMIT_TIMEOUT * 3, watch.wait_for_view()).await;
-        result.map_err(|_| {
-            Failure::Unavailable.with_message(format!("unavailable: no view at height {height}"))
-        })??;
-    }
-    Ok(())
 }

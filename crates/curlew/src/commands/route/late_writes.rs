@@ -1,0 +1,49 @@
+//! The undecided writes of other hosts, which a command that compares the table cannot know.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use curlew_client::{Client, SUBMIT_TIMEOUT, VersionTag, ViewWatch};
+use curlew_table::{Prefix, Table};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::exit::Failure;
+
+/// A running node decides or drops a request within this time after its writer has ended.
+pub const REQUEST_DRAIN_DELAY: Duration = SUBMIT_TIMEOUT;
+
+/// Makes `watch` hold a fresh view of `instant` or later.
+pub async fn refresh_view_at(
+    client: &Client,
+    watch: &mut ViewWatch,
+    instant: Instant,
+) -> anyhow::Result<()> {
+    sleep_until(instant).await;
+    (refresh_view(client, watch).await)
+        .context("the updates are certified, but their result is not checked")
+}
+
+async fn refresh_view(client: &Client, watch: &mut ViewWatch) -> anyhow::Result<()> {
+    let height = (client.read_fresh_certificate().await?.certificate).get_height();
+    while watch.get_view().get_height() < height {
+        let result = timeout(SUBMIT_TIMEOUT * 3, watch.wait_for_view()).await;
+        result.map_err(|_| {
+            Failure::Unavailable.with_message(format!("unavailable: no view at height {height}"))
+        })??;
+    }
+    Ok(())
+}
+
+/// Returns the sorted prefixes that have another route than in `before`, from a write that was
+/// issued before `issued_us`. A gateway's version is no time, so its writes do not count.
+pub fn list_late_prefixes(table: &Table, before: &Table, issued_us: u64) -> Vec<Prefix> {
+    let mut prefixes = table.list_changed_prefixes(before);
+    prefixes.retain(|prefix| {
+        table.get_entry(prefix).is_some_and(|entry| {
+            entry.version < issued_us
+                && VersionTag::from_entry(&entry) != Some(VersionTag::Imported)
+                && entry.route != before.get_entry(prefix).and_then(|entry| entry.route)
+        })
+    });
+    prefixes
+}

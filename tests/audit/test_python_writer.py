@@ -5,9 +5,10 @@ import errno
 import fcntl
 import itertools
 import os
+import selectors
 import socket
 import time
-from contextlib import suppress
+from contextlib import closing, suppress
 from dataclasses import replace
 from ipaddress import ip_address, ip_network
 
@@ -508,14 +509,57 @@ async def test_false_age_of_one_node_expires_no_write(deployment, config, monkey
             pytest.fail("the write has expired")
 
 
-@pytest.mark.xfail(raises=TimeoutError, strict=True)
-@run_in_event_loop
-async def test_write_to_silent_nodes_fails_within_promised_time(config):
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        addresses = [f"127.0.0.1:{listener.getsockname()[1]}"] * len(config.node_addresses)
+class SimulatedTimeSelector(selectors.DefaultSelector):
+    """Advances its time instead of waiting, so that no result depends on the machine's speed."""
+
+    time_s = 1000.0
+
+    def select(self, timeout=None):
+        events = super().select(timeout and 0)
+        if timeout and not events:
+            self.time_s += timeout
+        return events
+
+
+@pytest.mark.parametrize("silent_step", ["read", "fresh_read", "clock", "submission"])
+def test_write_to_silent_nodes_fails_within_promised_time(config, monkeypatch, silent_step):
+    selector, prefix = SimulatedTimeSelector(), next(PREFIXES)
+    monkeypatch.setattr(time, "monotonic", lambda: selector.time_s)
+    monkeypatch.setattr(time, "monotonic_ns", lambda: int(selector.time_s * 1e9))
+
+    async def read_slowly(_, prefixes):
+        await asyncio.sleep(1)
+        return [None] * len(prefixes)
+
+    if silent_step in ("clock", "submission"):
+        monkeypatch.setattr(Client, "_read_entries_for_write", read_slowly)
+    if silent_step == "submission":
+        monkeypatch.setattr(Clock, "synchronize", lambda _: asyncio.sleep(0))
+    if silent_step == "fresh_read":
+        (config.state_directory / f"{config.cluster.cluster_id.hex()}.height").touch()
+
+    async def measure_failure(write, delay_s):
+        await asyncio.sleep(delay_s)
+        started_s = time.monotonic()
+        with pytest.raises(RequestError) as error:
+            await write()
+        assert len(error.value.errors_by_node) == len(config.node_addresses)
+        return time.monotonic() - started_s
+
+    async def measure_failures(addresses):
         async with Client(replace(config, node_addresses=addresses)) as client:
-            with pytest.raises(RequestError):
-                await asyncio.wait_for(client.submit_changes({next(PREFIXES): ROUTE}), 3.5)
+            return await asyncio.gather(
+                measure_failure(lambda: client.submit_changes({prefix: ROUTE}), 0),
+                measure_failure(lambda: client.submit_change(prefix, ROUTE), 0),
+                measure_failure(lambda: client.submit_change(prefix, None), 0.9),
+            )
+
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        closing(asyncio.SelectorEventLoop(selector)) as loop,
+    ):
+        addresses = [f"127.0.0.1:{listener.getsockname()[1]}"] * len(config.node_addresses)
+        assert max(loop.run_until_complete(measure_failures(addresses))) <= 3.5
 
 
 @run_in_event_loop

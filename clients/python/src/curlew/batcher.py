@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import ExitStack
 from typing import Generic, TypeVar
 
-from curlew.pool import cancel_tasks
+from curlew.pool import RequestError, cancel_tasks
 
 Item = TypeVar("Item")
 Prepared = TypeVar("Prepared")
@@ -71,7 +71,15 @@ class Batcher(Generic[Item, Prepared, Result]):
                         futures.append(future)
                 if not items:
                     return
-                prepared = await self._prepare(items)
+                try:
+                    prepared = await self._prepare(items)
+                except RequestError:
+                    # Otherwise each queued batch would wait for the same nodes again.
+                    while self._queue:
+                        _, future, resources = self._queue.popleft()
+                        batch_resources.enter_context(resources)
+                        futures.append(future)
+                    raise
             result = await self._submit(prepared)
             for index, future in enumerate(futures):
                 if not future.done():

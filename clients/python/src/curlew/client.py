@@ -12,6 +12,7 @@ from curlew.certificate import Certificate, Height
 from curlew.clock import get_monotonic_us
 from curlew.config import ClientConfig
 from curlew.connection import Connection
+from curlew.deadline import apply_deadline
 from curlew.encoding import T, VerificationError
 from curlew.follower import Follower
 from curlew.pool import NodeCall, RequestError
@@ -55,7 +56,7 @@ async def run_verification(verify: Callable[[], T], proof: bytes, key_count: int
 class Client(Session):
     """With `fresh`, a read includes every receipt that existed at its start, and needs a quorum."""
 
-    def __init__(self, config: ClientConfig, timeout_s: float = 5.0) -> None:
+    def __init__(self, config: ClientConfig, timeout_s: float | None = None) -> None:
         super().__init__(config, timeout_s)
         self._writer = Writer(
             self, self._read_entries_for_write, self._read_fresh_entries, self._submit_own_request
@@ -94,7 +95,8 @@ class Client(Session):
             stack.enter_context(self._writer.track_call([change]))
             if self._writer.find_violation(change):
                 # A later epoch may allow it.
-                await self._read_entries_for_write([change.prefix])
+                with apply_deadline(self.compute_write_deadline_s(1)):
+                    await self._read_entries_for_write([change.prefix])
                 if reason := self._writer.find_violation(change):
                     raise ValueError(reason)
             results, index = await self._batcher.submit_item(change, stack.pop_all())
@@ -103,6 +105,10 @@ class Client(Session):
         return result
 
     async def submit_request(self, request: Request) -> Commit:
+        with apply_deadline(self.compute_write_deadline_s(len(request.updates))):
+            return await self._fetch_receipt(request)
+
+    async def _fetch_receipt(self, request: Request) -> Commit:
         request_bytes, attempt_counter = request.encode(), itertools.count()
         reached_connections: set[Connection] = set()
 

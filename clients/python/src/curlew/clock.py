@@ -2,10 +2,10 @@
 
 import asyncio
 import time
-from contextlib import suppress
 from typing import NamedTuple
 
 from curlew.connection import Connection
+from curlew.deadline import limit_timeout
 from curlew.pool import RequestError, cancel_tasks
 from curlew.session import Session
 from curlew.v1.views_pb2 import GetCertificateRequest
@@ -91,9 +91,15 @@ class Clock:
             ]
             if sample and usable_offsets_us:
                 offset_us, median = usable_offsets_us[0], None
-                with suppress(RequestError, TimeoutError):
+                try:
                     async with asyncio.timeout(CORRECTION_TIMEOUT_S):
                         median = await self._fetch_median(offset_us)
+                except TimeoutError:
+                    pass
+                except RequestError:
+                    # The write's deadline has cut the comparison short, so the next one repeats it.
+                    if limit_timeout(CORRECTION_TIMEOUT_S) <= 0:
+                        raise
             else:
                 offset_us = previous_offset_us
                 sample = median = await self._fetch_median(offset_us)

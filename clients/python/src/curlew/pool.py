@@ -12,6 +12,7 @@ from grpclib.exceptions import GRPCError
 
 from curlew.config import ClientConfig
 from curlew.connection import Connection
+from curlew.deadline import limit_timeout
 from curlew.encoding import T, VerificationError
 
 NodeCall = Callable[[Connection], Coroutine[None, None, T]]
@@ -79,14 +80,18 @@ class NodePool:
             connection.close()
 
     async def call_node(self, node: int, call: NodeCall[T], timeout_s: float) -> T:
+        if (remaining_s := limit_timeout(timeout_s)) <= 0:
+            raise TimeoutError("the write's deadline has passed")
         try:
-            async with asyncio.timeout(timeout_s):
+            async with asyncio.timeout(remaining_s) as timeout:
                 return await call(self.connections[node])
         except (GRPCError, VerificationError):
             raise
         except Exception:
             # After a timeout or a protocol violation, the state of the connection is unknown.
-            self.connections[node].close()
+            # A deadline says nothing about it, and other calls may be using it.
+            if remaining_s == timeout_s or not timeout.expired():
+                self.connections[node].close()
             raise
 
     async def call_with_failover(

@@ -10,12 +10,17 @@ from curlew.certificate import Certificate, Height, read_unverified_height, veri
 from curlew.cluster import Cluster
 from curlew.config import ClientConfig
 from curlew.connection import Connection
+from curlew.deadline import limit_timeout
 from curlew.encoding import T, VerificationError
 from curlew.pool import NodeCall, NodePool, RequestError, cancel_tasks
 from curlew.state import StateDirectory, warn_of_storage_error
 from curlew.v1.epochs_pb2 import GetClusterFileRequest, GetClusterFileResponse
 from curlew.v1.views_pb2 import GetCertificateRequest, ViewHeight
 
+DEFAULT_TIMEOUT_S = 5.0
+# A write gives up after this long without a receipt, plus the time to sign and verify its updates.
+WRITE_TIMEOUT_S = 3.3
+WRITE_TIMEOUT_PER_UPDATE_S = 0.0005
 # Limit on asking all nodes for a later cluster file after a call has failed.
 EPOCH_POLL_TIMEOUT_S = 1.0
 # Pause between attempts while the nodes of a new epoch connect to each other.
@@ -34,13 +39,15 @@ def encode_height(height: Height) -> ViewHeight:
 class Session:
     """Reads are at or above `minimum_height`, which every read and receipt raises.
 
-    `timeout_s` bounds the call to each node. `config.cluster` is the newest verified epoch.
+    `timeout_s` bounds the call to each node, and replaces a shorter `WRITE_TIMEOUT_S`.
+    `config.cluster` is the newest verified epoch.
     """
 
-    def __init__(self, config: ClientConfig, timeout_s: float = 5.0) -> None:
+    def __init__(self, config: ClientConfig, timeout_s: float | None = None) -> None:
         self._state = StateDirectory(config.state_directory, config.cluster.cluster_id)
         self.config = config.move_to_epoch(self._state.load_newest_cluster(config.cluster))
-        self.timeout_s = timeout_s
+        self.timeout_s = DEFAULT_TIMEOUT_S if timeout_s is None else timeout_s
+        self._write_timeout_s = max(WRITE_TIMEOUT_S, timeout_s or 0)
         self.minimum_height = Height()
         # The monotonic time at which each epoch was fetched.
         self.epoch_learned_at_ns: dict[int, int] = {}
@@ -57,6 +64,9 @@ class Session:
     @property
     def connections(self) -> list[Connection]:
         return self.pool.connections
+
+    def compute_write_deadline_s(self, update_count: int) -> float:
+        return time.monotonic() + self._write_timeout_s + update_count * WRITE_TIMEOUT_PER_UPDATE_S
 
     async def close(self) -> None:
         for pool in (*self._earlier_pools, *self._cluster_file_pools.values(), self.pool):
@@ -91,7 +101,7 @@ class Session:
         self, call: NodeCall[T], excluded_nodes: Collection[int] = ()
     ) -> T:
         """Like `NodePool.call_with_failover`, but continues in the next epoch if there is one."""
-        first_pool, deadline_s = self.pool, time.monotonic() + self.timeout_s
+        first_pool, deadline_s = self.pool, time.monotonic() + limit_timeout(self.timeout_s)
         self.probe_own_region()
         while True:
             pool = self.pool
@@ -209,7 +219,7 @@ class Session:
         tasks = [asyncio.create_task(poll_node(node)) for node in errors]
         try:
             finished_tasks, _ = await asyncio.wait(
-                tasks, timeout=self.timeout_s, return_when=asyncio.FIRST_COMPLETED
+                tasks, timeout=limit_timeout(self.timeout_s), return_when=asyncio.FIRST_COMPLETED
             )
         finally:
             await cancel_tasks(tasks)

@@ -1,6 +1,7 @@
 """The one path of all writes, on which a later call outranks an earlier one."""
 
 import asyncio
+import math
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager
@@ -10,6 +11,7 @@ from grpclib.const import Status
 
 from curlew.certificate import Certificate
 from curlew.clock import Clock, get_monotonic_us
+from curlew.deadline import apply_deadline
 from curlew.pending import Change, PendingChanges
 from curlew.pool import RequestError, cancel_tasks
 from curlew.queue_lock import LockDirectory
@@ -61,6 +63,8 @@ class Write:
     request: Request
     changes: Sequence[Change] = field(repr=False)
     current_entries: dict[Prefix, Entry] = field(repr=False)
+    # The monotonic time at which the wait for its first receipt ends.
+    deadline_s: float
 
 
 @dataclass(frozen=True)
@@ -89,6 +93,8 @@ class Writer:
         self._undecided = UndecidedRequests(path.with_suffix(".undecided"))
         self._epoch_polls: list[asyncio.Task[None]] = []
         self._called_at_us = self._epoch_confirmed_at_us = 0
+        # When the first batch since the last receipt or idle period began.
+        self._waiting_since_us: int | None = None
 
     async def close(self) -> None:
         await cancel_tasks(self._epoch_polls)
@@ -97,6 +103,8 @@ class Writer:
     def track_call(self, changes: Sequence[Change]) -> Iterator[None]:
         """Encloses `changes` from before their call's first suspension to their last request."""
         self._called_at_us = get_monotonic_us()
+        if not self._pending:
+            self._waiting_since_us = None
         if all(task.done() for task in self._epoch_polls):
             self._epoch_polls = [asyncio.create_task(self._poll_epochs())]
         with self._pending.track_changes(changes):
@@ -125,10 +133,12 @@ class Writer:
         # These may be decided, and removed, before the read below returns without them.
         undecided = self._undecided.find_entries(prefixes)
         started_at_us = get_monotonic_us()
-        pairs = zip(prefixes, await self._read_entries(list(prefixes)), strict=True)
-        read_at_us = get_monotonic_us()
-        self._epoch_confirmed_at_us = max(self._epoch_confirmed_at_us, started_at_us)
-        await self._clock.synchronize()
+        deadline_s = self._compute_deadline_s(changes)
+        with apply_deadline(deadline_s):
+            pairs = zip(prefixes, await self._read_entries(list(prefixes)), strict=True)
+            read_at_us = get_monotonic_us()
+            self._epoch_confirmed_at_us = max(self._epoch_confirmed_at_us, started_at_us)
+            await self._clock.synchronize()
         current_entries = {prefix: entry for prefix, entry in pairs if entry}
         cluster = self._session.config.cluster
         self._undecided.remove_dominated(current_entries, cluster.minimum_request_epoch)
@@ -156,7 +166,7 @@ class Writer:
         request = key.sign_request(cluster.select_epoch(request_epoch), updates)
         await self._undecided.add_request(request)
         signed = [change for change, error in zip(changes, errors, strict=True) if not error]
-        return Batch(Write(request, signed, current_entries), errors)
+        return Batch(Write(request, signed, current_entries, deadline_s), errors)
 
     async def commit_batch(self, batch: Batch) -> list[ChangeResult | Exception]:
         results = iter(await self._commit_separately(batch.write) if batch.write else ())
@@ -164,7 +174,7 @@ class Writer:
 
     async def commit_atomically(self, write: Write) -> Commit:
         try:
-            return await self.commit_request(write.request)
+            return await self.commit_request(write.request, write.deadline_s)
         except RequestError as error:
             if not all(self._is_blocked_withdrawal(change, error) for change in write.changes):
                 raise
@@ -179,10 +189,11 @@ class Writer:
             outcomes[index] = outcome
         return replace(commit, outcomes=outcomes)
 
-    async def commit_request(self, request: Request) -> Commit:
+    async def commit_request(self, request: Request, deadline_s: float = math.inf) -> Commit:
         """Submits a recorded request. Signs its updates again if their rank was too low."""
         try:
-            commit = await self._submit_request(request)
+            with apply_deadline(deadline_s):
+                commit = await self._submit_request(request)
         except RequestError as error:
             if not self._is_refusal(error):
                 raise
@@ -192,6 +203,7 @@ class Writer:
             if proven is None:
                 raise
             return proven
+        self._waiting_since_us = None
         self._undecided.remove_request(request)
         minimum_epoch = self._session.config.cluster.minimum_request_epoch
         self._undecided.remove_dominated(request.build_entries(), minimum_epoch)
@@ -218,7 +230,7 @@ class Writer:
             commit = await self.commit_atomically(write)
             return [ChangeResult(commit.outcomes[0], commit)]
         try:
-            commit = await self.commit_request(write.request)
+            commit = await self.commit_request(write.request, write.deadline_s)
             return [ChangeResult(outcome, commit) for outcome in commit.outcomes]
         except RequestError as error:
             if not self._is_refusal(error):
@@ -403,6 +415,14 @@ class Writer:
             reason = f"{change.prefix} may predate minimum_request_epoch {minimum_epoch}"
             raise RequestError({}, f"nothing was signed: the change of {reason}")
         return epoch, version
+
+    def _compute_deadline_s(self, changes: Sequence[Change]) -> float:
+        """The wait behind other batches counts only while none of them gets a receipt."""
+        now_us = get_monotonic_us()
+        self._waiting_since_us = self._waiting_since_us or now_us
+        issued_at_us = min((change.issued_at_us for change in changes), default=now_us)
+        waited_s = (now_us - max(issued_at_us, self._waiting_since_us)) / 1e6
+        return self._session.compute_write_deadline_s(len(changes)) - waited_s
 
     async def _poll_epochs(self) -> None:
         """A call must learn its epoch in time, also while it waits behind a slow one."""

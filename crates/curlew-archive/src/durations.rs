@@ -27,7 +27,7 @@ pub(crate) struct SegmentDurations {
     durations_us: BTreeMap<(u64, u64), u64>,
 }
 
-fn get_key(segment: &Segment) -> (u64, u64) {
+pub(crate) fn get_key(segment: &Segment) -> (u64, u64) {
     (segment.index, segment.start.0)
 }
 

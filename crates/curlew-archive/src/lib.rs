@@ -12,6 +12,7 @@ mod revert;
 mod rollback;
 mod segment;
 mod time;
+mod uptimes;
 mod writer;
 
 pub use error::{Error, Result};

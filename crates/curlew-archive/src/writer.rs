@@ -14,6 +14,7 @@ use curlew_types::{Cluster, View};
 use crate::durations::SegmentDurations;
 use crate::reader::{MAX_VIEW_INTERVAL, verify_in_epoch};
 use crate::segment::{Segment, Step, encode_frame, encode_header, list_segments};
+use crate::uptimes::SegmentUptimes;
 use crate::{Error, Result, Time};
 
 /// Views without a change are stored this often, as evidence that nothing was missed.
@@ -53,10 +54,11 @@ pub struct ArchiveWriter {
     retention: Duration,
     segments: Vec<Segment>,
     durations: SegmentDurations,
+    uptimes: SegmentUptimes,
     open_segment: Option<OpenSegment>,
     /// The greatest timestamp, as far as time has elapsed for it.
     time: Time,
-    /// That of the last view, but at most `time`. On a full disk, segments expire by it.
+    /// That of the last view, but at most `time`. On a full disk, no segment expires before it says so.
     timestamp: Time,
     /// When the last view arrived.
     received_at: Option<Instant>,
@@ -89,6 +91,7 @@ impl ArchiveWriter {
             directory: directory.to_owned(),
             retention,
             durations: SegmentDurations::load(directory, &segments, max_duration)?,
+            uptimes: SegmentUptimes::load(directory)?,
             segments,
             open_segment: None,
             time: Time::default(),
@@ -247,6 +250,7 @@ impl ArchiveWriter {
         })?;
         self.segments.push(segment.clone());
         self.durations.save(&self.segments);
+        self.uptimes.add_last_segment(&self.segments);
         self.open_segment = Some(OpenSegment::open(segment, &step, bytes.len(), view)?);
         Ok(())
     }
@@ -279,19 +283,18 @@ impl ArchiveWriter {
         let Some(oldest) = self.segments.first().filter(|oldest| Some(*oldest) != open) else {
             return false;
         };
-        let has_expired =
-            |step: &Step| self.has_expired(Time::from_header(&step.certificate.header));
+        let now = (self.uptimes.compute_min_time(oldest))
+            .map_or(self.timestamp, |time| time.min(self.timestamp));
+        let has_expired = |time| now.get_duration_since(time) > self.retention;
         match fs::read(&oldest.path) {
             Ok(bytes) => (oldest.decode_contents(&bytes, cluster.get_file().cluster_id, true))
                 .is_ok_and(|contents| {
-                    self.has_expired(oldest.start) && contents.steps.iter().all(has_expired)
+                    has_expired(oldest.start)
+                        && (contents.steps.iter())
+                            .all(|step| has_expired(Time::from_header(&step.certificate.header)))
                 }),
             Err(error) => error.kind() == io::ErrorKind::NotFound,
         }
-    }
-
-    fn has_expired(&self, time: Time) -> bool {
-        self.timestamp.get_duration_since(time) > self.retention
     }
 
     /// A segment has expired once the later ones were recorded for longer than `retention`.

@@ -547,7 +547,12 @@ mod tests {
             (2, Some((1, get_version(11))), 30, None),
             (1, Some((1, get_version(11))), 12, None),
             (1, Some((1, future)), 11, Some((1, future + 107_224))),
-            (1, Some((1, compute_successor(future, get_version(12)))), 13, None),
+            (
+                1,
+                Some((1, compute_successor(future, get_version(12)))),
+                13,
+                None,
+            ),
             (1, Some((1, future)), 30, None),
             (1, Some((1, u64::MAX)), 11, None),
             (2, Some((1, u64::MAX)), 11, Some((2, own))),
@@ -580,7 +585,14 @@ mod tests {
         let (mut fixture, future) = (Fixture::new(), get_version(3_600));
         let (change, rank) = fixture.issue_change(10);
         let (entry, now) = (build_entry(1, future), fixture.get_instant(11));
-        (fixture.assigner).correct_rank(&change, VersionPolicy::Timestamp, rank, 1, Some(&entry), now);
+        (fixture.assigner).correct_rank(
+            &change,
+            VersionPolicy::Timestamp,
+            rank,
+            1,
+            Some(&entry),
+            now,
+        );
         let (_, rank) = fixture.issue_change(20);
         assert_eq!(rank.version, compute_successor(future, get_version(20)));
     }

@@ -72,12 +72,18 @@ mod tests {
     fn recognize_only_successor_that_was_issued_in_period() {
         for issued_us in (0..PERIOD).map(|second| START_US + second * SECOND_US) {
             let successor = compute_successor(START_US * 2, issued_us);
-            for (start_s, end_s, expected) in
-                [(-2, 0, true), (-60, 60, true), (-1, 60, false), (-60, -1, false)]
-            {
+            for (start_s, end_s, expected) in [
+                (-2, 0, true),
+                (-60, 60, true),
+                (-1, 60, false),
+                (-60, -1, false),
+            ] {
                 let [start_us, end_us] = [start_s, end_s]
                     .map(|offset_s| issued_us.saturating_add_signed(offset_s * SECOND_US as i64));
-                assert_eq!(is_successor_issued_between(successor, start_us, end_us), expected);
+                assert_eq!(
+                    is_successor_issued_between(successor, start_us, end_us),
+                    expected
+                );
             }
         }
     }

@@ -5,6 +5,10 @@ use std::net::TcpListener;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+use curlew_archive::{ArchiveWriter, ReceivedView};
+use curlew_node::NodeConfig;
+use curlew_table::Table;
+use curlew_types::{Header, NodeKeys, PartialCertificate, View, Vote, verify_certificate};
 use nix::sys::signal::Signal;
 
 use crate::common::fetch_http;
@@ -78,7 +82,60 @@ fn replace_expired_segment_on_full_disk() {
     start_archiver_on_full_disk(&cluster, "1s");
 }
 
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+fn keep_segment_on_full_disk_when_archiver_starts_while_clocks_are_ahead() {
+    let cluster = TestCluster::start("--nodes 4");
+    // The nodes' clocks have jumped 8 days since this view was stored.
+    let (members, table) = (
+        cluster.load_config().load_cluster().unwrap(),
+        Table::default(),
+    );
+    let header = Header {
+        cluster_hash: members.get_hash(),
+        height: members.get_starting_height(),
+        timestamp_us: curlew_client::get_unix_time_us() - 8 * 86_400_000_000,
+        root: table.get_root(),
+    };
+    let votes = Vec::from_iter((0..4).map(|node| {
+        let config = NodeConfig::load(cluster.get_path(&format!("net/nodes/{node}/node.toml")));
+        let text = std::fs::read_to_string(config.unwrap().key_file).unwrap();
+        Vote::sign(header, node, &NodeKeys::from_toml(&text).unwrap()).to_partial()
+    }));
+    let wire = PartialCertificate::aggregate(&Vec::from_iter(&votes), &members).unwrap();
+    let received = ReceivedView {
+        view: View::new(verify_certificate(wire, &members).unwrap(), table).unwrap(),
+        is_transfer: true,
+        is_first_of_subscription: true,
+        received_at: Instant::now(),
+    };
+    let writer = ArchiveWriter::open(&cluster.get_path("archive"), &members, Duration::MAX);
+    drop(writer.unwrap().write_views([received], &members).unwrap());
+
+    let mut command = build_full_disk_command(&cluster, "7d");
+    let log = File::create(cluster.get_path("archive.log")).unwrap();
+    let _archiver = ChildGuard(
+        command
+            .stdout(log.try_clone().unwrap())
+            .stderr(log)
+            .spawn()
+            .unwrap(),
+    );
+    wait_until("the archiver's error", || {
+        let log = cluster.read_file("archive.log");
+        assert!(
+            !log.contains("archiving the changes"),
+            "an unexpired segment was deleted"
+        );
+        log.find("(os error 28)")
+    });
+}
+
 fn start_archiver_on_full_disk(cluster: &TestCluster, retention: &str) {
+    wait_until_archiving(cluster, &mut build_full_disk_command(cluster, retention));
+}
+
+fn build_full_disk_command(cluster: &TestCluster, retention: &str) -> Command {
     let script = "set -e; mkdir disk; mount -t tmpfs -o size=1m tmpfs disk; cp -r archive disk; \
                   cp /dev/zero disk || exec \"$0\" archive --config net/client.toml \
                   --data-directory disk/archive --retention $1";
@@ -92,7 +149,8 @@ fn start_archiver_on_full_disk(cluster: &TestCluster, retention: &str) {
         env!("CARGO_BIN_EXE_curlew"),
         retention,
     ]);
-    wait_until_archiving(cluster, command.current_dir(cluster.get_path("")));
+    command.current_dir(cluster.get_path(""));
+    command
 }
 
 #[test]

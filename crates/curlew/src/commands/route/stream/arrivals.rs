@@ -24,7 +24,7 @@ pub struct Arrival {
     /// When the input was last seen empty.
     pub empty_at: Instant,
     pub read_at: Instant,
-    pub queue_lock: QueueLock,
+    _queue_lock: QueueLock,
 }
 
 /// The result of one read.
@@ -113,7 +113,7 @@ fn read_chunks(
         let arrival = Arrival {
             empty_at,
             read_at: Instant::now(),
-            queue_lock: writer.lock_queue(),
+            _queue_lock: writer.lock_queue(),
         };
         if byte_count < buffer.len() {
             empty_at = started_at;

@@ -93,6 +93,9 @@ pub enum RouteCommand {
 }
 
 pub fn run_route(command: RouteCommand, options: &GlobalOptions) -> anyhow::Result<()> {
+    if matches!(command, RouteCommand::Stream) {
+        stream::block_resume_signal()?;
+    }
     start_storage_warnings();
     block_on(async {
         match command {

@@ -1,4 +1,4 @@
-//! Reads standard input ahead of the parser, and bounds the time at which each byte was written.
+//! Reads standard input ahead of the parser, and dates each read.
 
 use std::io::{self, BufRead, Cursor, Read};
 use std::os::fd::AsFd;
@@ -8,6 +8,8 @@ use std::time::Duration;
 use curlew_client::{QueueLock, Writer};
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, poll};
+use nix::sys::signal::{SigSet, Signal};
+use nix::sys::signalfd::{SfdFlags, SignalFd};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
@@ -15,16 +17,24 @@ use tokio::time::Instant;
 const MAX_BUFFERED_BYTES: usize = 64 << 20;
 /// Exceeds the capacity of a pipe, so a shorter read has emptied the input.
 const MAX_READ_BYTES: usize = 2 << 20;
-/// A line is dated up to this much too early, which must stay below the latency of a commit.
-const POLL_INTERVAL_MS: u8 = 2;
+/// Interval between the checks of an empty input.
+const POLL_INTERVAL_MS: u8 = 20;
+/// A shorter delay between two checks may come from the scheduler, and is ignored.
+const MAX_READ_DELAY: Duration = Duration::from_millis(500);
 
-/// A pipe has no timestamps, so the time of a write is only known to lie between two instants.
 #[derive(Clone)]
 pub struct Arrival {
-    /// When the input was last seen empty.
-    pub empty_at: Instant,
-    pub read_at: Instant,
+    /// When the bytes were read. A pipe has no timestamps, so after a late read it is when the input
+    /// was last seen empty. With any later time, a line could silently outrank a later command.
+    pub issued_at: Instant,
+    /// How much later the bytes may have been written. Zero unless the read was late.
+    pub uncertainty: Duration,
     _queue_lock: QueueLock,
+}
+
+/// Keeps `SIGCONT` pending until the reader takes it. It must precede the start of any thread.
+pub fn block_resume_signal() -> nix::Result<()> {
+    SigSet::from(Signal::SIGCONT).thread_block()
 }
 
 /// The result of one read.
@@ -40,7 +50,7 @@ pub struct DatedInput {
 }
 
 impl DatedInput {
-    /// Input that is already waiting counts as written at `started_at`.
+    /// The input counts as empty at `started_at`.
     pub fn start(writer: Arc<Writer>, started_at: Instant) -> Self {
         let (sender, chunks) = mpsc::channel();
         std::thread::spawn(move || {
@@ -98,25 +108,36 @@ fn read_chunks(
 ) -> io::Result<()> {
     let (mut input, mut buffer) = (io::stdin().lock(), vec![0; MAX_READ_BYTES]);
     let space = Arc::new(Semaphore::new(MAX_BUFFERED_BYTES));
+    let resume_signals = SignalFd::with_flags(&Signal::SIGCONT.into(), SfdFlags::SFD_NONBLOCK)?;
+    let (mut issued_at, mut is_late) = (empty_at, false);
+    let check_delay = |empty_at: Instant| -> io::Result<bool> {
+        Ok(resume_signals.read_signal()?.is_some() || empty_at.elapsed() > MAX_READ_DELAY)
+    };
     loop {
-        let polled_at = Instant::now();
-        let descriptor = PollFd::new(input.as_fd(), PollFlags::POLLIN);
-        match poll(&mut [descriptor], POLL_INTERVAL_MS) {
+        let (polled_at, timeout_ms) = (Instant::now(), if is_late { 0 } else { POLL_INTERVAL_MS });
+        match poll(
+            &mut [PollFd::new(input.as_fd(), PollFlags::POLLIN)],
+            timeout_ms,
+        ) {
             Ok(0) => {
-                empty_at = polled_at + Duration::from_millis(POLL_INTERVAL_MS.into());
+                empty_at = polled_at + Duration::from_millis(timeout_ms.into());
+                is_late = check_delay(empty_at)?;
                 continue;
             }
             Err(Errno::EINTR) => continue,
             result => result?,
         };
         let (started_at, byte_count) = (Instant::now(), input.read(&mut buffer)?);
+        let read_at = Instant::now();
+        is_late |= check_delay(empty_at)?;
+        issued_at = issued_at.max(if is_late { empty_at } else { read_at });
         let arrival = Arrival {
-            empty_at,
-            read_at: Instant::now(),
+            issued_at,
+            uncertainty: read_at - issued_at,
             _queue_lock: writer.lock_queue(),
         };
         if byte_count < buffer.len() {
-            empty_at = started_at;
+            (empty_at, is_late) = (started_at, false);
         }
         // The last line needs no line ending.
         let bytes = if byte_count == 0 {

@@ -39,9 +39,8 @@ pub fn read_lines(
         };
         let arrival = (input.get_arrival().cloned()).expect("the input ends with a line ending");
         let change = match parsed {
-            // With any later time, the line could silently outrank a later command.
             Ok((prefix, route)) => Ok(PlannedChange {
-                issued_at: arrival.empty_at,
+                issued_at: arrival.issued_at,
                 ..PlannedChange::new(prefix, route, None)
             }),
             Err(error) => Err(Failure::InvalidInput.with_message(error)),

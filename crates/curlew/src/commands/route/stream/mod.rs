@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use self::arrivals::DatedInput;
+pub use self::arrivals::block_resume_signal;
 use self::output::ResultOutput;
 use self::results::ResultQueue;
 use super::open_writer;

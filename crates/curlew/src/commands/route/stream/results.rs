@@ -16,9 +16,6 @@ use super::arrivals::Arrival;
 use super::input::Line;
 use crate::exit::describe_error;
 
-/// Writes that are issued closer together are concurrent, and may have either order.
-const MIN_COMMIT_LATENCY: Duration = Duration::from_millis(10);
-
 struct Batch {
     lines: Vec<Line<Prefix>>,
     /// One per valid line.
@@ -86,12 +83,12 @@ impl ResultQueue {
                         self.last_numbers.remove(&prefix);
                     }
                     let part = results.next().expect("each valid line has a result")?;
-                    let unread_duration = arrival.read_at - arrival.empty_at;
+                    let unread_duration = arrival.uncertainty;
                     let is_order_unknown = is_last
                         && part.get_outcomes()[0] == Outcome::Superseded
-                        && unread_duration > MIN_COMMIT_LATENCY
+                        && !unread_duration.is_zero()
                         && (superseding_delays.get(&prefix))
-                            .is_some_and(|delay| *delay < unread_duration - MIN_COMMIT_LATENCY);
+                            .is_some_and(|delay| *delay < unread_duration);
                     ensure!(
                         !is_order_unknown,
                         "{prefix} keeps another write, which may be earlier or later than this line: \

@@ -3,6 +3,7 @@
 mod attempts;
 pub(crate) mod certificates;
 pub(crate) mod clock;
+pub(crate) mod epoch_starts;
 mod epochs;
 pub(crate) mod failure;
 mod floor;
@@ -126,7 +127,7 @@ impl Client {
         Self::open(connector, &config.state_directory, false)
     }
 
-    pub(crate) fn get_state_directory(&self) -> &Path {
+    pub fn get_state_directory(&self) -> &Path {
         &self.0.state_directory
     }
 

@@ -68,7 +68,7 @@ impl FileArguments {
     }
 }
 
-/// Changes that the operator's policy or the table's size forbids.
+/// Changes that their next hops, the operator's policy or the table's size forbid.
 pub struct Refusal {
     pub prefixes: Vec<Prefix>,
     pub reason: anyhow::Error,
@@ -174,15 +174,19 @@ impl Plan {
         }
     }
 
-    /// Removes the changes that the nodes would refuse, and returns them with the first reason.
+    /// Removes the changes that the writer or the nodes would refuse, and returns them with the first reason.
     pub fn remove_refused_changes(&mut self, writer: &Writer) -> anyhow::Result<Option<Refusal>> {
         let check_change = writer.build_policy_check()?;
         let (mut prefixes, mut reason) = (Vec::new(), None);
         self.changes.retain(|change| {
-            let Err(error) = check_change(change.prefix, change.route.as_ref()) else {
+            // A stored route may have a next hop that no writer signs.
+            let result = (change.route.iter().try_for_each(Route::check_next_hops))
+                .map_err(anyhow::Error::from)
+                .and_then(|()| Ok(check_change(change.prefix, change.route.as_ref())?));
+            let Err(error) = result else {
                 return true;
             };
-            reason.get_or_insert(anyhow::Error::from(error));
+            reason.get_or_insert(error);
             prefixes.push(change.prefix);
             false
         });

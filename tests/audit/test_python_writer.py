@@ -17,7 +17,7 @@ from grpclib import GRPCError, Status
 
 from audit.deployment import Deployment, run_successfully
 from audit.faulty_proxy import run_proxy
-from audit.processes import TIMEOUT_S, wait_until
+from audit.processes import TIMEOUT_S, run_curlew, wait_until
 from audit.test_api import ROUTE, retry_write
 from audit.test_python_client import run_in_event_loop, write_routes
 from curlew import Client, ClientConfig, RequestError, Route
@@ -641,3 +641,51 @@ async def test_future_version_is_not_signed_again_over_later_write(deployment, c
 
         client.submit_request = delay_request
         assert (await client.submit_changes({prefix: ROUTE})).outcomes == ["superseded"]
+
+
+@run_in_event_loop
+async def test_write_is_signed_again_only_for_epoch_of_its_receipt(deployment, config):
+    prefix, later_config = next(PREFIXES), ClientConfig.load(deployment.config_path)
+
+    async def change_epoch():
+        await deployment.change_epoch(f"{deployment.cluster.epoch:064}", collects_tombstones=False)
+
+    async with Client(config, TIMEOUT_S) as client, Client(later_config, TIMEOUT_S) as later_client:
+        await retry_write(client.read_fresh_certificate)
+        submit_request = client.submit_request
+
+        async def delay_receipt(request):
+            client.submit_request = lambda request: retry_write(lambda: submit_request(request))
+            await change_epoch()
+            commit = await client.submit_request(request)
+            await write_routes(later_client, {prefix: None})
+            await change_epoch()
+            await retry_write(client.read_fresh_certificate)
+            return commit
+
+        client.submit_request = delay_receipt
+        assert (await client.submit_changes({prefix: ROUTE})).outcomes == ["superseded"]
+
+
+@run_in_event_loop
+async def test_drain_skips_only_route_with_impossible_next_hop(deployment, config):
+    prefixes, drained = list(itertools.islice(PREFIXES, 2)), ip_address("192.0.2.77")
+    routes = [Route((drained, ip_address(backup))) for backup in ("192.0.2.1", "127.0.0.1")]
+    async with Client(config, TIMEOUT_S) as client:
+        await retry_write(client.read_fresh_certificate)
+        key, cluster = config.operator_key, client.config.cluster
+        updates = tuple(map(Update, prefixes, (1, 1), routes))
+        request = Request(cluster.epoch, key.operator_id, updates, b"")
+        signature = key.secret.sign(request.build_signed_message(cluster))
+        await deliver_request(client, replace(request, signature=signature))
+
+        async def run_drain(*options):
+            arguments = ("route", "drain", drained, "--config", deployment.config_path)
+            exit_code, _ = await run_curlew(*arguments, *options)
+            assert exit_code in (1, 4)
+            return exit_code == 1
+
+        await wait_until("the dry run", lambda: run_drain("--dry-run"))
+        await wait_until("the drain", run_drain)
+        entries = (await retry_write(lambda: client.get_entries(prefixes, fresh=True))).value
+    assert [drained in entry.route.next_hops for entry in entries] == [False, True]

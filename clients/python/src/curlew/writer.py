@@ -224,7 +224,9 @@ class Writer:
         if not updates:
             return commit
         try:
-            later = await self._commit_updates(list(updates.values()))
+            later = await self._commit_updates(
+                list(updates.values()), commit.certificate.height.epoch
+            )
         except RequestError as error:
             if self._is_refusal(error):
                 return commit

@@ -6,10 +6,10 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use curlew_types::{Cluster, Header, NodeIndex};
+use curlew_types::{Cluster, Header, NodeIndex, NodeSet};
 use futures::future::join_all;
-use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 use tonic::Response;
 
@@ -24,6 +24,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 #[derive(Default)]
 pub struct EpochState {
     successor: OnceLock<Client>,
+    /// When the last poll ended. Locked during a poll.
     polled_at: Mutex<Option<Instant>>,
 }
 
@@ -45,32 +46,48 @@ impl Client {
         client
     }
 
+    /// Asks the nodes that have answered a call for later cluster files, and waits until `deadline`
+    /// at most. A removed node refuses other calls, but holds the next file.
+    pub async fn follow_answering_nodes(&self, deadline: Instant) {
+        let client = self.get_newest();
+        if !client.find_answering_nodes().is_empty() {
+            client.poll_epochs(deadline).await;
+        }
+    }
+
     /// Asks a few nodes for later cluster files, and waits for them until `deadline` at most.
     /// Returns whether this client's epoch has ended.
     pub(super) async fn poll_epochs(&self, deadline: Instant) -> bool {
-        let connector = &self.0.connector;
-        if !connector.is_outdated() && self.claim_poll() {
-            let nodes = connector
-                .get_nodes()
-                .iter()
-                .sample(&mut rand::rng(), POLLED_NODE_COUNT);
-            let fetches = nodes.into_iter().map(|node| self.fetch_cluster_files(node));
-            tokio::select! {
-                _ = join_all(fetches) => {}
-                () = connector.wait_until_outdated() => {}
-                () = sleep_until(deadline) => {}
+        let (connector, polled_at) = (&self.0.connector, &self.0.epochs.polled_at);
+        let poll = async {
+            // A caller that failed during another's poll could cancel that one, so it waits, unless
+            // no node is likely to answer.
+            let (mut polled_at, nodes) = match self.find_answering_nodes() {
+                nodes if nodes.is_empty() => (polled_at.try_lock().ok()?, connector.get_nodes()),
+                nodes => (polled_at.lock().await, nodes),
+            };
+            if polled_at.is_none_or(|time| time.elapsed() >= POLL_INTERVAL) {
+                let nodes = nodes.iter().sample(&mut rand::rng(), POLLED_NODE_COUNT);
+                join_all(nodes.into_iter().map(|node| self.fetch_cluster_files(node))).await;
+                *polled_at = Some(Instant::now());
             }
+            Some(())
+        };
+        tokio::select! {
+            biased;
+            () = connector.wait_until_outdated() => {}
+            () = sleep_until(deadline) => {}
+            _ = poll => {}
         }
         connector.is_outdated()
     }
 
-    fn claim_poll(&self) -> bool {
-        let mut polled_at = self.0.epochs.polled_at.lock();
-        let is_due = polled_at.is_none_or(|time| time.elapsed() >= POLL_INTERVAL);
-        if is_due {
-            *polled_at = Some(Instant::now());
-        }
-        is_due
+    fn find_answering_nodes(&self) -> NodeSet {
+        (self.0.connector.get_nodes().iter())
+            .filter(|node| {
+                self.0.pool.has_answered(*node) || self.0.quorum_pool.has_answered(*node)
+            })
+            .collect()
     }
 
     /// Returns the newest cluster, after fetching the epoch of `header` from `node` if it is unknown.

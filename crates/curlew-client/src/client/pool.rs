@@ -132,6 +132,14 @@ impl ConnectionPool {
         }
     }
 
+    /// Whether the connection to `node` has carried an answer, even a refusal, and has not failed since.
+    pub fn has_answered(&self, node: NodeIndex) -> bool {
+        (self.connections[usize::from(node)].lock().as_ref()).is_some_and(|connection| {
+            connection.has_answered.load(Ordering::Relaxed)
+                && !connection.is_broken.load(Ordering::Relaxed)
+        })
+    }
+
     fn get_connection(&self, node: NodeIndex) -> Arc<Connection> {
         let mut slot = self.connections[usize::from(node)].lock();
         slot.take_if(|connection| {

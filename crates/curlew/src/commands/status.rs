@@ -13,10 +13,14 @@ use curlew_storage::files;
 use curlew_types::{Certificate, Cluster, Evidence, NodeIndex};
 use futures::future::join_all;
 use serde_json::{Value, json};
+use tokio::time::Instant;
 
 use super::block_on;
 use super::verify::format_evidence;
 use crate::{GlobalOptions, output};
+
+/// Limit on asking removed nodes for the next cluster file.
+const EPOCH_POLL_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 pub struct StatusArguments {
@@ -46,6 +50,11 @@ pub fn run_status(arguments: StatusArguments, options: &GlobalOptions) -> anyhow
             let connector = client.get_connector();
             let indexes = connector.get_nodes();
             let reports = join_all(indexes.iter().map(|node| fetch_report(&client, node))).await;
+            if reports.iter().all(Result::is_err) {
+                client
+                    .follow_answering_nodes(Instant::now() + EPOCH_POLL_TIMEOUT)
+                    .await;
+            }
             // A certificate may have revealed a later epoch, which has other nodes.
             if !connector.is_outdated() {
                 return Ok((indexes, reports));

@@ -414,3 +414,18 @@ fn measure_commit_gap_at_two_million_prefixes() {
         200_000
     );
 }
+
+#[test]
+fn follow_one_removed_node_after_replacement_of_all() {
+    let mut deployment = Deployment::start();
+    (4..8).for_each(|host| deployment.start_standby(host));
+    deployment.write_specification(&[4, 5, 6, 7], &["noc", "lab"]);
+    deployment.change_epoch();
+    (4..8).for_each(|host| deployment.wait_until_voting(host, 2));
+    deployment.wait_until_standby(3);
+    (0..3).for_each(|host| deployment.kill_process(host));
+    for command in ["route withdraw 192.0.2.0/24", "status"] {
+        std::fs::remove_dir_all(deployment.get_path("lab-state")).ok();
+        deployment.run_json(&format!("{command} --config lab.toml"));
+    }
+}

@@ -12,19 +12,27 @@ after its issue.
 
 Cost: `PlannedChange` has a new field, `read_at`.
 
-**What remains.** Above a version from the future, a version is no time. Of two processes whose writes overlap there, the one that reads last wins.
+**Above a version from the future**, a version is no time. Of two processes whose writes overlapped there, the one that read last won.
 
 **A failed attempt.** The last seven digits of such a successor held its time of issue, in units of 10 ms, so that a slow reader could recognize a later write.
 `outrank_no_later_write_above_future_version` then passed. But the version jumps by up to 10 s, and so outranks a cancellation that comes after the clock has passed the entry.
 Of 100,000 computed cases each, a cancellation 2 s after an undecided write lost:
 
-| The entry's lead | Now | With the attempt |
+| The entry's lead | Before | With the attempt |
 | --- | --- | --- |
 | Up to 10 s | 1,008 | 18,157 |
 | Up to 1 hour | 5 | 55 |
 
-We removed it, since that loss is silent too. No code in the version is exact, because a wrong clock can have written any value earlier. An exact fix needs the time of issue in the signed entry.
-Within one `state_directory`, a file with the issue time of each such version would do. Neither is built.
+We removed it, since that loss is silent too.
+
+**The second attempt** holds only the second of the issue, in five digits. The increment already grew by 1 each second, so it needs just one more term, below 100,000, that depends on the entry alone and aligns those digits with the clock.
+A change does not outrank a version whose digits lie from 2 s after its issue to the end of its read. Not 1 s, since several writes of one second add 1 each.
+
+Cost: the jump is at most 0.2 s instead of 0.1 s. In a new run of the computation above, 1,545 instead of 994 cancellations lost with a lead of up to 10 s, and 4 instead of 2 with up to an hour.
+A slow read also mistakes any future version for a later write, once in 100,000 per second of its delay. That change reports `superseded`, and succeeds when it is repeated.
+
+**What remains** is a later write within 2 s of the earlier one's issue (`outrank_no_write_of_next_second_above_future_version`), the same margin that C6 has for an undecided write.
+No exact rule exists for these versions: a wrong clock can have written the same value earlier, and the slow reader then gets the same answers but must outrank it. Finer digits lengthen the jump, as the first attempt showed.
 
 **Tests.** `outrank_no_later_write_that_a_slow_read_returns`, `order_writes_by_issue_instead_of_submission`, `keep_epoch_that_was_confirmed_after_issue`,
-`test_later_call_wins_over_slow_read`.
+`test_later_call_wins_over_slow_read`, `outrank_no_later_write_above_future_version`, `test_slow_read_outranks_no_later_process_above_future_version`, `date_each_line_above_future_version`.

@@ -56,6 +56,7 @@ impl BatchWriter {
             current: None,
             read_at: issued_at,
             issued_at,
+            latest_issued_at: None,
             version_tag: None,
         });
         let (caller, result) = oneshot::channel();

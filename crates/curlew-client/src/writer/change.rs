@@ -24,6 +24,9 @@ pub struct PlannedChange {
     /// When the user asked for the change. Its epoch and version are those of this instant,
     /// however long it waits for a request.
     pub issued_at: Instant,
+    /// Set if the issue is only known to lie between `issued_at` and this instant. The change then
+    /// loses to a decided write of that period, and is signed again to outrank any undecided one.
+    pub latest_issued_at: Option<Instant>,
     /// Applies only with [`VersionPolicy::Lowest`].
     pub version_tag: Option<VersionTag>,
 }
@@ -38,6 +41,7 @@ impl PlannedChange {
             current,
             read_at: issued_at,
             issued_at,
+            latest_issued_at: None,
             version_tag: None,
         }
     }

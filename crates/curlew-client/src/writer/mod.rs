@@ -440,7 +440,8 @@ fn correct_ranks(
     };
     let (receipt_epoch, now) = (commit.certificate.get_height().epoch, Instant::now());
     let is_final = receipt_epoch == receipt.request.get_epoch()
-        && !commit.outcomes.contains(&Outcome::Superseded);
+        && !commit.outcomes.contains(&Outcome::Superseded)
+        && (write.changes.iter()).all(|change| change.latest_issued_at.is_none());
     if is_final {
         return Vec::new();
     }
@@ -449,9 +450,12 @@ fn correct_ranks(
         .flat_map(|proven| proven.superseding_entries)
         .collect();
     let mut indexes = write.attempt.pending_indexes.clone();
+    let mut outcomes = commit.outcomes.iter();
     indexes.retain(|&index| {
         let (change, rank) = (&write.changes[index], &mut write.ranks[index]);
-        let superseding = superseding_entries.get(&change.prefix);
+        // An applied change may itself supersede an earlier one of its request.
+        let is_superseded = outcomes.next() == Some(&Outcome::Superseded);
+        let superseding = (superseding_entries.get(&change.prefix)).filter(|_| is_superseded);
         let corrected =
             assigner.correct_rank(change, write.policy, *rank, receipt_epoch, superseding, now);
         *rank = corrected.unwrap_or(*rank);

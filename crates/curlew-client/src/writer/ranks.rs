@@ -291,7 +291,9 @@ impl RankAssigner {
         } else {
             rank.version
         };
+        let latest_us = (change.latest_issued_at).map_or(0, |time| self.clock.get_time_us(time));
         match superseding {
+            None if rank.version < latest_us => version = latest_us,
             None if rank.epoch < receipt_epoch => {}
             Some(entry) if entry.version < version => {}
             // Only the earlier epoch of another change in the request has kept it below that entry.

@@ -69,6 +69,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the later write loses")]
+    fn order_successors_while_lead_crosses_period() {
+        let version = START_US + 99_801 * SECOND_US;
+        let [earlier, later] =
+            [START_US, START_US + 2 * SECOND_US].map(|time_us| compute_successor(version, time_us));
+        assert!(earlier < later, "the later write loses");
+    }
+
+    #[test]
     fn recognize_only_successor_that_was_issued_in_period() {
         for issued_us in (0..PERIOD).map(|second| START_US + second * SECOND_US) {
             let successor = compute_successor(START_US * 2, issued_us);

@@ -276,11 +276,22 @@ async fn fail_batch_that_has_waited_behind_stalled_one_without_attempt() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn outrank_no_later_write_above_future_version() {
+    check_order_above_future_version(Duration::from_secs(5)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the earlier change outranks the later one")]
+async fn outrank_no_write_of_next_second_above_future_version() {
+    check_order_above_future_version(Duration::from_millis(500)).await;
+}
+
+/// The earlier change reads the entry of one that was issued `delay` after it.
+async fn check_order_above_future_version(delay: Duration) {
     let mock = MockCluster::start().await;
     let build_change =
         |version| PlannedChange::new(get_prefix(), None, build_tombstone(1, version));
     let later = build_change(get_unix_time_us() + HOUR_US as u64);
-    let issued_at = later.issued_at - Duration::from_secs(5);
+    let issued_at = later.issued_at - delay;
     let later_version = submit_change(&open_writer(&mock), later).await.unwrap();
     let earlier = PlannedChange {
         issued_at,

@@ -13,7 +13,7 @@ use nix::unistd::Pid;
 use serde_json::{Value, json};
 
 use crate::support::{ChildGuard, TestCluster, wait_until};
-use crate::writers::{change_epoch, get_next_hops, retry_write, sign_route};
+use crate::writers::{change_epoch, deliver_requests, get_next_hops, retry_write, sign_route};
 
 struct Stream {
     process: ChildGuard,
@@ -285,6 +285,19 @@ fn fail_unread_line_that_may_be_later_than_command() {
     assert!(results[1] == "superseded" || results[1] == "applied");
     assert_eq!(results[2..], ["applied", "applied"]);
     assert_eq!(stream.submit_lines(&[(1, true)]), ["applied"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cancel_undecided_write_with_unread_line() {
+    let cluster = TestCluster::start("--nodes 4");
+    let mut stream = Stream::start(&cluster);
+    stream.suspend_process();
+    let request = sign_route(&cluster, 1, "192.0.2.9", Duration::ZERO);
+    stream.send_lines(&[(1, true), (1, false)]);
+    stream.send_signal(Signal::SIGCONT);
+    assert_eq!(stream.read_results(2)[1], "applied");
+    deliver_requests(&cluster, [request]).await;
+    assert_eq!(get_next_hops(&cluster, 1), json!([]));
 }
 
 #[test]

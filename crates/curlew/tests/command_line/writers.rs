@@ -416,9 +416,9 @@ async fn replace_undecided_write_of_other_state_directory() {
 #[tokio::test(flavor = "multi_thread")]
 async fn report_write_of_other_state_directory_that_running_node_decides_late() {
     let cluster = TestCluster::start("--nodes 4");
+    let since_s = curlew_client::get_unix_time_us() / 1_000_000;
     let _archiver = start_archiver(&cluster, "");
     cluster.write_file("table.csv", "10.0.0.0/16,192.0.2.1\n");
-    let since_s = curlew_client::get_unix_time_us() / 1_000_000;
     let revert = format!("route revert --archive archive --since {since_s}");
     for (octet, arguments, expected_next_hops) in [
         (1, "route import --replace table.csv", json!(["192.0.2.1"])),
@@ -434,8 +434,8 @@ async fn report_write_of_other_state_directory_that_running_node_decides_late() 
         let (started_at, mut command) = (Instant::now(), cluster.build_command(arguments));
         let mut process = ChildGuard(command.stdout(Stdio::null()).spawn().unwrap());
         wait_until("the command's update", || {
-            let has_failed =
-                (process.0.try_wait().unwrap()).is_some_and(|status| status.code() == Some(4));
+            let has_failed = (process.0.try_wait().unwrap())
+                .is_some_and(|status| matches!(status.code(), Some(4 | 9)));
             (has_failed || get_next_hops(&cluster, 0) == expected_next_hops).then_some(())
         });
         tokio::time::sleep(Duration::from_millis(500)).await;
@@ -444,7 +444,7 @@ async fn report_write_of_other_state_directory_that_running_node_decides_late() 
         let is_in_time = started_at.elapsed() < SUBMIT_TIMEOUT;
         let exit_code = process.0.wait().unwrap().code();
         assert!(
-            matches!(exit_code, Some(4 | 8)) || !is_in_time,
+            matches!(exit_code, Some(4 | 8 | 9)) || !is_in_time,
             "{arguments} has missed the late write: {exit_code:?}"
         );
         cluster.retry_json(arguments);

@@ -119,6 +119,7 @@ impl Plan {
                 current,
                 read_at,
                 issued_at,
+                latest_issued_at: None,
                 version_tag: None,
             },
         );
@@ -165,6 +166,7 @@ impl Plan {
             current: view.get_table().get_entry(&prefix),
             read_at,
             issued_at,
+            latest_issued_at: None,
             version_tag: None,
         });
         Self {

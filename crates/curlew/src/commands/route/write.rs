@@ -44,6 +44,7 @@ pub async fn write_route(
         current: read.value,
         read_at,
         issued_at,
+        latest_issued_at: None,
         version_tag: None,
     };
     let mut write = Write::new(vec![change], VersionPolicy::Timestamp);

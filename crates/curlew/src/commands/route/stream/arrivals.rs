@@ -27,8 +27,8 @@ pub struct Arrival {
     /// When the bytes were read. A pipe has no timestamps, so after a late read it is when the input
     /// was last seen empty. With any later time, a line could silently outrank a later command.
     pub issued_at: Instant,
-    /// How much later the bytes may have been written. Zero unless the read was late.
-    pub uncertainty: Duration,
+    /// When a late read ended.
+    pub latest_issued_at: Option<Instant>,
     _queue_lock: QueueLock,
 }
 
@@ -133,7 +133,8 @@ fn read_chunks(
         issued_at = issued_at.max(if is_late { empty_at } else { read_at });
         let arrival = Arrival {
             issued_at,
-            uncertainty: read_at - issued_at,
+            // Only a file fills the buffer, and its bytes are older than the stream.
+            latest_issued_at: (is_late && byte_count < buffer.len()).then_some(read_at),
             _queue_lock: writer.lock_queue(),
         };
         if byte_count < buffer.len() {

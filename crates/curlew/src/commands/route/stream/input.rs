@@ -41,6 +41,7 @@ pub fn read_lines(
         let change = match parsed {
             Ok((prefix, route)) => Ok(PlannedChange {
                 issued_at: arrival.issued_at,
+                latest_issued_at: arrival.latest_issued_at,
                 ..PlannedChange::new(prefix, route, None)
             }),
             Err(error) => Err(Failure::InvalidInput.with_message(error)),

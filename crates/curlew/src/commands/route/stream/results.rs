@@ -83,7 +83,7 @@ impl ResultQueue {
                         self.last_numbers.remove(&prefix);
                     }
                     let part = results.next().expect("each valid line has a result")?;
-                    let unread_duration = arrival.uncertainty;
+                    let unread_duration = arrival.latest_issued_at.unwrap_or(arrival.issued_at) - arrival.issued_at;
                     let is_order_unknown = is_last
                         && part.get_outcomes()[0] == Outcome::Superseded
                         && !unread_duration.is_zero()

@@ -103,7 +103,9 @@ impl Fetch {
         if !self.is_idle() || context.now < self.retry_at {
             return;
         }
-        if matches!(self.query, Query::Delta { .. })
+        if let Some(peer) = step.only_source {
+            self.calls.send_request(step, peer, &self.query, false);
+        } else if matches!(self.query, Query::Delta { .. })
             && self.attempt_count < DIRECT_ATTEMPT_COUNT
             && let Some(peer) =
                 step.sources

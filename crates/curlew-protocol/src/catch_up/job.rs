@@ -27,6 +27,7 @@ pub(super) enum Finished {
     },
     Transfer {
         id: u64,
+        is_fallback: bool,
         result: Result<Verified, PayloadError>,
     },
 }

@@ -10,6 +10,7 @@ mod answer_timeout;
 mod bandwidth;
 mod calls;
 mod fair_queue;
+mod fallback;
 mod fetch;
 mod follower;
 mod job;
@@ -29,6 +30,7 @@ use curlew_table::Table;
 pub use curlew_types::SavedChunks;
 use curlew_types::{Adoption, Cluster, Height, NodeIndex, NodeSet, View};
 
+use self::fallback::Fallback;
 use self::follower::Follower;
 use self::job::Finished;
 pub use self::job::{Job, JobOutput};
@@ -88,7 +90,7 @@ pub struct CatchUp {
     is_bulk: bool,
     sources: Sources,
     follower: Follower,
-    transfer: Option<Transfer>,
+    transfer: Option<(Transfer, Fallback)>,
     saved_chunks: Option<SavedChunks>,
     server: Server,
 }
@@ -140,7 +142,7 @@ impl CatchUp {
         (self.height < self.target).then(|| Progress {
             target: self.target,
             is_bulk: self.is_bulk,
-            fraction: self.transfer.as_ref().map_or(0.0, Transfer::get_fraction),
+            fraction: (self.transfer.as_ref()).map_or(0.0, |(transfer, _)| transfer.get_fraction()),
             received_bytes: self.received_bytes,
         })
     }
@@ -164,11 +166,16 @@ impl CatchUp {
         match *output.0 {
             Finished::Server(served) => self.server.handle_job(step, served),
             Finished::Follower { id, result } => self.follower.handle_job(step, id, result),
-            Finished::Transfer { id, result } => {
-                if let Some(transfer) = &mut self.transfer {
-                    transfer.handle_job(step, id, result);
-                }
-            }
+            Finished::Transfer {
+                id,
+                is_fallback,
+                result,
+            } => match &mut self.transfer {
+                Some((_, fallback)) if is_fallback => fallback
+                    .run_transfer(step, |transfer, step| transfer.handle_job(step, id, result)),
+                Some((transfer, _)) => transfer.handle_job(step, id, result),
+                None => {}
+            },
         }
         self.advance_roles(context, outputs)
     }
@@ -205,8 +212,11 @@ impl CatchUp {
                 }
                 self.server.handle_reply(step, from, id, &reply);
                 self.follower.handle_reply(step, from, id, &reply);
-                if let Some(transfer) = &mut self.transfer {
+                if let Some((transfer, fallback)) = &mut self.transfer {
                     transfer.handle_reply(step, from, id, &reply);
+                    fallback.run_transfer(step, |transfer, step| {
+                        transfer.handle_reply(step, from, id, &reply)
+                    });
                 }
                 self.received_bytes += step.received_bytes as u64;
             }
@@ -243,16 +253,17 @@ impl CatchUp {
         let step = &mut Step::new(context, &mut self.sources, outputs);
         self.follower.poll(step, self.target, self.is_bulk);
         self.transfer
-            .take_if(|transfer| transfer.check_obsolete(step));
+            .take_if(|(transfer, _)| transfer.is_obsolete(context));
         if self.transfer.is_none() && self.follower.is_beyond_retention(context.height, self.gap) {
-            self.transfer = Some(Transfer::new(context, self.saved_chunks.take()));
+            let transfer = Transfer::new(context, self.saved_chunks.take());
+            self.transfer = Some((transfer, Fallback::new(context.now)));
         }
-        if let Some(transfer) = &mut self.transfer {
+        self.is_bulk = false;
+        if let Some((transfer, fallback)) = &mut self.transfer {
             transfer.poll(step, self.target);
+            fallback.poll(step, transfer);
+            self.is_bulk = transfer.is_advancing(context.now)
+                || (fallback.transfer.iter()).any(|(_, lower)| lower.is_advancing(context.now));
         }
-        self.is_bulk = self
-            .transfer
-            .as_ref()
-            .is_some_and(|transfer| transfer.is_advancing(context.now));
     }
 }

@@ -109,13 +109,16 @@ impl Sources {
             .collect()
     }
 
-    /// Whether a connected peer claims a height above the decided one and below `limit`.
-    pub fn has_claim_below(&self, context: &Context, limit: Height) -> bool {
-        !self
-            .filter_peers(context.peers, |peer| {
-                context.height < peer.claimed_height && peer.claimed_height < limit
-            })
-            .is_empty()
+    /// Returns the connected peers that claim a height above the decided one and below `limit`,
+    /// unless so many claim to have reached `limit` that one of them is honest.
+    pub fn find_lower_sources(&self, context: &Context, limit: Height) -> NodeSet {
+        let holders = self.filter_peers(context.peers, |peer| peer.claimed_height >= limit);
+        if holders.len() > self.cluster.get_max_faulty_count() {
+            return NodeSet::default();
+        }
+        self.filter_peers(context.peers - holders, |peer| {
+            peer.claimed_height > context.height
+        })
     }
 
     fn get_usable_members(&self, context: &Context) -> NodeSet {

@@ -13,6 +13,8 @@ pub(super) struct Step<'a> {
     pub outputs: &'a mut Vec<Output>,
     /// Payload bytes of the answers that this node's reader has accepted for verification.
     pub received_bytes: usize,
+    /// The peer that gets every query, in a step of the fallback transfer.
+    pub only_source: Option<NodeIndex>,
 }
 
 /// The peer that delivered an answer to this node.
@@ -34,6 +36,7 @@ impl<'a> Step<'a> {
             sources,
             outputs,
             received_bytes: 0,
+            only_source: None,
         }
     }
 

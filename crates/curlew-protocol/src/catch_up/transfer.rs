@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use curlew_table::{Delta, KeyRange, Table, VerifiedChunk};
-use curlew_types::{Adoption, Certificate, Height, NodeIndex, SavedChunks};
+use curlew_types::{Adoption, Certificate, Height, NodeIndex, NodeSet, SavedChunks};
 
 use super::fair_queue::create_bucket;
 use super::fetch::Fetch;
@@ -57,10 +57,12 @@ pub(super) fn verify_answer(
     + 'static,
 ) {
     let (cluster, min_height) = (step.sources.cluster.clone(), query.get_min_height());
+    let is_fallback = step.only_source.is_some();
     step.run_job(move || {
         let certificate = answer.verify_certificate(min_height, &cluster);
         Finished::Transfer {
             id,
+            is_fallback,
             result: certificate.and_then(|certificate| verify_payload(&answer, certificate)),
         }
     });
@@ -104,8 +106,6 @@ pub(super) struct Transfer {
     window: usize,
     budget: TokenBucket,
     progressed_at: Duration,
-    /// An offer must last, since the claims from before a cut are lower ones when the cut ends.
-    lower_offer_since: Duration,
 }
 
 impl Transfer {
@@ -125,7 +125,6 @@ impl Transfer {
             window: INITIAL_WINDOW,
             budget: create_bucket(BYTES_PER_SECOND),
             progressed_at: context.now,
-            lower_offer_since: context.now,
         }
     }
 
@@ -137,23 +136,23 @@ impl Transfer {
         self.highest.is_some() && !self.is_stalled(now)
     }
 
-    /// Whether the decided view has overtaken the transfer, or the transfer waits for a view that
-    /// no peer delivers while a lower one is on offer. A transfer that is merely cut off is kept.
-    pub fn check_obsolete(&mut self, step: &Step) -> bool {
+    /// Whether the decided view has overtaken the transfer.
+    pub fn is_obsolete(&self, context: &Context) -> bool {
         let height = match &self.phase {
             Phase::Planning(fetch) => fetch.query.get_min_height(),
             Phase::Reading(pass) => pass.side_delta.get_start_height(),
         };
-        let has_lower_offer = |highest: &Certificate| {
-            step.sources
-                .has_claim_below(step.context, highest.get_height())
-        };
-        let now = step.context.now;
-        if !self.highest.as_ref().is_some_and(has_lower_offer) {
-            self.lower_offer_since = now;
-        }
-        step.context.height >= height
-            || (self.is_stalled(now) && now >= self.lower_offer_since + STALL_TIMEOUT)
+        context.height >= height
+    }
+
+    /// Returns the peers that offer a lower view, unless this transfer will finish without them.
+    /// While certificates form, every honest peer soon exceeds its height.
+    pub fn find_lower_sources(&self, step: &Step) -> NodeSet {
+        let context = step.context;
+        (self.highest.as_ref())
+            .filter(|_| context.is_urgent || self.is_stalled(context.now))
+            .map(|highest| (step.sources).find_lower_sources(context, highest.get_height()))
+            .unwrap_or_default()
     }
 
     pub fn get_fraction(&self) -> f64 {
@@ -252,8 +251,10 @@ impl Transfer {
     ) {
         let (id, table) = (step.sources.generate_id(), self.table.clone());
         self.table_job_id = Some(id);
+        let is_fallback = step.only_source.is_some();
         step.run_job(move || Finished::Transfer {
             id,
+            is_fallback,
             result: job(table),
         });
     }

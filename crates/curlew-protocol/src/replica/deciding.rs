@@ -170,6 +170,18 @@ impl Replica {
         is_far_behind || (self.catch_up.get_progress()).is_some_and(|progress| progress.is_bulk)
     }
 
+    pub(super) fn is_behind_honest_peer(&self) -> bool {
+        (self.dissemination.links).count_peers_above(self.safety.get_decided().get_height())
+            > self.context.cluster.get_max_faulty_count()
+    }
+
+    /// Returns whether the cluster has moved on, so that only a catch-up lets this node follow it.
+    /// A certificate alone does not show that: the proposer may lack its table too.
+    pub(super) fn must_catch_up(&self) -> bool {
+        self.needs_catch_up()
+            && (self.pacemaker.is_progressing(&self.context) || self.is_behind_honest_peer())
+    }
+
     pub(super) fn run_catch_up(
         &mut self,
         step: impl FnOnce(&mut CatchUp, &catch_up::Context) -> Vec<catch_up::Output>,

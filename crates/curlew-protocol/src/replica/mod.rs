@@ -132,7 +132,7 @@ impl Replica {
         if let Some(progress) = self
             .catch_up
             .get_progress()
-            .filter(|progress| progress.is_bulk)
+            .filter(|progress| progress.is_bulk && self.must_catch_up())
         {
             return Some(format!(
                 "this node is catching up to height {}",
@@ -218,9 +218,7 @@ impl Replica {
         }
         let is_disk_hung =
             (self.awaited_sync).is_some_and(|(_, since)| now >= since + STALLED_SYNC_INTERVAL);
-        let is_lagging = self.needs_catch_up()
-            && (self.dissemination.links).count_peers_above(self.safety.get_decided().get_height())
-                > self.context.cluster.get_max_faulty_count();
+        let is_lagging = self.needs_catch_up() && self.is_behind_honest_peer();
         let is_stalled = is_disk_hung
             || self.needs_catch_up()
             || (self.context.get_proposer())
@@ -271,7 +269,7 @@ impl Replica {
         if (self.dissemination).poll(&self.context, self.safety.get_decided().get_height()) {
             self.mempool.handle_new_proposer_path(&mut self.context);
         }
-        if !self.needs_catch_up() {
+        if !self.must_catch_up() {
             (self.dissemination).fetch_missing(
                 &mut self.context,
                 &self.safety,

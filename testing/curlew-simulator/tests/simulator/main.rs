@@ -17,6 +17,7 @@ mod sealing;
 mod seeds;
 mod storage;
 mod timeouts;
+mod unavailable_views;
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;

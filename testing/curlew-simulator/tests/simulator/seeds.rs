@@ -78,13 +78,6 @@ fn repeat_same_events_for_same_seed() -> Result<()> {
     Ok(())
 }
 
-/// The healed quorum knows a certificate whose table only an unreachable node holds.
-#[test]
-#[should_panic(expected = "with exactly a quorum healed: no receipt")]
-fn commit_while_catching_up_to_unreachable_view() {
-    run_seed(25450, SeedOptions::default()).unwrap_or_else(|error| panic!("{error:#}"));
-}
-
 #[test]
 fn admit_node_that_completes_fence_in_event_of_adoption() -> Result<()> {
     run_seed(11316, SeedOptions::default()).map(drop)

@@ -339,7 +339,7 @@ async def test_refused_change_fails_alone(config):
 
 @run_in_event_loop
 async def test_full_table_proves_absence_of_withdrawn_prefix(config):
-    absent, undecided = itertools.islice(PREFIXES, 2)
+    absent, undecided, refused, overtaken = itertools.islice(PREFIXES, 4)
     async with Client(config, TIMEOUT_S) as client:
         entries = dict((await client.read_table(fresh=True)).value.iter_entries())
         new_prefixes = list(itertools.islice(PREFIXES, MAX_ENTRY_COUNT - len(entries)))
@@ -355,11 +355,12 @@ async def test_full_table_proves_absence_of_withdrawn_prefix(config):
             await client.submit_changes({absent: None, existing: ROUTE})
 
         await lose_write(config, {undecided: ROUTE})
-        changes = [(absent, ROUTE), (absent, None), (undecided, None), (existing, ROUTE)]
+        changes = [(refused, ROUTE), (refused, None), (absent, None), (undecided, None)]
+        changes.append((existing, ROUTE))
         calls = itertools.starmap(client.submit_change, changes)
         results = await asyncio.gather(*calls, return_exceptions=True)
         outcomes = [getattr(result, "outcome", type(result)) for result in results]
-        assert outcomes == [RequestError, "applied", RequestError, "applied"]
+        assert outcomes == [RequestError, RequestError, "applied", RequestError, "applied"]
 
         submit_request, is_refused = client.submit_request, asyncio.Event()
 
@@ -372,9 +373,9 @@ async def test_full_table_proves_absence_of_withdrawn_prefix(config):
                 is_refused.set()
 
         client.submit_request = submit_withdrawal_first
-        calls = (client.submit_changes({absent: route}) for route in (ROUTE, None))
-        error, commit = await asyncio.gather(*calls, return_exceptions=True)
-        assert (type(error), commit.outcomes) == (RequestError, ["applied"])
+        calls = (client.submit_changes({overtaken: route}) for route in (ROUTE, None))
+        results = await asyncio.gather(*calls, return_exceptions=True)
+        assert [type(result) for result in results] == [RequestError] * 2
 
 
 @run_in_event_loop
@@ -394,8 +395,7 @@ async def test_refused_write_has_no_record_despite_unanswered_handshake(config):
     with socket.create_server(("127.0.0.1", 0)) as listener:
         addresses = (*config.node_addresses[:-1], f"127.0.0.1:{listener.getsockname()[1]}")
         async with Client(replace(config, node_addresses=addresses), 10) as client:
-            with pytest.raises(RequestError):
-                await client.submit_changes({next(PREFIXES): ROUTE})
+            assert (await client.submit_changes({next(PREFIXES): None})).receipt is None
     assert not list(config.state_directory.glob("*.undecided/*"))
 
 

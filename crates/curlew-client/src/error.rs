@@ -4,6 +4,7 @@ use curlew_types::Height;
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 const PARTIAL_REFUSAL: &str = "a node that has not refused the request may still commit it";
+const FULL_TABLE_REFUSAL: &str = "the request may still be decided if a faulty node passes it on";
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -24,6 +25,7 @@ pub enum Error {
     #[error("unauthorized: {0}")]
     Unauthorized(String),
     /// The nodes refuse a valid request for a reason that a retry does not remove, such as a full table.
+    /// The table's size is no part of a request's validity, so that request may still be decided.
     #[error("refused: {0}")]
     Refused(String),
     /// At least f + 1 nodes, or the pinned one, sent an invalid certificate or proof.
@@ -73,6 +75,14 @@ impl Error {
 
     pub(crate) fn is_partial_refusal(&self) -> bool {
         matches!(self, Self::Unavailable(reason) if reason.starts_with(PARTIAL_REFUSAL))
+    }
+
+    pub(crate) fn from_full_table(reason: &str) -> Self {
+        Self::Refused(format!("{reason}; {FULL_TABLE_REFUSAL}"))
+    }
+
+    pub(crate) fn is_full_table(&self) -> bool {
+        matches!(self, Self::Refused(reason) if reason.ends_with(FULL_TABLE_REFUSAL))
     }
 
     /// Converts the reason why a request is invalid in the cluster file.

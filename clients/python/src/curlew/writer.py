@@ -198,7 +198,7 @@ class Writer:
             if not self._is_refusal(error):
                 raise
             proven = await self._read_outcomes(request)
-            if proven or not self._may_be_admitted(error):
+            if proven or not self._may_be_admitted(request, error):
                 self._undecided.remove_request(request)
             if proven is None:
                 raise
@@ -463,11 +463,16 @@ class Writer:
     def _get_time_us(self) -> int:
         return self._clock.get_time_us(get_monotonic_us())
 
-    def _may_be_admitted(self, error: RequestError) -> bool:
-        """Only a request's first node checks the table's size, so a refusal binds no other."""
+    def _may_be_admitted(self, request: Request, error: RequestError) -> bool:
+        """Voters ignore the table's size, so a faulty node can add a route that all refused."""
         reached_count = len(error.errors_by_node.keys() - error.unreached_nodes)
         refusal_count = error.count_refusals([Status.FAILED_PRECONDITION])
-        return self._session.config.cluster.max_faulty_count < refusal_count < reached_count
+        cluster = self._session.config.cluster
+        has_route = any(update.route is not None for update in request.updates)
+        return refusal_count > cluster.max_faulty_count and (
+            refusal_count < reached_count
+            or (has_route and request.epoch >= cluster.minimum_request_epoch)
+        )
 
     def _is_refusal(self, error: RequestError) -> bool:
         return error.count_refusals() > self._session.config.cluster.max_faulty_count

@@ -409,8 +409,17 @@ impl Writer {
             }
             Err(_) if !is_first_submission => {}
             Err(error) if error.is_refusal() => {
-                self.records.remove_request(&request);
                 write.attempt.request = None;
+                // A gateway retries without end, and its claims cover its refused routes.
+                let is_own_route = |index: &usize| {
+                    let change = &write.changes[*index];
+                    change.route.is_some() && !change.is_imported()
+                };
+                if error.is_full_table() && write.attempt.pending_indexes.iter().any(is_own_route) {
+                    self.undecided.lock().add_request(request);
+                } else {
+                    self.records.remove_request(&request);
+                }
             }
             Err(_) => self.undecided.lock().add_request(request),
         }

@@ -154,7 +154,8 @@ async fn fail_only_lines_that_do_not_fit_in_table() {
         (3, false),
         (4, true),
     ];
-    let expected = ["applied", "applied", "other", "applied", "applied", "other"];
+    // The refused route of prefix 3 may still be decided, so its withdrawal needs a tombstone.
+    let expected = ["applied", "applied", "other", "applied", "other", "other"];
 
     // A stream's batches compete for the last entries, so one batch of the library fills the table.
     let route = Route::new(&["192.0.2.2".parse().unwrap()], 0).unwrap();

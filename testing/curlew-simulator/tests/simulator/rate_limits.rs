@@ -2,8 +2,8 @@
 
 use anyhow::Result;
 use curlew_protocol::Refusal;
-use curlew_protocol::message::{BatchBody, Message, Nack};
-use curlew_simulator::{Config, Operators, Simulator, build_update};
+use curlew_protocol::message::{BatchBody, Message};
+use curlew_simulator::{Config, Operators, build_update};
 
 use crate::{COMMIT_TIMEOUT, SECOND, get_term, start_cluster};
 
@@ -131,7 +131,8 @@ fn keep_proposer_and_decide_no_refused_request_while_all_nodes_fill_table() -> R
 }
 
 /// Every node refuses a request for a full table. A faulty one then sends it to the proposer.
-fn check_refusal_is_final(build_message: fn(&Simulator, BatchBody) -> Message) -> Result<()> {
+#[test]
+fn drop_refused_request_that_faulty_node_forwards() -> Result<()> {
     let (mut simulator, proposer) = start_cluster(Config {
         operators: Operators {
             max_entry_count: 10,
@@ -152,7 +153,10 @@ fn check_refusal_is_final(build_message: fn(&Simulator, BatchBody) -> Message) -
         ));
     }
     let [faulty] = crate::select_others(&simulator, proposer);
-    let message = build_message(&simulator, BatchBody::encode([&*request]));
+    let message = Message::Forward {
+        term_certificate: crate::certify_term(&simulator, get_term(&simulator)).to_wire(),
+        batch: BatchBody::encode([&*request]),
+    };
     simulator.inject_message(faulty, curlew_types::NodeSet::from_node(proposer), &message)?;
     simulator.run_for(2 * SECOND)?;
     let table = simulator.get_status(proposer).expect("the node runs").table;
@@ -161,25 +165,4 @@ fn check_refusal_is_final(build_message: fn(&Simulator, BatchBody) -> Message) -
         "a refused request is decided"
     );
     Ok(())
-}
-
-#[test]
-fn drop_refused_request_that_faulty_node_forwards() -> Result<()> {
-    check_refusal_is_final(|simulator, batch| Message::Forward {
-        term_certificate: crate::certify_term(simulator, get_term(simulator)).to_wire(),
-        batch,
-    })
-}
-
-#[test]
-#[should_panic(expected = "a refused request is decided")]
-fn drop_refused_request_that_faulty_node_nacks() {
-    let build_nack = |_: &Simulator, batch: BatchBody| {
-        Message::Nack(Box::new(Nack {
-            certificate: None,
-            batch_ids: vec![batch.get_id()],
-            batches: vec![batch],
-        }))
-    };
-    check_refusal_is_final(build_nack).unwrap();
 }

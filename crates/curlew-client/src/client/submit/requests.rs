@@ -106,6 +106,7 @@ impl PendingRequest {
             refusal @ Error::Refused(_) if self.is_table_full && may_be_admitted => {
                 Error::from_partial_refusal(refusal)
             }
+            Error::Refused(reason) if self.is_table_full => Error::from_full_table(&reason),
             error => error,
         })
     }

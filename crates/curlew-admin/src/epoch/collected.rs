@@ -28,7 +28,8 @@ pub fn store_collected(
     let new_path = path.with_added_extension("new");
     std::fs::remove_file(&new_path).ok();
     files::write_secret(&new_path, [FORMAT.encode_header(), body].concat())?;
-    std::fs::rename(&new_path, &path).map_err(|error| files::add_path(error, "replace", &path))
+    std::fs::rename(&new_path, &path).map_err(|error| files::add_path(error, "replace", &path))?;
+    files::sync_directory(files::get_parent_directory(&path))
 }
 
 /// Returns the verified table and pending requests, if a run has stored some in `cluster`'s epoch.

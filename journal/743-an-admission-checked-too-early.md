@@ -10,3 +10,6 @@ the second boot record and leave the fence. The simulator checked the admission 
 **Test.** `admit_node_that_completes_fence_in_event_of_adoption` replays seed 11316.
 
 A second reader (a model) accepted this, but found the rule for early cold starts weak: it counts only honest nodes that voted before the start, and accepts any echo as a report.
+
+**The rule is now strict** (`oracle/reports.rs`). An answer must echo a probe that this process sent after its view's first vote, and an honest one must show no newer certificate. The missing quorum must follow from heartbeats that the node has received since then,
+so faulty nodes that vote count as voters, and a voting node must not report another role.

@@ -4,13 +4,14 @@
 
 mod ledger;
 mod model;
+mod reports;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use curlew_protocol::message::{BatchBody, Message};
-use curlew_protocol::{Action, DurableState, LogRecord, MAX_MESSAGE_BYTES, Now};
+use curlew_protocol::{Action, DurableState, LogRecord, MAX_MESSAGE_BYTES, Now, Role};
 use curlew_table::{BootRecord, NodeKey, Table};
 use curlew_types::{
     Adoption, Author, Cluster, Header, Height, NodeIndex, NodeSet, OperatorId, PartialCertificate,
@@ -20,6 +21,7 @@ use curlew_types::{
 use ledger::Ledger;
 pub(super) use ledger::derive_thresholds;
 use model::ModelTable;
+use reports::Reports;
 
 /// A cold start needs this long without a new certificate (`docs/protocol.md` section 7).
 const COLD_START_TIMEOUT: Duration = Duration::from_secs(2);
@@ -47,10 +49,21 @@ struct RunState {
     /// Boot records that were first sent in this run, and that no adopted view has held yet.
     undecided_boot_records: BTreeSet<BootRecord>,
     fence_pass_count: usize,
-    /// The peers that have answered a probe of this run before it began to vote.
-    reporters: NodeSet,
+    reports: Reports,
+    /// The node has left the fence, and that has passed [`Oracle::check_admission`].
+    is_admitted: bool,
     /// The cluster file names this process, which exempts it from the fence.
     is_named: bool,
+}
+
+impl RunState {
+    fn get_decided_height(&self) -> Height {
+        self.adoptions
+            .keys()
+            .next_back()
+            .copied()
+            .unwrap_or_default()
+    }
 }
 
 /// What a node's disk must reflect after any restart. Reset by a disk fault.
@@ -71,8 +84,6 @@ struct NodeState {
     view_voted_at: Duration,
     /// When the node last replaced a view that was `COLD_START_TIMEOUT` old.
     stall_ended_at: Duration,
-    /// When the node's last process began to vote, if it has.
-    admitted_at: Option<Duration>,
 }
 
 impl NodeState {
@@ -110,7 +121,6 @@ impl Oracle {
             boot_records: BTreeSet::new(),
             view_voted_at: Duration::ZERO,
             stall_ended_at: Duration::ZERO,
-            admitted_at: None,
         });
         Self {
             colluding_operator,
@@ -255,37 +265,48 @@ impl Oracle {
             adoptions: [(height, 0)].into(),
             ..RunState::default()
         };
-        self.nodes[usize::from(node)].admitted_at = None;
         Ok(())
     }
 
     /// Records a message that `node` receives at the fence.
     pub fn record_report(&mut self, node: NodeIndex, sender: NodeIndex, bytes: &[u8]) {
-        let is_report = match Message::decode(bytes) {
+        let Ledger { quorum, now, .. } = self.ledger;
+        let max_restarting_count = self.nodes.len() - quorum;
+        let reports = &mut self.nodes[usize::from(node)].run.reports;
+        match Message::decode(bytes) {
             Ok(Message::Envelope(envelope)) if envelope.destinations.contains(node) => {
-                return self.record_report(node, envelope.origin, &envelope.payload);
+                self.record_report(node, envelope.origin, &envelope.payload)
             }
-            Ok(Message::Heartbeat(heartbeat)) => heartbeat.link.echo.is_some(),
-            message => matches!(message, Ok(Message::Echo { .. })),
-        };
-        if is_report {
-            self.nodes[usize::from(node)].run.reporters.insert(sender);
+            Ok(Message::Heartbeat(heartbeat)) => {
+                reports.record_role(sender, heartbeat.role, max_restarting_count, now);
+                if let Some(probe) = heartbeat.link.echo {
+                    reports.record_answer(sender, probe, heartbeat.certificate);
+                }
+            }
+            Ok(Message::Echo { probe, certificate }) => {
+                reports.record_answer(sender, probe, certificate)
+            }
+            _ => {}
         }
     }
 
     pub fn record_admission(&mut self, node: NodeIndex) {
-        self.nodes[usize::from(node)].admitted_at = Some(self.ledger.now);
+        self.nodes[usize::from(node)].run.is_admitted = true;
     }
 
     /// Checks that `node` may vote now.
     pub fn check_admission(&self, node: NodeIndex, now: Now) -> Result<Admission> {
+        let NodeState {
+            ref run,
+            view_voted_at,
+            ..
+        } = self.nodes[usize::from(node)];
         let RunState {
             fence_pass_count,
             is_lost,
             is_named,
-            reporters,
             ..
-        } = self.nodes[usize::from(node)].run;
+        } = *run;
         if fence_pass_count >= 2 || is_named || !self.checks_tables {
             return Ok(Admission::Fence);
         }
@@ -300,18 +321,18 @@ impl Oracle {
             ..
         } = self.ledger;
         let started_at = time - now.monotonic;
-        let voter_count = ((0..).zip(&self.nodes))
-            .filter(|(peer, state)| {
-                !faulty_nodes.contains(*peer)
-                    && state.admitted_at.is_some_and(|time| time < started_at)
-            })
-            .count();
-        if voter_count < quorum && reporters.len() + 1 == self.nodes.len() {
+        let is_outage_proven = run.reports.has_lacked_quorum_since(view_voted_at)
+            && (0..self.nodes.len() as NodeIndex).all(|peer| {
+                // A faulty peer's certificate may be forged.
+                let max_height = (!faulty_nodes.contains(peer)).then(|| run.get_decided_height());
+                peer == node || run.reports.has_answer(peer, view_voted_at, max_height)
+            });
+        if is_outage_proven {
             return Ok(Admission::ColdStart);
         }
         ensure!(
             now.monotonic >= COLD_START_TIMEOUT,
-            "fence: the node votes {:?} after its start, with fence_pass_count {fence_pass_count} and {voter_count} other voters",
+            "fence: the node votes {:?} after its start, with fence_pass_count {fence_pass_count}, and without proof of an outage",
             now.monotonic
         );
         let earliest_at = started_at + COLD_START_TIMEOUT;
@@ -368,18 +389,14 @@ impl Oracle {
         self.nodes[index].run.record_count += 1;
         match record {
             LogRecord::Vote { height, requests } => {
-                self.check_admission(node, now)?;
+                if !self.nodes[index].run.is_admitted {
+                    self.check_admission(node, now)?;
+                }
                 requests
                     .iter()
                     .try_for_each(|request| self.check_authorization(request))?;
                 let run = &mut self.nodes[index].run;
-                let floor = run.signed_height.max(
-                    run.adoptions
-                        .keys()
-                        .next_back()
-                        .copied()
-                        .unwrap_or_default(),
-                );
+                let floor = run.signed_height.max(run.get_decided_height());
                 ensure!(
                     *height > floor,
                     "vote order: height is {height}, expected above {floor}"
@@ -481,7 +498,18 @@ impl Oracle {
         {
             Message::Vote { vote, .. } => (Some(vote.to_partial()), Vec::new()),
             Message::Partial(signed) | Message::Certificate(signed) => (Some(signed), Vec::new()),
-            Message::Heartbeat(heartbeat) => (heartbeat.certificate, Vec::new()),
+            Message::Heartbeat(heartbeat) => {
+                let run = &mut self.nodes[usize::from(node)].run;
+                ensure!(
+                    !run.is_admitted || heartbeat.role == Role::Voting,
+                    "fence: a voting node reports role {:?}",
+                    heartbeat.role
+                );
+                if let Some(probe) = heartbeat.link.probe.filter(|_| !run.is_admitted) {
+                    run.reports.record_probe(probe, self.ledger.now);
+                }
+                (heartbeat.certificate, Vec::new())
+            }
             Message::Proposal(proposal) => {
                 (proposal.certificate, decode_batches(&proposal.batches))
             }

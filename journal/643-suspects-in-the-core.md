@@ -20,6 +20,9 @@ since a node builds uncertified bytes at 4 MiB/s. Nothing was lost. By reading, 
 **Attempt.** No vote for over 16 MiB of uncertified requests, times the backoff of Δ: 2.14 s. The limit must grow with Δ, since a quorum may need the union of all pending sets.
 But this attacker can make Δ grow by signing term votes (entry 514), so the rule would stop only the attacker of the test. It is not kept.
 
+**Second attempt, kept.** Each new term built the pending batches again at that rate, so nothing lasted until Δ had grown to hold all of them in one term. Pending batches are now free: 15 s instead of 50.6 s.
+The rest is the third node taking them at the rate at which the others did. It cannot tell that recovery from the attack, so any limit on one limits the other.
+
 `keep_latency_promise_after_proposer_inflates_pending_requests` is an expected failure.
 
 ## An old disk serves its old view (F13): no fix is possible

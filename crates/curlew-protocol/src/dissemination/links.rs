@@ -165,9 +165,9 @@ impl Links {
         direct.len() >= quorum || self.get_reachable().iter().filter(has_quorum).count() >= quorum
     }
 
-    /// Returns the peers that say that they are about to exit.
+    /// Returns the connected peers that say that they are about to exit.
     pub fn get_stopping_peers(&self) -> NodeSet {
-        self.stopping_peers
+        self.peers & self.stopping_peers
     }
 
     fn filter_peers(&self, predicate: impl Fn(&Link) -> bool) -> NodeSet {

@@ -23,6 +23,7 @@ use self::fetching::Fetcher;
 pub(crate) use self::links::Links;
 use self::proposal_store::{MAX_PROPOSAL_COUNT, ProposalStore};
 use self::proposer::Proposer;
+pub(crate) use self::routing::Delivery;
 pub(crate) use self::votes::get_vote_recipients;
 use crate::context::Context;
 use crate::recent_ids::RecentIds;

@@ -17,6 +17,13 @@ const ENVELOPE_OVERHEAD_BYTES: usize = 1 << 10;
 /// About the envelopes that a node can receive within `FRESHNESS_TIMEOUT`.
 pub(super) const ENVELOPE_ID_COUNT: usize = 28_000;
 
+/// An envelope that a forwarder has delivered.
+pub(crate) enum Delivery {
+    Authentic(Envelope),
+    /// The unverified payload of an envelope that a slow link has delayed, or the forwarder has replayed.
+    Late(Vec<u8>),
+}
+
 impl Dissemination {
     /// Appends the actions that send `message` to `peers`.
     pub fn route_message(
@@ -64,13 +71,13 @@ impl Dissemination {
         }
     }
 
-    /// Forwards an envelope from its origin. Returns one that a forwarder has delivered, if it is authentic.
+    /// Forwards an envelope from its origin. Returns one that a forwarder has delivered.
     pub fn handle_envelope(
         &mut self,
         context: &mut Context,
         peer: NodeIndex,
         envelope: Envelope,
-    ) -> Result<Option<Envelope>, Misbehavior> {
+    ) -> Result<Option<Delivery>, Misbehavior> {
         let origin = envelope.origin;
         if origin == peer {
             let to =
@@ -97,8 +104,11 @@ impl Dissemination {
         // A forwarder must not be able to spend the origin's share of a queue by replaying its envelopes.
         let id = Hash::compute(&envelope.signature.0);
         let age = Duration::from_micros(envelope.unix_us.abs_diff(context.unix_us));
-        if age > context.scale_timeout(FRESHNESS_TIMEOUT) || self.envelope_ids.get(&id).is_some() {
+        if self.envelope_ids.get(&id).is_some() {
             return Ok(None);
+        }
+        if age > context.scale_timeout(FRESHNESS_TIMEOUT) {
+            return Ok(Some(Delivery::Late(envelope.payload)));
         }
         // A forwarder does not verify envelopes, so a wrong signature proves nothing about it or the origin.
         if context.is_banned(origin) || !envelope.is_authentic(&context.cluster) {
@@ -106,6 +116,6 @@ impl Dissemination {
         }
         self.envelope_ids.insert(id, (), 1);
         self.links.record_envelope(peer, origin, context.now);
-        Ok(Some(envelope))
+        Ok(Some(Delivery::Authentic(envelope)))
     }
 }

@@ -11,7 +11,7 @@ use crate::mempool::Batch;
 use crate::message::{MAX_LIST_LENGTH, Message, Nack, is_direct_height};
 use crate::misbehavior::{Misbehavior, check_author, check_format};
 use crate::safety::Safety;
-use crate::tuning::{AGGREGATOR_TIMEOUT, RETRY_TIMEOUT, get_nack_bytes};
+use crate::tuning::{AGGREGATOR_TIMEOUT, MAX_BATCH_BYTES, RETRY_TIMEOUT, get_nack_bytes};
 
 /// Returns the nodes that collect this node's vote for `signed`.
 pub(crate) fn get_vote_recipients(context: &Context, signed: &SignedProposal) -> NodeSet {
@@ -49,12 +49,12 @@ impl Dissemination {
             if remaining_bytes > 0 {
                 remaining_bytes = remaining_bytes.saturating_sub(body.get_byte_count());
                 nack.batch_ids.push(body.get_id());
-                (nack.batches).extend(
-                    signed
-                        .aggregators
-                        .contains(context.node)
-                        .then(|| body.clone()),
-                );
+                // A large request would hold up the next term's nack, and the proposer may have it.
+                if signed.aggregators.contains(context.node)
+                    && body.get_byte_count() <= MAX_BATCH_BYTES
+                {
+                    nack.batches.push(body.clone());
+                }
             }
         }
         (context.outbox).send(signed.proposer, Message::Nack(Box::new(nack)));

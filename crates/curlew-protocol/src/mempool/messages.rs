@@ -168,6 +168,21 @@ impl Mempool {
         }
     }
 
+    /// Keeps the needed bodies of a late envelope. A body's id proves it, whatever its age and origin.
+    pub fn handle_late_payload(&mut self, context: &Context, forwarder: NodeIndex, payload: &[u8]) {
+        let bodies = match Message::decode(payload) {
+            Ok(Message::Batches(bodies)) => bodies,
+            Ok(Message::Proposal(proposal)) => proposal.batches,
+            Ok(Message::Nack(nack)) => nack.batches,
+            _ => return,
+        };
+        for body in &bodies {
+            if !self.store.complete_entry(body, context.now) {
+                self.keep_late_body(context, forwarder, body);
+            }
+        }
+    }
+
     /// On a slow link, a nacked body can outlast this node's term. A later term will need it too.
     fn keep_late_body(&mut self, context: &Context, peer: NodeIndex, body: &BatchBody) {
         if self.has_proposed_since_adoption

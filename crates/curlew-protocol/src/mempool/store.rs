@@ -104,6 +104,15 @@ impl BatchStore {
         self.use_entry(batch.get_id(), now).state = State::Verified(batch.clone());
     }
 
+    /// Stores `body` if a proposal names it. Returns whether the store holds it.
+    pub(super) fn complete_entry(&mut self, body: &BatchBody, now: Duration) -> bool {
+        let is_missing = (self.entries.get(&body.get_id())).map(|entry| entry.body.is_none());
+        if is_missing == Some(true) {
+            self.insert_body(body, now);
+        }
+        is_missing.is_some()
+    }
+
     /// Stores a body that a proposal names, or one that `peer` may send ahead of its proposal.
     /// With `verify_ahead`, such a body is verified before it is named. Returns whether it is stored.
     pub fn receive_body(
@@ -114,10 +123,7 @@ impl BatchStore {
         verify_ahead: bool,
     ) -> bool {
         let id = body.get_id();
-        if let Some(entry) = self.entries.get(&id) {
-            if entry.body.is_none() {
-                self.insert_body(body, context.now);
-            }
+        if self.complete_entry(body, context.now) {
             return true;
         }
         let unnamed_bytes = self.unnamed_bytes.entry(peer).or_default();

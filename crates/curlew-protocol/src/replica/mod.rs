@@ -153,7 +153,7 @@ impl Replica {
     fn handle_timer(&mut self) {
         let now = self.context.now;
         let is_poll_due = now >= self.next_poll_at;
-        // First, so that the role changes only for adoptions that earlier events gave to the log.
+        // First, so that in an event that changes the role, only adoptions precede that change.
         if is_poll_due {
             self.poll_startup();
             self.poll_stall();

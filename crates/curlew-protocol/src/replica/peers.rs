@@ -6,6 +6,7 @@ use curlew_types::{
 };
 
 use super::Replica;
+use crate::dissemination::Delivery;
 use crate::interface::Action;
 use crate::mempool::DeficitReport;
 use crate::message::{Heartbeat, Message};
@@ -110,11 +111,18 @@ impl Replica {
                 }
             }
             Message::Envelope(envelope) => {
-                if let Some(envelope) = dissemination.handle_envelope(context, sender, envelope)?
-                    && let Err(misbehavior) =
-                        self.dispatch_payload(envelope.origin, &envelope.payload)
-                {
-                    self.context.ban_peer(envelope.origin, misbehavior);
+                match dissemination.handle_envelope(context, sender, envelope)? {
+                    Some(Delivery::Authentic(envelope)) => {
+                        if let Err(misbehavior) =
+                            self.dispatch_payload(envelope.origin, &envelope.payload)
+                        {
+                            self.context.ban_peer(envelope.origin, misbehavior);
+                        }
+                    }
+                    Some(Delivery::Late(payload)) => {
+                        mempool.handle_late_payload(context, sender, &payload)
+                    }
+                    None => {}
                 }
             }
         }

@@ -124,7 +124,12 @@ impl Replica {
             count_bytes(chain.get_batches().values()),
         );
         let metered_bytes = if !is_restart {
-            (chain_bytes > UNMETERED_UNCERTIFIED_BYTES).then(|| count_bytes(&batches))
+            // A pending batch takes no more memory, and each new term needs it again.
+            let is_new =
+                |batch: &&Batch| self.safety.get_undecided_batch(&batch.get_id()).is_none();
+            (chain_bytes > UNMETERED_UNCERTIFIED_BYTES)
+                .then(|| count_bytes(batches.iter().filter(is_new)))
+                .filter(|bytes| *bytes > 0)
         } else {
             // Otherwise a proposer could have the same batches joined again and again.
             (chain.get_tip_height().term == signed.header.height.term).then_some(chain_bytes)

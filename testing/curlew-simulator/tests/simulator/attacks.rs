@@ -537,7 +537,7 @@ fn keep_latency_promise_after_proposer_inflates_pending_requests() {
     (simulator.apply_fault(simulator.get_all_processes(), Fault::Heal)).unwrap();
     let request = (simulator.sign_updates_as(0, &[build_update(0, 1, None)])).unwrap();
     let healed_at = simulator.get_time();
-    (simulator.commit_request(voter, &request, 6 * TIMEOUT)).unwrap();
+    (simulator.commit_request(voter, &request, TIMEOUT)).unwrap();
     let latency = simulator.get_time() - healed_at;
     assert!(latency <= COMMIT_TIMEOUT, "P5 is violated: {latency:?}");
 }

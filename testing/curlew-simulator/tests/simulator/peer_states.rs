@@ -11,8 +11,8 @@ use curlew_testnet::Topology;
 use curlew_types::{NodeIndex, NodeSet};
 
 use crate::{
-    SECOND, TIMEOUT, commit_update, find_failover_term, get_term, heal_and_converge, restart_nodes,
-    select_others, start_cluster,
+    SECOND, TIMEOUT, certify_term, commit_update, find_failover_term, get_term, heal_and_converge,
+    restart_nodes, select_others, start_cluster,
 };
 
 const CENTRAL_NODE: NodeIndex = 0;
@@ -179,4 +179,28 @@ fn keep_term_while_quorum_waits_for_lagging_node() -> Result<()> {
     simulator.run_for(TIMEOUT)?;
     assert!(get_term(&simulator) <= next_term);
     heal_and_converge(&mut simulator).map(drop)
+}
+
+#[test]
+fn accept_proposer_that_has_stopped_and_restarted_behind_cut_link() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(4, 1))?;
+    let [restarted, observer, other] = select_others(&simulator, proposer);
+    let [left, right] = [restarted, observer].map(NodeSet::from_node);
+    simulator.apply_fault(left, Fault::Stop)?;
+    simulator.run_for(SECOND / 2)?;
+    simulator.apply_fault(left, Fault::CutTo(right))?;
+    simulator.apply_fault(right, Fault::CutTo(left))?;
+    restart_nodes(&mut simulator, left, Fault::Kill)?;
+    simulator.run_for(5 * SECOND)?;
+
+    let certificate = (get_term(&simulator) + 1..)
+        .map(|term| certify_term(&simulator, term))
+        .find(|certificate| certificate.get_proposer(&simulator.get_keys().cluster) == restarted)
+        .expect("the range is infinite");
+    let message = Message::TermCertificate(certificate.to_wire());
+    simulator.inject_message(other, left | right, &message)?;
+    commit_update(&mut simulator, observer, TIMEOUT)?;
+    let status = simulator.get_status(observer).expect("the node runs");
+    assert_eq!((status.proposer, status.complaint), (Some(restarted), None));
+    Ok(())
 }

@@ -27,4 +27,4 @@ And once the limit is raised, which is the documented remedy, any node that has 
 
 **Cost.** That withdrawal fails until the table has room. Each refused request keeps a file until its prefixes are written or tombstones are collected.
 
-**Tests.** `keep_record_of_route_that_every_node_refuses_for_full_table`, `refuse_only_new_prefixes_in_full_table`, `test_full_table_proves_absence_of_withdrawn_prefix`. They replace the expected failure, which asserted the impossible.
+**Tests.** `fail_only_lines_that_do_not_fit_in_table`, `refuse_only_new_prefixes_in_full_table`, `test_full_table_proves_absence_of_withdrawn_prefix`. They replace the expected failure, which asserted the impossible.

@@ -259,26 +259,6 @@ async fn keep_record_of_refused_write_that_one_node_holds() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn keep_record_of_route_that_every_node_refuses_for_full_table() {
-    let mock = MockCluster::start().await;
-    let writer = open_writer(&mock);
-    mock.set_behavior(0..16, Behavior::FullTable);
-    let route = curlew_table::Route::new(&[[192, 0, 2, 1].into()], 0).unwrap();
-    for (route, has_record) in [(None, false), (Some(route), true)] {
-        let change = PlannedChange::new(get_prefix(), route, None);
-        let error = submit_change(&writer, change).await.unwrap_err();
-        assert!(matches!(error, Error::Refused(_)), "{error}");
-        for writer in [&writer, &open_writer(&mock)] {
-            assert_eq!(writer.has_undecided_update(&get_prefix()), has_record);
-        }
-        assert!(
-            error.to_string().contains("may still be decided"),
-            "{error}"
-        );
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn fail_batch_that_has_waited_behind_stalled_one_without_attempt() {
     let mock = MockCluster::start().await;
     let (writer, changes) = (open_writer(&mock), [build_withdrawal()]);

@@ -133,7 +133,8 @@ impl Driver {
                 self.storage.persist(record);
             }
             Action::Publish(adoption) => {
-                let latency = self.shared.get_view_age(&adoption.view);
+                let now_us = self.shared.clock.get_now().unix_us;
+                let latency = adoption.view.get_certificate().get_age(now_us);
                 self.shared.metrics.view_latency.observe(latency);
                 let lag = self.shared.get_status().protocol.timestamp_lag;
                 (self.shared.metrics.writes).record_view(latency.saturating_sub(lag));

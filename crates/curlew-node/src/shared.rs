@@ -46,7 +46,9 @@ impl Shared {
             .filter(|view| view.get_height().epoch == self.cluster.get_epoch())
     }
 
+    /// `view` is a published one. A slow system clock alone would make it look new.
     pub fn get_view_age(&self, view: &View) -> Duration {
-        view.get_certificate().get_age(self.clock.get_now().unix_us)
+        let age = view.get_certificate().get_age(self.clock.get_now().unix_us);
+        age.max(self.publisher.get_publication_age().unwrap_or_default())
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwapOption;
 use curlew_types::{Adoption, Change, Height, View};
@@ -21,6 +22,7 @@ pub struct ViewPublisher(Arc<State>);
 #[derive(Default)]
 struct State {
     view: ArcSwapOption<View>,
+    published_at: ArcSwapOption<Instant>,
     signed_height: ArcSwapOption<Height>,
     server_queue: ArcSwapOption<mpsc::Sender<Adoption>>,
     metrics: ServerMetrics,
@@ -46,6 +48,7 @@ impl ViewPublisher {
         if let Some(queue) = &*self.0.server_queue.load() {
             queue.try_send(adoption).ok();
         }
+        self.0.published_at.store(Some(Arc::new(Instant::now())));
         self.0.view.store(Some(Arc::new(view)));
         // The caller learns this at once, without a round trip through the reader threads.
         if self.0.is_every_view_requested.load(Ordering::Relaxed) {
@@ -60,6 +63,11 @@ impl ViewPublisher {
 
     pub fn get_view(&self) -> Option<View> {
         self.0.view.load().as_deref().cloned()
+    }
+
+    /// Returns the monotonic time since the newest view was published.
+    pub fn get_publication_age(&self) -> Option<Duration> {
+        (self.0.published_at.load().as_deref()).map(Instant::elapsed)
     }
 
     /// Sets the highest height that the node has signed or decided, or `None` while it may not

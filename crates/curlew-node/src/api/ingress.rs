@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use curlew_protocol::{Event, Refusal};
 use curlew_server::ConnectionId;
-use curlew_types::{DELTA, Height, Request, RequestId, View, WireRequest};
+use curlew_types::{DELTA, Request, RequestId, View, WireRequest};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
@@ -37,8 +37,6 @@ pub(super) struct Ingress {
     admitted: Mutex<AdmittedRequests>,
     /// A copy of the credit in `admitted`.
     credit: AtomicUsize,
-    /// The published height, and when it last changed.
-    progress: Mutex<(Option<Height>, Instant)>,
     pub draining: CancellationToken,
     stopped: CancellationToken,
 }
@@ -52,7 +50,6 @@ impl Ingress {
             queue: RequestQueue::default(),
             credit: admitted.get_credit().into(),
             admitted: Mutex::new(admitted),
-            progress: Mutex::new((None, Instant::now())),
             draining: CancellationToken::new(),
             stopped: CancellationToken::new(),
         });
@@ -133,16 +130,7 @@ impl Ingress {
     }
 
     fn measure_view_age(&self) -> Duration {
-        let mut progress = self.progress.lock();
-        let height = self
-            .shared
-            .publisher
-            .get_view()
-            .map(|view| view.get_height());
-        if height != progress.0 {
-            *progress = (height, Instant::now());
-        }
-        height.map_or(Duration::MAX, |_| progress.1.elapsed())
+        (self.shared.publisher.get_publication_age()).unwrap_or(Duration::MAX)
     }
 
     fn convert_refusal(&self, refusal: Refusal) -> Arc<Status> {
@@ -256,7 +244,6 @@ impl Ingress {
             {
                 self.answer_requests(&request_ids, result, runtime);
             }
-            self.measure_view_age();
             let load = self.shared.get_status().protocol.load;
             let (mut admitted, now) = (self.admitted.lock(), self.shared.clock.get_now().monotonic);
             admitted.admission.set_load(load);

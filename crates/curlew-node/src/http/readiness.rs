@@ -110,8 +110,8 @@ mod tests {
     use crate::metrics::Metrics;
     use crate::shared::StatusSnapshot;
 
-    #[test]
-    fn fail_write_readiness_after_timeout_despite_fresh_view() {
+    /// Returns a voting node that has just published a view with a timestamp ahead of its clock.
+    fn build_voting_node() -> (Shared, Status) {
         let generated = generate_cluster(&Spec::new(4), &mut rand::rng()).unwrap();
         let (cluster, clock) = (Arc::new(generated.cluster), Clock::start());
         let config = ReplicaConfig {
@@ -161,6 +161,19 @@ mod tests {
             .into(),
         };
         (shared.publisher).publish(build_initial_adoption(view.unwrap()));
+        (shared, status)
+    }
+
+    #[test]
+    fn report_growing_age_of_node_with_slow_clock() {
+        let (shared, _) = build_voting_node();
+        std::thread::sleep(std::time::Duration::from_millis(20));
+        assert!(check_reads(&shared, Some(10)).is_err());
+    }
+
+    #[test]
+    fn fail_write_readiness_after_timeout_despite_fresh_view() {
+        let (shared, mut status) = build_voting_node();
         assert_eq!(check_writes(&shared, &status), Ok(()));
         status.has_timed_out_request = true;
         assert_eq!(

@@ -11,6 +11,7 @@ mod pipeline;
 mod queue_lock;
 mod ranks;
 mod refusal;
+mod successor;
 mod undecided;
 mod write;
 
@@ -409,8 +410,17 @@ impl Writer {
             }
             Err(_) if !is_first_submission => {}
             Err(error) if error.is_refusal() => {
-                self.records.remove_request(&request);
                 write.attempt.request = None;
+                // A gateway retries without end, and its claims cover its refused routes.
+                let is_own_route = |index: &usize| {
+                    let change = &write.changes[*index];
+                    change.route.is_some() && !change.is_imported()
+                };
+                if error.is_full_table() && write.attempt.pending_indexes.iter().any(is_own_route) {
+                    self.undecided.lock().add_request(request);
+                } else {
+                    self.records.remove_request(&request);
+                }
             }
             Err(_) => self.undecided.lock().add_request(request),
         }
@@ -439,7 +449,8 @@ fn correct_ranks(
     };
     let (receipt_epoch, now) = (commit.certificate.get_height().epoch, Instant::now());
     let is_final = receipt_epoch == receipt.request.get_epoch()
-        && !commit.outcomes.contains(&Outcome::Superseded);
+        && !commit.outcomes.contains(&Outcome::Superseded)
+        && (write.changes.iter()).all(|change| change.latest_issued_at.is_none());
     if is_final {
         return Vec::new();
     }
@@ -448,9 +459,12 @@ fn correct_ranks(
         .flat_map(|proven| proven.superseding_entries)
         .collect();
     let mut indexes = write.attempt.pending_indexes.clone();
+    let mut outcomes = commit.outcomes.iter();
     indexes.retain(|&index| {
         let (change, rank) = (&write.changes[index], &mut write.ranks[index]);
-        let superseding = superseding_entries.get(&change.prefix);
+        // An applied change may itself supersede an earlier one of its request.
+        let is_superseded = outcomes.next() == Some(&Outcome::Superseded);
+        let superseding = (superseding_entries.get(&change.prefix)).filter(|_| is_superseded);
         let corrected =
             assigner.correct_rank(change, write.policy, *rank, receipt_epoch, superseding, now);
         *rank = corrected.unwrap_or(*rank);

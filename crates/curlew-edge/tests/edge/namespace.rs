@@ -29,6 +29,13 @@ pub fn enter_namespace() -> bool {
     false
 }
 
+/// For a `should_panic` test. Panics with `expected` once the run in the namespace has done so.
+pub fn enter_namespace_or_panic(expected: &str) {
+    // The output of a run that fails for another reason quotes `expected` too.
+    let is_inside = std::panic::catch_unwind(enter_namespace).expect("the run has another result");
+    assert!(is_inside, "{expected}");
+}
+
 pub fn run_ip(arguments: &str) -> Vec<Value> {
     try_ip(arguments).unwrap()
 }

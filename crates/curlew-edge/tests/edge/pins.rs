@@ -6,7 +6,7 @@ use curlew_edge::Relay;
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
 
-use crate::namespace::{enter_namespace, run_ip};
+use crate::namespace::{enter_namespace, enter_namespace_or_panic, run_ip};
 use crate::resolver::{Router, get_kernel_gateway, run_commands, wait_for_kernel};
 use crate::support::wait_until;
 
@@ -69,6 +69,95 @@ async fn keep_encapsulation_of_host_route() {
     assert_eq!(route["dev"], "v0");
     let pin = run_ip("route show 198.51.100.1")[0].to_string();
     assert!(pin.contains("10.0.0.9"), "{pin}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn keep_all_paths_of_multipath_host_route() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    router.add_remote_nodes();
+    run_commands(&[
+        "route replace default src 10.0.1.100 mtu 1400 nexthop via 10.0.0.1 nexthop via 10.0.1.1",
+        "nexthop add id 7 via 10.0.0.7 dev v0",
+        "nexthop add id 8 via 10.0.1.8 dev w0",
+        "nexthop add id 9 group 7/8",
+        "route add 198.51.100.2/31 nhid 9",
+        "route append default via fd01::1",
+        "route add default via fd01::9 metric 2000",
+    ]);
+    router.publish_routes(&["2001:db8::/32 discard", "10.0.1.0/28 discard"]);
+    let relay = router.start_relay().await;
+    router.publish_routes(&["198.51.100.0/24 discard"]);
+    wait_for_kernel("198.51.100.9", "discard").await;
+    for (arguments, expected) in [
+        ("route show 198.51.100.1", json!(["10.0.0.1", "10.0.1.1"])),
+        ("route show 198.51.100.2", json!(["10.0.0.7", "10.0.1.8"])),
+        ("-6 route show 2001:db8::1", json!(["fd00::1", "fd01::1"])),
+    ] {
+        let pin = run_ip(arguments).remove(0);
+        let paths = pin["nexthops"].as_array().into_iter().flatten();
+        assert_eq!(
+            Value::from_iter(paths.map(|path| path["gateway"].clone())),
+            expected,
+            "{pin}"
+        );
+    }
+    let pin = run_ip("route show 198.51.100.1").remove(0);
+    assert_eq!(
+        json!([pin["prefsrc"], pin["metrics"]]),
+        json!(["10.0.1.100", [{ "mtu": 1400 }]])
+    );
+    assert_eq!(run_ip("route get 10.0.1.1")[0]["dev"], "w0");
+
+    relay.report_next_hop([10, 0, 0, 1].into(), false).unwrap();
+    wait_until(async || run_ip("route show 198.51.100.1")[0]["gateway"] == "10.0.1.1").await;
+}
+
+/// Routes the nodes through the link `overlay`, which `commands` create, and discards 203.0.113.0/24.
+async fn check_path_to_tunnel_endpoint(commands: &[&str]) {
+    let mut router = Router::new();
+    router.add_remote_nodes();
+    run_commands(commands);
+    run_commands(&[
+        "address add 172.31.0.2/30 dev overlay",
+        "route add 198.51.100.0/24 via 172.31.0.1",
+    ]);
+    router.publish_routes(&["203.0.113.0/24 discard"]);
+    let _relay = router.start_relay().await;
+    wait_for_kernel("203.0.113.1", "discard").await;
+    assert_eq!(
+        get_kernel_gateway("203.0.113.9"),
+        "10.0.0.1",
+        "the tunnel has no path"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn keep_path_to_endpoint_of_nested_tunnel() {
+    if enter_namespace() {
+        check_path_to_tunnel_endpoint(&[
+            "link add underlay up type vxlan id 7 remote 203.0.113.9 dstport 4789",
+            "address add fd02::2/64 dev underlay nodad",
+            "link add overlay up type vxlan id 8 remote fd02::1 dstport 4790",
+        ])
+        .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+#[should_panic(expected = "the tunnel has no path")]
+async fn keep_path_to_tunnel_endpoint_that_link_does_not_name() {
+    enter_namespace_or_panic("the tunnel has no path");
+    check_path_to_tunnel_endpoint(&[
+        "link add overlay up type bridge",
+        "link add port up master overlay type vxlan id 7 remote 203.0.113.9 dstport 4789",
+    ])
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -68,7 +68,7 @@ pub struct LoggedProcess {
 }
 
 impl LoggedProcess {
-    fn start(command: &mut Command, log_path: PathBuf) -> Self {
+    pub fn start(command: &mut Command, log_path: PathBuf) -> Self {
         let log = File::create(&log_path).unwrap();
         let process = command.stdout(log.try_clone().unwrap()).stderr(log).spawn();
         Self {

@@ -1,7 +1,10 @@
 //! Exported routes that cover a node.
 
-use super::network::{Bird, Gateway, build_routes, start_network};
-use crate::namespace::{enter_namespace, run_ip};
+use std::process::Command;
+
+use super::network::{Bird, Gateway, LoggedProcess, build_routes, start_network};
+use crate::namespace::{enter_namespace, enter_namespace_or_panic, run_ip};
+use crate::support::{TestCluster, wait_until};
 
 #[test]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
@@ -55,4 +58,72 @@ fn announce_no_route_that_outranks_path_to_node() {
     cluster.retry_json("route withdraw 198.51.100.0/30");
     expected.retain(|prefix, _| !prefix.starts_with("198.51.100."));
     router.wait_for_routes(&expected);
+}
+
+/// Writes `gateway.toml`, in which node 3 has the address 198.51.100.1.
+fn create_client_with_remote_node(cluster: &TestCluster) {
+    let mut config = cluster.create_client("gateway");
+    config.node_addresses.as_mut().unwrap()[3] = "198.51.100.1:1".parse().unwrap();
+    cluster.write_file("gateway.toml", toml::to_string(&config).unwrap());
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+fn announce_no_route_that_outranks_path_to_tunnel_endpoint() {
+    if !enter_namespace() {
+        return;
+    }
+    let cluster = start_network();
+    run_ip("route add default via 10.0.0.1");
+    run_ip("link add overlay up type vxlan id 7 remote 203.0.113.9 dstport 4789");
+    run_ip("address add 198.51.100.100/24 dev overlay");
+    create_client_with_remote_node(&cluster);
+    for prefix in ["203.0.113.0/24", "192.0.2.0/24"] {
+        cluster.retry_json(&format!("route add {prefix} --next-hop 10.0.0.51"));
+    }
+    let router = Bird::start_with_gateway_as(&cluster, 1, 65000);
+    let gateway = Gateway::start(&cluster, 1, 65000, "--export --config gateway.toml");
+    router.wait_for_output("show route", "192.0.2.0/24");
+    assert_eq!(gateway.get_metric("withheld_routes"), Some(1));
+    router.wait_for_routes(&build_routes(&[("192.0.2.0/24", "10.0.0.51", 0)]));
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+#[should_panic(expected = "the export covers the recursive next hop")]
+fn announce_no_route_that_outranks_path_to_recursive_next_hop() {
+    enter_namespace_or_panic("the export covers the recursive next hop");
+    let cluster = start_network();
+    create_client_with_remote_node(&cluster);
+    cluster.write_file(
+        "router.conf",
+        "log stderr all; router id 10.0.0.1; protocol device {} protocol direct { ipv4; }
+         protocol kernel { ipv4 { export where source != RTS_DEVICE; }; }
+         protocol static { ipv4; route 172.20.0.0/22 via 10.0.0.7; route 198.51.0.0/16 recursive 172.20.0.5; }
+         protocol bgp {
+           local 10.0.0.1 as 65000; neighbor 10.0.0.100 as 65000; multihop; passive;
+           ipv4 { import all; export none; };
+         }",
+    );
+    run_ip("address add 10.0.0.1/32 dev lo");
+    let mut command = Command::new("bird");
+    (command.args(["-f", "-c", "router.conf", "-s", "router.ctl"]))
+        .current_dir(cluster.get_path(""));
+    let _router = LoggedProcess::start(&mut command, cluster.get_path("router.log"));
+    let has_route = |prefix| !run_ip(&format!("route show {prefix} via 10.0.0.7")).is_empty();
+    wait_until("the node's route", || {
+        has_route("198.51.0.0/16").then_some(())
+    });
+    let options = "--export --config gateway.toml --source-address 10.0.0.100";
+    let gateway = Gateway::start(&cluster, 1, 65000, options);
+    gateway.wait_for_metric("session_established", 1);
+    let [covering, marker] = ["172.20.0.0/24", "192.0.2.0/24"];
+    for prefix in [covering, marker] {
+        cluster.retry_json(&format!("route add {prefix} --next-hop 10.0.0.7"));
+    }
+    wait_until("the marker", || has_route(marker).then_some(()));
+    assert!(
+        !has_route(covering),
+        "the export covers the recursive next hop"
+    );
 }

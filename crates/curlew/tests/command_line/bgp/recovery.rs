@@ -6,7 +6,7 @@ use super::network::{
     Bird, Gateway, Routes, build_routes, build_session, create_operator_option, start_network,
     wait_for_next_hops,
 };
-use crate::namespace::enter_namespace;
+use crate::namespace::{enter_namespace, enter_namespace_or_panic};
 use crate::support::{TestCluster, wait_until};
 
 /// Router 1 is an internal peer that the gateway connects to, and router 2 an external one that
@@ -528,11 +528,4 @@ fn withdraw_unrecorded_route_after_restart_with_unwritable_log() {
     gateway.wait_for_metric("pending_changes", 0);
     let export = cluster.retry_json("route export --fresh");
     assert_eq!(export["route_count"], 1, "the unrecorded route stays");
-}
-
-/// For a `should_panic` test. Panics with `expected` once the run in the namespace has done so.
-fn enter_namespace_or_panic(expected: &str) {
-    // The output of a run that fails for another reason quotes `expected` too.
-    let is_inside = std::panic::catch_unwind(enter_namespace).expect("the run has another result");
-    assert!(is_inside, "{expected}");
 }

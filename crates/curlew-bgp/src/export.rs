@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use anyhow::Result;
-use curlew_table::{Prefix, Table};
+use curlew_table::{Prefix, Route, Table};
 use netgauze_bgp_pkt::BgpMessage;
 use tokio::sync::{Notify, mpsc};
 use tokio::task::spawn_blocking;
@@ -16,7 +16,7 @@ use crate::attributes::{get_family, is_unicast_prefix};
 use crate::claims::Claims;
 use crate::encode::{MAX_UPDATE_PREFIX_COUNT, Path, encode_end_of_rib, encode_update, select_path};
 use crate::handshake::Parameters;
-use crate::host_route::find_host_route;
+use crate::host_route::{add_tunnel_endpoints, find_host_route};
 use crate::protection::{Exclusions, ProtectedAddresses};
 use crate::state::SharedState;
 
@@ -31,6 +31,7 @@ pub struct Exporter {
     protected_addresses: ProtectedAddresses,
     exclusions: Exclusions,
     sent_paths: BTreeMap<Prefix, Path>,
+    has_built_updates: bool,
 }
 
 impl Exporter {
@@ -41,6 +42,7 @@ impl Exporter {
             protected_addresses: ProtectedAddresses::default(),
             exclusions: Exclusions::default(),
             sent_paths: BTreeMap::new(),
+            has_built_updates: false,
         }
     }
 
@@ -50,11 +52,21 @@ impl Exporter {
         nodes: &BTreeSet<IpAddr>,
         state: &SharedState,
     ) -> ProtectedAddresses {
+        let table = state.views.borrow().get_table().clone();
         let mut known_routes = state.known_routes.lock();
-        let addresses = ProtectedAddresses::new(nodes, &self.parameters, |address| {
+        let nodes = add_tunnel_endpoints(nodes);
+        let addresses = ProtectedAddresses::new(&nodes, &self.parameters, |address| {
             let found = find_host_route(address).ok().flatten();
+            // Until this session's first updates, the router may hold the routes of the previous one.
+            let is_earlier_export = (found.as_ref())
+                .and_then(|route| Prefix::new_truncated(address, route.prefix_length).ok())
+                .is_some_and(|prefix| {
+                    !self.has_built_updates
+                        && known_routes.can_be_replaced(address, &prefix)
+                        && find_exported_route(&table, &state.claims.lock(), &prefix).is_some()
+                });
             known_routes.select_route(address, found, |prefix| {
-                self.sent_paths.contains_key(prefix)
+                is_earlier_export || self.sent_paths.contains_key(prefix)
             })
         });
         if let Err(error) = known_routes.finish_round() {
@@ -80,10 +92,7 @@ impl Exporter {
         if is_refresh {
             prefixes.extend(self.sent_paths.keys());
         }
-        let get_exported_route = |prefix: &Prefix| {
-            (table.get_entry(prefix)?.route)
-                .filter(|route| !claims.get_claim(prefix).contains(route))
-        };
+        let get_exported_route = |prefix: &Prefix| find_exported_route(&table, claims, prefix);
         let addresses = addresses.filter(|addresses| *addresses != self.protected_addresses);
         if addresses.is_some() || !prefixes.is_empty() {
             if let Some(addresses) = addresses {
@@ -138,7 +147,7 @@ impl Exporter {
                 groups.entry(key).or_default().push(prefix);
             }
         }
-        self.table = table;
+        (self.table, self.has_built_updates) = (table, true);
         if let Some(first_prefix) = skipped_prefixes.first() {
             tracing::warn!(
                 route_count = skipped_prefixes.len(),
@@ -154,6 +163,10 @@ impl Exporter {
         }
         messages
     }
+}
+
+fn find_exported_route(table: &Table, claims: &Claims, prefix: &Prefix) -> Option<Route> {
+    (table.get_entry(prefix)?.route).filter(|route| !claims.get_claim(prefix).contains(route))
 }
 
 /// Sends the table, the End-of-RIB markers, then each change. Without `export` the table is empty.

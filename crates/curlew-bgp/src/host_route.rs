@@ -1,11 +1,17 @@
 //! Asks the kernel which of the host's routes matches an address.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, UdpSocket};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use curlew_client::follower::parse_tunnel_endpoint;
 use curlew_table::Prefix;
-use netlink_packet_core::{Emitable, NLM_F_REQUEST, NetlinkBuffer, NetlinkMessage, NetlinkPayload};
+use netlink_packet_core::{
+    DefaultMessage, DefaultNla, Emitable, NLM_F_REQUEST, NetlinkBuffer, NetlinkMessage,
+    NetlinkPayload, Nla, NlasIterator, parse_ip, parse_u32,
+};
+use netlink_packet_route::link::LinkMessage;
 use netlink_packet_route::route::{
     RouteAddress, RouteAttribute, RouteFlags, RouteMessage, RouteNextHopAttribute, RouteProtocol,
     RouteType, RouteVia,
@@ -14,6 +20,16 @@ use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
 use netlink_sys::Socket;
 
 const MAX_RESPONSE_BYTES: usize = 8 << 10;
+// From `linux/rtnetlink.h` and `linux/nexthop.h`.
+const RTM_NEWNEXTHOP: u16 = 104;
+const RTM_GETNEXTHOP: u16 = 106;
+const NHA_ID: u16 = 1;
+const NHA_GROUP: u16 = 2;
+const NHA_OIF: u16 = 5;
+const NHA_GATEWAY: u16 = 6;
+/// The sizes of a `struct nhmsg` and of a `struct nexthop_grp`, which starts with the member's id.
+const NEXTHOP_HEADER_BYTES: usize = 8;
+const MEMBER_BYTES: usize = 8;
 
 /// Its fields are part of the format of the file `routes-ROUTER_ID`.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -29,10 +45,48 @@ pub struct HostRoute {
     pub is_from_daemon: bool,
     /// The source address of the host's connections.
     pub source: Option<IpAddr>,
+    /// The host had this route, and now has none that forwards.
+    #[borsh(skip)]
+    pub is_absent: bool,
 }
 
 /// Returns `None` if the host has no route that forwards to `address`.
 pub fn find_host_route(address: IpAddr) -> io::Result<Option<HostRoute>> {
+    let route = request_route(address)?;
+    Ok(route.map(|route| parse_route(route, find_source_address(address).ok())))
+}
+
+/// Returns `nodes` and the remote endpoints of the tunnel links that lead to any of the result.
+pub fn add_tunnel_endpoints(nodes: &BTreeSet<IpAddr>) -> BTreeSet<IpAddr> {
+    let (mut addresses, mut links) = (BTreeSet::new(), BTreeSet::new());
+    let mut queue = Vec::from_iter(nodes.iter().copied());
+    while let Some(address) = queue.pop() {
+        addresses.insert(address);
+        let route = request_route(address).ok().flatten();
+        for attribute in route.into_iter().flat_map(|route| route.attributes) {
+            let mut indexes = match attribute {
+                RouteAttribute::Oif(index) => vec![index],
+                RouteAttribute::MultiPath(paths) => {
+                    paths.iter().map(|path| path.interface_index).collect()
+                }
+                _ => continue,
+            };
+            indexes.retain(|index| links.insert(*index));
+            queue.extend(indexes.into_iter().filter_map(find_tunnel_endpoint));
+        }
+    }
+    addresses
+}
+
+fn find_tunnel_endpoint(interface_index: u32) -> Option<IpAddr> {
+    let mut message = LinkMessage::default();
+    message.header.index = interface_index;
+    let response = send_request(RouteNetlinkMessage::GetLink(message)).ok()?;
+    let buffer = NetlinkBuffer::new(&response[..]).ok()?;
+    (buffer.message_type() == libc::RTM_NEWLINK).then(|| parse_tunnel_endpoint(buffer.payload()))?
+}
+
+fn request_route(address: IpAddr) -> io::Result<Option<RouteMessage>> {
     let mut message = RouteMessage::default();
     message.header.address_family = match address {
         IpAddr::V4(_) => AddressFamily::Inet,
@@ -41,7 +95,61 @@ pub fn find_host_route(address: IpAddr) -> io::Result<Option<HostRoute>> {
     message.header.destination_prefix_length = Prefix::from(address).get_length();
     message.header.flags = RouteFlags::FibMatch;
     message.attributes = vec![RouteAttribute::Destination(address.into())];
-    let mut request = NetlinkMessage::from(RouteNetlinkMessage::GetRoute(message));
+    let response = send_request(RouteNetlinkMessage::GetRoute(message))?;
+    let buffer = NetlinkBuffer::new(&response[..]).map_err(io::Error::other)?;
+    let response = NetlinkMessage::parse_buffer(&buffer).map_err(io::Error::other)?;
+    Ok(match response.payload {
+        NetlinkPayload::InnerMessage(RouteNetlinkMessage::NewRoute(mut route)) => {
+            // With `nexthop_compat_mode` 0, the answer names the object but not its paths.
+            let object_id = route
+                .attributes
+                .iter()
+                .find_map(|attribute| match attribute {
+                    RouteAttribute::NhId(id) => Some(*id),
+                    _ => None,
+                });
+            if let Some(id) = object_id {
+                add_object_paths(id, &mut route.attributes)?;
+            }
+            Some(route)
+        }
+        _ => None,
+    })
+}
+
+/// Adds the gateway and the link of the nexthop object `id`, or of each member of that group.
+fn add_object_paths(id: u32, attributes: &mut Vec<RouteAttribute>) -> io::Result<()> {
+    let mut payload = vec![0; NEXTHOP_HEADER_BYTES];
+    (DefaultNla::new(NHA_ID, id.to_ne_bytes().into()).emit(&mut payload))
+        .map_err(io::Error::other)?;
+    let request = DefaultMessage::new(RTM_GETNEXTHOP, payload);
+    let response = send_request(RouteNetlinkMessage::Other(request))?;
+    let buffer = NetlinkBuffer::new(&response[..]).map_err(io::Error::other)?;
+    let bytes = (buffer.payload().get(NEXTHOP_HEADER_BYTES..))
+        .filter(|_| buffer.message_type() == RTM_NEWNEXTHOP)
+        .ok_or_else(|| io::Error::other(format!("nexthop object {id} does not exist")))?;
+    for attribute in NlasIterator::new(bytes).map_err(io::Error::other)? {
+        let value = attribute.value();
+        match attribute.kind() {
+            NHA_OIF => attributes.extend(parse_u32(value).map(RouteAttribute::Oif)),
+            NHA_GATEWAY => attributes
+                .extend(parse_ip(value).map(|address| RouteAttribute::Gateway(address.into()))),
+            NHA_GROUP => {
+                for member in value.chunks_exact(MEMBER_BYTES) {
+                    add_object_paths(
+                        parse_u32(&member[..4]).map_err(io::Error::other)?,
+                        attributes,
+                    )?;
+                }
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+fn send_request(message: RouteNetlinkMessage) -> io::Result<Vec<u8>> {
+    let mut request = NetlinkMessage::from(message);
     request.header.flags = NLM_F_REQUEST;
     let (mut datagram, mut response) = (Vec::new(), [0; MAX_RESPONSE_BYTES]);
     request.emit(&mut datagram).map_err(io::Error::other)?;
@@ -50,14 +158,7 @@ pub fn find_host_route(address: IpAddr) -> io::Result<Option<HostRoute>> {
     // The kernel queues its response inside `send`.
     socket.send(&datagram, 0)?;
     let length = socket.recv(&mut response, libc::MSG_DONTWAIT)?;
-    let buffer = NetlinkBuffer::new(&response[..length]).map_err(io::Error::other)?;
-    let response = NetlinkMessage::parse_buffer(&buffer).map_err(io::Error::other)?;
-    Ok(match response.payload {
-        NetlinkPayload::InnerMessage(RouteNetlinkMessage::NewRoute(route)) => {
-            Some(parse_route(route, find_source_address(address).ok()))
-        }
-        _ => None,
-    })
+    Ok(response[..length].to_vec())
 }
 
 /// Connecting a UDP socket selects its source address, and sends nothing.
@@ -108,5 +209,6 @@ fn parse_route(message: RouteMessage, source: Option<IpAddr>) -> HostRoute {
         is_displaceable: !is_from_daemon && metric > 0,
         is_from_daemon,
         source,
+        is_absent: false,
     }
 }

@@ -49,6 +49,7 @@ impl KnownRoutes {
             let prefix = Prefix::new_truncated(address, route.prefix_length);
             route.is_from_daemon && prefix.is_ok_and(|prefix| is_exported(&prefix))
         };
+        let is_absent = found.is_none();
         let route = match found {
             // It may also be the daemon's own route, with the export as its backup.
             Some(found) if may_be_export(&found) => {
@@ -71,7 +72,13 @@ impl KnownRoutes {
             found => found.or(previous)?,
         };
         self.current.insert(address, route.clone());
-        Some(route)
+        Some(HostRoute { is_absent, ..route })
+    }
+
+    /// Whether an export of `prefix` can have taken the place of the last known route to `address`.
+    pub fn can_be_replaced(&self, address: IpAddr, prefix: &Prefix) -> bool {
+        (self.previous.get(&address))
+            .is_some_and(|route| prefix.get_length() <= route.prefix_length)
     }
 
     /// Forgets the addresses that this round has not looked up, and stores the others.

@@ -19,6 +19,8 @@ struct OwnRoute {
     is_exact: bool,
     /// The router may prefer an announcement of the same prefix.
     is_displaceable: bool,
+    /// The route is gone, and an exported discard route may hide a less specific one that remains.
+    is_absent: bool,
 }
 
 /// The addresses on the path between the gateway and the nodes.
@@ -69,6 +71,8 @@ impl ProtectedAddresses {
             OwnRoute {
                 prefix_length: length.unwrap_or(0),
                 is_exact: length.is_some(),
+                is_absent: is_on_router
+                    && known_route.as_ref().is_some_and(|route| route.is_absent),
                 is_displaceable: known_route.filter(|_| is_on_router).is_none_or(|route| {
                     route.is_displaceable
                         || route.is_from_daemon && parameters.config.local_preference > 0
@@ -154,6 +158,7 @@ impl ProtectedAddresses {
             .filter(|own| {
                 let loses_tie = own.is_displaceable || route.is_discard();
                 own.prefix_length < prefix.get_length() + u8::from(loses_tie)
+                    || own.is_absent && route.is_discard()
             })
             .collect()
     }

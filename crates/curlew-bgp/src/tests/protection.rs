@@ -133,10 +133,14 @@ fn remember_own_route_while_it_is_absent_or_replaced_by_export() {
     let directory = tempfile::tempdir().unwrap();
     let [own, export, other] =
         [12, 16, 20].map(|length| Some(build_daemon_route(length, "10.0.0.1")));
+    let absent = own.clone().map(|route| HostRoute {
+        is_absent: true,
+        ..route
+    });
     for (found, expected) in [
         (&export, &None),
         (&own, &own),
-        (&None, &own),
+        (&None, &absent),
         (&export, &own),
         (&other, &other),
     ] {

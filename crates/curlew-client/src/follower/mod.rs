@@ -12,6 +12,7 @@ mod source_addresses;
 mod sources;
 mod subscription;
 mod transfer;
+mod tunnel;
 
 use std::collections::HashSet;
 use std::path::PathBuf;
@@ -31,6 +32,7 @@ pub use self::source_addresses::{SourceAddresses, list_covering_prefixes, watch_
 use self::sources::PROBE_TIMEOUT;
 pub use self::sources::Source;
 pub use self::subscription::{Subscription, UnverifiedUpdate};
+pub use self::tunnel::parse_tunnel_endpoint;
 use crate::client::failure::{FailureKind, NodeFailure};
 use crate::{Connector, Error, Result};
 

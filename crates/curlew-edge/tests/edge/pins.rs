@@ -116,6 +116,27 @@ async fn keep_all_paths_of_multipath_host_route() {
     wait_until(async || run_ip("route show 198.51.100.1")[0]["gateway"] == "10.0.1.1").await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn keep_path_through_preferred_ipv6_router() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    router.add_remote_nodes();
+    // Linux joins neither advertised nor expiring routes to a multipath route.
+    run_commands(&[
+        "-6 route delete default",
+        "route append default via fd00::1 proto ra expires 1800 pref low",
+        "route append default via fd01::2 proto ra expires 1800 pref medium",
+        "route append default via fd01::3 proto ra expires 1800 pref high metric 2000",
+    ]);
+    router.publish_routes(&["2001:db8::/32 discard"]);
+    let _relay = router.start_relay().await;
+    wait_for_kernel("2001:db8::9", "discard").await;
+    assert_eq!(get_kernel_gateway("2001:db8::1"), "fd01::2");
+}
+
 /// Routes the nodes through the link `overlay`, which `commands` create, and discards 203.0.113.0/24.
 async fn check_path_to_tunnel_endpoint(commands: &[&str]) {
     let mut router = Router::new();

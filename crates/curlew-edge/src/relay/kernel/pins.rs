@@ -113,7 +113,7 @@ impl Pins {
         for (address, flow) in self.add_gateways(self.probes.clone(), inputs.resolver) {
             if inputs.is_covered(address)
                 && let Some(host_route) = self.find_host_route(flow, inputs.resolver)
-                && let Some(action) = self.repeat_host_route(address, host_route)
+                && let Some(action) = self.repeat_host_route(address, host_route, inputs)
             {
                 routes.insert(address.into(), action);
             }
@@ -149,13 +149,36 @@ impl Pins {
     }
 
     /// Reverse-path filtering would drop the ARP requests of a gateway that is routed elsewhere.
-    fn add_gateways(&self, flows: Vec<Flow>, resolver: &Resolver) -> Flows {
+    fn add_gateways(&self, mut flows: Vec<Flow>, resolver: &Resolver) -> Flows {
+        self.add_tunnel_endpoints(&mut flows, resolver);
         let gateways = (flows.iter())
-            .filter_map(|flow| self.find_host_route(*flow, resolver)?.get_path()?.gateway)
+            .filter_map(|flow| self.find_host_route(*flow, resolver))
+            .flat_map(|route| resolver.host.list_paths(route))
+            .filter_map(|path| path.gateway)
             .filter(IpAddr::is_ipv4)
             .map(|gateway| Flow::new_tcp(gateway, 0));
         let flows = flows.iter().copied().chain(gateways);
         flows.rev().map(|flow| (flow.address, flow)).collect()
+    }
+
+    /// An endpoint may itself be behind a tunnel.
+    fn add_tunnel_endpoints(&self, flows: &mut Vec<Flow>, resolver: &Resolver) {
+        let (host, mut index) = (&resolver.host, 0);
+        while let Some(&flow) = flows.get(index) {
+            index += 1;
+            let host_paths = self
+                .find_host_route(flow, resolver)
+                .map(|route| host.list_paths(route));
+            let pin_path = (self.paths.get(&flow.address))
+                .and_then(|paths| Some(paths.front()?.get_current_path(host)));
+            for path in host_paths.into_iter().flatten().chain(pin_path) {
+                if let Some(&endpoint) = host.interfaces.tunnel_endpoints.get(&path.interface_index)
+                    && flows.iter().all(|other| other.address != endpoint)
+                {
+                    flows.push(Flow::new_tcp(endpoint, 0));
+                }
+            }
+        }
     }
 
     fn find_host_route<'a>(&self, flow: Flow, resolver: &'a Resolver) -> Option<HostMatch<'a>> {
@@ -192,18 +215,34 @@ impl Pins {
                 return Some(Action::Forward(Arc::new(path)));
             }
         }
-        self.repeat_host_route(flow.address, host_route?)
+        self.repeat_host_route(flow.address, host_route?, inputs)
     }
 
     /// Returns `None` if no certified route can take precedence. Without policy rules, Linux merges
     /// the IPv4 tables `local` and `main`, so a longer prefix also overrides a local route.
-    fn repeat_host_route(&self, address: IpAddr, route: HostMatch) -> Option<Action> {
+    fn repeat_host_route(
+        &self,
+        address: IpAddr,
+        route: HostMatch,
+        inputs: &PinInputs,
+    ) -> Option<Action> {
         if route.table_id == LOCAL_TABLE_ID && route.prefix == address.into() {
             return None;
         }
         Some(match route.get_path() {
             _ if ![self.table_id, LOCAL_TABLE_ID].contains(&route.table_id) => Action::Throw,
-            Some(path) => Action::Forward(Arc::new(path)),
+            // Reverse-path filtering drops the answers that arrive on a link that the pin lacks.
+            Some(first) => {
+                let mut paths = inputs.resolver.host.list_paths(route);
+                // The paths of one route have one source address, and those of IPv6 a gateway.
+                paths.retain(|path| {
+                    inputs.is_working(path)
+                        && (path.source, path.size_limits) == (first.source, first.size_limits)
+                        && (address.is_ipv4() || path.gateway.is_some())
+                });
+                Action::from_shares(paths.into_iter().map(|path| (path, 1)))
+                    .unwrap_or_else(|| Action::Forward(Arc::new(first)))
+            }
             None => route.action.clone(),
         })
     }

@@ -12,7 +12,7 @@ use foldhash::quality::FixedState;
 use netlink_packet_core::{DefaultNla, Nla, NlasIterator};
 use netlink_packet_route::route::{
     RouteAddress, RouteAttribute, RouteFlags, RouteMessage, RouteMetric, RouteNextHop,
-    RouteNextHopAttribute, RouteNextHopFlags, RouteScope, RouteType, RouteVia,
+    RouteNextHopAttribute, RouteNextHopFlags, RoutePreference, RouteScope, RouteType, RouteVia,
 };
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
 
@@ -140,6 +140,8 @@ pub struct RouteProperties {
     pub has_link_scope: bool,
     pub source: Option<IpAddr>,
     pub size_limits: SizeLimits,
+    /// Among IPv6 routes of one priority, Linux selects one with the highest value.
+    pub preference: RoutePreference,
     /// A hash of all metrics, the realm and the weights.
     attribute_hash: u64,
 }
@@ -213,8 +215,12 @@ pub fn parse_route(message: &RawMessage) -> Option<KernelRoute> {
     };
     let (mut table_id, mut priority) = (header.table.into(), 0);
     let (mut object_id, mut next_hops, mut hashed_bytes) = (None, None, Vec::new());
+    let mut preference = RoutePreference::Medium;
     for attribute in &message.attributes {
         match attribute {
+            RouteAttribute::Preference(value @ (RoutePreference::Low | RoutePreference::High)) => {
+                preference = *value
+            }
             RouteAttribute::Destination(address) => destination = parse_address(address)?,
             RouteAttribute::Table(value) => table_id = *value,
             RouteAttribute::Priority(value) => priority = *value,
@@ -269,6 +275,7 @@ pub fn parse_route(message: &RawMessage) -> Option<KernelRoute> {
             has_link_scope: matches!(header.scope, RouteScope::Link | RouteScope::Host),
             source,
             size_limits,
+            preference,
             attribute_hash: FixedState::default().hash_one(hashed_bytes),
         },
     })
@@ -356,9 +363,7 @@ pub fn build_route_request(
         return RouteNetlinkMessage::DelRoute(message);
     };
     header.kind = RouteType::Unicast;
-    let mut add_path = |path: &ForwardingPath| {
-        header.flags.set(RouteFlags::OnLink, path.is_onlink);
-        attributes.push(RouteAttribute::Oif(path.interface_index));
+    let add_properties = |attributes: &mut Vec<_>, path: &ForwardingPath| {
         attributes.extend(path.source.map(Into::into).map(RouteAttribute::PrefSource));
         if path.size_limits != SizeLimits::default() {
             attributes.push(RouteAttribute::Metrics(vec![
@@ -366,6 +371,11 @@ pub fn build_route_request(
                 RouteMetric::AdvMss(path.size_limits.advertised_mss),
             ]));
         }
+    };
+    let mut add_path = |path: &ForwardingPath| {
+        header.flags.set(RouteFlags::OnLink, path.is_onlink);
+        attributes.push(RouteAttribute::Oif(path.interface_index));
+        add_properties(attributes, path);
         match path.gateway {
             Some(gateway) if gateway.is_ipv4() == destination.is_ipv4() => {
                 attributes.push(RouteAttribute::Gateway(gateway.into()))
@@ -400,6 +410,7 @@ pub fn build_route_request(
                 }));
                 next_hop
             };
+            add_properties(attributes, &shares[0].0);
             attributes.push(RouteAttribute::MultiPath(
                 shares.iter().map(build_next_hop).collect(),
             ));

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use curlew_table::Prefix;
 
 use super::Resolution;
-use super::host_routes::{HostRoute, HostRoutes};
+use super::host_routes::{HostRoute, HostRoutes, iter_by_preference};
 use super::interfaces::{Interfaces, LINK_DOWN, LOCAL_ADDRESS, is_link_local};
 use crate::relay::netlink::nexthop::Nexthop;
 use crate::relay::netlink::route::{
@@ -196,7 +196,7 @@ impl Host {
         is_preferred: PathFilter,
     ) -> Option<HostMatch<'_>> {
         for (prefix, routes) in self.routes.iter_matches(table_id, address, min_length) {
-            let actions = (routes.iter())
+            let actions = iter_by_preference(routes)
                 .flat_map(|route| route.actions.iter().map(move |action| (route, action)));
             let mut first_match = None;
             for (route, action) in actions {
@@ -238,6 +238,33 @@ impl Host {
         None
     }
 
+    /// Lists the paths with a working link over which the route of `found` spreads its flows.
+    pub fn list_paths(&self, found: HostMatch) -> Vec<ForwardingPath> {
+        let is_ipv6 = found.prefix.get_address().is_ipv6();
+        let routes = (self
+            .routes
+            .get_routes(&(found.table_id, found.prefix))
+            .iter())
+        .filter(|route| {
+            std::ptr::eq(*route, found.route) || is_ipv6 && route.shares_flows_with(found.route)
+        });
+        let mut paths = Vec::new();
+        let mut add_path = |path: &ForwardingPath| {
+            paths.push(*path);
+            false
+        };
+        for route in routes {
+            for action in &route.actions {
+                match action {
+                    Action::Forward(path) => self.resolve_path(**path, route, &mut add_path),
+                    Action::Object(id) => self.resolve_object(*id, route, &mut add_path),
+                    _ => None,
+                };
+            }
+        }
+        paths
+    }
+
     /// Whether the link of `path` works, and its gateway is still a neighbor there. Linux keeps a
     /// path whose gateway has left its link, but refuses new routes through it.
     pub fn can_forward(&self, path: &ForwardingPath) -> bool {
@@ -271,8 +298,9 @@ impl Host {
     pub fn has_lost_routes(&self, previous: &Interfaces) -> bool {
         let current = &self.interfaces;
         let is_lost = |id| previous.objects.contains_key(&id) && !current.objects.contains_key(&id);
-        (previous.links.keys())
-            .any(|&index| previous.is_enabled(index) && !current.is_enabled(index))
+        !previous.ipv6_links.is_subset(&current.ipv6_links)
+            || (previous.links.keys())
+                .any(|&index| previous.is_enabled(index) && !current.is_enabled(index))
             || (self.routes.iter_routes())
                 .any(|route| route.properties.object_id.is_some_and(is_lost))
     }
@@ -310,4 +338,26 @@ impl Host {
 /// Linux would refuse an IPv6 gateway that one of the relay's own routes covers.
 fn needs_onlink(gateway: IpAddr) -> bool {
     gateway.is_ipv6() && !is_link_local(gateway)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A user namespace lacks `skip_notify_on_dev_down`, with which Linux deletes them silently.
+    #[test]
+    fn expect_lost_routes_after_link_loses_its_ipv6_addresses() {
+        let build_interfaces = |indexes: &[u32]| {
+            let mut interfaces = Interfaces::default();
+            interfaces.ipv6_links.extend(indexes);
+            interfaces
+        };
+        for (indexes, expected) in [(&[2, 3][..], false), (&[2, 3, 4], false), (&[3], true)] {
+            let host = Host {
+                interfaces: build_interfaces(indexes).into(),
+                ..Host::default()
+            };
+            assert_eq!(host.has_lost_routes(&build_interfaces(&[2, 3])), expected);
+        }
+    }
 }

@@ -5,7 +5,7 @@ use std::io;
 use std::net::IpAddr;
 
 use curlew_table::Prefix;
-use netlink_packet_route::route::RouteProtocol;
+use netlink_packet_route::route::{RoutePreference, RouteProtocol};
 
 use crate::relay::netlink::route::{
     Action, KernelRoute, RouteProperties, dump_routes, has_protocol, parse_route,
@@ -49,11 +49,26 @@ impl HostRoute {
             && (is_ipv6 || self.properties == other.properties)
     }
 
+    /// Whether Linux spreads flows over this IPv6 path and `other`.
+    pub fn shares_flows_with(&self, other: &Self) -> bool {
+        self.priority == other.priority && self.is_multipath_member() && other.is_multipath_member()
+    }
+
     /// Whether Linux joins this IPv6 path and the others of its priority to a multipath route.
     fn is_multipath_member(&self) -> bool {
         matches!(&self.actions[..], [Action::Forward(path)] if path.gateway.is_some())
             && self.properties.protocol != u8::from(RouteProtocol::Ra)
     }
+}
+
+/// Yields the `routes` of one prefix in the order in which a lookup prefers them.
+pub fn iter_by_preference(routes: &[HostRoute]) -> impl Iterator<Item = &HostRoute> {
+    use RoutePreference::{High, Low, Medium};
+    (routes.chunk_by(|first, second| first.priority == second.priority)).flat_map(|peers| {
+        [High, Medium, Low].into_iter().flat_map(move |preference| {
+            (peers.iter()).filter(move |route| route.properties.preference == preference)
+        })
+    })
 }
 
 /// A clone shares the routes, so a snapshot is cheap beside a routing daemon's full table.
@@ -183,7 +198,7 @@ impl HostRoutes {
         (self.routes.iter()).filter(|((_, prefix), _)| prefix.get_address().is_ipv6())
     }
 
-    fn get_routes(&self, key: &(u32, Prefix)) -> &[HostRoute] {
+    pub fn get_routes(&self, key: &(u32, Prefix)) -> &[HostRoute] {
         self.routes.get(key).map_or(&[], Vec::as_slice)
     }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 use std::net::IpAddr;
 
+use curlew_client::follower::parse_tunnel_endpoint;
 use curlew_table::Prefix;
 use netlink_packet_core::{NlasIterator, parse_string};
 use netlink_packet_route::address::AddressAttribute;
@@ -35,6 +36,7 @@ pub struct Interfaces {
     /// By interface index, without the loopback interface.
     pub links: BTreeMap<u32, LinkState>,
     pub link_names: BTreeMap<u32, String>,
+    pub tunnel_endpoints: BTreeMap<u32, IpAddr>,
     /// Other programs' nexthop objects. A blackhole or a tunnel has no contents.
     pub objects: HashMap<u32, Option<Nexthop>>,
     /// The host's own addresses, each with its interface index.
@@ -50,7 +52,7 @@ pub struct Interfaces {
     /// The links on which an unknown link-local address may be.
     candidate_links: BTreeSet<u32>,
     /// The links that have an IPv6 address. Linux refuses an IPv6 gateway on a link without IPv6.
-    ipv6_links: BTreeSet<u32>,
+    pub ipv6_links: BTreeSet<u32>,
 }
 
 impl Interfaces {
@@ -61,10 +63,12 @@ impl Interfaces {
         let addresses = dump_objects(request, parse_address)?;
         let request = RouteNetlinkMessage::GetLink(Default::default());
         let links = dump_objects(request, |message| {
-            Some((parse_link(message)?, parse_link_name(message)))
+            let endpoint = parse_tunnel_endpoint(message.payload());
+            Some((parse_link(message)?, parse_link_name(message), endpoint))
         })?;
         let mut interfaces = Self::default();
-        for ((index, state), name) in links {
+        for ((index, state), name, endpoint) in links {
+            (interfaces.tunnel_endpoints).extend(endpoint.map(|address| (index, address)));
             interfaces.links.insert(index, state);
             interfaces
                 .link_names

@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use super::network::{Bird, Gateway, LoggedProcess, build_routes, start_network};
-use crate::namespace::{enter_namespace, enter_namespace_or_panic, run_ip};
+use crate::namespace::{enter_namespace, enter_namespace_or_panic, run_ip, try_ip};
 use crate::support::{TestCluster, wait_until};
 
 #[test]
@@ -88,42 +88,139 @@ fn announce_no_route_that_outranks_path_to_tunnel_endpoint() {
     router.wait_for_routes(&build_routes(&[("192.0.2.0/24", "10.0.0.51", 0)]));
 }
 
+/// Starts BIRD on the gateway's host. It writes its `static_routes` and the exports to the kernel.
+fn start_local_router(cluster: &TestCluster, static_routes: &str) -> LoggedProcess {
+    create_client_with_remote_node(cluster);
+    let config = format!(
+        "log stderr all; router id 10.0.0.1; protocol device {{}} protocol direct {{ ipv4; }}
+         protocol kernel {{ ipv4 {{ export where source != RTS_DEVICE; }}; }}
+         protocol static {{ ipv4; route 192.0.2.1/32 blackhole; {static_routes} }}
+         protocol bgp {{
+           local 10.0.0.1 as 65000; neighbor 10.0.0.100 as 65000; multihop; passive;
+           ipv4 {{ import all; export none; }};
+         }}"
+    );
+    cluster.write_file("router.conf", config);
+    run_ip("address add 10.0.0.1/32 dev lo");
+    let mut command = Command::new("bird");
+    command.args(["-f", "-c", "router.conf", "-s", "router.ctl"]);
+    let router = LoggedProcess::start(
+        command.current_dir(cluster.get_path("")),
+        cluster.get_path("router.log"),
+    );
+    wait_for_kernel_route("192.0.2.1/32", true);
+    router
+}
+
+fn start_local_gateway(cluster: &TestCluster) -> Gateway {
+    let options = "--export --config gateway.toml --source-address 10.0.0.100";
+    let gateway = Gateway::start(cluster, 1, 65000, options);
+    gateway.wait_for_metric("session_established", 1);
+    gateway
+}
+
+fn has_kernel_route(prefix: &str) -> bool {
+    !run_ip(&format!("route show {prefix}")).is_empty()
+}
+
+#[track_caller]
+fn wait_for_kernel_route(prefix: &str, expected: bool) {
+    wait_until(&format!("has_kernel_route({prefix}) is {expected}"), || {
+        (has_kernel_route(prefix) == expected).then_some(())
+    });
+}
+
+/// Returns once the kernel has every earlier export.
+fn export_marker(cluster: &TestCluster, prefix: &str) {
+    cluster.retry_json(&format!("route add {prefix} --next-hop 10.0.0.7"));
+    wait_for_kernel_route(prefix, true);
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+fn split_discard_route_that_hides_remaining_route_to_node() {
+    if !enter_namespace() {
+        return;
+    }
+    let cluster = start_network();
+    run_ip("route add 198.51.100.0/24 via 10.0.0.7");
+    run_ip("route add default via 10.0.0.8");
+    let _router = start_local_router(&cluster, "");
+    let _gateway = start_local_gateway(&cluster);
+    cluster.retry_json("route add 198.51.0.0/16 --discard");
+    wait_for_kernel_route("198.51.0.0/16", true);
+    run_ip("route delete 198.51.100.0/24");
+    wait_for_kernel_route("198.51.128.0/17", true);
+    wait_for_kernel_route("198.51.0.0/16", false);
+    assert_eq!(run_ip("route get 198.51.100.1")[0]["gateway"], "10.0.0.8");
+    run_ip("route add 198.51.100.0/24 via 10.0.0.7");
+    wait_for_kernel_route("198.51.0.0/16", true);
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+fn protect_next_hop_of_absent_route_after_restart() {
+    if !enter_namespace() {
+        return;
+    }
+    let cluster = start_network();
+    run_ip("route add 198.51.100.0/24 via 10.0.0.200");
+    let _router = start_local_router(&cluster, "");
+    let gateway = start_local_gateway(&cluster);
+    cluster.retry_json("route add 10.0.0.192/26 --discard");
+    export_marker(&cluster, "0.0.0.0/0");
+    wait_for_kernel_route("10.0.0.224/27", true);
+    run_ip("route delete 198.51.100.0/24");
+    drop(gateway);
+    let _gateway = start_local_gateway(&cluster);
+    export_marker(&cluster, "203.0.113.0/24");
+    assert!(!has_kernel_route("10.0.0.192/26"));
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+fn protect_next_hops_of_nexthop_group_without_compatibility_mode() {
+    if !enter_namespace() {
+        return;
+    }
+    let cluster = start_network();
+    std::fs::write("/proc/sys/net/ipv4/nexthop_compat_mode", "0").unwrap();
+    for arguments in [
+        "link add v0 up type veth peer name v1",
+        "link set v1 up",
+        "address add 10.0.2.100/24 dev v0",
+        "nexthop add id 7 via 10.0.2.7 dev v0",
+        "nexthop add id 8 via 10.0.2.200 dev v0",
+        "nexthop add id 9 group 7/8",
+        "route add 198.51.100.0/24 nhid 9",
+    ] {
+        run_ip(arguments);
+    }
+    let _router = start_local_router(&cluster, "");
+    let _gateway = start_local_gateway(&cluster);
+    let prefixes = ["10.0.2.0/26", "10.0.2.128/26", "10.0.2.192/26"];
+    for prefix in prefixes {
+        cluster.retry_json(&format!("route add {prefix} --discard"));
+    }
+    export_marker(&cluster, "203.0.113.0/24");
+    wait_for_kernel_route(prefixes[1], true);
+    assert_eq!(prefixes.map(has_kernel_route), [false, true, false]);
+}
+
 #[test]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
 #[should_panic(expected = "the export covers the recursive next hop")]
 fn announce_no_route_that_outranks_path_to_recursive_next_hop() {
     enter_namespace_or_panic("the export covers the recursive next hop");
     let cluster = start_network();
-    create_client_with_remote_node(&cluster);
-    cluster.write_file(
-        "router.conf",
-        "log stderr all; router id 10.0.0.1; protocol device {} protocol direct { ipv4; }
-         protocol kernel { ipv4 { export where source != RTS_DEVICE; }; }
-         protocol static { ipv4; route 172.20.0.0/22 via 10.0.0.7; route 198.51.0.0/16 recursive 172.20.0.5; }
-         protocol bgp {
-           local 10.0.0.1 as 65000; neighbor 10.0.0.100 as 65000; multihop; passive;
-           ipv4 { import all; export none; };
-         }",
-    );
-    run_ip("address add 10.0.0.1/32 dev lo");
-    let mut command = Command::new("bird");
-    (command.args(["-f", "-c", "router.conf", "-s", "router.ctl"]))
-        .current_dir(cluster.get_path(""));
-    let _router = LoggedProcess::start(&mut command, cluster.get_path("router.log"));
-    let has_route = |prefix| !run_ip(&format!("route show {prefix} via 10.0.0.7")).is_empty();
-    wait_until("the node's route", || {
-        has_route("198.51.0.0/16").then_some(())
-    });
-    let options = "--export --config gateway.toml --source-address 10.0.0.100";
-    let gateway = Gateway::start(&cluster, 1, 65000, options);
-    gateway.wait_for_metric("session_established", 1);
-    let [covering, marker] = ["172.20.0.0/24", "192.0.2.0/24"];
-    for prefix in [covering, marker] {
-        cluster.retry_json(&format!("route add {prefix} --next-hop 10.0.0.7"));
-    }
-    wait_until("the marker", || has_route(marker).then_some(()));
+    let routes = "route 172.20.0.0/22 via 10.0.0.7; route 198.51.0.0/16 recursive 172.20.0.5;";
+    let _router = start_local_router(&cluster, routes);
+    wait_until("the node's route", || try_ip("route get 198.51.100.1").ok());
+    let _gateway = start_local_gateway(&cluster);
+    cluster.retry_json("route add 172.20.0.0/24 --next-hop 10.0.0.7");
+    export_marker(&cluster, "203.0.113.0/24");
     assert!(
-        !has_route(covering),
+        !has_kernel_route("172.20.0.0/24"),
         "the export covers the recursive next hop"
     );
 }

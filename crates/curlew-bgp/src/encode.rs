@@ -35,9 +35,9 @@ const DISCARD_NEXT_HOPS: [IpAddr; 2] = [
 /// What an announcement says about a route.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Path {
-    next_hop: IpAddr,
+    pub next_hop: IpAddr,
     metric: u32,
-    is_discard: bool,
+    pub is_discard: bool,
     /// A fragment of a route fits only the routes of this peer, so it carries NO_ADVERTISE.
     pub is_fragment: bool,
 }

@@ -16,7 +16,7 @@ use crate::attributes::{get_family, is_unicast_prefix};
 use crate::claims::Claims;
 use crate::encode::{MAX_UPDATE_PREFIX_COUNT, Path, encode_end_of_rib, encode_update, select_path};
 use crate::handshake::Parameters;
-use crate::host_route::{add_tunnel_endpoints, find_host_route};
+use crate::host_route::{add_tunnel_endpoints, find_host_route, list_host_addresses};
 use crate::protection::{Exclusions, ProtectedAddresses};
 use crate::state::SharedState;
 
@@ -32,6 +32,10 @@ pub struct Exporter {
     exclusions: Exclusions,
     sent_paths: BTreeMap<Prefix, Path>,
     has_built_updates: bool,
+    /// Empty unless the router is on this host.
+    router_addresses: BTreeSet<IpAddr>,
+    /// The prefixes with a next hop that has entered or left `router_addresses`.
+    changed_prefixes: Vec<Prefix>,
 }
 
 impl Exporter {
@@ -43,7 +47,29 @@ impl Exporter {
             exclusions: Exclusions::default(),
             sent_paths: BTreeMap::new(),
             has_built_updates: false,
+            router_addresses: BTreeSet::new(),
+            changed_prefixes: Vec::new(),
         }
+    }
+
+    fn update_router_addresses(&mut self) {
+        let Ok(mut addresses) = list_host_addresses() else {
+            return;
+        };
+        let peer = self.parameters.config.peer.ip().to_canonical();
+        if !peer.is_loopback() && !addresses.contains(&peer) {
+            addresses.clear();
+        }
+        let changed = &addresses ^ &self.router_addresses;
+        if !changed.is_empty() {
+            let routes = (self.table.iter_routes()).filter(|(_, route)| {
+                (route.iter_next_hops())
+                    .any(|next_hop| changed.contains(&next_hop.address.to_canonical()))
+            });
+            self.changed_prefixes
+                .extend(routes.map(|(prefix, _)| prefix));
+        }
+        self.router_addresses = addresses;
     }
 
     /// An address without a known route gets the strictest protection.
@@ -89,6 +115,7 @@ impl Exporter {
         prefixes.extend(std::mem::take(
             claims.changed_prefixes.get_or_insert_default(),
         ));
+        prefixes.append(&mut self.changed_prefixes);
         if is_refresh {
             prefixes.extend(self.sent_paths.keys());
         }
@@ -130,8 +157,9 @@ impl Exporter {
             let split_prefix = fragments.get(&prefix);
             let route = get_exported_route(split_prefix.unwrap_or(&prefix))
                 .filter(|_| !withheld.contains(&prefix) && !split.contains(&prefix));
-            let mut path =
-                (route.as_ref()).and_then(|route| select_path(&prefix, route, &self.parameters));
+            let mut path = (route.as_ref())
+                .and_then(|route| select_path(&prefix, route, &self.parameters))
+                .filter(|path| path.is_discard || !self.router_addresses.contains(&path.next_hop));
             if let Some(path) = &mut path {
                 path.is_fragment = split_prefix.is_some();
             }
@@ -187,8 +215,10 @@ pub async fn export_routes(
             let state = state.clone();
             let build_updates = move || {
                 let nodes = state.source_addresses.borrow().to_set();
-                let addresses = (looked_up_nodes.as_ref() != Some(&nodes))
-                    .then(|| exporter.find_protected_addresses(&nodes, &state));
+                let addresses = (looked_up_nodes.as_ref() != Some(&nodes)).then(|| {
+                    exporter.update_router_addresses();
+                    exporter.find_protected_addresses(&nodes, &state)
+                });
                 // A view that is older than the claims could hold a route whose claim has ended.
                 let claims = &mut *state.claims.lock();
                 let table = state.views.borrow().get_table().clone();

@@ -18,6 +18,7 @@ use netlink_packet_route::route::{
 };
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
 use netlink_sys::Socket;
+use nix::ifaddrs::getifaddrs;
 
 const MAX_RESPONSE_BYTES: usize = 8 << 10;
 // From `linux/rtnetlink.h` and `linux/nexthop.h`.
@@ -54,6 +55,19 @@ pub struct HostRoute {
 pub fn find_host_route(address: IpAddr) -> io::Result<Option<HostRoute>> {
     let route = request_route(address)?;
     Ok(route.map(|route| parse_route(route, find_source_address(address).ok())))
+}
+
+pub fn list_host_addresses() -> io::Result<BTreeSet<IpAddr>> {
+    let addresses = getifaddrs()?.filter_map(|interface| {
+        let address = interface.address?;
+        (address
+            .as_sockaddr_in()
+            .map(|address| IpAddr::V4(address.ip())))
+        .or(address
+            .as_sockaddr_in6()
+            .map(|address| IpAddr::V6(address.ip())))
+    });
+    Ok(addresses.collect())
 }
 
 /// Returns `nodes` and the remote endpoints of the tunnel links that lead to any of the result.

@@ -124,17 +124,38 @@ async fn keep_path_through_preferred_ipv6_router() {
     }
     let mut router = Router::new();
     router.add_remote_nodes();
-    // Linux joins neither advertised nor expiring routes to a multipath route.
+    // As with advertised routes, Linux does not join these to a multipath route.
     run_commands(&[
         "-6 route delete default",
-        "route append default via fd00::1 proto ra expires 1800 pref low",
-        "route append default via fd01::2 proto ra expires 1800 pref medium",
-        "route append default via fd01::3 proto ra expires 1800 pref high metric 2000",
+        "nexthop add id 1 via fd00::1 dev v0",
+        "nexthop add id 2 via fd01::2 dev w0",
+        "-6 route append default nhid 1 pref low",
+        "-6 route append default nhid 2 pref medium",
+        "route append default via fd01::3 pref high metric 2000",
     ]);
     router.publish_routes(&["2001:db8::/32 discard"]);
     let _relay = router.start_relay().await;
     wait_for_kernel("2001:db8::9", "discard").await;
     assert_eq!(get_kernel_gateway("2001:db8::1"), "fd01::2");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn let_host_add_route_through_covered_ipv6_gateway_again() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    router.add_remote_nodes();
+    router.publish_routes(&["fd00::/120 fd00::109"]);
+    let relay = router.start_relay().await;
+    wait_for_kernel("fd00::2", "fd00::109").await;
+    relay.stop().await;
+
+    run_commands(&["-6 route delete default", "-6 route flush proto 203"]);
+    let _relay = router.start_relay().await;
+    wait_for_kernel("fd00::2", "fd00::109").await;
+    run_ip("route add default via fd00::1 dev v0");
 }
 
 /// Routes the nodes through the link `overlay`, which `commands` create, and discards 203.0.113.0/24.

@@ -119,8 +119,11 @@ impl Pins {
             }
         }
         let mut flows = self.add_gateways(self.list_source_flows(inputs.sources), inputs.resolver);
+        self.add_former_gateways(&mut flows, inputs);
         flows.retain(|_, flow| self.needs_pin(*flow, inputs));
-        self.paths.retain(|address, _| flows.contains_key(address));
+        // Before the first view it is unknown which addresses are covered.
+        self.paths
+            .retain(|address, _| inputs.table.is_none() || flows.contains_key(address));
         for (&address, &flow) in &flows {
             routes
                 .extend((self.select_action(flow, inputs)).map(|action| (address.into(), action)));
@@ -148,17 +151,33 @@ impl Pins {
         servers.chain(name_servers).collect()
     }
 
-    /// Reverse-path filtering would drop the ARP requests of a gateway that is routed elsewhere.
+    /// Reverse-path filtering would drop the ARP requests of an IPv4 gateway that is routed elsewhere,
+    /// and Linux would refuse new routes through such an IPv6 gateway.
     fn add_gateways(&self, mut flows: Vec<Flow>, resolver: &Resolver) -> Flows {
         self.add_tunnel_endpoints(&mut flows, resolver);
         let gateways = (flows.iter())
             .filter_map(|flow| self.find_host_route(*flow, resolver))
             .flat_map(|route| resolver.host.list_paths(route))
             .filter_map(|path| path.gateway)
-            .filter(IpAddr::is_ipv4)
+            .filter(|gateway| !is_link_local(*gateway))
             .map(|gateway| Flow::new_tcp(gateway, 0));
         let flows = flows.iter().copied().chain(gateways);
         flows.rev().map(|flow| (flow.address, flow)).collect()
+    }
+
+    /// While a source has no route, keeps the covered IPv6 neighbors, since that route may return through one.
+    fn add_former_gateways(&self, flows: &mut Flows, inputs: &PinInputs) {
+        if (flows.values()).all(|flow| self.find_host_route(*flow, inputs.resolver).is_some()) {
+            return;
+        }
+        for (&address, paths) in &self.paths {
+            if address.is_ipv6()
+                && inputs.is_covered(address)
+                && paths.iter().any(|known| known.path.gateway.is_none())
+            {
+                flows.entry(address).or_insert(Flow::new_tcp(address, 0));
+            }
+        }
     }
 
     /// An endpoint may itself be behind a tunnel.

@@ -209,6 +209,23 @@ fn protect_next_hops_of_nexthop_group_without_compatibility_mode() {
 
 #[test]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+fn announce_no_route_through_any_address_of_local_router() {
+    if !enter_namespace() {
+        return;
+    }
+    let cluster = start_network();
+    let _router = start_local_router(&cluster, "");
+    let gateway = start_local_gateway(&cluster);
+    run_ip("address add 10.0.0.9/32 dev lo");
+    cluster.retry_json("route add 172.16.0.0/24 --next-hop 10.0.0.9");
+    export_marker(&cluster, "203.0.113.0/24");
+    gateway.wait_for_metric("exported_routes", 1);
+    run_ip("address delete 10.0.0.9/32 dev lo");
+    gateway.wait_for_metric("exported_routes", 2);
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
 #[should_panic(expected = "the export covers the recursive next hop")]
 fn announce_no_route_that_outranks_path_to_recursive_next_hop() {
     enter_namespace_or_panic("the export covers the recursive next hop");

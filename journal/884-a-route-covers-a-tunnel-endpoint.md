@@ -1,0 +1,12 @@
+# A route covered a tunnel's endpoint (CN2)
+
+**Found by** the connector tester (a model). A relay reached the nodes through VXLAN. A discard route covered the remote endpoint, and its withdrawal never arrived.
+
+**Cause.** Relays and gateways protected a source and its gateway, but not the destination of the outer packets.
+
+**Fix.** Both also protect the remote address of each link on the way, and so on for nested tunnels. Only VXLAN was run: the test kernel has no other type. The attribute numbers of the others are from the kernel's headers.
+
+**What remains.** A link that does not name its endpoint: WireGuard, IPsec policies, userspace tunnels, a route's own encapsulation, and a tunnel below a bridge or a VLAN. For a userspace tunnel the kernel has no record at all. The others each need another query, which was not built.
+Pinning the endpoints of all links would cover the bridge, but would override the certified routes of tunnels that the relay does not use.
+
+**Tests.** `keep_path_to_endpoint_of_nested_tunnel`, `announce_no_route_that_outranks_path_to_tunnel_endpoint`. `keep_path_to_tunnel_endpoint_that_link_does_not_name` is an expected failure.

@@ -55,7 +55,8 @@ impl Replica {
         mempool
             .rate_limits
             .restore_state(&context, &state.rate_limits);
-        Self {
+        let recent_adoption = state.recent_adoption.take();
+        let mut replica = Self {
             pacemaker: Pacemaker::new(&mut context, state.term_certificate.take()),
             dissemination: Dissemination::new(&mut context, certificate),
             mempool,
@@ -70,7 +71,11 @@ impl Replica {
             is_lagging: false,
             awaited_sync: None,
             context,
+        };
+        if let Some(adoption) = recent_adoption {
+            replica.catch_up.record_adoption(&adoption);
         }
+        replica
     }
 
     /// See [`CatchUp::resume_transfer`].
@@ -132,7 +137,7 @@ impl Replica {
         if let Some(progress) = self
             .catch_up
             .get_progress()
-            .filter(|progress| progress.is_bulk)
+            .filter(|progress| progress.is_bulk && self.must_catch_up())
         {
             return Some(format!(
                 "this node is catching up to height {}",
@@ -153,7 +158,7 @@ impl Replica {
     fn handle_timer(&mut self) {
         let now = self.context.now;
         let is_poll_due = now >= self.next_poll_at;
-        // First, so that the role changes only for adoptions that earlier events gave to the log.
+        // First, so that in an event that changes the role, only adoptions precede that change.
         if is_poll_due {
             self.poll_startup();
             self.poll_stall();
@@ -218,9 +223,7 @@ impl Replica {
         }
         let is_disk_hung =
             (self.awaited_sync).is_some_and(|(_, since)| now >= since + STALLED_SYNC_INTERVAL);
-        let is_lagging = self.needs_catch_up()
-            && (self.dissemination.links).count_peers_above(self.safety.get_decided().get_height())
-                > self.context.cluster.get_max_faulty_count();
+        let is_lagging = self.needs_catch_up() && self.is_behind_honest_peer();
         let is_stalled = is_disk_hung
             || self.needs_catch_up()
             || (self.context.get_proposer())
@@ -271,7 +274,7 @@ impl Replica {
         if (self.dissemination).poll(&self.context, self.safety.get_decided().get_height()) {
             self.mempool.handle_new_proposer_path(&mut self.context);
         }
-        if !self.needs_catch_up() {
+        if !self.must_catch_up() {
             (self.dissemination).fetch_missing(
                 &mut self.context,
                 &self.safety,

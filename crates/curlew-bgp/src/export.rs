@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use anyhow::Result;
-use curlew_table::{Prefix, Table};
+use curlew_table::{Prefix, Route, Table};
 use netgauze_bgp_pkt::BgpMessage;
 use tokio::sync::{Notify, mpsc};
 use tokio::task::spawn_blocking;
@@ -16,7 +16,7 @@ use crate::attributes::{get_family, is_unicast_prefix};
 use crate::claims::Claims;
 use crate::encode::{MAX_UPDATE_PREFIX_COUNT, Path, encode_end_of_rib, encode_update, select_path};
 use crate::handshake::Parameters;
-use crate::host_route::find_host_route;
+use crate::host_route::{add_tunnel_endpoints, find_host_route, list_host_addresses};
 use crate::protection::{Exclusions, ProtectedAddresses};
 use crate::state::SharedState;
 
@@ -31,6 +31,11 @@ pub struct Exporter {
     protected_addresses: ProtectedAddresses,
     exclusions: Exclusions,
     sent_paths: BTreeMap<Prefix, Path>,
+    has_built_updates: bool,
+    /// Empty unless the router is on this host.
+    router_addresses: BTreeSet<IpAddr>,
+    /// The prefixes with a next hop that has entered or left `router_addresses`.
+    changed_prefixes: Vec<Prefix>,
 }
 
 impl Exporter {
@@ -41,7 +46,30 @@ impl Exporter {
             protected_addresses: ProtectedAddresses::default(),
             exclusions: Exclusions::default(),
             sent_paths: BTreeMap::new(),
+            has_built_updates: false,
+            router_addresses: BTreeSet::new(),
+            changed_prefixes: Vec::new(),
         }
+    }
+
+    fn update_router_addresses(&mut self) {
+        let Ok(mut addresses) = list_host_addresses() else {
+            return;
+        };
+        let peer = self.parameters.config.peer.ip().to_canonical();
+        if !peer.is_loopback() && !addresses.contains(&peer) {
+            addresses.clear();
+        }
+        let changed = &addresses ^ &self.router_addresses;
+        if !changed.is_empty() {
+            let routes = (self.table.iter_routes()).filter(|(_, route)| {
+                (route.iter_next_hops())
+                    .any(|next_hop| changed.contains(&next_hop.address.to_canonical()))
+            });
+            self.changed_prefixes
+                .extend(routes.map(|(prefix, _)| prefix));
+        }
+        self.router_addresses = addresses;
     }
 
     /// An address without a known route gets the strictest protection.
@@ -50,11 +78,21 @@ impl Exporter {
         nodes: &BTreeSet<IpAddr>,
         state: &SharedState,
     ) -> ProtectedAddresses {
+        let table = state.views.borrow().get_table().clone();
         let mut known_routes = state.known_routes.lock();
-        let addresses = ProtectedAddresses::new(nodes, &self.parameters, |address| {
+        let nodes = add_tunnel_endpoints(nodes);
+        let addresses = ProtectedAddresses::new(&nodes, &self.parameters, |address| {
             let found = find_host_route(address).ok().flatten();
+            // Until this session's first updates, the router may hold the routes of the previous one.
+            let is_earlier_export = (found.as_ref())
+                .and_then(|route| Prefix::new_truncated(address, route.prefix_length).ok())
+                .is_some_and(|prefix| {
+                    !self.has_built_updates
+                        && known_routes.can_be_replaced(address, &prefix)
+                        && find_exported_route(&table, &state.claims.lock(), &prefix).is_some()
+                });
             known_routes.select_route(address, found, |prefix| {
-                self.sent_paths.contains_key(prefix)
+                is_earlier_export || self.sent_paths.contains_key(prefix)
             })
         });
         if let Err(error) = known_routes.finish_round() {
@@ -77,13 +115,11 @@ impl Exporter {
         prefixes.extend(std::mem::take(
             claims.changed_prefixes.get_or_insert_default(),
         ));
+        prefixes.append(&mut self.changed_prefixes);
         if is_refresh {
             prefixes.extend(self.sent_paths.keys());
         }
-        let get_exported_route = |prefix: &Prefix| {
-            (table.get_entry(prefix)?.route)
-                .filter(|route| !claims.get_claim(prefix).contains(route))
-        };
+        let get_exported_route = |prefix: &Prefix| find_exported_route(&table, claims, prefix);
         let addresses = addresses.filter(|addresses| *addresses != self.protected_addresses);
         if addresses.is_some() || !prefixes.is_empty() {
             if let Some(addresses) = addresses {
@@ -121,8 +157,9 @@ impl Exporter {
             let split_prefix = fragments.get(&prefix);
             let route = get_exported_route(split_prefix.unwrap_or(&prefix))
                 .filter(|_| !withheld.contains(&prefix) && !split.contains(&prefix));
-            let mut path =
-                (route.as_ref()).and_then(|route| select_path(&prefix, route, &self.parameters));
+            let mut path = (route.as_ref())
+                .and_then(|route| select_path(&prefix, route, &self.parameters))
+                .filter(|path| path.is_discard || !self.router_addresses.contains(&path.next_hop));
             if let Some(path) = &mut path {
                 path.is_fragment = split_prefix.is_some();
             }
@@ -138,7 +175,7 @@ impl Exporter {
                 groups.entry(key).or_default().push(prefix);
             }
         }
-        self.table = table;
+        (self.table, self.has_built_updates) = (table, true);
         if let Some(first_prefix) = skipped_prefixes.first() {
             tracing::warn!(
                 route_count = skipped_prefixes.len(),
@@ -154,6 +191,10 @@ impl Exporter {
         }
         messages
     }
+}
+
+fn find_exported_route(table: &Table, claims: &Claims, prefix: &Prefix) -> Option<Route> {
+    (table.get_entry(prefix)?.route).filter(|route| !claims.get_claim(prefix).contains(route))
 }
 
 /// Sends the table, the End-of-RIB markers, then each change. Without `export` the table is empty.
@@ -174,8 +215,10 @@ pub async fn export_routes(
             let state = state.clone();
             let build_updates = move || {
                 let nodes = state.source_addresses.borrow().to_set();
-                let addresses = (looked_up_nodes.as_ref() != Some(&nodes))
-                    .then(|| exporter.find_protected_addresses(&nodes, &state));
+                let addresses = (looked_up_nodes.as_ref() != Some(&nodes)).then(|| {
+                    exporter.update_router_addresses();
+                    exporter.find_protected_addresses(&nodes, &state)
+                });
                 // A view that is older than the claims could hold a route whose claim has ended.
                 let claims = &mut *state.claims.lock();
                 let table = state.views.borrow().get_table().clone();

@@ -5,9 +5,10 @@ import errno
 import fcntl
 import itertools
 import os
+import selectors
 import socket
 import time
-from contextlib import suppress
+from contextlib import closing, suppress
 from dataclasses import replace
 from ipaddress import ip_address, ip_network
 
@@ -16,7 +17,7 @@ from grpclib import GRPCError, Status
 
 from audit.deployment import Deployment, run_successfully
 from audit.faulty_proxy import run_proxy
-from audit.processes import TIMEOUT_S, wait_until
+from audit.processes import TIMEOUT_S, run_curlew, wait_until
 from audit.test_api import ROUTE, retry_write
 from audit.test_python_client import run_in_event_loop, write_routes
 from curlew import Client, ClientConfig, RequestError, Route
@@ -86,7 +87,7 @@ async def test_version_follows_clocks_of_nodes(config, monkeypatch, offset_us):
 
 @run_in_event_loop
 async def test_version_skips_tags_of_gateways(config, monkeypatch):
-    monkeypatch.setattr("curlew.pending.MAX_VERSION_INCREMENT", 1, raising=False)
+    monkeypatch.setattr("curlew.writer.compute_successor", lambda version, _: version + 1)
     prefix, base = next(PREFIXES), time.time_ns() // 10**6 * 1000 + HOUR_US
     async with Client(config) as client:
         for current, expected in ((996, 997), (1997, 2000), (2998, 3000)):
@@ -178,6 +179,26 @@ async def test_later_call_wins_over_slow_read(config, lead_us):
         earlier = asyncio.create_task(client.submit_change(prefix, ROUTE))
         await is_waiting.wait()
         await write_routes(client, {prefix: None})
+        may_continue.set()
+        assert (await earlier).outcome == "superseded"
+
+
+@pytest.mark.parametrize("later_writer", ["python", "command_line"])
+@run_in_event_loop
+async def test_slow_read_outranks_no_later_process_above_future_version(
+    deployment, config, later_writer
+):
+    prefix, later_config = next(PREFIXES), ClientConfig.load(deployment.config_path)
+    async with Client(config, TIMEOUT_S) as client, Client(later_config, TIMEOUT_S) as later_client:
+        await write_future_version(client, prefix)
+        is_waiting, may_continue = delay_first_call(client)
+        earlier = asyncio.create_task(client.submit_change(prefix, ROUTE))
+        await is_waiting.wait()
+        await asyncio.sleep(2.1)
+        if later_writer == "python":
+            await write_routes(later_client, {prefix: None})
+        else:
+            await run_successfully("route", "withdraw", prefix, "--config", deployment.config_path)
         may_continue.set()
         assert (await earlier).outcome == "superseded"
 
@@ -339,7 +360,7 @@ async def test_refused_change_fails_alone(config):
 
 @run_in_event_loop
 async def test_full_table_proves_absence_of_withdrawn_prefix(config):
-    absent, undecided = itertools.islice(PREFIXES, 2)
+    absent, undecided, refused, overtaken = itertools.islice(PREFIXES, 4)
     async with Client(config, TIMEOUT_S) as client:
         entries = dict((await client.read_table(fresh=True)).value.iter_entries())
         new_prefixes = list(itertools.islice(PREFIXES, MAX_ENTRY_COUNT - len(entries)))
@@ -355,11 +376,12 @@ async def test_full_table_proves_absence_of_withdrawn_prefix(config):
             await client.submit_changes({absent: None, existing: ROUTE})
 
         await lose_write(config, {undecided: ROUTE})
-        changes = [(absent, ROUTE), (absent, None), (undecided, None), (existing, ROUTE)]
+        changes = [(refused, ROUTE), (refused, None), (absent, None), (undecided, None)]
+        changes.append((existing, ROUTE))
         calls = itertools.starmap(client.submit_change, changes)
         results = await asyncio.gather(*calls, return_exceptions=True)
         outcomes = [getattr(result, "outcome", type(result)) for result in results]
-        assert outcomes == [RequestError, "applied", RequestError, "applied"]
+        assert outcomes == [RequestError, RequestError, "applied", RequestError, "applied"]
 
         submit_request, is_refused = client.submit_request, asyncio.Event()
 
@@ -372,9 +394,9 @@ async def test_full_table_proves_absence_of_withdrawn_prefix(config):
                 is_refused.set()
 
         client.submit_request = submit_withdrawal_first
-        calls = (client.submit_changes({absent: route}) for route in (ROUTE, None))
-        error, commit = await asyncio.gather(*calls, return_exceptions=True)
-        assert (type(error), commit.outcomes) == (RequestError, ["applied"])
+        calls = (client.submit_changes({overtaken: route}) for route in (ROUTE, None))
+        results = await asyncio.gather(*calls, return_exceptions=True)
+        assert [type(result) for result in results] == [RequestError] * 2
 
 
 @run_in_event_loop
@@ -394,8 +416,7 @@ async def test_refused_write_has_no_record_despite_unanswered_handshake(config):
     with socket.create_server(("127.0.0.1", 0)) as listener:
         addresses = (*config.node_addresses[:-1], f"127.0.0.1:{listener.getsockname()[1]}")
         async with Client(replace(config, node_addresses=addresses), 10) as client:
-            with pytest.raises(RequestError):
-                await client.submit_changes({next(PREFIXES): ROUTE})
+            assert (await client.submit_changes({next(PREFIXES): None})).receipt is None
     assert not list(config.state_directory.glob("*.undecided/*"))
 
 
@@ -546,14 +567,57 @@ async def test_stale_read_expires_only_changes_from_before_collection(
     assert commit.outcomes == ["applied"]
 
 
-@pytest.mark.xfail(raises=TimeoutError, strict=True)
-@run_in_event_loop
-async def test_write_to_silent_nodes_fails_within_promised_time(config):
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        addresses = [f"127.0.0.1:{listener.getsockname()[1]}"] * len(config.node_addresses)
+class SimulatedTimeSelector(selectors.DefaultSelector):
+    """Advances its time instead of waiting, so that no result depends on the machine's speed."""
+
+    time_s = 1000.0
+
+    def select(self, timeout=None):
+        events = super().select(timeout and 0)
+        if timeout and not events:
+            self.time_s += timeout
+        return events
+
+
+@pytest.mark.parametrize("silent_step", ["read", "fresh_read", "clock", "submission"])
+def test_write_to_silent_nodes_fails_within_promised_time(config, monkeypatch, silent_step):
+    selector, prefix = SimulatedTimeSelector(), next(PREFIXES)
+    monkeypatch.setattr(time, "monotonic", lambda: selector.time_s)
+    monkeypatch.setattr(time, "monotonic_ns", lambda: int(selector.time_s * 1e9))
+
+    async def read_slowly(_, prefixes):
+        await asyncio.sleep(1)
+        return [None] * len(prefixes)
+
+    if silent_step in ("clock", "submission"):
+        monkeypatch.setattr(Client, "_read_entries_for_write", read_slowly)
+    if silent_step == "submission":
+        monkeypatch.setattr(Clock, "synchronize", lambda _: asyncio.sleep(0))
+    if silent_step == "fresh_read":
+        (config.state_directory / f"{config.cluster.cluster_id.hex()}.height").touch()
+
+    async def measure_failure(write, delay_s):
+        await asyncio.sleep(delay_s)
+        started_s = time.monotonic()
+        with pytest.raises(RequestError) as error:
+            await write()
+        assert len(error.value.errors_by_node) == len(config.node_addresses)
+        return time.monotonic() - started_s
+
+    async def measure_failures(addresses):
         async with Client(replace(config, node_addresses=addresses)) as client:
-            with pytest.raises(RequestError):
-                await asyncio.wait_for(client.submit_changes({next(PREFIXES): ROUTE}), 3.5)
+            return await asyncio.gather(
+                measure_failure(lambda: client.submit_changes({prefix: ROUTE}), 0),
+                measure_failure(lambda: client.submit_change(prefix, ROUTE), 0),
+                measure_failure(lambda: client.submit_change(prefix, None), 0.9),
+            )
+
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        closing(asyncio.SelectorEventLoop(selector)) as loop,
+    ):
+        addresses = [f"127.0.0.1:{listener.getsockname()[1]}"] * len(config.node_addresses)
+        assert max(loop.run_until_complete(measure_failures(addresses))) <= 3.5
 
 
 @run_in_event_loop
@@ -577,3 +641,51 @@ async def test_future_version_is_not_signed_again_over_later_write(deployment, c
 
         client.submit_request = delay_request
         assert (await client.submit_changes({prefix: ROUTE})).outcomes == ["superseded"]
+
+
+@run_in_event_loop
+async def test_write_is_signed_again_only_for_epoch_of_its_receipt(deployment, config):
+    prefix, later_config = next(PREFIXES), ClientConfig.load(deployment.config_path)
+
+    async def change_epoch():
+        await deployment.change_epoch(f"{deployment.cluster.epoch:064}", collects_tombstones=False)
+
+    async with Client(config, TIMEOUT_S) as client, Client(later_config, TIMEOUT_S) as later_client:
+        await retry_write(client.read_fresh_certificate)
+        submit_request = client.submit_request
+
+        async def delay_receipt(request):
+            client.submit_request = lambda request: retry_write(lambda: submit_request(request))
+            await change_epoch()
+            commit = await client.submit_request(request)
+            await write_routes(later_client, {prefix: None})
+            await change_epoch()
+            await retry_write(client.read_fresh_certificate)
+            return commit
+
+        client.submit_request = delay_receipt
+        assert (await client.submit_changes({prefix: ROUTE})).outcomes == ["superseded"]
+
+
+@run_in_event_loop
+async def test_drain_skips_only_route_with_impossible_next_hop(deployment, config):
+    prefixes, drained = list(itertools.islice(PREFIXES, 2)), ip_address("192.0.2.77")
+    routes = [Route((drained, ip_address(backup))) for backup in ("192.0.2.1", "127.0.0.1")]
+    async with Client(config, TIMEOUT_S) as client:
+        await retry_write(client.read_fresh_certificate)
+        key, cluster = config.operator_key, client.config.cluster
+        updates = tuple(map(Update, prefixes, (1, 1), routes))
+        request = Request(cluster.epoch, key.operator_id, updates, b"")
+        signature = key.secret.sign(request.build_signed_message(cluster))
+        await deliver_request(client, replace(request, signature=signature))
+
+        async def run_drain(*options):
+            arguments = ("route", "drain", drained, "--config", deployment.config_path)
+            exit_code, _ = await run_curlew(*arguments, *options)
+            assert exit_code in (1, 4)
+            return exit_code == 1
+
+        await wait_until("the dry run", lambda: run_drain("--dry-run"))
+        await wait_until("the drain", run_drain)
+        entries = (await retry_write(lambda: client.get_entries(prefixes, fresh=True))).value
+    assert [drained in entry.route.next_hops for entry in entries] == [False, True]

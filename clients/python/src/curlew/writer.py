@@ -1,6 +1,7 @@
 """The one path of all writes, on which a later call outranks an earlier one."""
 
 import asyncio
+import math
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager
@@ -10,13 +11,15 @@ from grpclib.const import Status
 
 from curlew.certificate import Certificate
 from curlew.clock import Clock, get_monotonic_us
+from curlew.deadline import apply_deadline
 from curlew.epoch_starts import EpochStarts
-from curlew.pending import Change, PendingChanges, compute_successor
+from curlew.pending import Change, PendingChanges
 from curlew.pool import RequestError, cancel_tasks
 from curlew.queue_lock import LockDirectory
 from curlew.receipt import Outcome, Receipt
 from curlew.request import OperatorKey, Request, Update
 from curlew.session import Session
+from curlew.successor import compute_successor, is_issued_between
 from curlew.table import Entry, Prefix, Proof, Route, normalize_prefix
 from curlew.undecided import UndecidedRequests
 
@@ -61,6 +64,8 @@ class Write:
     request: Request
     changes: Sequence[Change] = field(repr=False)
     current_entries: dict[Prefix, Entry] = field(repr=False)
+    # The monotonic time at which the wait for its first receipt ends.
+    deadline_s: float
 
 
 @dataclass(frozen=True)
@@ -90,6 +95,8 @@ class Writer:
         self._undecided = UndecidedRequests(path.with_suffix(".undecided"))
         self._epoch_polls: list[asyncio.Task[None]] = []
         self._called_at_us = self._epoch_confirmed_at_us = 0
+        # When the first batch since the last receipt or idle period began.
+        self._waiting_since_us: int | None = None
 
     async def close(self) -> None:
         await cancel_tasks(self._epoch_polls)
@@ -98,6 +105,8 @@ class Writer:
     def track_call(self, changes: Sequence[Change]) -> Iterator[None]:
         """Encloses `changes` from before their call's first suspension to their last request."""
         self._called_at_us = get_monotonic_us()
+        if not self._pending:
+            self._waiting_since_us = None
         if all(task.done() for task in self._epoch_polls):
             self._epoch_polls = [asyncio.create_task(self._poll_epochs())]
         with self._pending.track_changes(changes):
@@ -130,12 +139,14 @@ class Writer:
         # These may be decided, and removed, before the read below returns without them.
         undecided = self._undecided.find_entries(prefixes)
         started_at_us = get_monotonic_us()
-        pairs = zip(prefixes, await self._read_entries(list(prefixes)), strict=True)
-        read_at_us = get_monotonic_us()
-        self._epoch_confirmed_at_us = max(self._epoch_confirmed_at_us, started_at_us)
-        await self._clock.synchronize()
-        issued_at_us = min((change.issued_at_us for change in changes), default=read_at_us)
-        await self._epoch_starts.confirm_starts(issued_at_us)
+        deadline_s = self._compute_deadline_s(changes)
+        with apply_deadline(deadline_s):
+            pairs = zip(prefixes, await self._read_entries(list(prefixes)), strict=True)
+            read_at_us = get_monotonic_us()
+            self._epoch_confirmed_at_us = max(self._epoch_confirmed_at_us, started_at_us)
+            await self._clock.synchronize()
+            issued_at_us = min((change.issued_at_us for change in changes), default=read_at_us)
+            await self._epoch_starts.confirm_starts(issued_at_us)
         current_entries = {prefix: entry for prefix, entry in pairs if entry}
         cluster = self._session.config.cluster
         self._undecided.remove_dominated(current_entries, cluster.minimum_request_epoch)
@@ -163,7 +174,7 @@ class Writer:
         request = key.sign_request(cluster.select_epoch(request_epoch), updates)
         await self._undecided.add_request(request)
         signed = [change for change, error in zip(changes, errors, strict=True) if not error]
-        return Batch(Write(request, signed, current_entries), errors)
+        return Batch(Write(request, signed, current_entries, deadline_s), errors)
 
     async def commit_batch(self, batch: Batch) -> list[ChangeResult | Exception]:
         results = iter(await self._commit_separately(batch.write) if batch.write else ())
@@ -171,7 +182,7 @@ class Writer:
 
     async def commit_atomically(self, write: Write) -> Commit:
         try:
-            return await self.commit_request(write.request)
+            return await self.commit_request(write.request, write.deadline_s)
         except RequestError as error:
             if self.has_expired(write.request, error):
                 indexes = await self._find_renewable_indexes(write)
@@ -190,19 +201,21 @@ class Writer:
             outcomes[index] = outcome
         return replace(commit, outcomes=outcomes)
 
-    async def commit_request(self, request: Request) -> Commit:
+    async def commit_request(self, request: Request, deadline_s: float = math.inf) -> Commit:
         """Submits a recorded request. Signs its updates again if their rank was too low."""
         try:
-            commit = await self._submit_request(request)
+            with apply_deadline(deadline_s):
+                commit = await self._submit_request(request)
         except RequestError as error:
             if not self._is_refusal(error):
                 raise
             proven = await self._read_outcomes(request)
-            if proven or not self._may_be_admitted(error):
+            if proven or not self._may_be_admitted(request, error):
                 self._undecided.remove_request(request)
             if proven is None:
                 raise
             return proven
+        self._waiting_since_us = None
         self._undecided.remove_request(request)
         minimum_epoch = self._session.config.cluster.minimum_request_epoch
         self._undecided.remove_dominated(request.build_entries(), minimum_epoch)
@@ -211,7 +224,9 @@ class Writer:
         if not updates:
             return commit
         try:
-            later = await self._commit_updates(list(updates.values()))
+            later = await self._commit_updates(
+                list(updates.values()), commit.certificate.height.epoch
+            )
         except RequestError as error:
             if self._is_refusal(error):
                 return commit
@@ -229,7 +244,7 @@ class Writer:
             commit = await self.commit_atomically(write)
             return [ChangeResult(commit.outcomes[0], commit)]
         try:
-            commit = await self.commit_request(write.request)
+            commit = await self.commit_request(write.request, write.deadline_s)
             return [ChangeResult(outcome, commit) for outcome in commit.outcomes]
         except RequestError as error:
             if not self._is_refusal(error):
@@ -314,7 +329,8 @@ class Writer:
             [write.request.updates[index] for index in indexes],
         )
         await self._undecided.add_request(request)
-        return Write(request, [write.changes[index] for index in indexes], write.current_entries)
+        changes = [write.changes[index] for index in indexes]
+        return Write(request, changes, write.current_entries, math.inf)
 
     async def _read_outcomes(self, request: Request) -> Commit | None:
         """An epoch's nodes refuse a revoked or expired request, even if their table holds it."""
@@ -405,6 +421,7 @@ class Writer:
                 entry
                 and newest
                 and newest.version == update.version <= now_us < entry.version
+                and not is_issued_between(entry.version, update.version, now_us)
                 and get_monotonic_us() <= newest.issued_at_us + MAX_CORRECTION_DELAY_US
             ):
                 change = Change(update.prefix, update.route, newest.issued_at_us)
@@ -430,7 +447,7 @@ class Writer:
                 issue_epoch = min(issue_epoch, epoch - 1)
         epoch, version = issue_epoch, issued_us
         for entry, seen_us, is_certified in entries:
-            if issued_us < entry.version <= seen_us:
+            if is_issued_between(entry.version, issued_us, seen_us):
                 # It is later, but any version of a later epoch would outrank it.
                 epoch = min(epoch, entry.epoch)
             elif entry.epoch >= issue_epoch:
@@ -445,6 +462,14 @@ class Writer:
             reason = f"{change.prefix} may predate minimum_request_epoch {minimum_epoch}"
             raise RequestError({}, f"nothing was signed: the change of {reason}")
         return epoch, version
+
+    def _compute_deadline_s(self, changes: Sequence[Change]) -> float:
+        """The wait behind other batches counts only while none of them gets a receipt."""
+        now_us = get_monotonic_us()
+        self._waiting_since_us = self._waiting_since_us or now_us
+        issued_at_us = min((change.issued_at_us for change in changes), default=now_us)
+        waited_s = (now_us - max(issued_at_us, self._waiting_since_us)) / 1e6
+        return self._session.compute_write_deadline_s(len(changes)) - waited_s
 
     async def _poll_epochs(self) -> None:
         """A call must learn its epoch in time, also while it waits behind a slow one."""
@@ -463,11 +488,16 @@ class Writer:
     def _get_time_us(self) -> int:
         return self._clock.get_time_us(get_monotonic_us())
 
-    def _may_be_admitted(self, error: RequestError) -> bool:
-        """Only a request's first node checks the table's size, so a refusal binds no other."""
+    def _may_be_admitted(self, request: Request, error: RequestError) -> bool:
+        """Voters ignore the table's size, so a faulty node can add a route that all refused."""
         reached_count = len(error.errors_by_node.keys() - error.unreached_nodes)
         refusal_count = error.count_refusals([Status.FAILED_PRECONDITION])
-        return self._session.config.cluster.max_faulty_count < refusal_count < reached_count
+        cluster = self._session.config.cluster
+        has_route = any(update.route is not None for update in request.updates)
+        return refusal_count > cluster.max_faulty_count and (
+            refusal_count < reached_count
+            or (has_route and request.epoch >= cluster.minimum_request_epoch)
+        )
 
     def _is_refusal(self, error: RequestError) -> bool:
         return error.count_refusals() > self._session.config.cluster.max_faulty_count

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use curlew_protocol::{Event, Refusal};
 use curlew_server::ConnectionId;
-use curlew_types::{DELTA, Height, Request, RequestId, View, WireRequest};
+use curlew_types::{DELTA, Request, RequestId, View, WireRequest};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
@@ -22,6 +22,7 @@ use super::responses::{Waiter, queue_receipt, send_receipts, send_refusals};
 use crate::Error;
 use crate::shared::Shared;
 use crate::threads::{lower_thread_priority, spawn_thread};
+use crate::unreachable_nodes::{ADMISSION_DELAY, MIN_DOWNTIME};
 
 const MAX_VERIFIER_THREAD_COUNT: usize = 4;
 /// The proof of a request with more updates is built on a blocking thread, so it delays no small one.
@@ -37,8 +38,6 @@ pub(super) struct Ingress {
     admitted: Mutex<AdmittedRequests>,
     /// A copy of the credit in `admitted`.
     credit: AtomicUsize,
-    /// The published height, and when it last changed.
-    progress: Mutex<(Option<Height>, Instant)>,
     pub draining: CancellationToken,
     stopped: CancellationToken,
 }
@@ -47,12 +46,14 @@ impl Ingress {
     /// Starts threads that run until [`Self::stop`]. Must be called within the API's runtime.
     pub fn start(shared: Arc<Shared>) -> Result<Arc<Self>, Error> {
         let admitted = AdmittedRequests::new(shared.cluster.get_node_count());
+        // The members of a forced recovery that this node has missed get the time to call it.
+        let was_down = (shared.get_status().protocol.view.as_ref())
+            .is_some_and(|view| shared.get_view_age(view) >= MIN_DOWNTIME);
         let ingress = Arc::new(Self {
             shared,
             queue: RequestQueue::default(),
             credit: admitted.get_credit().into(),
             admitted: Mutex::new(admitted),
-            progress: Mutex::new((None, Instant::now())),
             draining: CancellationToken::new(),
             stopped: CancellationToken::new(),
         });
@@ -61,6 +62,9 @@ impl Ingress {
             let ingress = ingress.clone();
             spawn_thread("admission", move || {
                 lower_thread_priority(curlew_server::SERVER_NICE_INCREMENT);
+                if was_down {
+                    std::thread::sleep(ADMISSION_DELAY);
+                }
                 while let Some(batch) = ingress.queue.pop_batch() {
                     ingress.process_batch(batch);
                 }
@@ -133,16 +137,7 @@ impl Ingress {
     }
 
     fn measure_view_age(&self) -> Duration {
-        let mut progress = self.progress.lock();
-        let height = self
-            .shared
-            .publisher
-            .get_view()
-            .map(|view| view.get_height());
-        if height != progress.0 {
-            *progress = (height, Instant::now());
-        }
-        height.map_or(Duration::MAX, |_| progress.1.elapsed())
+        (self.shared.publisher.get_publication_age()).unwrap_or(Duration::MAX)
     }
 
     fn convert_refusal(&self, refusal: Refusal) -> Arc<Status> {
@@ -256,7 +251,6 @@ impl Ingress {
             {
                 self.answer_requests(&request_ids, result, runtime);
             }
-            self.measure_view_age();
             let load = self.shared.get_status().protocol.load;
             let (mut admitted, now) = (self.admitted.lock(), self.shared.clock.get_now().monotonic);
             admitted.admission.set_load(load);

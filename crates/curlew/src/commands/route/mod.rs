@@ -5,6 +5,7 @@ mod drain;
 mod export;
 mod history;
 mod import;
+mod late_writes;
 mod plan;
 mod read;
 mod revert;
@@ -92,6 +93,9 @@ pub enum RouteCommand {
 }
 
 pub fn run_route(command: RouteCommand, options: &GlobalOptions) -> anyhow::Result<()> {
+    if matches!(command, RouteCommand::Stream) {
+        stream::block_resume_signal()?;
+    }
     start_storage_warnings();
     block_on(async {
         match command {

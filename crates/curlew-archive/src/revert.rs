@@ -138,15 +138,8 @@ impl Archive {
         let unclaimed_routes = planner.withdraw_unclaimed_routes(current.get_table());
         (planner.imported_prefixes).retain(|prefix| planner.routes.contains_key(prefix));
         coverage.gaps.retain(|gap| gap.end >= since);
-        let is_uncertain =
-            |prefix: &Prefix| (planner.runs[prefix].last()).is_some_and(|run| run.may_hide_change);
         Ok(RevertPlan {
-            uncertain_prefixes: planner
-                .routes
-                .keys()
-                .copied()
-                .filter(is_uncertain)
-                .collect(),
+            uncertain_prefixes: planner.list_uncertain_prefixes(current.get_table()),
             routes: planner.routes.into_iter().filter(is_difference).collect(),
             imported_prefixes: planner.imported_prefixes,
             unclaimed_routes,
@@ -179,6 +172,9 @@ struct Planner<'a> {
     /// The prefixes that may have had no entry at some time since their route in `routes`.
     collected_prefixes: BTreeSet<Prefix>,
     overwritten_prefixes: BTreeSet<Prefix>,
+    /// Those of them in which only undos have followed the last run. An earlier run of this command
+    /// may have failed after its writes, and before its report.
+    undone_prefixes: BTreeSet<Prefix>,
     unattributed_routes: BTreeMap<Prefix, Route>,
     /// The unverified certificates around each end of the period, and each change of `routes`.
     used_certificates: Vec<WireCertificate>,
@@ -209,6 +205,7 @@ impl<'a> Planner<'a> {
             imported_prefixes: BTreeSet::new(),
             collected_prefixes: BTreeSet::new(),
             overwritten_prefixes: BTreeSet::new(),
+            undone_prefixes: BTreeSet::new(),
             unattributed_routes: BTreeMap::new(),
             used_certificates: Vec::new(),
         }
@@ -270,9 +267,12 @@ impl<'a> Planner<'a> {
                 .run_indexes
                 .hasher()
                 .hash_one((prefix, get_route(table, &prefix)));
+            let previous_entry = previous_table.get_entry(&prefix);
+            let is_undo = may_be_undo(previous_entry.as_ref(), entry.as_ref(), gap.is_some());
+            let was_undone = self.undone_prefixes.remove(&prefix);
             if matches_author && is_in_period {
                 if !self.routes.contains_key(&prefix) {
-                    self.start_run(prefix, previous_table.get_entry(&prefix), None, false);
+                    self.start_run(prefix, previous_entry, None, false);
                 }
                 let may_hide_change =
                     gap.is_some() && self.has_other_author(prefix, &previous_header, header);
@@ -285,11 +285,7 @@ impl<'a> Planner<'a> {
                     .insert(route_hash, self.runs[&prefix].len() - 1);
                 is_used = true;
             } else if let Some(&index) = self.run_indexes.get(&route_hash)
-                && may_be_undo(
-                    previous_table.get_entry(&prefix),
-                    entry.as_ref(),
-                    gap.is_some(),
-                )
+                && (is_undo || may_be_cancellation(previous_entry.as_ref(), entry.as_ref()))
             {
                 let base = self.runs[&prefix][index].base.clone();
                 self.routes.remove(&prefix);
@@ -310,10 +306,14 @@ impl<'a> Planner<'a> {
                     is_used |= self.unattributed_routes.remove(&prefix).is_some();
                 }
                 is_used |= self.run_indexes.remove(&route_hash).is_some();
-                if self.routes.remove(&prefix).is_some() {
+                let was_selected = self.routes.remove(&prefix).is_some();
+                if was_selected {
                     self.overwritten_prefixes.insert(prefix);
-                    is_used = true;
                 }
+                if is_undo && (was_selected || was_undone) {
+                    self.undone_prefixes.insert(prefix);
+                }
+                is_used |= was_selected || was_undone;
             }
         }
         if has_collection {
@@ -371,6 +371,7 @@ impl<'a> Planner<'a> {
     fn roll_back_prefix(&mut self, prefix: Prefix, entry: Option<Entry>) {
         self.routes.remove(&prefix);
         self.overwritten_prefixes.remove(&prefix);
+        self.undone_prefixes.remove(&prefix);
         self.unattributed_routes.remove(&prefix);
         self.reinstated_routes.remove(&prefix);
         let mut runs = self.runs.get(&prefix).into_iter().flatten();
@@ -403,6 +404,23 @@ impl<'a> Planner<'a> {
             .find_map(|run| run.base.as_ref()?.route.clone())
     }
 
+    /// Returns the route from before the last run of `prefix`.
+    fn get_base_route(&self, prefix: &Prefix) -> Option<Route> {
+        self.runs[prefix].last()?.base.as_ref()?.route.clone()
+    }
+
+    fn list_uncertain_prefixes(&self, current: &Table) -> Vec<Prefix> {
+        let is_restored = |prefix: &Prefix| {
+            self.undone_prefixes.contains(prefix)
+                && get_route(current, prefix) == self.get_base_route(prefix)
+        };
+        (self.runs.iter())
+            .filter(|(_, runs)| runs.last().is_some_and(|run| run.may_hide_change))
+            .map(|(prefix, _)| *prefix)
+            .filter(|prefix| self.routes.contains_key(prefix) || is_restored(prefix))
+            .collect()
+    }
+
     /// Plans a withdrawal for each of [`RevertPlan::unclaimed_routes`], and returns them.
     fn withdraw_unclaimed_routes(&mut self, current: &Table) -> BTreeMap<Prefix, Route> {
         let mut unclaimed_routes = BTreeMap::new();
@@ -412,6 +430,11 @@ impl<'a> Planner<'a> {
                 && self.imported_prefixes.remove(prefix)
             {
                 unclaimed_routes.extend(route.take().map(|route| (*prefix, route)));
+            }
+        }
+        for prefix in self.undone_prefixes.intersection(&self.collected_prefixes) {
+            if self.imported_prefixes.contains(prefix) && get_route(current, prefix).is_none() {
+                unclaimed_routes.extend(self.get_base_route(prefix).map(|route| (*prefix, route)));
             }
         }
         unclaimed_routes
@@ -450,19 +473,23 @@ fn get_route(table: &Table, prefix: &Prefix) -> Option<Route> {
     table.get_entry(prefix)?.route
 }
 
-/// Whether `revert` or `drain` may have written `entry`. Their version is just above that of `previous`,
-/// or restarts in a later epoch. It may also derive from an entry that is in no archived view: one of
-/// a gap, or an undecided one, which they cancel by writing the route of `previous` again.
-fn may_be_undo(previous: Option<Entry>, entry: Option<&Entry>, follows_gap: bool) -> bool {
+/// Whether `entry` may have the version of a `revert` or `drain`: just above that of `previous`, or of
+/// an entry that a gap hides, or restarted in a later epoch.
+fn may_be_undo(previous: Option<&Entry>, entry: Option<&Entry>, follows_gap: bool) -> bool {
     let entry = entry.filter(|entry| VersionTag::from_entry(entry) != Some(VersionTag::Imported));
     entry.is_some_and(|entry| {
         let has_base = |version| {
             (entry.version.checked_sub(version))
                 .is_some_and(|increment| increment <= MAX_UNDO_INCREMENT)
         };
-        follows_gap
-            || has_base(0)
-            || previous
-                .is_some_and(|previous| has_base(previous.version) || previous.route == entry.route)
+        follows_gap || has_base(0) || previous.is_some_and(|previous| has_base(previous.version))
+    })
+}
+
+/// Whether `entry` keeps the route of `previous`, as a command does to cancel an undecided update.
+/// Its version then derives from that update, which is in no view.
+fn may_be_cancellation(previous: Option<&Entry>, entry: Option<&Entry>) -> bool {
+    previous.zip(entry).is_some_and(|(previous, entry)| {
+        previous.route == entry.route && VersionTag::from_entry(entry) != Some(VersionTag::Imported)
     })
 }

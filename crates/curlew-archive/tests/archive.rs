@@ -335,6 +335,22 @@ fn restore_no_imported_route_whose_prefix_may_have_been_collected() {
 }
 
 #[test]
+fn name_unclaimed_route_again_after_its_withdrawal() {
+    let mut fixture = Fixture::new();
+    fixture.sequence = VersionTag::Imported as u64 - 1;
+    fixture.archive_view(1, &[(1, 0, Some(10))]);
+    fixture.collect_tombstones();
+    for (time_s, change) in [(2, (2, 0, Some(66))), (3, (1, 0, None))] {
+        let current = fixture.archive_view(time_s, &[change]);
+        let plan = fixture.plan_revert((2, None), Some(2), &current).unwrap();
+        assert_eq!(
+            Vec::from_iter(plan.unclaimed_routes.into_keys()),
+            [build_prefix(0)]
+        );
+    }
+}
+
+#[test]
 fn name_routes_whose_withdrawal_has_lost_its_author() {
     let mut fixture = Fixture::new();
     fixture.archive_view(1, &[(1, 0, Some(10)), (1, 1, Some(11)), (1, 2, Some(12))]);
@@ -800,6 +816,19 @@ fn name_prefixes_whose_earlier_route_a_gap_may_hide() {
     // Without an operator, the hidden changes are selected too.
     let plan = fixture.plan_revert((2, None), None, &current).unwrap();
     assert_eq!(plan.uncertain_prefixes, []);
+}
+
+#[test]
+fn name_uncertain_prefixes_again_until_an_ordinary_write() {
+    let mut fixture = Fixture::new();
+    fixture.archive_view(1, &[0, 1].map(|index| (1, index, Some(10))));
+    fixture.archive_view(9, &[0, 1].map(|index| (2, index, Some(66))));
+    fixture.archive_view(10, &[0, 1].map(|index| (1, index, Some(10))));
+    fixture.sequence += 2_000_000;
+    let current = fixture.archive_view(11, &[(1, 1, Some(10))]);
+    let plan = fixture.plan_revert((1, None), Some(2), &current).unwrap();
+    assert_eq!(list_metrics(&plan), []);
+    assert_eq!(plan.uncertain_prefixes, [build_prefix(0)]);
 }
 
 #[test]

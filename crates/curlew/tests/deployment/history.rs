@@ -167,19 +167,19 @@ fn revoke_leaked_key_and_undo_only_its_changes_under_load() {
             .flat_map(|index| index * BATCH_SIZE..(index + 1) * BATCH_SIZE)
             .map(build_prefix),
     );
-    // The first run has undone all but the maximum versions.
-    for (output, step) in [(&dry_run, 1), (&result, 10)] {
+    let last_result = deployment.expect_exit_code(8, REVERT);
+    assert_eq!(last_result["certified_count"], 0);
+    for output in [&dry_run, &result, &last_result] {
         let mut prefixes: Vec<Prefix> =
             serde_json::from_value(output["uncertain_prefixes"].clone()).unwrap();
         prefixes.retain(|prefix| !disturbed_prefixes.contains(prefix));
-        let indexes = (ARCHIVED_BATCH_COUNT * BATCH_SIZE..LEAKED_UPDATE_COUNT).step_by(step);
+        let indexes = ARCHIVED_BATCH_COUNT * BATCH_SIZE..LEAKED_UPDATE_COUNT;
         assert!(prefixes.into_iter().eq(indexes.map(build_prefix)));
     }
     assert_eq!(
         json!([result["remaining_count"], result["tied_prefixes"]]),
         json!([0, []])
     );
-    assert_eq!(deployment.run_json(REVERT)["certified_count"], 0);
     load.stop_and_verify(2);
 
     let after = read_entries(&deployment, &runtime);

@@ -18,8 +18,8 @@ so for each order of eviction some position of the client loses. The test now tr
 **A second fix, also in part** (a model). Clients also offer their credential's fingerprint. A server remembers the credentials that have completed a handshake, across epochs,
 and gives each its own group below the address. Unknown names share one group, so inventing them gains nothing. A group above the address was rejected: relays show their
 certificates to anyone, and a flood with many such names would have evicted clients of other addresses.
-With 6,000 connections that offer the cluster's name and random fingerprints, a writer that had connected before succeeded in 0 of 5 writes before, and 3 of 5 after, at load averages of 46 and 90.
-The other two exceeded the client's 2 s for a connection. A credential's first connection still failed in 5 of 5.
+With 6,000 connections that offer the cluster's name and random fingerprints, a writer that had connected before succeeded in 0 of 5 writes before, and 5 of 5 after, in 1.1 to 1.4 s at a load average of 22.
+At one of 90, two of five exceeded the client's 2 s for a connection. A credential's first connection still failed in 5 of 5.
 
 That case needs a certificate and a signature in the first message. We did not build it: the server would verify both before any queue, so the flood would slow the accepting of all addresses.
 

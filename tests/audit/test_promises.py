@@ -107,7 +107,7 @@ def test_promises_hold_under_crashes_partitions_and_disk_faults(tmp_path):
 def test_promises_hold_with_byzantine_nodes(tmp_path):
     async def inject_faults(scenario):
         await scenario.prepare_attacks()
-        for behavior in ("stale_read", "withhold", "slow", "silent"):
+        for behavior in ("stale_read", "bad_signature", "withhold", "flood", "slow", "silent"):
             await scenario.start_attack(behavior)
             await scenario.reinstall_attackers()
         await scenario.start_attack("equivocate")
@@ -115,22 +115,8 @@ def test_promises_hold_with_byzantine_nodes(tmp_path):
         await scenario.inject_random_faults()
         await scenario.change_epoch(collects_tombstones=False)
         await scenario.reinstall_attackers()
-        # Last, since a ban of these nodes would outlast their reinstallation.
-        await scenario.start_attack("flood")
 
     assert check_promises(tmp_path, inject_faults).check_counts["rejected_answers"] > 0
-
-
-@pytest.mark.xdist_group("second_worker")
-def test_promises_hold_with_invalid_signatures(tmp_path):
-    """Has its own testnet, since these nodes' bans grow with each further attack."""
-
-    async def inject_faults(scenario):
-        await scenario.prepare_attacks()
-        await scenario.start_attack("bad_signature")
-        await scenario.reinstall_attackers()
-
-    check_promises(tmp_path, inject_faults)
 
 
 @pytest.mark.xdist_group("second_worker")

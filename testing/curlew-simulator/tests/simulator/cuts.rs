@@ -123,8 +123,8 @@ fn let_returning_node_vote_in_long_term_without_certificate() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn replace_restarted_proposer_in_time_after_many_failed_terms() -> Result<()> {
+/// Returns a cluster whose terms have failed for 400 s, and the proposer of a term that has just begun.
+fn start_with_long_timeouts() -> Result<(Simulator, NodeIndex)> {
     let (mut simulator, _) = start_cluster(Config::new(4, 1))?;
     simulator.set_message_filter(|_, _, message| {
         (!matches!(message, Message::Proposal(_) | Message::Envelope(_))).then_some(Duration::ZERO)
@@ -136,10 +136,49 @@ fn replace_restarted_proposer_in_time_after_many_failed_terms() -> Result<()> {
     let (_, proposer) = simulator
         .get_term_and_proposer()
         .expect("there is a proposer");
+    Ok((simulator, proposer))
+}
+
+#[test]
+fn replace_restarted_proposer_in_time_after_many_failed_terms() -> Result<()> {
+    let (mut simulator, proposer) = start_with_long_timeouts()?;
     simulator.apply_fault(NodeSet::from_node(proposer), Fault::Kill)?;
     simulator.clear_faults(simulator.get_all_processes())?;
     let [ingress] = select_others(&simulator, proposer);
     commit_update(&mut simulator, ingress, COMMIT_TIMEOUT).map(drop)
+}
+
+#[test]
+fn replace_proposer_with_fast_clock_in_time_after_many_failed_terms() -> Result<()> {
+    let (mut simulator, proposer) = start_with_long_timeouts()?;
+    simulator.clear_faults(simulator.get_all_processes())?;
+    let offset_us = 3_600_000_000;
+    simulator.apply_fault(
+        NodeSet::from_node(proposer),
+        Fault::SetClockOffset { offset_us },
+    )?;
+    let [ingress] = select_others(&simulator, proposer);
+    commit_update(&mut simulator, ingress, COMMIT_TIMEOUT).map(drop)
+}
+
+fn measure_latency_under_withholding_proposer_with_long_timeouts() -> Result<Duration> {
+    let (mut simulator, proposer) = start_with_long_timeouts()?;
+    simulator.mark_faulty(proposer)?;
+    simulator.set_message_filter(move |from, _, message| {
+        let is_withheld =
+            from == proposer && matches!(message, Message::Proposal(_) | Message::Envelope(_));
+        (!is_withheld).then_some(Duration::ZERO)
+    });
+    let ([ingress], healed_at) = (select_others(&simulator, proposer), simulator.get_time());
+    commit_update(&mut simulator, ingress, 400 * SECOND)?;
+    Ok(simulator.get_time() - healed_at)
+}
+
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn replace_withholding_proposer_in_time_after_many_failed_terms() {
+    let latency = measure_latency_under_withholding_proposer_with_long_timeouts().unwrap();
+    assert!(latency <= COMMIT_TIMEOUT, "P5 is violated: {latency:?}");
 }
 
 #[test]

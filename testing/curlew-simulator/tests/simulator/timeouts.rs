@@ -243,3 +243,27 @@ fn report_timestamp_lag_of_proposer_with_slow_clock() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn replace_proposer_that_backdates_most_views() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(4, 1))?;
+    let term = get_term(&simulator);
+    simulator.mark_faulty(proposer)?;
+    for (offset_us, duration_ms) in [(-3_600_000_000, 260), (0, 260)].repeat(4) {
+        simulator.apply_fault(
+            NodeSet::from_node(proposer),
+            Fault::SetClockOffset { offset_us },
+        )?;
+        let request = simulator.sign_updates(&[build_update(
+            0,
+            simulator.get_time().as_micros() as u64,
+            None,
+        )])?;
+        for node in simulator.get_honest_nodes().iter() {
+            simulator.submit_request(node, &request);
+        }
+        simulator.run_for(Duration::from_millis(duration_ms))?;
+    }
+    assert!(get_term(&simulator) > term, "the proposer keeps its term");
+    Ok(())
+}

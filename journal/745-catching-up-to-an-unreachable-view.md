@@ -5,10 +5,10 @@
 **Cause 1.** A transfer is bound to the highest view of its plan and chunks. If that view's only holder left, the node waited 10 s for a stall and 10 s more for a lower offer,
 although the quorum needed it at that lower view. A faulty holder could do this on purpose, and renew the wait with each chunk or plan. It needs peers without deltas, as after their restart.
 
-**Cause 2.** Any certificate far above the decided view made a node stop fetching lost proposals, and any plan made it refuse requests, also when it held the proposer's view.
+**Cause 2.** Any certificate far above the decided view made a node stop fetching lost proposals, also when it held the proposer's view.
 
 **Fix.** While no certificates form and at most f peers claim the transfer's view, a second transfer reads a lower view from one peer that offers it. The first one is never abandoned.
-A node stops fetching and refuses requests only if certificates form or f + 1 peers claim a newer view.
+A node stops fetching only if certificates form or f + 1 peers claim a newer view.
 
 **Rejected.** A shorter timeout. A node cannot tell a faulty holder beside an honest lower offer from an honest holder beside a false one, so one false claim would restart every slow transfer. The old rule had that flaw for chunks that take over 10 s.
 

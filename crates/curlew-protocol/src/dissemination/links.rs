@@ -395,6 +395,15 @@ impl Links {
             .fold(candidates, |set, node| {
                 set - self.cluster.get_region_nodes(self.cluster.get_region(node))
             });
+        // But if all the others may be faulty, one node of those two regions gets a copy too.
+        let in_end_region =
+            if (1..=self.cluster.get_max_faulty_count()).contains(&in_third_region.len()) {
+                (candidates - in_third_region)
+                    .iter()
+                    .choose(&mut context.rng)
+            } else {
+                None
+            };
         let candidates = if in_third_region.is_empty() {
             candidates
         } else {
@@ -421,6 +430,7 @@ impl Links {
             FORWARDER_COUNT - 1
         };
         proven
+            | NodeSet::from_iter(in_end_region)
             | NodeSet::from_iter(
                 (candidates - proven)
                     .iter()

@@ -27,6 +27,8 @@ use crate::tuning::{
 pub(crate) struct Observations {
     pub heard_at: Option<Duration>,
     pub has_overdue_request: bool,
+    /// The timestamp of the term's newest proposal is too far ahead for a vote.
+    pub is_proposal_early: bool,
     /// Moving the proposer would interrupt the drain of a backlog.
     pub is_saturated: bool,
     pub is_voting: bool,
@@ -48,6 +50,10 @@ pub(crate) struct Pacemaker {
     restarted_at: Duration,
     /// The arrival of the last new, fresh certificate of the current term.
     progress_at: Option<Duration>,
+    /// The timestamp of the current term's last fresh certificate.
+    fresh_timestamp_us: u64,
+    /// The arrival of the current term's last stale certificate with an earlier timestamp than that.
+    backdated_at: Option<Duration>,
     complaint: Option<&'static str>,
     next_complaint_at: Duration,
 }
@@ -76,6 +82,8 @@ impl Pacemaker {
             delay_bound: DelayBound::default(),
             restarted_at: context.now,
             progress_at: None,
+            fresh_timestamp_us: 0,
+            backdated_at: None,
             complaint: None,
             next_complaint_at: context.now,
         }
@@ -99,11 +107,21 @@ impl Pacemaker {
         self.elections.list_votes(context.node)
     }
 
-    /// Records a certificate above all earlier ones.
+    /// Records a certificate above all earlier ones. Fresh ones between backdated ones are no progress,
+    /// since servers would still label most views as old.
     pub fn record_certificate(&mut self, context: &Context, certificate: &Certificate) {
-        if certificate.get_height().term == context.get_term()
-            && certificate.get_age(context.unix_us) <= context.scale_timeout(FRESHNESS_TIMEOUT)
+        let header = certificate.get_header();
+        if header.height.term != context.get_term() {
+            return;
+        }
+        if certificate.get_age(context.unix_us) > context.scale_timeout(FRESHNESS_TIMEOUT) {
+            if header.timestamp_us < self.fresh_timestamp_us {
+                self.backdated_at = Some(context.now);
+            }
+        } else if (self.backdated_at)
+            .is_none_or(|time| context.has_expired(time, FRESHNESS_TIMEOUT))
         {
+            self.fresh_timestamp_us = header.timestamp_us;
             self.progress_at = Some(context.now);
             self.delay_bound.record_progress(context.now);
         }
@@ -187,6 +205,12 @@ impl Pacemaker {
             // No backoff applies: waiting longer cannot help a proposer that no peer has a link to,
             // or that says that it cannot vote.
             Some("the proposer is unreachable or cannot vote")
+        } else if observations.is_proposal_early
+            && context.now
+                >= self.restarted_at.max(self.progress_at.unwrap_or_default()) + progress_timeout
+        {
+            // No backoff applies, since no delay makes a proposal early.
+            Some("the proposer's clock is ahead")
         } else if has_expired(self.progress_at, progress_timeout) {
             Some("no fresh certificate has arrived")
         } else if observations.has_overdue_request && has_expired(None, FORWARD_TIMEOUT) {
@@ -251,6 +275,7 @@ impl Pacemaker {
             .record_term_entry(context, term, self.progress_at.is_some());
         (self.restarted_at, self.next_complaint_at) = (now, now);
         (self.progress_at, self.complaint) = (None, None);
+        (self.fresh_timestamp_us, self.backdated_at) = (0, None);
         self.elections.enter_term(term);
         set_term(context, certificate);
 

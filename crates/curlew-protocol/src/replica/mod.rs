@@ -17,7 +17,7 @@ use crate::interface::{Action, Counters, Event, Now, ReplicaConfig, Role, StateM
 use crate::mempool::Mempool;
 use crate::outbox::Effect;
 use crate::pacemaker::{Observations, Pacemaker};
-use crate::safety::{Safety, StartupInput};
+use crate::safety::{Safety, StartupInput, is_timestamp_early};
 use crate::tuning::{POLL_INTERVAL, STALLED_SYNC_INTERVAL};
 
 pub struct Replica {
@@ -137,7 +137,7 @@ impl Replica {
         if let Some(progress) = self
             .catch_up
             .get_progress()
-            .filter(|progress| progress.is_bulk && self.must_catch_up())
+            .filter(|progress| progress.is_bulk)
         {
             return Some(format!(
                 "this node is catching up to height {}",
@@ -309,6 +309,11 @@ impl Replica {
         let observations = Observations {
             heard_at: self.dissemination.proposer_heard_at,
             has_overdue_request: has_overdue_request(self),
+            is_proposal_early: (self.dissemination.proposals.get_newest()).is_some_and(|stored| {
+                let header = &stored.signed.header;
+                header.height.term == self.context.get_term()
+                    && is_timestamp_early(&self.context, header)
+            }),
             is_saturated: self.mempool.load_meter.is_saturated(),
             is_voting: self.safety.get_role() == Role::Voting,
             lost_nodes: self.get_lost_nodes(),

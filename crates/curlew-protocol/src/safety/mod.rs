@@ -31,6 +31,10 @@ use crate::outbox::Effect;
 /// A node does not vote for a timestamp further than this ahead of its own clock.
 pub(crate) const MAX_CLOCK_OFFSET_US: u64 = 500_000;
 
+pub(crate) fn is_timestamp_early(context: &Context, header: &Header) -> bool {
+    header.timestamp_us > context.unix_us.saturating_add(MAX_CLOCK_OFFSET_US)
+}
+
 pub(crate) struct Safety {
     acceptor: Acceptor,
     chain: ProposalChain,
@@ -117,7 +121,7 @@ impl Safety {
         let tip = self.chain.get_tip().filter(|tip| {
             self.may_sign()
                 && tip.header.height.term == context.get_term()
-                && tip.header.timestamp_us <= context.unix_us.saturating_add(MAX_CLOCK_OFFSET_US)
+                && !is_timestamp_early(context, &tip.header)
         });
         (self.acceptor).handle_proposal(&tip.ok_or(Rejection::NotEligible)?, context)
     }

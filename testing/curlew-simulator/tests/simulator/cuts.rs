@@ -8,8 +8,8 @@ use curlew_simulator::{Config, Fault, Simulator, build_update};
 use curlew_types::{NodeIndex, NodeSet};
 
 use crate::{
-    COMMIT_TIMEOUT, SECOND, TIMEOUT, commit_update, get_term, restart_nodes, select_others,
-    start_cluster,
+    COMMIT_TIMEOUT, SECOND, TIMEOUT, commit_update, get_region_peers, get_term, restart_nodes,
+    select_others, start_cluster,
 };
 
 /// Cuts one link, and kills the proposer or the fourth node. Returns a node at the cut.
@@ -212,4 +212,39 @@ fn commit_or_report_no_quorum_when_one_link_joins_two_halves() {
             || commit_update(&mut simulator, remote, TIMEOUT).is_ok(),
         "a quorum is reported without commits"
     );
+}
+
+/// A voter that the quorum needs has links only to the proposer's region peer and to a faulty node.
+#[test]
+fn commit_through_region_peer_although_faulty_node_claims_path() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(16, 1))?;
+    let mut remote = simulator.get_all_processes();
+    let mut take_region = |node| {
+        remote -= get_region_peers(&simulator, node) | NodeSet::from_node(node);
+        remote.iter().next().expect("there are four regions")
+    };
+    let voter = take_region(proposer);
+    let faulty = take_region(voter);
+    let stopped = get_region_peers(&simulator, voter) | get_region_peers(&simulator, faulty);
+    let connected = get_region_peers(&simulator, proposer) | NodeSet::from_iter([voter, faulty]);
+    let (left, right) = (
+        NodeSet::from_node(voter),
+        simulator.get_all_processes() - connected,
+    );
+    simulator.apply_fault(left, Fault::CutTo(right))?;
+    simulator.apply_fault(right, Fault::CutTo(left))?;
+    simulator.run_for(5 * SECOND)?;
+    let term = get_term(&simulator);
+    simulator.mark_faulty(faulty)?;
+    simulator.set_message_filter(move |from, to, message| {
+        (![from, to].contains(&faulty) || matches!(message, Message::Heartbeat(_)))
+            .then_some(Duration::ZERO)
+    });
+    let others =
+        (simulator.get_all_processes() - stopped - connected - NodeSet::from_node(proposer)).iter();
+    simulator.apply_fault(stopped.iter().chain(others).take(4).collect(), Fault::Kill)?;
+    simulator.run_for(5 * SECOND)?;
+    let view = commit_update(&mut simulator, proposer, COMMIT_TIMEOUT)?;
+    assert_eq!(view.get_height().term, term);
+    Ok(())
 }

@@ -25,13 +25,14 @@ fn is_chunk_request(message: &Message) -> bool {
 
 /// Returns the only holder of the newest view, and the two other signers. These are stopped, and
 /// their view is 3 s older. The fourth node is further behind, and has the plan of a transfer of
-/// the newest view. No node retains deltas.
+/// the newest view. No node retains its deltas.
 fn start_transfer_from_only_holder(seed: u64) -> Result<(Simulator, NodeIndex, [NodeIndex; 2])> {
     let (mut simulator, holder) = start_cluster(Config::new(4, seed))?;
     let [lagging, signers @ ..] = select_others::<3>(&simulator, holder);
     simulator.apply_fault(NodeSet::from_node(lagging), Fault::Isolate)?;
     commit_update(&mut simulator, holder, TIMEOUT)?;
-    simulator.run_for(SECOND)?;
+    // A restarted node retains the changes of its last second.
+    simulator.run_for(3 * SECOND)?;
 
     let min_timestamp_us = simulator.read_clocks(holder).unix_us + 3_000_000;
     simulator.set_message_filter(move |_, to, message| {
@@ -91,8 +92,9 @@ fn commit_while_faulty_node_offers_view_and_withholds_its_chunks() -> Result<()>
         simulator.mark_faulty(holder)?;
         simulator.set_message_filter(move |from, to, message| {
             let is_withheld = match message {
-                Message::Heartbeat(_) | Message::CatchUp(_) => {
-                    to == holder && is_chunk_request(message)
+                Message::Heartbeat(_) => false,
+                Message::CatchUp(_) => {
+                    to == holder && (signers.contains(&from) || is_chunk_request(message))
                 }
                 _ => from == holder || to == holder,
             };

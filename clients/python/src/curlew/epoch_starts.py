@@ -9,6 +9,7 @@ from contextlib import suppress
 
 from curlew.clock import get_monotonic_us
 from curlew.connection import Connection
+from curlew.deadline import limit_timeout
 from curlew.encoding import VerificationError
 from curlew.pool import RequestError, cancel_tasks
 from curlew.session import RETRY_INTERVAL_S, Session
@@ -78,7 +79,7 @@ class EpochStarts:
         tasks = [asyncio.create_task(poll_node(node)) for node in range(len(cluster.nodes))]
         try:
             with suppress(TimeoutError):
-                for task in asyncio.as_completed(tasks, timeout=timeout_s):
+                for task in asyncio.as_completed(tasks, timeout=limit_timeout(timeout_s)):
                     reports_us = sorted([*reports_us, await task])
                     if len(reports_us) > cluster.max_faulty_count:
                         start_us = reports_us[cluster.max_faulty_count]
@@ -90,7 +91,7 @@ class EpochStarts:
                             return
         finally:
             await cancel_tasks(tasks)
-        if not is_optional:
-            reason = f"the age of minimum_request_epoch {epoch} needs {cluster.quorum} nodes"
+        if not is_optional or limit_timeout(timeout_s) <= 0:
+            reason = f"the age of epoch {epoch} needs {cluster.quorum} nodes"
             raise RequestError(errors, reason)
         self._final_epochs.add(epoch)

@@ -5,6 +5,6 @@
 **Cause.** It recognized an export by what this session had sent, but the router keeps the previous session's routes.
 
 **Fix.** Until a session's first updates, a daemon's route also counts as an export if the table has that prefix, and it is no more specific than the remembered route.
-Asking the table in every round would never learn an own route whose prefix the table also has. A route that left the table while the gateway was stopped is still not recognized.
+Asking the table in every round would never learn an own route whose prefix the table also has. A route that left the table while the gateway was stopped is still not recognized, but no longer displaces the next hop (893).
 
 **Test.** `protect_next_hop_of_absent_route_after_restart`.

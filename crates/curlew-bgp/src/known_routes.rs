@@ -19,6 +19,9 @@ const FORMAT: FileFormat = FileFormat {
     version: 1,
 };
 
+/// Most next hops that stay protected after the route to an address has left them.
+const MAX_FORMER_GATEWAY_COUNT: usize = 16;
+
 pub struct KnownRoutes {
     path: PathBuf,
     previous: BTreeMap<IpAddr, HostRoute>,
@@ -68,6 +71,14 @@ impl KnownRoutes {
                 route.gateways.sort();
                 route.gateways.dedup();
                 route
+            }
+            // While a next hop's link is down, a daemon may resolve it through another one. It
+            // returns only if no export covers it by then.
+            Some(mut found) if !found.gateways.is_empty() => {
+                let mut former = previous.map(|route| route.gateways).unwrap_or_default();
+                former.retain(|gateway| !found.gateways.contains(gateway));
+                (found.gateways).extend(former.into_iter().take(MAX_FORMER_GATEWAY_COUNT));
+                found
             }
             found => found.or(previous)?,
         };

@@ -2,8 +2,10 @@
 
 use curlew_client::Connector;
 use curlew_client::follower::{Follower, FollowerConfig};
+use curlew_edge::{Relay, RelayConfig};
 use curlew_storage::view_store::ViewStore;
 use curlew_table::Table;
+use curlew_types::Cluster;
 use tempfile::tempdir;
 
 use crate::fixture::Fixture;
@@ -37,6 +39,33 @@ async fn fetch_cluster_file_when_subscription_enters_next_epoch() {
     let view = fixture.publish_view(&[&server], generate_routes(2, 0..10));
     follow_to_view(&mut follower, &view).await;
     assert_eq!(follower.watch_status().borrow().invalid_source_count, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fetch_skipped_cluster_file_from_upstream_relay() {
+    let ((mut fixture, server), directory) = (start_cluster(), tempdir().unwrap());
+    let relay = fixture.start_relay(&directory).await;
+    let view = fixture.publish_view(&[&server], generate_routes(1, 0..10));
+    wait_for_install(&relay, &view).await;
+    relay.stop().await;
+    drop(server);
+    fixture.change_epoch().await;
+    fixture.change_epoch().await;
+    let upstream_directory = tempdir().unwrap();
+    let mut config = fixture.build_relay_config(&upstream_directory);
+    config.grpc_listen = Some(([127, 0, 0, 1], 0).into());
+    let upstream = Relay::start(config).await.unwrap();
+
+    let credential = fixture.connector.get_credential().clone();
+    let trusted = Cluster::from_toml(&fixture.connector.get_cluster().to_toml()).unwrap();
+    let connector = Connector::new(trusted.into(), credential, None).unwrap();
+    let mut config = RelayConfig::new(connector, directory.path());
+    config.follower.upstream_relays = vec![upstream.get_grpc_address().unwrap().to_string()];
+    let served = Relay::start(config).await.unwrap().get_view();
+    assert_eq!(
+        served.map(|view| view.get_height()),
+        Some(view.get_height())
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

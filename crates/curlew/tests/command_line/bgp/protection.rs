@@ -179,6 +179,28 @@ fn protect_next_hop_of_absent_route_after_restart() {
 
 #[test]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+fn protect_former_next_hop_of_route_to_node() {
+    if !enter_namespace() {
+        return;
+    }
+    let cluster = start_network();
+    run_ip("route add 198.51.100.0/24 via 10.0.0.200");
+    let _router = start_local_router(&cluster, "");
+    let _gateway = start_local_gateway(&cluster);
+    for prefix in ["10.0.0.128/26", "10.0.0.192/26"] {
+        cluster.retry_json(&format!("route add {prefix} --discard"));
+    }
+    wait_for_kernel_route("10.0.0.128/26", true);
+    wait_for_kernel_route("10.0.0.224/27", true);
+    // A daemon does this while it resolves the next hop through another link.
+    run_ip("route replace 198.51.100.0/24 via 10.0.0.130");
+    wait_for_kernel_route("10.0.0.128/26", false);
+    export_marker(&cluster, "203.0.113.0/24");
+    assert!(!has_kernel_route("10.0.0.192/26"));
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
 fn protect_next_hops_of_nexthop_group_without_compatibility_mode() {
     if !enter_namespace() {
         return;

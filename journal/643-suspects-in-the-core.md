@@ -10,6 +10,9 @@ But the two votes are valid evidence, which raises `Equivocation` and keeps the 
 **Attempt.** After a lost disk, a node votes only from the next term on. That passes the test. It is not kept: the node would abstain in a healthy term for ever, and it does not cover an old disk that went unnoticed, a second restart,
 or a later term whose certificate the attacker has withheld. A fix needs votes that name the process, which the aggregation of signatures excludes.
 
+**Considered, not built.** Voters could refuse a sequence above their clock in milliseconds, or far above the newest certificate. A lost node would then stay fenced until the certified sequence has passed that bound.
+But only the proposer can raise the sequence, so a faulty one could keep an honest node from voting, which is worse than the false evidence. An unnoticed old disk would not be covered either.
+
 `sign_no_height_twice_across_loss_of_disk` is an expected failure.
 
 ## Inflated pending requests (F7): reproduced, not fixed

@@ -267,3 +267,42 @@ fn replace_proposer_that_backdates_most_views() -> Result<()> {
     assert!(get_term(&simulator) > term, "the proposer keeps its term");
     Ok(())
 }
+
+/// Returns how many of 400 requests, of 8 KB each within 2 s, have no receipt 2 s after the last.
+fn count_late_requests_beyond_announcement_rate() -> Result<usize> {
+    let (mut simulator, proposer) = start_cluster(Config {
+        has_large_tables: true,
+        ..Config::new(16, 1)
+    })?;
+    let [ingress] = crate::select_others(&simulator, proposer);
+    simulator.mark_faulty(proposer)?;
+    simulator.set_message_filter(move |from, to, message| {
+        let is_ignored =
+            (from, to) == (ingress, proposer) && matches!(message, Message::Forward { .. });
+        (!is_ignored).then_some(Duration::ZERO)
+    });
+    let mut requests = Vec::new();
+    for index in 0..400 {
+        let request = simulator.sign_updates(&build_large_updates(index, 1, 53))?;
+        simulator.submit_request(ingress, &request);
+        requests.push(request);
+        simulator.run_for(Duration::from_millis(5))?;
+    }
+    simulator.run_for(COMMIT_TIMEOUT)?;
+    requests.retain(|request| !matches!(simulator.get_reply(request), Some(Ok(_))));
+    ensure!(
+        requests.len() < 400,
+        "not even the announced requests commit"
+    );
+    Ok(requests.len())
+}
+
+#[test]
+#[should_panic(expected = "the proposer censors")]
+fn replace_proposer_that_commits_only_announced_requests() {
+    let late_count = count_late_requests_beyond_announcement_rate().unwrap();
+    assert!(
+        late_count == 0,
+        "the proposer censors {late_count} requests"
+    );
+}

@@ -1,0 +1,17 @@
+# Selective proposers (S9 to S11): not fixed
+
+**Found by** a reader of the protocol page (a model). These limits had no test.
+
+**Only announced requests (S10).** A proposer ignores one ingress's forwards, and commits what it announces. Of 400 requests of 8 KB in 2 s, 176 had no receipt 2 s after the last, at 16 nodes in simulated time.
+No other node can tell this from a faulty ingress that complains without cause, unless it gets the requests, and slots exist to bound those bytes. No fix was built. A client that fails over leaves that ingress.
+`replace_proposer_that_commits_only_announced_requests` is an expected failure.
+
+**Delays within the bounds (S9, S11).** `simulate-load` with 16 nodes, where the busy region is faulty too:
+
+| Scenario | Worst window |
+| --- | --- |
+| `selective --rate 20000 --gateways` | 1,954 ms |
+| `successor-selective --rate 4000 --gateways`, seeds 1 to 3 | 1,846 to 1,894 ms |
+| `successor-selective --rate 2000` | 2,018 ms |
+
+One run exceeds 2 s by 1%. That is too close for an expected failure, which any change to the protocol could turn into a pass. No scenario combines a selective proposer with slow ingress nodes.

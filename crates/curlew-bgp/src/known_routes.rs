@@ -19,6 +19,9 @@ const FORMAT: FileFormat = FileFormat {
     version: 1,
 };
 
+/// Most next hops that stay protected after the route to an address has left them.
+const MAX_FORMER_GATEWAY_COUNT: usize = 16;
+
 pub struct KnownRoutes {
     path: PathBuf,
     previous: BTreeMap<IpAddr, HostRoute>,
@@ -49,6 +52,7 @@ impl KnownRoutes {
             let prefix = Prefix::new_truncated(address, route.prefix_length);
             route.is_from_daemon && prefix.is_ok_and(|prefix| is_exported(&prefix))
         };
+        let is_absent = found.is_none();
         let route = match found {
             // It may also be the daemon's own route, with the export as its backup.
             Some(found) if may_be_export(&found) => {
@@ -68,10 +72,24 @@ impl KnownRoutes {
                 route.gateways.dedup();
                 route
             }
+            // While a next hop's link is down, a daemon may resolve it through another one. It
+            // returns only if no export covers it by then.
+            Some(mut found) if !found.gateways.is_empty() => {
+                let mut former = previous.map(|route| route.gateways).unwrap_or_default();
+                former.retain(|gateway| !found.gateways.contains(gateway));
+                (found.gateways).extend(former.into_iter().take(MAX_FORMER_GATEWAY_COUNT));
+                found
+            }
             found => found.or(previous)?,
         };
         self.current.insert(address, route.clone());
-        Some(route)
+        Some(HostRoute { is_absent, ..route })
+    }
+
+    /// Whether an export of `prefix` can have taken the place of the last known route to `address`.
+    pub fn can_be_replaced(&self, address: IpAddr, prefix: &Prefix) -> bool {
+        (self.previous.get(&address))
+            .is_some_and(|route| prefix.get_length() <= route.prefix_length)
     }
 
     /// Forgets the addresses that this round has not looked up, and stores the others.

@@ -113,14 +113,17 @@ impl Pins {
         for (address, flow) in self.add_gateways(self.probes.clone(), inputs.resolver) {
             if inputs.is_covered(address)
                 && let Some(host_route) = self.find_host_route(flow, inputs.resolver)
-                && let Some(action) = self.repeat_host_route(address, host_route)
+                && let Some(action) = self.repeat_host_route(address, host_route, inputs)
             {
                 routes.insert(address.into(), action);
             }
         }
         let mut flows = self.add_gateways(self.list_source_flows(inputs.sources), inputs.resolver);
+        self.add_former_gateways(&mut flows, inputs);
         flows.retain(|_, flow| self.needs_pin(*flow, inputs));
-        self.paths.retain(|address, _| flows.contains_key(address));
+        // Before the first view it is unknown which addresses are covered.
+        self.paths
+            .retain(|address, _| inputs.table.is_none() || flows.contains_key(address));
         for (&address, &flow) in &flows {
             routes
                 .extend((self.select_action(flow, inputs)).map(|action| (address.into(), action)));
@@ -148,14 +151,53 @@ impl Pins {
         servers.chain(name_servers).collect()
     }
 
-    /// Reverse-path filtering would drop the ARP requests of a gateway that is routed elsewhere.
-    fn add_gateways(&self, flows: Vec<Flow>, resolver: &Resolver) -> Flows {
+    /// Reverse-path filtering would drop the ARP requests of an IPv4 gateway that is routed elsewhere,
+    /// and Linux would refuse new routes through such an IPv6 gateway.
+    fn add_gateways(&self, mut flows: Vec<Flow>, resolver: &Resolver) -> Flows {
+        self.add_tunnel_endpoints(&mut flows, resolver);
         let gateways = (flows.iter())
-            .filter_map(|flow| self.find_host_route(*flow, resolver)?.get_path()?.gateway)
-            .filter(IpAddr::is_ipv4)
+            .filter_map(|flow| self.find_host_route(*flow, resolver))
+            .flat_map(|route| resolver.host.list_paths(route))
+            .filter_map(|path| path.gateway)
+            .filter(|gateway| !is_link_local(*gateway))
             .map(|gateway| Flow::new_tcp(gateway, 0));
         let flows = flows.iter().copied().chain(gateways);
         flows.rev().map(|flow| (flow.address, flow)).collect()
+    }
+
+    /// While a source has no route, keeps the covered IPv6 neighbors, since that route may return through one.
+    fn add_former_gateways(&self, flows: &mut Flows, inputs: &PinInputs) {
+        if (flows.values()).all(|flow| self.find_host_route(*flow, inputs.resolver).is_some()) {
+            return;
+        }
+        for (&address, paths) in &self.paths {
+            if address.is_ipv6()
+                && inputs.is_covered(address)
+                && paths.iter().any(|known| known.path.gateway.is_none())
+            {
+                flows.entry(address).or_insert(Flow::new_tcp(address, 0));
+            }
+        }
+    }
+
+    /// An endpoint may itself be behind a tunnel.
+    fn add_tunnel_endpoints(&self, flows: &mut Vec<Flow>, resolver: &Resolver) {
+        let (host, mut index) = (&resolver.host, 0);
+        while let Some(&flow) = flows.get(index) {
+            index += 1;
+            let host_paths = self
+                .find_host_route(flow, resolver)
+                .map(|route| host.list_paths(route));
+            let pin_path = (self.paths.get(&flow.address))
+                .and_then(|paths| Some(paths.front()?.get_current_path(host)));
+            for path in host_paths.into_iter().flatten().chain(pin_path) {
+                if let Some(&endpoint) = host.interfaces.tunnel_endpoints.get(&path.interface_index)
+                    && flows.iter().all(|other| other.address != endpoint)
+                {
+                    flows.push(Flow::new_tcp(endpoint, 0));
+                }
+            }
+        }
     }
 
     fn find_host_route<'a>(&self, flow: Flow, resolver: &'a Resolver) -> Option<HostMatch<'a>> {
@@ -192,18 +234,34 @@ impl Pins {
                 return Some(Action::Forward(Arc::new(path)));
             }
         }
-        self.repeat_host_route(flow.address, host_route?)
+        self.repeat_host_route(flow.address, host_route?, inputs)
     }
 
     /// Returns `None` if no certified route can take precedence. Without policy rules, Linux merges
     /// the IPv4 tables `local` and `main`, so a longer prefix also overrides a local route.
-    fn repeat_host_route(&self, address: IpAddr, route: HostMatch) -> Option<Action> {
+    fn repeat_host_route(
+        &self,
+        address: IpAddr,
+        route: HostMatch,
+        inputs: &PinInputs,
+    ) -> Option<Action> {
         if route.table_id == LOCAL_TABLE_ID && route.prefix == address.into() {
             return None;
         }
         Some(match route.get_path() {
             _ if ![self.table_id, LOCAL_TABLE_ID].contains(&route.table_id) => Action::Throw,
-            Some(path) => Action::Forward(Arc::new(path)),
+            // Reverse-path filtering drops the answers that arrive on a link that the pin lacks.
+            Some(first) => {
+                let mut paths = inputs.resolver.host.list_paths(route);
+                // The paths of one route have one source address, and those of IPv6 a gateway.
+                paths.retain(|path| {
+                    inputs.is_working(path)
+                        && (path.source, path.size_limits) == (first.source, first.size_limits)
+                        && (address.is_ipv4() || path.gateway.is_some())
+                });
+                Action::from_shares(paths.into_iter().map(|path| (path, 1)))
+                    .unwrap_or_else(|| Action::Forward(Arc::new(first)))
+            }
             None => route.action.clone(),
         })
     }

@@ -274,9 +274,9 @@ mod tests {
 
     use super::*;
 
-    /// Submits a request to the driver of an ended epoch whose nodes are silent. Returns how many
-    /// streams it opened before it ended.
-    async fn submit_in_ended_epoch(timeout_duration: Duration) -> u64 {
+    /// Submits a request to the driver of an ended epoch whose nodes are silent. Returns its
+    /// result, if it gave one before it ended, and how many streams it opened.
+    async fn submit_in_ended_epoch(timeout_duration: Duration) -> (Option<Result<Commit>>, u64) {
         let listeners = [(); 4].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
         let spec = Spec {
             api_addresses: Vec::from_iter(
@@ -317,20 +317,22 @@ mod tests {
             result,
         };
         assert!(driver.send(submission).is_ok());
-        assert!(!matches!(receiver.await, Ok(Ok(_))));
+        let result = receiver.await.ok();
         let end = timeout(10 * SUBMIT_TIMEOUT, driver.closed()).await;
         assert!(end.is_ok(), "the driver keeps its connections");
-        client.0.submits.counts.lock().opened_stream_count
+        (result, client.0.submits.counts.lock().opened_stream_count)
     }
 
     #[tokio::test]
     async fn end_idle_driver_of_ended_epoch() {
-        submit_in_ended_epoch(Duration::ZERO).await;
+        let (result, _) = submit_in_ended_epoch(Duration::ZERO).await;
+        assert!(result.unwrap().is_err());
     }
 
     #[tokio::test]
     async fn leave_failover_to_driver_of_newest_epoch() {
-        let stream_count = submit_in_ended_epoch(10 * SUBMIT_TIMEOUT).await;
+        let (result, stream_count) = submit_in_ended_epoch(10 * SUBMIT_TIMEOUT).await;
+        assert!(result.is_none());
         assert!(stream_count < 4, "it opened {stream_count} streams");
     }
 }

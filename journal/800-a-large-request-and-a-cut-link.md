@@ -15,6 +15,9 @@ Copies that went around the cut were also dropped on arrival, as older than `FRE
 | Also no fetch answers or nacks around a cut while any link is congested | 28 s | 255 s |
 | Also nacks without bodies at the highest priority | 27 s | 260 s |
 
+**A regression, found by reading before any run showed it.** The first version charged such a body to its forwarder's rate of nacked batches, which a faulty origin could thus exhaust. They now share a rate of their own (`charge_no_peer_for_late_envelopes`).
+Keeping only the bodies that a proposal names gained nothing.
+
 **Cost.** A proposer that lacks a nacked large request needs one more round trip. The request's own transmission, over up to four links, still stops other writes.
 
 **Test.** `commit_after_large_request_crosses_cut_link`. Its first limit was three transmissions, which omitted the second link to a new proposer. It allows four.

@@ -128,7 +128,7 @@ impl Mempool {
             });
             self.fetch_batches(context, sender, ids, &nack.batches);
         } else {
-            (nack.batches.iter()).for_each(|body| self.keep_late_body(context, sender, body));
+            (nack.batches.iter()).for_each(|body| self.keep_late_body(context, Some(sender), body));
         }
         Ok(())
     }
@@ -161,7 +161,7 @@ impl Mempool {
     pub fn retrieve_body(&mut self, context: &Context, peer: NodeIndex, body: &BatchBody) {
         let origins = self.retrieval.take_origins(context, peer, body);
         if origins.is_empty() {
-            self.keep_late_body(context, peer, body);
+            self.keep_late_body(context, Some(peer), body);
         }
         for origin in origins {
             self.enqueue_batch(context, origin, body.clone());
@@ -169,7 +169,7 @@ impl Mempool {
     }
 
     /// Keeps the needed bodies of a late envelope. A body's id proves it, whatever its age and origin.
-    pub fn handle_late_payload(&mut self, context: &Context, forwarder: NodeIndex, payload: &[u8]) {
+    pub fn handle_late_payload(&mut self, context: &Context, payload: &[u8]) {
         let bodies = match Message::decode(payload) {
             Ok(Message::Batches(bodies)) => bodies,
             Ok(Message::Proposal(proposal)) => proposal.batches,
@@ -178,13 +178,13 @@ impl Mempool {
         };
         for body in &bodies {
             if !self.store.complete_entry(body, context.now) {
-                self.keep_late_body(context, forwarder, body);
+                self.keep_late_body(context, None, body);
             }
         }
     }
 
     /// On a slow link, a nacked body can outlast this node's term. A later term will need it too.
-    fn keep_late_body(&mut self, context: &Context, peer: NodeIndex, body: &BatchBody) {
+    fn keep_late_body(&mut self, context: &Context, peer: Option<NodeIndex>, body: &BatchBody) {
         if self.has_proposed_since_adoption
             && self.store.get_body(&body.get_id()).is_none()
             && self.retrieval.try_charge_body(peer, body, context.now)

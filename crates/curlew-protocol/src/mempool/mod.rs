@@ -472,6 +472,26 @@ mod tests {
     use crate::test_requests::{build_context, sign_withdrawal};
 
     #[test]
+    fn charge_no_peer_for_late_envelopes() {
+        let context = build_context(0);
+        let mut mempool = Mempool::new(&context.cluster);
+        mempool.has_proposed_since_adoption = true;
+        let bodies = Vec::from_iter(
+            (1..=5_000).map(|version| BatchBody::encode([&*sign_withdrawal(version)])),
+        );
+        let (first_id, last_id) = (bodies[0].get_id(), bodies[4_999].get_id());
+        for bodies in bodies.chunks(100) {
+            let payload = crate::message::Message::Batches(bodies.to_vec()).encode();
+            mempool.handle_late_payload(&context, &payload);
+        }
+        assert!(mempool.store.get_body(&first_id).is_some());
+        assert!(mempool.store.get_body(&last_id).is_none());
+        for peer in context.cluster.get_all_nodes().iter() {
+            assert!(mempool.retrieval.add_nacked(peer, last_id, context.now));
+        }
+    }
+
+    #[test]
     fn count_only_new_requests_as_load() {
         let requests: Vec<_> = (1..=12_000).map(sign_withdrawal).collect();
         let full_table = Table::default().join_records(requests[11_999].iter_records());

@@ -34,6 +34,8 @@ pub(super) struct Retrieval {
     needed: IdMap<NeededBatch>,
     /// Nacked batches can pass a closed window, so each peer's rate of them is limited.
     nack_buckets: Vec<TokenBucket>,
+    /// The same for late envelopes. No peer is charged, since an honest one forwards whatever it gets.
+    late_envelope_bucket: TokenBucket,
 }
 
 impl Retrieval {
@@ -41,6 +43,7 @@ impl Retrieval {
         let rate = get_repair_rate(cluster);
         Self {
             needed: IdMap::default(),
+            late_envelope_bucket: TokenBucket::new(rate, get_nack_bytes(cluster)),
             nack_buckets: vec![
                 TokenBucket::new(rate, get_nack_bytes(cluster));
                 cluster.get_node_count()
@@ -106,7 +109,7 @@ impl Retrieval {
         }
         if !needed.is_queued_as_nacked
             && needed.nackers.contains(peer)
-            && self.try_charge_body(peer, body, context.now)
+            && self.try_charge_body(Some(peer), body, context.now)
         {
             self.get_needed(body.get_id(), context.now)
                 .is_queued_as_nacked = true;
@@ -115,10 +118,17 @@ impl Retrieval {
         origins
     }
 
-    /// Returns whether `body` is within `peer`'s rate of nacked batches.
-    pub fn try_charge_body(&mut self, peer: NodeIndex, body: &BatchBody, now: Duration) -> bool {
-        self.nack_buckets[usize::from(peer)]
-            .try_take(body.get_byte_count() + BATCH_OVERHEAD_BYTES, now)
+    /// Returns whether `body` is within `peer`'s rate of nacked batches, or that of late envelopes.
+    pub fn try_charge_body(
+        &mut self,
+        peer: Option<NodeIndex>,
+        body: &BatchBody,
+        now: Duration,
+    ) -> bool {
+        peer.map_or(&mut self.late_envelope_bucket, |peer| {
+            &mut self.nack_buckets[usize::from(peer)]
+        })
+        .try_take(body.get_byte_count() + BATCH_OVERHEAD_BYTES, now)
     }
 
     pub fn remove_expired(&mut self, context: &Context) {

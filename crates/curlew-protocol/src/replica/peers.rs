@@ -119,9 +119,7 @@ impl Replica {
                             self.context.ban_peer(envelope.origin, misbehavior);
                         }
                     }
-                    Some(Delivery::Late(payload)) => {
-                        mempool.handle_late_payload(context, sender, &payload)
-                    }
+                    Some(Delivery::Late(payload)) => mempool.handle_late_payload(context, &payload),
                     None => {}
                 }
             }

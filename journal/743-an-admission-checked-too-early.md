@@ -13,3 +13,6 @@ A second reader (a model) accepted this, but found the rule for early cold start
 
 **The rule is now strict** (`oracle/reports.rs`). An answer must echo a probe that this process sent after its view's first vote, and an honest one must show no newer certificate. The missing quorum must follow from heartbeats that the node has received since then,
 so faulty nodes that vote count as voters, and a voting node must not report another role.
+
+The strict rule then failed 1 of 30,000 seeds, again by an error of the simulator. An aggregator passes a certificate on before it adopts it, so its event did not *begin* with the adoption that completed the fence.
+The weak rule had taken that for a cold start. The oracle now first sees every adoption that precedes the heartbeats with the new role.

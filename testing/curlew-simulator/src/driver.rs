@@ -158,10 +158,12 @@ impl Simulator {
 
     /// Handles the event in which an honest node leaves the fence.
     fn admit_voter(&mut self, index: ProcessIndex, mut actions: Vec<Action>) -> Result<()> {
-        // The event may begin with the adoption that completes the fence.
-        let adoption_count = (actions.iter())
-            .take_while(|action| matches!(action, Action::Persist(LogRecord::Adoption { .. })))
-            .count();
+        // The event may adopt the view that completes the fence, before heartbeats report the new role.
+        let is_heartbeat = |action: &Action| matches!(action, Action::Send { bytes, .. } if matches!(Message::decode(bytes), Ok(Message::Heartbeat(_))));
+        let fenced_count = actions.iter().position(is_heartbeat).unwrap_or(0);
+        let adoption_count = (actions[..fenced_count].iter())
+            .rposition(|action| matches!(action, Action::Persist(LogRecord::Adoption { .. })))
+            .map_or(0, |index| index + 1);
         self.execute_actions(index, actions.drain(..adoption_count).collect())?;
         let process = &self.processes[usize::from(index)];
         let (node, may_have_forgotten) = (process.node, process.undamaged_disk.is_some());

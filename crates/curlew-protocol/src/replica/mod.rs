@@ -158,7 +158,7 @@ impl Replica {
     fn handle_timer(&mut self) {
         let now = self.context.now;
         let is_poll_due = now >= self.next_poll_at;
-        // First, so that in an event that changes the role, only adoptions precede that change.
+        // First, so that this event's votes and heartbeats follow a change of role.
         if is_poll_due {
             self.poll_startup();
             self.poll_stall();

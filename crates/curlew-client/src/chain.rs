@@ -417,6 +417,28 @@ mod tests {
         assert_eq!(newest.get_nodes(), connector.get_nodes());
     }
 
+    #[tokio::test]
+    async fn keep_configured_address_that_one_epoch_lacks() {
+        let authority = curlew_rpc::tls::ClientAuthority::generate().unwrap();
+        let generated = generate_cluster(&Spec::new(4), &mut rand::rng()).unwrap();
+        let api_address = generated.cluster.get_node(1).api_address;
+        let addresses = Vec::from_iter((1..5).map(|port| ([127, 0, 0, 9], port).into()));
+        let credential = authority.issue_credential("client").unwrap();
+        let cluster = generated.cluster.into();
+        let mut connector =
+            crate::Connector::new(cluster, credential, Some(addresses.clone())).unwrap();
+        for api_address in [([127, 0, 0, 8], 1).into(), api_address] {
+            let cluster = connector.get_cluster();
+            let mut file = cluster.get_file().clone();
+            (file.epoch, file.previous_hash) = (file.epoch + 1, Some(cluster.get_hash()));
+            file.nodes[1].api_address = api_address;
+            file.add_signature(&generated.administrator_keys[0]);
+            connector.get_chain().add_file(file).await.unwrap();
+            connector = connector.to_newest_epoch();
+        }
+        assert_eq!(connector.get_node_addresses(), addresses);
+    }
+
     #[test]
     fn keep_files_of_two_clusters_in_one_directory() {
         let directory = tempfile::tempdir().unwrap();

@@ -3,6 +3,7 @@
 //! A cut link drops traffic and closes nothing, so each connection has a connect timeout and
 //! HTTP/2 keepalive.
 
+use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -48,6 +49,8 @@ pub struct Connector {
     pub(crate) certificates: Arc<CertificateCache>,
     credential: Credential,
     addresses: Arc<[SocketAddr]>,
+    /// The configured replacement of each `api_address`, which this epoch may lack.
+    replaced_addresses: Arc<HashMap<SocketAddr, SocketAddr>>,
     nodes: NodeSet,
     region: RegionIndex,
     is_low_priority: bool,
@@ -75,7 +78,9 @@ impl Connector {
                 ),
             });
         }
+        let pairs = (nodes.iter().map(|node| node.api_address)).zip(addresses.iter().copied());
         Ok(Self {
+            replaced_addresses: Arc::new(pairs.collect()),
             nodes: cluster.get_all_nodes(),
             region: 0,
             chain: ClusterChain::new(Arc::clone(&cluster)),
@@ -184,8 +189,7 @@ impl Connector {
             nodes.find(|node| cluster.get_node(*node).api_address == address)
         };
         let addresses = cluster.get_file().nodes.iter().map(|node| {
-            find_address(&self.cluster, node.api_address)
-                .map_or(node.api_address, |index| self.addresses[usize::from(index)])
+            *(self.replaced_addresses.get(&node.api_address)).unwrap_or(&node.api_address)
         });
         let pinned_node = (self.nodes.iter().next())
             .filter(|_| self.nodes.len() == 1)

@@ -1,7 +1,7 @@
 """The client configuration file (docs/command-line.md)."""
 
 import tomllib
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Self
 
@@ -17,6 +17,8 @@ class ClientConfig:
     region: str | None
     node_addresses: list[str]
     state_directory: Path
+    # The address of each `api_address` of earlier epochs.
+    earlier_addresses: dict[str, str] = field(default_factory=dict)
 
     @classmethod
     def load(cls, path: Path | str) -> Self:
@@ -36,8 +38,10 @@ class ClientConfig:
     def move_to_epoch(self, cluster: Cluster) -> Self:
         """Keeps the configured address of each `api_address`, whichever key is behind it."""
         pairs = zip(self.cluster.nodes, self.node_addresses, strict=True)
-        addresses = {node.api_address: address for node, address in pairs}
+        addresses = self.earlier_addresses | {node.api_address: address for node, address in pairs}
         node_addresses = [
             addresses.get(node.api_address, node.api_address) for node in cluster.nodes
         ]
-        return replace(self, cluster=cluster, node_addresses=node_addresses)
+        return replace(
+            self, cluster=cluster, node_addresses=node_addresses, earlier_addresses=addresses
+        )

@@ -16,8 +16,11 @@ The log keeps 16 MiB allocated behind its end, a start appends to it, and a comp
 
 **The same mistake.** A log that was removed while open took appends that nobody would read. Each save now checks that the path still names the file, and otherwise writes a snapshot, if need be into a new directory.
 
+**Review.** The reviewer of the relay fixes (a model) found two regressions. Ext4 keeps the blocks of a failed allocation, so the reserve filled a nearly full disk: it now takes at most a quarter of the free space.
+And a torn last append made the log need a snapshot, which did not fit: it is now cut off.
+
 **Cost.** Availability. New and changed routes are absent once the reserve is used up, which by the size of the records takes about 80,000 changes. They are absent at once if the disk was full at the first start or at the upgrade,
-if the log's tail is torn, or if the file system cannot preallocate. A large pass syncs once per request instead of once per window, which was not timed.
+or if the file system cannot preallocate. So the script of 669, a first start on a full disk, now exports but does not import. A large pass syncs once per request instead of once per window, which was not timed.
 
 **Tests.** `withdraw_unrecorded_route_after_restart_with_unwritable_log`, `import_and_withdraw_across_restarts_on_full_disk`, `withdraw_while_log_cannot_be_written_and_import_routes_later`, `store_claims_again_after_removal_of_open_log`. All failed before the fix.
 The first used to wait for the unrecorded import, and now waits for two failed writes. The third replaces a test that required such an import.

@@ -4,10 +4,12 @@
 
 **Cause.** A route that a gateway holds back is in no view, and was in no file.
 
-**Fix, for one `state_directory`.** The import log now records those routes. After its second read, `drain` looks for its withdrawn prefixes in the logs of its `state_directory`, and counts a match in `imported_count`, so it exits with 8.
+**Fix, for one `state_directory`.** The import log now records those routes. After its second read, `drain` looks for its prefixes in the logs of its `state_directory`, and counts a match in `imported_count`, so it exits with 8.
 That is the reach of the records of undecided writes (C6). The packaged gateway has its own `state_directory`, so this does not help there.
 
-**Cost.** Version 4 of the import log, and one record per held-back route on disk and in memory. A drain that withdraws routes reads each local log once.
+**Cost.** Version 4 of the import log, and one record per held-back route on disk and in memory. A drain reads each local log once.
+
+**Review.** The reviewer of the relay fixes (a model) found that the first form missed a prefix that another gateway had filled with a higher metric, dropped all results after one unreadable log, and did nothing in a dry run. All three are fixed.
 
 **Attempt for other hosts, built and dropped.** The gateway remembered the version of an overriding route with the same next hop. A tombstone one version above that is what `drain` writes, so the gateway went on holding its route back. On a testnet with BIRD:
 

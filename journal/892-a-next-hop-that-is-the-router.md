@@ -4,7 +4,7 @@
 
 **Cause.** It compared next hops only with `--peer`.
 
-**Fix.** On the router's host, it leaves out every route through an address of that host, and follows changes of those addresses each second.
+**Fix.** On the router's host, it leaves out every route through an address that the kernel delivers locally, and follows changes of those addresses each second.
 
 **What remains.** On another host, as in the tester's script, BGP does not tell the router's other addresses. Such a next hop looks like that of any neighbor, which must be announced. The manual had claimed more, and is corrected.
 

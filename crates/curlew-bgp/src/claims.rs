@@ -329,8 +329,7 @@ impl Claims {
 /// Frames of [`Record`]s. The last record of a prefix counts.
 pub struct ClaimLog {
     path: PathBuf,
-    /// `None` while the log needs a snapshot: it is missing or of an earlier format, or its tail
-    /// may be torn.
+    /// `None` while the log needs a snapshot: it is missing or of an earlier format, or a write has failed.
     file: Option<File>,
     retry_at: Instant,
     record_count: usize,
@@ -344,7 +343,7 @@ impl ClaimLog {
         let stored = read_log(&path)?;
         let log = Self {
             // A snapshot would not fit on a full disk, where this file has reserved space.
-            file: (stored.is_appendable.then(|| open_for_append(&path))).and_then(Result::ok),
+            file: (stored.valid_length).and_then(|length| open_for_append(&path, length).ok()),
             retry_at: Instant::now(),
             path,
             record_count: stored.record_count,
@@ -403,18 +402,25 @@ impl ClaimLog {
             .iter_prefixes()
             .chain(claims.overridden_routes.keys().copied());
         let frame = claims.encode_frame(&prefixes.collect());
-        files::write_atomically(&self.path, [FORMAT.encode_header(), frame].concat())?;
+        let bytes = [FORMAT.encode_header(), frame].concat();
+        files::write_atomically(&self.path, &bytes)?;
         // The replaced file releases its space first.
         self.file = None;
-        self.file = Some(open_for_append(&self.path)?);
+        self.file = Some(open_for_append(&self.path, bytes.len() as u64)?);
         self.record_count = claims.count_records();
         Ok(())
     }
 }
 
-fn open_for_append(path: &Path) -> io::Result<File> {
+/// Removes what follows `valid_length`, which is a torn append.
+fn open_for_append(path: &Path, valid_length: u64) -> io::Result<File> {
     let file = (File::options().append(true).open(path))
         .map_err(|error| files::add_path(error, "open", path))?;
+    // Any truncation releases the reserve.
+    if file.metadata()?.len() > valid_length {
+        (file.set_len(valid_length).and_then(|()| file.sync_data()))
+            .map_err(|error| files::add_path(error, "truncate", path))?;
+    }
     // Without the reserve, a full disk only stops the announcements earlier.
     files::reserve_space(&file, RESERVED_BYTES).ok();
     Ok(file)
@@ -429,8 +435,8 @@ pub fn read_claims(directory: &Path) -> io::Result<Claims> {
 struct StoredLog {
     claims: Claims,
     record_count: usize,
-    /// Whether the file has the current format, and ends with a whole frame.
-    is_appendable: bool,
+    /// The end of the last whole frame, if the file has the current format.
+    valid_length: Option<u64>,
 }
 
 fn read_log(path: &Path) -> io::Result<StoredLog> {
@@ -479,7 +485,8 @@ fn decode_log(bytes: &[u8]) -> io::Result<StoredLog> {
     Ok(StoredLog {
         claims,
         record_count,
-        is_appendable: format.version == FORMAT.version && scan.tail == Tail::Empty,
+        valid_length: (format.version == FORMAT.version)
+            .then_some((FORMAT.encode_header().len() + scan.valid_length) as u64),
     })
 }
 

@@ -1,6 +1,6 @@
 //! The directories of all gateways in one `state_directory`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::{fs, io};
 
@@ -9,30 +9,41 @@ use curlew_storage::files::add_path;
 use curlew_table::{Prefix, Route};
 
 use crate::claims::read_claims;
+use crate::ownership::yields_to;
 
 pub fn get_gateways_directory(client: &Client) -> PathBuf {
     let cluster_id = client.get_cluster().get_file().cluster_id;
     (client.get_state_directory()).join(format!("{cluster_id}.bgp"))
 }
 
-/// Returns those `prefixes` for which a gateway of the client's `state_directory`, running or not,
-/// has recorded a route of its peer for which `is_selected` holds.
-pub fn find_announced_prefixes(
+/// Returns the prefixes whose entry in `routes` a gateway of the client's `state_directory`, running
+/// or not, would replace by a route for which `is_selected` holds. Also returns each read error.
+pub fn find_replaced_prefixes(
     client: &Client,
-    prefixes: &BTreeSet<Prefix>,
+    routes: &BTreeMap<Prefix, Option<Route>>,
     is_selected: impl Fn(&Route) -> bool,
-) -> io::Result<BTreeSet<Prefix>> {
-    let (path, mut found) = (get_gateways_directory(client), BTreeSet::new());
+) -> (BTreeSet<Prefix>, Vec<io::Error>) {
+    let (path, mut found, mut errors) =
+        (get_gateways_directory(client), BTreeSet::new(), Vec::new());
     let listing = match fs::read_dir(&path) {
-        _ if prefixes.is_empty() => return Ok(found),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(found),
-        result => result.map_err(|error| add_path(error, "list", &path))?,
+        Ok(listing) if !routes.is_empty() => listing,
+        Err(error) if error.kind() != io::ErrorKind::NotFound => {
+            return (found, vec![add_path(error, "list", &path)]);
+        }
+        _ => return (found, errors),
     };
     for entry in listing {
-        let claims = read_claims(&entry?.path())?;
-        let is_announced =
-            |prefix: &&Prefix| claims.iter_announced_routes(prefix).any(&is_selected);
-        found.extend(prefixes.iter().filter(is_announced));
+        match entry.and_then(|entry| read_claims(&entry.path())) {
+            Ok(claims) => {
+                let replaced = routes.iter().filter(|(prefix, current)| {
+                    (claims.iter_announced_routes(prefix))
+                        .any(|route| is_selected(route) && !yields_to(route, current.as_ref()))
+                });
+                found.extend(replaced.map(|(prefix, _)| *prefix));
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotADirectory => {}
+            Err(error) => errors.push(error),
+        }
     }
-    Ok(found)
+    (found, errors)
 }

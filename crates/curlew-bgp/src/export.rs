@@ -60,6 +60,10 @@ impl Exporter {
         if !peer.is_loopback() && !addresses.contains(&peer) {
             addresses.clear();
         }
+        // An address in another VRF can be that of a neighbor in this one.
+        addresses.retain(
+            |address| matches!(find_host_route(*address), Ok(Some(route)) if route.is_local),
+        );
         let changed = &addresses ^ &self.router_addresses;
         if !changed.is_empty() {
             let routes = (self.table.iter_routes()).filter(|(_, route)| {

@@ -29,7 +29,7 @@ use std::time::Duration;
 use curlew_table::Prefix;
 
 pub use attributes::TABLE_AS;
-pub use directories::find_announced_prefixes;
+pub use directories::find_replaced_prefixes;
 pub use gateway::run_gateway;
 
 /// The largest restart time that the graceful restart capability can carry (RFC 4724).

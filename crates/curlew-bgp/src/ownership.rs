@@ -22,6 +22,10 @@ pub enum Action {
     Release,
 }
 
+pub fn yields_to(route: &Route, foreign_route: Option<&Route>) -> bool {
+    foreign_route.is_some_and(|other| other.get_metric() <= route.get_metric())
+}
+
 /// Decides about a prefix that has no request in flight, and the `current` entry in the table.
 pub fn select_action(
     announcement: Option<Announcement>,
@@ -51,7 +55,7 @@ pub fn select_action(
                 } else {
                     Action::Submit(Some(route))
                 }
-            } else if foreign_route.is_some_and(|other| other.get_metric() <= route.get_metric()) {
+            } else if yields_to(&route, foreign_route) {
                 Action::Yield
             } else {
                 Action::Submit(Some(route))

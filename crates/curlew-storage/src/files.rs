@@ -6,6 +6,7 @@ use std::os::unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt, PermissionsExt}
 use std::path::Path;
 
 use nix::fcntl::{FallocateFlags, PosixFadviseAdvice, fallocate, posix_fadvise};
+use nix::sys::statvfs::fstatvfs;
 use tempfile::NamedTempFile;
 
 /// The file that `parameter` names cannot be read, parsed or replaced.
@@ -79,14 +80,19 @@ pub fn read_durable(path: &Path) -> io::Result<Vec<u8>> {
     read_file().map_err(|error| add_path(error, "sync and read", path))
 }
 
-/// Allocates at least `byte_count` bytes behind the end of `file`, which appends can use on a full disk.
-pub fn reserve_space(file: &File, byte_count: u64) -> io::Result<()> {
-    /// Allocating in steps of this size keeps the file in few extents.
-    const STEP_BYTES: u64 = 1 << 20;
-    let start = file.metadata()?.len();
-    let length = (start + byte_count).next_multiple_of(STEP_BYTES) - start;
-    let flags = FallocateFlags::FALLOC_FL_KEEP_SIZE;
-    Ok(fallocate(file, flags, start as _, length as _)?)
+/// Allocates about `max_bytes` behind the end of `file`, which appends can use on a full disk.
+/// The reserve takes at most a quarter of the space that would be free without it.
+pub fn reserve_space(file: &File, max_bytes: u64) -> io::Result<()> {
+    let (metadata, disk) = (file.metadata()?, fstatvfs(file)?);
+    let reserved_bytes = (metadata.blocks() * 512).saturating_sub(metadata.len());
+    let free_bytes = disk.blocks_available() * disk.fragment_size();
+    let length = max_bytes.min((free_bytes + reserved_bytes) / 4);
+    // Allocating in steps keeps the file in few extents.
+    if reserved_bytes < length - length / 16 {
+        let flags = FallocateFlags::FALLOC_FL_KEEP_SIZE;
+        fallocate(file, flags, metadata.len() as _, length as _)?;
+    }
+    Ok(())
 }
 
 /// Whether `path` still names the open `file`.

@@ -212,6 +212,14 @@ impl Rewrite {
         let (summary, counts) = plan.summarize_changes();
         output::merge_fields(&mut fields, counts);
         if is_dry_run {
+            let routes = (plan.changes.iter()).map(|change| (change.prefix, change.route.clone()));
+            let count = count_returning_routes(
+                &self.client,
+                self.drained_next_hop,
+                routes,
+                &imported_prefixes,
+            );
+            fields["imported_count"] = json!(imported_count + count);
             plan.print_differences((summary, fields), self.json)?;
             return admission;
         }
@@ -249,19 +257,20 @@ impl Rewrite {
                 remaining.remove(&change.prefix);
             }
         }
-        // A stopped gateway has not written the routes that these withdrawals release.
-        let released_prefixes = (withdrawals.clone().map(|change| change.prefix))
-            .filter(|prefix| {
-                table
-                    .get_entry(prefix)
-                    .is_none_or(|entry| entry.route.is_none())
-            })
-            .collect();
-        let released_prefixes = &released_prefixes - &BTreeSet::from_iter(imported_prefixes);
+        let get_route = |prefix| {
+            (
+                prefix,
+                table.get_entry(&prefix).and_then(|entry| entry.route),
+            )
+        };
+        let routes = plan.changes.iter().map(|change| get_route(change.prefix));
         let imported_count = imported_count
-            + (self.drained_next_hop).map_or(0, |next_hop| {
-                count_returning_routes(&self.client, &released_prefixes, next_hop)
-            });
+            + count_returning_routes(
+                &self.client,
+                self.drained_next_hop,
+                routes,
+                &imported_prefixes,
+            );
         fields["imported_count"] = json!(imported_count);
         let (tied_prefixes, remaining_count) = (progress.find_ties(table), remaining.len());
         let (certified_count, superseded_count) =
@@ -318,17 +327,28 @@ impl Rewrite {
     }
 }
 
-/// Counts the `prefixes` that a gateway of this `state_directory` will write with `next_hop`.
-fn count_returning_routes(client: &Client, prefixes: &BTreeSet<Prefix>, next_hop: IpAddr) -> usize {
-    let result = curlew_bgp::find_announced_prefixes(client, prefixes, |route| {
-        has_next_hop(route, next_hop)
-    });
-    let prefixes = result.unwrap_or_else(|error| {
+/// Counts the `routes` that a gateway of this `state_directory` will replace by one with `next_hop`,
+/// apart from those of `counted_prefixes`.
+fn count_returning_routes(
+    client: &Client,
+    next_hop: Option<IpAddr>,
+    routes: impl Iterator<Item = (Prefix, Option<Route>)>,
+    counted_prefixes: &[Prefix],
+) -> usize {
+    let Some(next_hop) = next_hop else {
+        return 0;
+    };
+    let mut routes = BTreeMap::from_iter(routes);
+    for prefix in counted_prefixes {
+        routes.remove(prefix);
+    }
+    let (prefixes, errors) =
+        curlew_bgp::find_replaced_prefixes(client, &routes, |route| has_next_hop(route, next_hop));
+    for error in errors {
         output::print_notice(format!(
             "warning: a stopped BGP gateway may restore {next_hop}: {error}"
         ));
-        BTreeSet::new()
-    });
+    }
     if !prefixes.is_empty() {
         output::print_notice(format!(
             "warning: the router of a BGP gateway announces {} via {next_hop}",

@@ -1,6 +1,7 @@
 //! Lost sessions, restarts and partitions.
 
 use nix::sys::signal::Signal;
+use nix::sys::statvfs::statvfs;
 
 use super::network::{
     Bird, Gateway, Routes, build_routes, build_session, create_operator_option, start_network,
@@ -344,9 +345,16 @@ fn import_and_withdraw_across_restarts_on_full_disk() {
     gateway.wait_for_metric("pending_changes", 0);
     drop(gateway);
 
+    let free_count = statvfs(&directory).unwrap().blocks_available();
+    assert!(
+        3 * free_count > 2 * statvfs(&directory).unwrap().blocks(),
+        "the reserve fills the disk"
+    );
     run_script("! cp /dev/zero $0");
     announce_routes(&router, 0..200);
     start_gateway(&cluster, 1, options).wait_for_metric("certified_updates_total", 199);
+    // The zeros are what a power loss leaves of an append.
+    run_script("head -c 20 /dev/zero >>$(echo $0/*.bgp/*/imported)");
     announce_routes(&router, 200..201);
     let gateway = start_gateway(&cluster, 1, options);
     gateway.process.wait_for_log("received End-of-RIB", 2);
@@ -490,6 +498,23 @@ fn count_only_routes_that_stopped_gateway_writes_after_drain() {
     drop(gateway);
 
     add_route(&overridden);
+    let directory = &cluster.list_files(cluster.load_config().state_directory, "bgp")[0];
+    std::fs::create_dir(directory.join("damaged")).unwrap();
+    for name in ["backup.tar", "damaged/imported"] {
+        std::fs::write(directory.join(name), "text").unwrap();
+    }
+    // This gateway fills the prefix with a higher metric.
+    let _backup = start_router(
+        &cluster,
+        2,
+        &build_routes(&[(&overridden, "10.0.0.53", 20)]),
+    );
+    let backup_gateway = start_gateway(&cluster, 2, "--import");
+    backup_gateway.wait_for_metric("overridden_routes", 1);
+    assert_eq!(
+        cluster.retry_json("route drain 10.0.0.51 --dry-run")["imported_count"],
+        1
+    );
     let result = cluster.run_json("route drain 10.0.0.51", 8);
     assert_eq!(
         [&result["certified_count"], &result["imported_count"]],

@@ -8,8 +8,8 @@ use curlew_simulator::{Config, Fault, Simulator, build_update};
 use curlew_types::{NodeIndex, NodeSet};
 
 use crate::{
-    COMMIT_TIMEOUT, SECOND, TIMEOUT, commit_update, get_term, restart_nodes, select_others,
-    start_cluster,
+    COMMIT_TIMEOUT, SECOND, TIMEOUT, commit_update, get_region_peers, get_term, restart_nodes,
+    select_others, start_cluster,
 };
 
 /// Cuts one link, and kills the proposer or the fourth node. Returns a node at the cut.
@@ -123,8 +123,8 @@ fn let_returning_node_vote_in_long_term_without_certificate() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn replace_restarted_proposer_in_time_after_many_failed_terms() -> Result<()> {
+/// Returns a cluster whose terms have failed for 400 s, and the proposer of a term that has just begun.
+fn start_with_long_timeouts() -> Result<(Simulator, NodeIndex)> {
     let (mut simulator, _) = start_cluster(Config::new(4, 1))?;
     simulator.set_message_filter(|_, _, message| {
         (!matches!(message, Message::Proposal(_) | Message::Envelope(_))).then_some(Duration::ZERO)
@@ -136,10 +136,49 @@ fn replace_restarted_proposer_in_time_after_many_failed_terms() -> Result<()> {
     let (_, proposer) = simulator
         .get_term_and_proposer()
         .expect("there is a proposer");
+    Ok((simulator, proposer))
+}
+
+#[test]
+fn replace_restarted_proposer_in_time_after_many_failed_terms() -> Result<()> {
+    let (mut simulator, proposer) = start_with_long_timeouts()?;
     simulator.apply_fault(NodeSet::from_node(proposer), Fault::Kill)?;
     simulator.clear_faults(simulator.get_all_processes())?;
     let [ingress] = select_others(&simulator, proposer);
     commit_update(&mut simulator, ingress, COMMIT_TIMEOUT).map(drop)
+}
+
+#[test]
+fn replace_proposer_with_fast_clock_in_time_after_many_failed_terms() -> Result<()> {
+    let (mut simulator, proposer) = start_with_long_timeouts()?;
+    simulator.clear_faults(simulator.get_all_processes())?;
+    let offset_us = 3_600_000_000;
+    simulator.apply_fault(
+        NodeSet::from_node(proposer),
+        Fault::SetClockOffset { offset_us },
+    )?;
+    let [ingress] = select_others(&simulator, proposer);
+    commit_update(&mut simulator, ingress, COMMIT_TIMEOUT).map(drop)
+}
+
+fn measure_latency_under_withholding_proposer_with_long_timeouts() -> Result<Duration> {
+    let (mut simulator, proposer) = start_with_long_timeouts()?;
+    simulator.mark_faulty(proposer)?;
+    simulator.set_message_filter(move |from, _, message| {
+        let is_withheld =
+            from == proposer && matches!(message, Message::Proposal(_) | Message::Envelope(_));
+        (!is_withheld).then_some(Duration::ZERO)
+    });
+    let ([ingress], healed_at) = (select_others(&simulator, proposer), simulator.get_time());
+    commit_update(&mut simulator, ingress, 400 * SECOND)?;
+    Ok(simulator.get_time() - healed_at)
+}
+
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn replace_withholding_proposer_in_time_after_many_failed_terms() {
+    let latency = measure_latency_under_withholding_proposer_with_long_timeouts().unwrap();
+    assert!(latency <= COMMIT_TIMEOUT, "P5 is violated: {latency:?}");
 }
 
 #[test]
@@ -173,4 +212,39 @@ fn commit_or_report_no_quorum_when_one_link_joins_two_halves() {
             || commit_update(&mut simulator, remote, TIMEOUT).is_ok(),
         "a quorum is reported without commits"
     );
+}
+
+/// A voter that the quorum needs has links only to the proposer's region peer and to a faulty node.
+#[test]
+fn commit_through_region_peer_although_faulty_node_claims_path() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(16, 1))?;
+    let mut remote = simulator.get_all_processes();
+    let mut take_region = |node| {
+        remote -= get_region_peers(&simulator, node) | NodeSet::from_node(node);
+        remote.iter().next().expect("there are four regions")
+    };
+    let voter = take_region(proposer);
+    let faulty = take_region(voter);
+    let stopped = get_region_peers(&simulator, voter) | get_region_peers(&simulator, faulty);
+    let connected = get_region_peers(&simulator, proposer) | NodeSet::from_iter([voter, faulty]);
+    let (left, right) = (
+        NodeSet::from_node(voter),
+        simulator.get_all_processes() - connected,
+    );
+    simulator.apply_fault(left, Fault::CutTo(right))?;
+    simulator.apply_fault(right, Fault::CutTo(left))?;
+    simulator.run_for(5 * SECOND)?;
+    let term = get_term(&simulator);
+    simulator.mark_faulty(faulty)?;
+    simulator.set_message_filter(move |from, to, message| {
+        (![from, to].contains(&faulty) || matches!(message, Message::Heartbeat(_)))
+            .then_some(Duration::ZERO)
+    });
+    let others =
+        (simulator.get_all_processes() - stopped - connected - NodeSet::from_node(proposer)).iter();
+    simulator.apply_fault(stopped.iter().chain(others).take(4).collect(), Fault::Kill)?;
+    simulator.run_for(5 * SECOND)?;
+    let view = commit_update(&mut simulator, proposer, COMMIT_TIMEOUT)?;
+    assert_eq!(view.get_height().term, term);
+    Ok(())
 }

@@ -15,6 +15,7 @@ use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 use tonic::Status;
 
+use super::admission_delay::AdmissionDelay;
 use super::admitted_requests::{AdmittedRequests, Candidate, REPLY_TIMEOUT};
 use super::request_queue::{RequestQueue, Submission};
 use super::request_verifier::{decode_submission, verify_candidates};
@@ -22,7 +23,7 @@ use super::responses::{Waiter, queue_receipt, send_receipts, send_refusals};
 use crate::Error;
 use crate::shared::Shared;
 use crate::threads::{lower_thread_priority, spawn_thread};
-use crate::unreachable_nodes::{ADMISSION_DELAY, MIN_DOWNTIME};
+use crate::unreachable_nodes::MIN_DOWNTIME;
 
 const MAX_VERIFIER_THREAD_COUNT: usize = 4;
 /// The proof of a request with more updates is built on a blocking thread, so it delays no small one.
@@ -35,6 +36,7 @@ const DRAIN_TIMEOUT: Duration = DELTA.saturating_mul(10);
 pub(super) struct Ingress {
     shared: Arc<Shared>,
     queue: RequestQueue,
+    delay: Mutex<AdmissionDelay>,
     admitted: Mutex<AdmittedRequests>,
     /// A copy of the credit in `admitted`.
     credit: AtomicUsize,
@@ -46,12 +48,12 @@ impl Ingress {
     /// Starts threads that run until [`Self::stop`]. Must be called within the API's runtime.
     pub fn start(shared: Arc<Shared>) -> Result<Arc<Self>, Error> {
         let admitted = AdmittedRequests::new(shared.cluster.get_node_count());
-        // The members of a forced recovery that this node has missed get the time to call it.
         let was_down = (shared.get_status().protocol.view.as_ref())
             .is_some_and(|view| shared.get_view_age(view) >= MIN_DOWNTIME);
         let ingress = Arc::new(Self {
             shared,
             queue: RequestQueue::default(),
+            delay: Mutex::new(AdmissionDelay::new(was_down, Instant::now())),
             credit: admitted.get_credit().into(),
             admitted: Mutex::new(admitted),
             draining: CancellationToken::new(),
@@ -62,10 +64,9 @@ impl Ingress {
             let ingress = ingress.clone();
             spawn_thread("admission", move || {
                 lower_thread_priority(curlew_server::SERVER_NICE_INCREMENT);
-                if was_down {
-                    std::thread::sleep(ADMISSION_DELAY);
-                }
                 while let Some(batch) = ingress.queue.pop_batch() {
+                    let admitted_at = ingress.delay.lock().poll(Instant::now());
+                    std::thread::sleep(admitted_at.saturating_duration_since(Instant::now()));
                     ingress.process_batch(batch);
                 }
                 Ok(())
@@ -244,6 +245,7 @@ impl Ingress {
 
     fn process_replies(&self, runtime: &Handle) {
         while !self.stopped.is_cancelled() {
+            self.delay.lock().poll(Instant::now());
             let deadline = Instant::now() + DELTA;
             while Instant::now() < deadline
                 && let Some((request_ids, result)) =

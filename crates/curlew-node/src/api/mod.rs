@@ -1,5 +1,6 @@
 //! The gRPC API. `curlew_server` adds the `Views` service, which runs on threads of lower priority.
 
+mod admission_delay;
 mod admitted_requests;
 mod epochs;
 mod ingress;

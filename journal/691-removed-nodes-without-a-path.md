@@ -11,10 +11,13 @@ We had rejected this, because old nodes would have to accept unknown keys. But e
 
 With all four nodes of a real cluster returning to a write loop, the old program issued 33 receipts of the ended epoch in 6 s. The new one issued none in five runs.
 
-**Cost.** Ten connection attempts per second to each lost node's address, until an operator removes `unreachable-nodes-N`. A node that was down for 5 s answers its first writes up to 1 s later.
+**Cost.** Ten connection attempts per second to each lost node's address, until an operator removes `unreachable-nodes-*`. A node that was down for 5 s answers its first writes up to 1 s later.
 
 **Limits.** The call takes about three round trips, so above 200 ms, or with all four callers down, a receipt can come first. Nodes that ran on behind a partition stop within a call's time of its end.
-The duty ends with the callers' disks or keys.
+A caller that loses its disk calls again only after the next epoch change.
+
+**A gap in the first version**, found by the core reviewer (a model): a later rotation or replacement of the callers ended the calls. Each change now collects the lists and signs tokens for the plan's keys.
+That needs an administrator key of the missed epoch, and adds one call per node before the seal. A faulty node can add retired addresses to the list. Test: `stop_removed_nodes_after_replacement_of_their_callers`.
 
 **No fix is possible without a path.** The nodes' disks and the messages that they receive are the same as after a power loss with one node down and no recovery. There they must resume writes by themselves.
 A forced recovery seals fewer than a quorum by definition, so nothing that it writes is on their side. A lease from the administrators would make every healthy cluster depend on its renewal.

@@ -11,6 +11,7 @@ It stops once f + 1 reports precede the change, or a quorum has answered. Withou
 We rejected asking only before an expiry, which leaves the opposite lie.
 
 **Cost.** One call to each node per writer and epoch, only for such a change: a round trip and the handshakes, or 1 s if no quorum answers. A change that waits while more than f nodes of a quorum restart, and whose writer had not learned a collection, expires.
+A client that reaches at most f nodes fails its first write after each collection, as the writers' reviewer (a model) showed. Those nodes could all be lying, so we keep that.
 `GetClusterFileRequest` has the new field `omits_file`.
 
 **Tests.** `test_false_age_of_one_node_expires_no_write`, `test_false_age_of_one_node_restores_no_collected_route`, and the three tests of `failover/epoch_starts.rs`. All five failed before.

@@ -9,3 +9,6 @@
 **Cost.** One more call of each signer in that case. An earlier run that is refused at its plan now displaces the later one, which then retries as in 685.
 
 **Test.** `complete_run_whose_signer_a_host_with_fast_clock_has_reserved`.
+
+**A regression**, found by the core reviewer (a model): two runs above one reservation both took its successor, and divided the keys. A number that is not from the clock now has a random increment below 2^32.
+Test: `choose_distinct_run_numbers_above_one_reservation`.

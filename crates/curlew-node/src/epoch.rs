@@ -149,6 +149,7 @@ impl Host {
         runtime.spawn(notify_unreachable_nodes(
             poller.connector.clone(),
             self.config.data_directory.clone(),
+            keys.get_identity_key(),
         ));
         runtime.spawn(previous_view::remove_when_replaced(
             shared.clone(),

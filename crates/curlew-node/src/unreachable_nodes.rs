@@ -3,6 +3,7 @@
 //! A quorum of them would otherwise return as a second cluster, since they need not know an address
 //! or a key of any later node. So the later nodes call, with the coordinator's token as credential.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -14,10 +15,11 @@ use curlew_rpc::proto::AddClusterFileRequest;
 use curlew_rpc::proto::cluster_files_client::ClusterFilesClient;
 use curlew_rpc::tls::Credential;
 use curlew_storage::files;
-use curlew_types::{Cluster, CoordinatorToken, NodeIndex, encode_borsh};
+use curlew_types::{Cluster, CoordinatorToken, NodeIndex, NodeKey, PublicKey, encode_borsh};
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 /// A forced recovery leaves out only nodes that have been unreachable for this long.
@@ -30,39 +32,66 @@ const CALL_INTERVAL: Duration = Duration::from_millis(400);
 const MAX_CONCURRENT_CALL_COUNT: usize = 8;
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
+static WRITE_LOCK: Mutex<()> = Mutex::new(());
+
 /// The nodes of one epoch to which this node has yet to send the next cluster file.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct UnreachableNodes {
     pub token: CoordinatorToken,
-    pub nodes: Vec<NodeIndex>,
+    pub nodes: BTreeSet<NodeIndex>,
 }
 
-fn get_path(directory: &Path, epoch: u64) -> PathBuf {
-    directory.join(format!("unreachable-nodes-{epoch}"))
-}
+/// The file of one epoch's [`UnreachableNodes`]. A token fits one identity key, so each has its own.
+pub(crate) struct UnreachableFile(PathBuf);
 
-impl UnreachableNodes {
-    pub fn store(&self, directory: &Path, epoch: u64) -> io::Result<()> {
-        let path = get_path(directory, epoch);
-        if !self.nodes.is_empty() {
-            return files::write_atomically(&path, encode_borsh(self));
+impl UnreachableFile {
+    pub fn new(directory: &Path, epoch: u64, identity_key: NodeKey) -> Self {
+        let key = PublicKey(identity_key).to_string();
+        Self(directory.join(format!("unreachable-nodes-{epoch}-{}", &key[..16])))
+    }
+
+    pub fn load_nodes(&self) -> io::Result<Option<UnreachableNodes>> {
+        match std::fs::read(&self.0).and_then(|bytes| borsh::from_slice(&bytes)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            result => (result.map(Some)).map_err(|error| files::add_path(error, "read", &self.0)),
         }
-        match std::fs::remove_file(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => result.map_err(|error| files::add_path(error, "remove", &path)),
+    }
+
+    /// Replaces a damaged file.
+    pub fn add_nodes(&self, mut added: UnreachableNodes) -> io::Result<()> {
+        let _guard = WRITE_LOCK.lock();
+        if let Ok(Some(stored)) = self.load_nodes() {
+            added.nodes.extend(stored.nodes);
+        }
+        files::write_atomically(&self.0, encode_borsh(&added))
+    }
+
+    fn remove_node(&self, node: NodeIndex) -> io::Result<()> {
+        let _guard = WRITE_LOCK.lock();
+        let Some(mut stored) = self.load_nodes()? else {
+            return Ok(());
+        };
+        stored.nodes.remove(&node);
+        match stored.nodes.is_empty() {
+            true => std::fs::remove_file(&self.0),
+            false => files::write_atomically(&self.0, encode_borsh(&stored)),
         }
     }
 }
 
 /// Ends once every node that is stored in `directory` has the file that follows its epoch.
-pub(crate) async fn notify_unreachable_nodes(connector: Connector, directory: PathBuf) {
+pub(crate) async fn notify_unreachable_nodes(
+    connector: Connector,
+    directory: PathBuf,
+    identity_key: NodeKey,
+) {
     let cluster = connector.get_cluster();
     let pairs = cluster.iter_epochs().skip(1).zip(cluster.iter_epochs());
     let (credential, directory) = (connector.get_credential(), &directory);
     join_all(pairs.map(|(ended, next)| async move {
-        if let Err(error) = notify_epoch(ended, next, credential, directory).await {
-            let path = get_path(directory, ended.get_epoch());
-            tracing::warn!(path = %path.display(), error, "cannot call the unreachable nodes");
+        let file = UnreachableFile::new(directory, ended.get_epoch(), identity_key);
+        if let Err(error) = notify_epoch(ended, next, credential, &file).await {
+            tracing::warn!(path = %file.0.display(), error, "cannot call the unreachable nodes");
         }
     }))
     .await;
@@ -72,13 +101,11 @@ async fn notify_epoch(
     ended: &Cluster,
     next: &Cluster,
     credential: &Credential,
-    directory: &Path,
+    file: &UnreachableFile,
 ) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
-    let path = get_path(directory, ended.get_epoch());
-    if !path.try_exists()? {
+    let Some(unreachable) = file.load_nodes()? else {
         return Ok(());
-    }
-    let mut unreachable: UnreachableNodes = borsh::from_slice(&std::fs::read(&path)?)?;
+    };
     (unreachable.nodes.iter()).try_for_each(|&node| ended.check_node(node))?;
     let credential = credential.with_token(&unreachable.token);
     let connector = Connector::new(Arc::new(ended.clone()), credential, None)?;
@@ -95,8 +122,7 @@ async fn notify_epoch(
             epoch,
             "an unreachable node has accepted the cluster file"
         );
-        unreachable.nodes.retain(|other| *other != node);
-        unreachable.store(directory, ended.get_epoch())?;
+        file.remove_node(node)?;
     }
     Ok(())
 }

@@ -10,9 +10,9 @@ use curlew_rpc::proto::{self, CertifiedDelta};
 use curlew_rpc::transport::Channel;
 use curlew_table::Table;
 use curlew_types::{
-    BootNonce, Cluster, ClusterFile, Decided, Height, NodeIndex, Seal, SealReplies, SealReply,
-    SignedSealReply, StartingTable, compute_quorum, encode_borsh, encode_starting_root_proof,
-    verify_requests,
+    BootNonce, Cluster, ClusterFile, Decided, Height, NodeIndex, NodeSet, Seal, SealReplies,
+    SealReply, SignedSealReply, StartingTable, compute_quorum, encode_borsh,
+    encode_starting_root_proof, verify_requests,
 };
 use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
@@ -32,6 +32,7 @@ use super::survey::{
     HostState, RequestsByEpoch, ReturnMonitor, UNREACHABLE_TIMEOUT, is_reachable, probe_hosts,
     survey_hosts,
 };
+use super::unreachable_nodes::{assign_callers, fetch_unreachable_nodes};
 use crate::{Error, build_input_error, check_credential, read_backup};
 
 /// Time that members beyond the quorum get to check the plan.
@@ -39,9 +40,6 @@ const CHECK_GRACE_PERIOD: Duration = Duration::from_secs(3);
 /// Time that members beyond the quorum get to store the starting table. It adds to the commit gap,
 /// and a member that misses it only has to fetch the table from another.
 const STORE_GRACE_PERIOD: Duration = Duration::from_millis(50);
-
-/// Members that call each node that a forced change has not reached.
-const CALLER_COUNT: usize = 4;
 
 struct Member {
     /// In `Coordinator::hosts`.
@@ -305,10 +303,26 @@ impl Coordinator {
     }
 
     /// Checks the members' keys and gives the table to the new ones, while writes go on.
-    pub async fn prepare_members(&mut self) -> anyhow::Result<()> {
+    pub async fn prepare_members(&mut self, signers: &Signers) -> anyhow::Result<()> {
         let standbys = self.hosts[self.cluster.get_node_count()..].iter();
         let deliveries = join_all(standbys.map(|host| self.update_standby(host)));
         tokio::time::timeout(self.timeout, deliveries).await.ok();
+        let current_hosts = &self.hosts[..self.cluster.get_node_count()];
+        let mut unreachable = fetch_unreachable_nodes(current_hosts, &self.cluster).await;
+        let missed = NodeSet::from_iter(
+            (self.cluster.get_all_nodes().iter()).filter(|node| self.is_unreachable(*node)),
+        );
+        // Fewer than a quorum certify nothing without a node that has the next file.
+        if self.is_forced && missed.len() >= self.cluster.get_quorum() {
+            unreachable.insert(self.cluster.get_epoch(), missed);
+        }
+        let assignments = assign_callers(
+            &unreachable,
+            &self.cluster,
+            &self.plan,
+            signers,
+            self.report_progress,
+        );
         let plan = proto::CheckPlanRequest {
             plan: encode_borsh(&self.plan).into(),
             ..Default::default()
@@ -318,7 +332,7 @@ impl Coordinator {
                 self.hosts[member.host_index].client.clone(),
                 proto::CheckPlanRequest {
                     node,
-                    unreachable_nodes: self.assign_unreachable_nodes(node as usize),
+                    unreachable_nodes: assignments[node as usize].clone(),
                     ..plan.clone()
                 },
             );
@@ -413,27 +427,6 @@ impl Coordinator {
             retry_call(self.timeout, enter_epoch).await?;
         }
         host.send_missed_files(&self.cluster).await
-    }
-
-    /// Returns the nodes to which the member at `index` must send the next cluster file. Fewer than
-    /// a quorum need no call, since they certify nothing without a node that has the file.
-    fn assign_unreachable_nodes(&self, index: usize) -> Vec<u32> {
-        let nodes = self.cluster.get_all_nodes().iter();
-        let unreachable = Vec::from_iter(nodes.filter(|node| self.is_unreachable(*node)));
-        if !self.is_forced || unreachable.len() < self.cluster.get_quorum() {
-            return Vec::new();
-        }
-        let has_lost_address = |node: &NodeIndex| {
-            let info = self.cluster.get_node(*node);
-            (self.plan.nodes.iter()).any(|member| {
-                member.api_address == info.api_address && member.identity_key != info.identity_key
-            })
-        };
-        (unreachable.into_iter())
-            .filter(|node| (usize::from(*node) + index) % self.members.len() < CALLER_COUNT)
-            .filter(|node| !has_lost_address(node))
-            .map(u32::from)
-            .collect()
     }
 
     /// A lost node can accept the plan, but its seal reply does not count.

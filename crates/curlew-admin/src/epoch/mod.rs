@@ -9,6 +9,7 @@ mod coordinator;
 mod host;
 mod signers;
 mod survey;
+mod unreachable_nodes;
 
 use std::fs::File;
 use std::path::PathBuf;
@@ -120,7 +121,7 @@ impl EpochChange {
         }
         let seal = Seal::from_plan(&signed_plan?);
         if !keeps_file {
-            coordinator.prepare_members().await?;
+            coordinator.prepare_members(signers).await?;
         } else if decode_proof_height(&proof, cluster)
             .is_ok_and(|height| height < coordinator.get_height())
         {

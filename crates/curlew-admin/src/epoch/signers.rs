@@ -103,11 +103,15 @@ impl Signers {
         previous: &Cluster,
         other_run_number: RunNumber,
     ) -> anyhow::Result<ClusterFile> {
-        let mut run_number = (UNIX_EPOCH.elapsed()?.as_micros() as RunNumber)
-            .max(other_run_number.saturating_add(1));
         // A rerun outranks this host's earlier runs, even if its clock has stepped back.
+        let mut reserved = other_run_number;
         for administrator in &self.administrators {
-            run_number = run_number.max(administrator.read_reservation(plan)?.saturating_add(1));
+            reserved = reserved.max(administrator.read_reservation(plan)?);
+        }
+        let mut run_number = UNIX_EPOCH.elapsed()?.as_micros() as RunNumber;
+        if run_number <= reserved {
+            // A key accepts an equal number, so two runs above one reservation must differ.
+            run_number = reserved.saturating_add(rand::random_range(1..1 << 32));
         }
         self.run_number.store(run_number, Ordering::Relaxed);
         for administrator in &self.administrators {

@@ -113,7 +113,7 @@ impl Client {
             return Ok(None);
         }
         Err(Error::Unavailable(format!(
-            "{} nodes reported the age of minimum_request_epoch {epoch}, expected the quorum of {quorum}",
+            "{} nodes reported the age of minimum_request_epoch {epoch}, expected the quorum of {quorum}: a change that is issued again needs no such reports",
             reports.len()
         )))
     }

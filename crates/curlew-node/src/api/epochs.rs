@@ -24,7 +24,7 @@ use crate::membership::check_plan_keys;
 use crate::shared::Shared;
 use crate::standby::Standby;
 use crate::threads::exit_with_failure;
-use crate::unreachable_nodes::UnreachableNodes;
+use crate::unreachable_nodes::{UnreachableFile, UnreachableNodes};
 use crate::{NodeConfig, previous_view};
 
 /// Fits a whole table. Only an administrator's messages are decoded.
@@ -52,31 +52,25 @@ pub(crate) struct EpochsService {
     pub pinned_table: Arc<Mutex<Table>>,
 }
 
-/// An extension of each request.
-#[derive(Clone)]
-struct VerifiedToken {
-    token: CoordinatorToken,
-    administrator_index: usize,
-}
+/// An extension of each request: the index of its token's signer in `administrator_keys`.
+#[derive(Clone, Copy)]
+struct AdministratorIndex(usize);
 
-fn get_token<T>(request: &Request<T>) -> Result<VerifiedToken, Status> {
-    (request.extensions().get().cloned()).ok_or_else(|| Status::internal("the token is unverified"))
+fn get_administrator<T>(request: &Request<T>) -> Result<AdministratorIndex, Status> {
+    (request.extensions().get().copied()).ok_or_else(|| Status::internal("the token is unverified"))
 }
 
 fn check_token(
     request: &Request<()>,
     cluster: &Cluster,
     identity_key: &NodeKey,
-) -> StepResult<VerifiedToken> {
+) -> StepResult<AdministratorIndex> {
     let value = request
         .metadata()
         .get_bin(COORDINATOR_TOKEN_KEY)
         .ok_or("it is missing")?;
     let token: CoordinatorToken = borsh::from_slice(&value.to_bytes()?)?;
-    Ok(VerifiedToken {
-        administrator_index: token.verify(cluster, identity_key)?,
-        token,
-    })
+    Ok(AdministratorIndex(token.verify(cluster, identity_key)?))
 }
 
 fn convert_result<T>(result: StepResult<T>) -> Result<Response<T>, Status> {
@@ -93,7 +87,7 @@ impl EpochsService {
             server,
             move |mut request: Request<()>| {
                 check_token(&request, &cluster, &identity_key)
-                .map(|token| { request.extensions_mut().insert(token); request })
+                .map(|administrator| { request.extensions_mut().insert(administrator); request })
                 .map_err(|error| {
                     Status::permission_denied(format!(
                         "expected the token of an administrator of this node's epoch {}: {error}",
@@ -191,10 +185,10 @@ impl EpochsService {
     }
 
     /// Stores `delta` under this process's boot nonce, and returns that nonce.
-    fn store_start(&self, delta: Delta, token: &VerifiedToken) -> StepResult<Bytes> {
+    fn store_start(&self, delta: Delta, administrator: AdministratorIndex) -> StepResult<Bytes> {
         let boot_nonce = self.boot_nonce;
         StoredStart { boot_nonce, delta }
-            .append_to(&self.config.data_directory, token.administrator_index)
+            .append_to(&self.config.data_directory, administrator.0)
             .unwrap_or_else(|error| exit_with_failure(&error));
         Ok(boot_nonce.to_vec().into())
     }
@@ -231,7 +225,7 @@ impl Epochs for EpochsService {
         &self,
         request: Request<proto::CheckPlanRequest>,
     ) -> Result<Response<proto::CheckPlanResponse>, Status> {
-        let (token, message) = (get_token(&request)?, request.into_inner());
+        let (administrator, message) = (get_administrator(&request)?, request.into_inner());
         self.run_step(move |service| {
             let plan: ClusterFile = borsh::from_slice(&message.plan)?;
             // A plan that TOML cannot hold must not reach `store_plan`.
@@ -240,20 +234,44 @@ impl Epochs for EpochsService {
             (service.config).check_address_families(&plan, message.node as usize)?;
             store_plan(&service.config.data_directory, &plan)
                 .unwrap_or_else(|error| exit_with_failure(&error));
-            let nodes = (message.unreachable_nodes.iter())
-                .map(|&node| NodeIndex::try_from(node))
-                .collect::<Result<Vec<_>, _>>()?;
-            (nodes.iter()).try_for_each(|&node| service.cluster.check_node(node))?;
-            UnreachableNodes {
-                token: token.token.clone(),
-                nodes,
+            let identity_key = plan.nodes[message.node as usize].identity_key;
+            for added in message.unreachable_nodes {
+                let nodes = added.nodes.into_iter().map(NodeIndex::try_from);
+                let unreachable = UnreachableNodes {
+                    token: borsh::from_slice(&added.token)?,
+                    nodes: nodes.collect::<Result<_, _>>()?,
+                };
+                UnreachableFile::new(&service.config.data_directory, added.epoch, identity_key)
+                    .add_nodes(unreachable)
+                    .unwrap_or_else(|error| exit_with_failure(&error));
             }
-            .store(&service.config.data_directory, service.cluster.get_epoch())
-            .unwrap_or_else(|error| exit_with_failure(&error));
             Ok(proto::CheckPlanResponse {
                 is_lost: service.is_lost_member(),
-                boot_nonce: service.store_start(Delta::default(), &token)?,
+                boot_nonce: service.store_start(Delta::default(), administrator)?,
             })
+        })
+        .await
+    }
+
+    async fn get_unreachable_nodes(
+        &self,
+        _: Request<proto::GetUnreachableNodesRequest>,
+    ) -> Result<Response<proto::GetUnreachableNodesResponse>, Status> {
+        self.run_step(|service| {
+            let (directory, key) = (
+                &service.config.data_directory,
+                service.keys.get_identity_key(),
+            );
+            let mut unreachable_nodes = Vec::new();
+            for epoch in 1..service.cluster.get_epoch() {
+                let stored = UnreachableFile::new(directory, epoch, key).load_nodes()?;
+                unreachable_nodes.extend(stored.map(|stored| proto::UnreachableNodes {
+                    epoch,
+                    nodes: stored.nodes.into_iter().map(u32::from).collect(),
+                    ..Default::default()
+                }));
+            }
+            Ok(proto::GetUnreachableNodesResponse { unreachable_nodes })
         })
         .await
     }
@@ -325,7 +343,7 @@ impl Epochs for EpochsService {
         &self,
         request: Request<proto::StoreStartingTableRequest>,
     ) -> Result<Response<proto::StoreStartingTableResponse>, Status> {
-        let (token, message) = (get_token(&request)?, request.into_inner());
+        let (administrator, message) = (get_administrator(&request)?, request.into_inner());
         self.run_step(move |service| {
             let (decided, is_durable) = service.get_decided()?;
             let newer =
@@ -355,7 +373,7 @@ impl Epochs for EpochsService {
                 &Table::default()
             };
             Ok(proto::StoreStartingTableResponse {
-                boot_nonce: service.store_start(table.diff(durable_table), &token)?,
+                boot_nonce: service.store_start(table.diff(durable_table), administrator)?,
             })
         })
         .await

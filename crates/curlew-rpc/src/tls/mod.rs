@@ -94,6 +94,9 @@ pub fn build_node_server_config(
     cluster: &Cluster,
     keys: &NodeKeys,
 ) -> Result<rustls::ServerConfig, Error> {
+    // A removed node confirms the file of its removal to those who sent it.
+    let is_standby = cluster.find_node(&keys.get_identity_key()).is_none();
+    let token_cluster = (cluster.iter_epochs().nth(is_standby.into())).unwrap_or(cluster);
     let node_keys = cluster
         .get_file()
         .nodes
@@ -102,7 +105,7 @@ pub fn build_node_server_config(
         .chain(list_retired_keys(cluster).into_keys());
     let mut config = build_server_config_with(
         PeerVerifier::for_credentials_and_nodes(cluster.get_file(), node_keys.collect())?
-            .with_tokens(cluster),
+            .with_tokens(token_cluster),
         &Credential::from_node_keys(keys)?,
         HTTP2_PROTOCOL,
     )?;

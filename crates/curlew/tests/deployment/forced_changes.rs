@@ -276,22 +276,51 @@ fn recover_from_starting_table_of_earlier_epoch() {
     deployment.expect_route("192.0.2.1");
 }
 
-/// The removed nodes know no address of epoch 2, and its nodes have restarted since the recovery.
-#[test]
-fn stop_removed_nodes_that_know_no_later_node() {
+/// The removed nodes know no address of epoch 2. `change` returns the hosts that follow its nodes.
+fn check_calls_to_removed_nodes(change: fn(&mut Deployment) -> std::ops::Range<u16>) {
     let mut deployment = Deployment::start_with_backup();
     (0..4).for_each(|host| deployment.kill_process(host));
     (4..8).for_each(|host| deployment.start_standby(host));
     deployment.write_specification(&[4, 5, 6, 7], &["noc"]);
     deployment.assemble_plan_with("--collect-tombstones");
     deployment.force_change("--backup backup");
-    deployment.restart_nodes(4..8);
+    let callers = change(&mut deployment);
     (0..4).for_each(|host| deployment.start_node(host));
     (0..4).for_each(|host| deployment.wait_until_standby(host));
-    for host in 4..8 {
-        let path = deployment.get_path(&format!("data-{host}/unreachable-nodes-1"));
-        wait_until(|| !path.exists());
+    for host in callers {
+        wait_until(|| {
+            let mut entries = deployment
+                .get_path(&format!("data-{host}"))
+                .read_dir()
+                .unwrap();
+            !entries.any(|entry| {
+                entry
+                    .unwrap()
+                    .file_name()
+                    .to_string_lossy()
+                    .starts_with("unreachable-nodes")
+            })
+        });
     }
+}
+
+#[test]
+fn stop_removed_nodes_that_know_no_later_node() {
+    check_calls_to_removed_nodes(|deployment| {
+        deployment.restart_nodes(4..8);
+        4..8
+    });
+}
+
+#[test]
+fn stop_removed_nodes_after_replacement_of_their_callers() {
+    check_calls_to_removed_nodes(|deployment| {
+        (8..12).for_each(|host| deployment.start_standby(host));
+        deployment.write_specification(&[8, 9, 10, 11], &["noc"]);
+        deployment.change_epoch();
+        (4..8).for_each(|host| deployment.kill_process(host));
+        8..12
+    });
 }
 
 /// That is the time in which the nodes of a later epoch call it.

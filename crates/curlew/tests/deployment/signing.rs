@@ -228,3 +228,22 @@ fn rerun_on_sealed_nodes_after_loss_of_height_file() {
     assert_eq!(deployment.run_json(&change)["epoch"], 2);
     deployment.wait_for_route(0, "192.0.2.1");
 }
+
+/// Concurrent runs with one number could divide the keys.
+#[test]
+fn choose_distinct_run_numbers_above_one_reservation() {
+    let deployment = Deployment::start();
+    deployment.assemble_plan();
+    let change = deployment.install_interrupting_signer();
+    let plan = deployment.read_file("plan.toml");
+    let cluster_id = ClusterFile::from_toml(&plan).unwrap().cluster_id;
+    std::fs::create_dir_all(deployment.get_path("bob.key.signed")).unwrap();
+    let name = format!("bob.key.signed/{cluster_id}-2.run");
+    let [first, second] = ["alice", "carol"].map(|key| {
+        deployment.write_file("plan.toml", &plan);
+        deployment.write_file(&name, &(u64::MAX / 2).to_string());
+        deployment.expect_error(1, &change.replace("alice", key), "--signer");
+        deployment.read_file(&name)
+    });
+    assert_ne!(first, second);
+}

@@ -19,9 +19,11 @@ That is the reach of the records of undecided writes (C6). The packaged gateway 
 | The override came after the gateway had stopped | The next hop returned, and `drain` exited with 0. |
 | `revert` undid an override | It writes the same tombstone. The prefix had no route 8 s after a restart, although the router announced it, and `revert` exited with 0. |
 
-So the attempt traded a wrong exit code for a lost prefix. It also failed `fail_drain_that_gateway_undoes`. A version that marks drains would repair the third row, but not the second.
+So the attempt traded a wrong exit code for a lost prefix. It also failed `fail_drain_that_gateway_undoes`. A version that marks drains would repair the third row, but not the second. That was not built: it must be above the lowest version, and so outrank some concurrent writes.
 
 **No complete fix is possible.** Let the router announce the route while the gateway is stopped. The drain then has the same inputs as in a cluster without any gateway, where it must exit with 0.
 The gateway has the same inputs as if the router had announced the route after the drain, since BGP has no timestamps, and then it must import it. Only a lasting list of drained next hops in the table would help, which is a new feature and a new signed format.
+
+That argument covers only a route or an override that the gateway never saw. The expected failure is the first row, which a marked drain could fix, and it includes the packaged gateway.
 
 **Tests.** `fail_drain_of_route_that_stopped_gateway_holds_back` and `count_only_routes_that_stopped_gateway_writes_after_drain` failed before the fix. `fail_drain_of_route_that_stopped_gateway_of_other_state_directory_holds_back` is an expected failure.

@@ -7,6 +7,8 @@
 **Fix.** A starting relay stores the views that arrive, and serves none until one was proposed after its start. It serves the newest stored view once a search for a source fails, after 3 s without a chunk, or after 30 s.
 Without the last limit, one faulty source could keep a cut-off relay from serving, by sending valid chunks slowly.
 
+The reviewer of these fixes (a model) showed that after a reboot the first search can precede the pins, and fail. A relay with a kernel table therefore always waits the 3 s (`keep_catching_up_after_search_that_precedes_pins`).
+
 **Cost.** After every restart, lookups answer 503 and kernel routes get no failover until the first new view. That takes 3 s where sources are silent or have no quorum, and up to 30 s during a table transfer. After a reboot the kernel table is empty for that time.
 
 **What remains: no fix is possible.** Take a relay that is stopped at the time of the copy, and restarted where no source delivers. E1 and P4b require it to serve its view. A relay that ran on, and got the copy back, has the same files, the same clock

@@ -6,6 +6,9 @@
 
 **Fix.** Both also protect the remote address of each link on the way, and so on for nested tunnels. Only VXLAN was run: the test kernel has no other type. The attribute numbers of the others are from the kernel's headers.
 
+The reviewer of these fixes (a model) ended the protection with one reset of the overlay's BGP session, since endpoints came only from the present route. A relay now keeps a covered endpoint's pin while its link exists, and a gateway also looks at the links of the remembered next hops
+(`keep_pins_of_former_path_while_default_route_covers_sources`, `protect_tunnel_endpoint_while_route_to_node_is_absent`).
+
 **What remains.** A link that does not name its endpoint: WireGuard, IPsec policies, userspace tunnels, a route's own encapsulation, and a tunnel below a bridge or a VLAN. For a userspace tunnel the kernel has no record at all. The others each need another query, which was not built.
 Pinning the endpoints of all links would cover the bridge, but would override the certified routes of tunnels that the relay does not use.
 

@@ -4,8 +4,10 @@
 
 **Cause.** Only IPv4 gateways had pins, and only while the host's route existed.
 
-**Fix.** Global IPv6 gateways get pins too. While any source has no route, a covered IPv6 neighbor keeps the pin that it had, also across a reboot. The file `pins` already holds it, so its format is unchanged.
+**Fix.** Global IPv6 gateways get pins too. A covered IPv6 neighbor keeps the pin that it had while its link exists or a source has no route, also across a reboot. The file `pins` already holds it, so its format is unchanged.
 
-**Cost.** A relay that never has a route to some source keeps a former gateway's pin for as long as a route covers that address.
+The first form kept it only while a source had no route. The reviewer of these fixes (a model) showed that any default route defeated that (`keep_pins_of_former_path_while_default_route_covers_sources`).
+
+**Cost.** A former gateway or source on a link keeps its pin for as long as a route covers that address.
 
 **Test.** `let_host_add_route_through_covered_ipv6_gateway_again`.

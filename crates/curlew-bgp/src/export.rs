@@ -84,7 +84,7 @@ impl Exporter {
     ) -> ProtectedAddresses {
         let table = state.views.borrow().get_table().clone();
         let mut known_routes = state.known_routes.lock();
-        let nodes = add_tunnel_endpoints(nodes);
+        let nodes = add_tunnel_endpoints(nodes, &known_routes.list_gateways());
         let addresses = ProtectedAddresses::new(&nodes, &self.parameters, |address| {
             let found = find_host_route(address).ok().flatten();
             // Until this session's first updates, the router may hold the routes of the previous one.

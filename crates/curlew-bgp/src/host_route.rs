@@ -70,12 +70,15 @@ pub fn list_host_addresses() -> io::Result<BTreeSet<IpAddr>> {
     Ok(addresses.collect())
 }
 
-/// Returns `nodes` and the remote endpoints of the tunnel links that lead to any of the result.
-pub fn add_tunnel_endpoints(nodes: &BTreeSet<IpAddr>) -> BTreeSet<IpAddr> {
-    let (mut addresses, mut links) = (BTreeSet::new(), BTreeSet::new());
-    let mut queue = Vec::from_iter(nodes.iter().copied());
+/// Returns `nodes` and the remote endpoints of the tunnel links that lead to any of the result,
+/// or to one of `next_hops`.
+pub fn add_tunnel_endpoints(
+    nodes: &BTreeSet<IpAddr>,
+    next_hops: &BTreeSet<IpAddr>,
+) -> BTreeSet<IpAddr> {
+    let (mut addresses, mut links) = (nodes.clone(), BTreeSet::new());
+    let mut queue = Vec::from_iter(nodes | next_hops);
     while let Some(address) = queue.pop() {
-        addresses.insert(address);
         let route = request_route(address).ok().flatten();
         for attribute in route.into_iter().flat_map(|route| route.attributes) {
             let mut indexes = match attribute {
@@ -86,7 +89,8 @@ pub fn add_tunnel_endpoints(nodes: &BTreeSet<IpAddr>) -> BTreeSet<IpAddr> {
                 _ => continue,
             };
             indexes.retain(|index| links.insert(*index));
-            queue.extend(indexes.into_iter().filter_map(find_tunnel_endpoint));
+            let endpoints = indexes.into_iter().filter_map(find_tunnel_endpoint);
+            queue.extend(endpoints.filter(|endpoint| addresses.insert(*endpoint)));
         }
     }
     addresses

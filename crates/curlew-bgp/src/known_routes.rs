@@ -1,7 +1,7 @@
 //! The host's last known routes to the protected addresses. A route is absent while its link is down,
 //! also at a boot, and what the gateway announces in that time must not prevent its return.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::IpAddr;
 use std::path::PathBuf;
@@ -84,6 +84,16 @@ impl KnownRoutes {
         };
         self.current.insert(address, route.clone());
         Some(HostRoute { is_absent, ..route })
+    }
+
+    /// Lists the present and former next hops of all known routes.
+    pub fn list_gateways(&self) -> BTreeSet<IpAddr> {
+        (self
+            .previous
+            .values()
+            .flat_map(|route| &route.gateways)
+            .copied())
+        .collect()
     }
 
     /// Whether an export of `prefix` can have taken the place of the last known route to `address`.

@@ -99,7 +99,15 @@ impl ProtectedAddresses {
             // If a gateway is routed elsewhere, a recursive route cannot resolve, and reverse-path
             // filtering drops its ARP requests.
             for gateway in gateways {
-                own_routes.insert(gateway, describe_route(gateway, find_route(gateway)));
+                // A former gateway's route may be gone for good.
+                let route = describe_route(gateway, find_route(gateway));
+                own_routes.insert(
+                    gateway,
+                    OwnRoute {
+                        is_absent: route.is_absent && nodes.contains(&gateway),
+                        ..route
+                    },
+                );
             }
         } else {
             // The nodes' answers return through the router, which shares the peer's subnet.

@@ -90,7 +90,9 @@ impl Installer {
                 }
                 result = follower.receive_adoption() => {
                     // No source has a view. The follower's status reports the error.
-                    if result.is_err() && self.catch_up.is_some() {
+                    // With a kernel table, the search may have preceded the pins.
+                    let has_kernel_table = self.state.kernel_status.lock().is_loading;
+                    if result.is_err() && self.catch_up.is_some() && !has_kernel_table {
                         self = self.run_blocking(Self::end_catch_up).await?;
                     }
                     result.ok()

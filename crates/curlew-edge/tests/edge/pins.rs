@@ -1,7 +1,9 @@
 //! The paths to sources and probed next hops, in a network namespace that the test creates.
 
 use std::process::Command;
+use std::time::{Duration, Instant};
 
+use curlew_client::follower::FollowerConfig;
 use curlew_edge::Relay;
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
@@ -156,6 +158,54 @@ async fn let_host_add_route_through_covered_ipv6_gateway_again() {
     let _relay = router.start_relay().await;
     wait_for_kernel("fd00::2", "fd00::109").await;
     run_ip("route add default via fd00::1 dev v0");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn keep_pins_of_former_path_while_default_route_covers_sources() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    router.add_remote_nodes();
+    run_commands(&[
+        "link add overlay up type vxlan id 7 remote 203.0.113.9 dstport 4789",
+        "address add 172.31.0.2/30 dev overlay",
+        "route add 198.51.100.0/24 via 172.31.0.1",
+        "route add 2001:db8::/32 via fd01::1",
+    ]);
+    router.publish_routes(&["203.0.113.0/24 discard", "fd01::/120 discard"]);
+    let relay = router.start_relay().await;
+    wait_for_kernel("fd01::2", "discard").await;
+    relay.stop().await;
+
+    run_commands(&["route delete 198.51.100.0/24", "route delete 2001:db8::/32"]);
+    let relay = router.start_relay().await;
+    wait_until(async || !relay.get_kernel_status().is_loading).await;
+    let pinned = relay.get_kernel_status().pinned_addresses;
+    for address in ["203.0.113.9", "fd01::1"] {
+        assert!(pinned.contains(&address.parse().unwrap()), "{pinned:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn keep_catching_up_after_search_that_precedes_pins() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    router.add_remote_nodes();
+    start_with_discarded_nodes(&mut router).await.stop().await;
+    run_commands(&["route delete default", "route flush proto 203"]);
+    let connector = router.config.follower.get_connector().clone();
+    router.config.follower = FollowerConfig::new(connector.with_pinned_node(1).unwrap());
+    // Every search fails at once, as one does before the pins exist.
+    run_ip("rule add to 198.51.100.1 unreachable");
+    let started_at = Instant::now();
+    let relay = router.start_relay().await;
+    assert!(started_at.elapsed() >= Duration::from_secs(3));
+    assert!(relay.get_view().is_some());
 }
 
 /// Routes the nodes through the link `overlay`, which `commands` create, and discards 203.0.113.0/24.
@@ -323,7 +373,7 @@ async fn try_certified_path_while_host_path_delivers_no_view() {
     wait_for_kernel("198.51.100.3", "10.0.1.9").await;
     for gateway in ["10.0.0.1", "10.0.1.9", "10.0.0.1"] {
         wait_until(async || {
-            tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+            tokio::time::sleep(Duration::from_millis(200)).await;
             get_kernel_gateway("198.51.100.7") == gateway
         })
         .await;
@@ -389,7 +439,7 @@ async fn keep_host_path_to_name_server_while_names_resolve() {
     wait_for_kernel("198.51.100.7", "10.0.0.1").await;
     // Pins are written in the order of their addresses, so the name server's comes first.
     wait_until(async || {
-        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        tokio::time::sleep(Duration::from_millis(200)).await;
         get_kernel_gateway("198.51.100.7") == "10.0.1.9"
     })
     .await;

@@ -165,15 +165,21 @@ impl Pins {
         flows.rev().map(|flow| (flow.address, flow)).collect()
     }
 
-    /// While a source has no route, keeps the covered IPv6 neighbors, since that route may return through one.
+    /// Keeps the covered IPv6 neighbors and tunnel endpoints that have had a pin, since a source's
+    /// route may return through one. A neighbor's link may be absent while a source has no route.
     fn add_former_gateways(&self, flows: &mut Flows, inputs: &PinInputs) {
-        if (flows.values()).all(|flow| self.find_host_route(*flow, inputs.resolver).is_some()) {
-            return;
-        }
+        let host = &inputs.resolver.host;
+        let lacks_route =
+            (flows.values()).any(|flow| self.find_host_route(*flow, inputs.resolver).is_none());
+        let is_on_link = |known: &PinPath| {
+            known.path.gateway.is_none()
+                && (lacks_route || known.get_current_path(host).interface_index != 0)
+        };
         for (&address, paths) in &self.paths {
-            if address.is_ipv6()
-                && inputs.is_covered(address)
-                && paths.iter().any(|known| known.path.gateway.is_none())
+            let is_endpoint =
+                (host.interfaces.tunnel_endpoints.values()).any(|other| *other == address);
+            if inputs.is_covered(address)
+                && (is_endpoint || address.is_ipv6() && paths.iter().any(is_on_link))
             {
                 flows.entry(address).or_insert(Flow::new_tcp(address, 0));
             }

@@ -201,6 +201,50 @@ fn protect_former_next_hop_of_route_to_node() {
 
 #[test]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+fn keep_discard_route_that_covers_former_next_hop_without_route() {
+    if !enter_namespace() {
+        return;
+    }
+    let cluster = start_network();
+    run_ip("address add 172.31.0.2/30 dev b0");
+    run_ip("route add 198.51.100.0/24 via 172.31.0.1");
+    let _router = start_local_router(&cluster, "");
+    let gateway = start_local_gateway(&cluster);
+    cluster.retry_json("route add 172.16.0.0/12 --discard");
+    wait_for_kernel_route("172.16.0.0/12", true);
+    run_ip("route replace 198.51.100.0/24 via 10.0.0.7");
+    run_ip("address delete 172.31.0.2/30 dev b0");
+    // A new session looks up the routes first.
+    drop(gateway);
+    let gateway = start_local_gateway(&cluster);
+    export_marker(&cluster, "203.0.113.0/24");
+    assert_eq!(gateway.get_metric("withheld_routes"), Some(0));
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+fn protect_tunnel_endpoint_while_route_to_node_is_absent() {
+    if !enter_namespace() {
+        return;
+    }
+    let cluster = start_network();
+    run_ip("route add default via 10.0.0.7");
+    run_ip("link add overlay up type vxlan id 7 remote 172.20.0.9 dstport 4789");
+    run_ip("address add 172.31.0.2/30 dev overlay");
+    run_ip("route add 198.51.100.0/24 via 172.31.0.1");
+    let _router = start_local_router(&cluster, "");
+    let gateway = start_local_gateway(&cluster);
+    cluster.retry_json("route add 172.20.0.0/24 --discard");
+    wait_for_kernel_route("172.20.0.128/25", true);
+    run_ip("route delete 198.51.100.0/24");
+    drop(gateway);
+    let _gateway = start_local_gateway(&cluster);
+    export_marker(&cluster, "203.0.113.0/24");
+    assert!(!has_kernel_route("172.20.0.0/24"));
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
 fn protect_next_hops_of_nexthop_group_without_compatibility_mode() {
     if !enter_namespace() {
         return;

@@ -454,10 +454,14 @@ fn check_drain_of_route_that_stopped_gateway_holds_back(drain_options: &str) {
     cluster.retry_json(&format!("route add {prefix} --next-hop 10.0.0.51"));
     let _router = start_router(&cluster, 1, &build_routes(&[(prefix, "10.0.0.51", 10)]));
     start_gateway(&cluster, 1, "--import").wait_for_metric("overridden_routes", 1);
-    let drain = cluster.run_command(&format!("route drain 10.0.0.51 {drain_options}"));
+    let exit_code = wait_until("a drain with a quorum", || {
+        let drain = cluster.run_command(&format!("route drain 10.0.0.51 {drain_options}"));
+        assert!(matches!(drain.status.code(), Some(0 | 4 | 8)), "{drain:?}");
+        drain.status.code().filter(|code| *code != 4)
+    });
     let _gateway = start_gateway(&cluster, 1, "--import");
     wait_for_next_hops(&cluster, prefix, "10.0.0.51");
-    assert_eq!(drain.status.code(), Some(8), "the drained next hop returns");
+    assert_eq!(exit_code, 8, "the drained next hop returns");
 }
 
 #[test]

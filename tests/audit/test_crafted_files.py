@@ -1,6 +1,7 @@
 """A crafted backup or archive is refused before its delta takes memory."""
 
 import asyncio
+import itertools
 import struct
 import subprocess
 import sys
@@ -31,17 +32,23 @@ def encode_frame(payload):
     return header + struct.pack("<I", zlib.crc32(header)) + payload
 
 
-def build_delta(repeats_field):
+def build_delta(field_kind):
     """Returns valid host routes that take 420 MiB. Each column is a list of parts."""
     runs, repetitions = range(RECORD_COUNT // 256), [b"\0", b"\1" * (RECORD_COUNT - 1)]
+    field_parts = [NEXT_HOP_FIELD]
+    if field_kind == "repeated":
+        field_parts = [NEXT_HOP_FIELD * 256] * len(runs)
+    elif field_kind == "distinct":
+        start = NEXT_HOP_FIELD[:-3]
+        field_parts = [start + index.to_bytes(3) for index in range(RECORD_COUNT)]
     columns = [
         [b"\0" + b"\3" * 255] * len(runs),
         [b"\x20" * RECORD_COUNT],
         [(run << 8).to_bytes(4) + b"\1" * 255 for run in runs],
         repetitions,
         [b"\3\1\1\1"],
-        [bytes(RECORD_COUNT)] if repeats_field else repetitions,
-        [NEXT_HOP_FIELD * 256] * len(runs) if repeats_field else [NEXT_HOP_FIELD],
+        repetitions if field_kind == "shared" else [bytes(RECORD_COUNT)],
+        field_parts,
         [b"\1" * RECORD_COUNT],
         [bytes(RECORD_COUNT)],
     ]
@@ -85,14 +92,16 @@ def check_refusal(expected_message, *arguments):
     assert expected_message in result.stderr
 
 
-@pytest.mark.parametrize("kind", ["backup", "archive"])
-@pytest.mark.parametrize("repeats_field", [False, True])
-def test_refuse_crafted_delta_in_little_memory(deployment, tmp_path, kind, repeats_field):
+@pytest.mark.parametrize(
+    ("kind", "field_kind"),
+    [*itertools.product(["backup", "archive"], ["shared", "repeated"]), ("backup", "distinct")],
+)
+def test_refuse_crafted_delta_in_little_memory(deployment, tmp_path, kind, field_kind):
     path = min(deployment.directory.glob("archive/segment-*"))
     offset = FILE_HEADER_BYTES + FRAME_HEADER_BYTES + CLUSTER_ID_BYTES
     header, step = path.read_bytes()[:offset], path.read_bytes()[offset + FRAME_HEADER_BYTES + 4 :]
     certificate = step[: CERTIFICATE.size]
-    delta = build_delta(repeats_field)
+    delta, repeats_field = build_delta(field_kind), field_kind == "repeated"
     expected_message = "expected distinct fields" if repeats_field else "the table's root is"
     if kind == "archive":
         frame = encode_frame(struct.pack("<I", 1) + certificate + b"\1" + delta)

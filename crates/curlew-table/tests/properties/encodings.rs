@@ -65,6 +65,25 @@ fn join_large_delta_only_with_its_root() {
 }
 
 #[test]
+fn compute_root_of_delta_whose_records_use_much_earlier_fields() {
+    let delta = Delta::from_iter((0..600_000_u32).map(|index| {
+        let next_hop = IpAddr::from([192, 0, 2, (index / 300_000 + index % 3) as u8]);
+        let entry = Entry {
+            epoch: 1,
+            version: u64::from(index).pow(2) % 400_009,
+            operator_id: 1,
+            route: Route::new(&[next_hop], 0).ok(),
+        };
+        Record::Route(IpAddr::from(index.to_be_bytes()).into(), entry)
+    }));
+    let root = Table::default().join_delta(&delta).get_root();
+    assert_eq!(
+        Table::default().compute_joined_root(&delta.encode()),
+        Ok(root)
+    );
+}
+
+#[test]
 fn refuse_decompression_bombs() {
     let frame = zstd::encode_all(&vec![0; 16 << 20][..], 1).unwrap();
     // Version 1, one record, nine column sizes.

@@ -19,6 +19,6 @@ pub use error::{Error, Result};
 pub use history::{History, HistoryEvent};
 pub use reader::{Archive, Coverage, Gap};
 pub use recorder::{open_writer, record_views};
-pub use revert::{RevertPlan, Selection};
+pub use revert::{RevertPlan, Selection, may_be_undo};
 pub use time::{Time, TimeExpression, parse_duration};
 pub use writer::{ArchiveWriter, ReceivedView};

@@ -453,7 +453,7 @@ fn get_route(table: &Table, prefix: &Prefix) -> Option<Route> {
 /// Whether `revert` or `drain` may have written `entry`. Their version is just above that of `previous`,
 /// or restarts in a later epoch. It may also derive from an entry that is in no archived view: one of
 /// a gap, or an undecided one, which they cancel by writing the route of `previous` again.
-fn may_be_undo(previous: Option<Entry>, entry: Option<&Entry>, follows_gap: bool) -> bool {
+pub fn may_be_undo(previous: Option<Entry>, entry: Option<&Entry>, follows_gap: bool) -> bool {
     let entry = entry.filter(|entry| VersionTag::from_entry(entry) != Some(VersionTag::Imported));
     entry.is_some_and(|entry| {
         let has_base = |version| {

@@ -11,6 +11,7 @@ mod pipeline;
 mod queue_lock;
 mod ranks;
 mod refusal;
+mod refused;
 mod successor;
 mod undecided;
 mod write;
@@ -55,21 +56,36 @@ impl Writer {
     /// Loads the undecided requests of the client's `state_directory`. It uses no network.
     pub fn open(client: Client, key: OperatorKey) -> Result<Self> {
         let records = RecordDirectory::new(client.get_state_directory(), client.get_cluster());
-        let mut undecided = UndecidedRequests::default();
-        for request in records.read_new_requests() {
-            undecided.add_request(request);
-        }
-        Ok(Self {
+        let writer = Self {
             initial_epoch: client.get_cluster().get_epoch(),
             epoch_starts: EpochStarts::default(),
             locks: LockDirectory::new(client.get_state_directory(), client.get_cluster()),
             client,
             key,
             records,
-            undecided: Mutex::new(undecided),
+            undecided: Mutex::default(),
             assigner: OnceLock::new(),
             synchronization_turn: Default::default(),
-        })
+        };
+        for request in writer.records.read_new_requests() {
+            writer.add_recorded_request(request);
+        }
+        Ok(writer)
+    }
+
+    fn add_recorded_request(&self, request: WireRequest) {
+        if self.records.is_refused(request.get_id()) {
+            self.add_refused_request(request);
+        } else {
+            self.undecided.lock().add_request(request);
+        }
+    }
+
+    fn add_refused_request(&self, request: WireRequest) {
+        let obsolete_ids = self.undecided.lock().add_refused_request(request);
+        for id in obsolete_ids {
+            self.records.remove_request(id);
+        }
     }
 
     pub fn get_client(&self) -> &Client {
@@ -125,7 +141,7 @@ impl Writer {
             let assigner = self.get_assigner(issued_at).await?.lock();
             let is_later = |(_, entry)| assigner.is_later_record(&entry, issued_at, now);
             if !iter_entries(&request).all(is_later) {
-                self.undecided.lock().add_request(request);
+                self.add_recorded_request(request);
             }
         }
         Ok(())
@@ -150,6 +166,11 @@ impl Writer {
         });
         entries.sort_unstable();
         entries
+    }
+
+    /// Whether a full table has refused this one of [`Self::find_undecided_entries`].
+    pub fn is_refused_entry(&self, prefix: Prefix, entry: &Entry) -> bool {
+        self.undecided.lock().is_refused(prefix, entry)
     }
 
     /// The sorted prefixes of [`Self::find_undecided_entries`].
@@ -405,7 +426,7 @@ impl Writer {
         };
         match &result {
             Ok(_) => {
-                self.records.remove_request(&request);
+                self.records.remove_request(request.get_id());
                 self.remove_dominated(iter_entries(&request));
             }
             Err(_) if !is_first_submission => {}
@@ -417,9 +438,10 @@ impl Writer {
                     change.route.is_some() && !change.is_imported()
                 };
                 if error.is_full_table() && write.attempt.pending_indexes.iter().any(is_own_route) {
-                    self.undecided.lock().add_request(request);
+                    self.records.mark_refused(request.get_id());
+                    self.add_refused_request(request);
                 } else {
-                    self.records.remove_request(&request);
+                    self.records.remove_request(request.get_id());
                 }
             }
             Err(_) => self.undecided.lock().add_request(request),
@@ -432,7 +454,7 @@ impl Writer {
         let minimum_epoch = self.client.get_cluster().get_file().minimum_request_epoch;
         let requests = (self.undecided.lock()).remove_dominated(certified, minimum_epoch);
         for request in &requests {
-            self.records.remove_request(request);
+            self.records.remove_request(request.get_id());
         }
     }
 }

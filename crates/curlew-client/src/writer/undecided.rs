@@ -1,7 +1,8 @@
 //! The requests that have left a `state_directory` without a receipt.
 //!
 //! Each is one file with the signed bytes, named by the request id. It is durable before the
-//! request is sent, and removed once a certified table dominates it.
+//! request is sent, and removed once a certified table dominates it. A full table's refusal
+//! changes its extension.
 
 use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
@@ -9,12 +10,14 @@ use std::{fs, io};
 
 use curlew_storage::files;
 use curlew_table::{Entry, Prefix, Record};
-use curlew_types::{Cluster, WireRequest};
+use curlew_types::{Cluster, RequestId, WireRequest};
 use parking_lot::Mutex;
 
+use super::refused::RefusedRequests;
 use crate::storage_warning::StorageWarning;
 
 const FILE_EXTENSION: &str = "request";
+const REFUSED_EXTENSION: &str = "refused";
 
 /// The records of all processes that share a `state_directory`.
 pub struct RecordDirectory {
@@ -50,7 +53,10 @@ impl RecordDirectory {
         let result = fs::read_dir(&self.path)
             .and_then(|listing| listing.map(|file| Ok(file?.path())).collect());
         let mut paths: HashSet<_> = self.check_read(result, &self.path).unwrap_or_default();
-        paths.retain(|path: &PathBuf| path.extension().is_some_and(|name| name == FILE_EXTENSION));
+        paths.retain(|path: &PathBuf| {
+            path.extension()
+                .is_some_and(|name| name == FILE_EXTENSION || name == REFUSED_EXTENSION)
+        });
         paths
     }
 
@@ -78,7 +84,7 @@ impl RecordDirectory {
     /// its version still orders the request, as it does between two directories.
     pub async fn add_request(&self, request: &WireRequest) {
         let (directory, bytes) = (self.path.clone(), request.get_bytes().clone());
-        let path = directory.join(get_file_name(request));
+        let path = self.get_path(request.get_id(), FILE_EXTENSION);
         self.known_paths.lock().insert(path.clone());
         let task = tokio::task::spawn_blocking(move || {
             files::create_directory(&directory)?;
@@ -92,8 +98,25 @@ impl RecordDirectory {
     }
 
     /// A file that remains is harmless: a later writer finds its request dominated.
-    pub fn remove_request(&self, request: &WireRequest) {
-        fs::remove_file(self.path.join(get_file_name(request))).ok();
+    pub fn remove_request(&self, id: RequestId) {
+        for extension in [FILE_EXTENSION, REFUSED_EXTENSION] {
+            fs::remove_file(self.get_path(id, extension)).ok();
+        }
+    }
+
+    /// After a failure, the request stays recorded as an ordinary one.
+    pub fn mark_refused(&self, id: RequestId) {
+        let path = self.get_path(id, REFUSED_EXTENSION);
+        self.known_paths.lock().insert(path.clone());
+        fs::rename(self.get_path(id, FILE_EXTENSION), path).ok();
+    }
+
+    pub fn is_refused(&self, id: RequestId) -> bool {
+        self.get_path(id, REFUSED_EXTENSION).exists()
+    }
+
+    fn get_path(&self, id: RequestId, extension: &str) -> PathBuf {
+        self.path.join(format!("{id}.{extension}"))
     }
 }
 
@@ -103,9 +126,24 @@ pub struct UndecidedRequests {
     requests: Vec<WireRequest>,
     /// The highest update of each prefix, until a certified entry is known to dominate it.
     highest_entries: HashMap<Prefix, Entry>,
+    refused: RefusedRequests,
 }
 
 impl UndecidedRequests {
+    /// Forgets and returns the refused requests whose updates others repeat.
+    pub fn add_refused_request(&mut self, request: WireRequest) -> Vec<RequestId> {
+        let obsolete_ids = self.refused.add_request(&request);
+        self.add_request(request);
+        if !obsolete_ids.is_empty() {
+            (self.requests).retain(|request| !obsolete_ids.contains(&request.get_id()));
+        }
+        obsolete_ids
+    }
+
+    pub fn is_refused(&self, prefix: Prefix, entry: &Entry) -> bool {
+        self.refused.contains_update(prefix, entry)
+    }
+
     pub fn add_request(&mut self, request: WireRequest) {
         for (prefix, entry) in iter_entries(&request) {
             if self.highest_entries.get(&prefix) < Some(&entry) {
@@ -132,6 +170,7 @@ impl UndecidedRequests {
         minimum_epoch: u64,
     ) -> Vec<WireRequest> {
         if self.requests.is_empty() {
+            self.refused = RefusedRequests::default();
             return Vec::new();
         }
         let entries = &mut self.highest_entries;
@@ -159,13 +198,9 @@ pub fn iter_entries(request: &WireRequest) -> impl Iterator<Item = (Prefix, Entr
     })
 }
 
-fn get_file_name(request: &WireRequest) -> String {
-    format!("{}.{FILE_EXTENSION}", request.get_id())
-}
-
 fn read_request(path: &Path) -> io::Result<WireRequest> {
     let message = "its hash differs from its name, so delete it";
     (WireRequest::decode(&fs::read(path)?).ok())
-        .filter(|request| path.ends_with(get_file_name(request)))
+        .filter(|request| path.file_stem() == Some(request.get_id().to_string().as_ref()))
         .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, message))
 }

@@ -451,3 +451,36 @@ async fn report_write_of_other_state_directory_that_running_node_decides_late() 
         assert_ne!(get_next_hops(&cluster, octet), json!(["192.0.2.9"]));
     }
 }
+
+#[test]
+fn hold_no_lock_and_report_no_later_drain_after_updates_of_replacement() {
+    let cluster = TestCluster::start("--nodes 4");
+    cluster.retry_json("route add 10.1.0.0/16 --next-hop 192.0.2.9");
+    cluster.write_file(
+        "table.csv",
+        "10.0.0.0/16,192.0.2.1\n10.1.0.0/16,192.0.2.9\n",
+    );
+    // The full pipe keeps the command running after its last read.
+    let (mut reader, mut output) = std::io::pipe().unwrap();
+    let capacity = nix::fcntl::fcntl(&output, nix::fcntl::F_GETPIPE_SZ).unwrap();
+    std::io::Write::write_all(&mut output, &vec![0; capacity as usize]).unwrap();
+    let start_import = || {
+        let mut command = cluster.build_command("route import --replace table.csv");
+        ChildGuard(command.stdout(output.try_clone().unwrap()).spawn().unwrap())
+    };
+    let mut import = start_import();
+    wait_until("the import's update", || {
+        if import.0.try_wait().unwrap().is_some() {
+            import = start_import();
+        }
+        (get_next_hops(&cluster, 0) != json!([])).then_some(())
+    });
+    wait_until("a drain that finds no earlier write", || {
+        let drain = cluster.run_command("route drain 192.0.2.9 --to 192.0.2.2");
+        drain.status.success().then_some(())
+    });
+    drop(output);
+    std::io::copy(&mut reader, &mut std::io::sink()).unwrap();
+    let exit_code = import.0.wait().unwrap().code();
+    assert!(matches!(exit_code, Some(0 | 4 | 9)), "{exit_code:?}");
+}

@@ -66,7 +66,7 @@ pub async fn import_routes(
     let file = arguments.source.read_file()?;
     let earlier_writes =
         (arguments.replace && !arguments.dry_run).then(|| writer.find_earlier_writes());
-    let _queue_lock = (!arguments.dry_run).then(|| writer.lock_queue());
+    let queue_lock = (!arguments.dry_run).then(|| writer.lock_queue());
     // All requests share this time, so a command that starts during a long import outranks it.
     let issued_at = Instant::now();
     let announcement_count = file
@@ -133,6 +133,7 @@ pub async fn import_routes(
     }
 
     let progress = submit_changes(writer, &mut plan.changes, VersionPolicy::Timestamp).await?;
+    drop(queue_lock);
     let (certified_count, superseded_count) = (progress.certified_count, progress.superseded_count);
     let duration = started_at.elapsed();
     let late_prefixes = match replacement {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Context;
+use curlew_archive::may_be_undo;
 use curlew_client::{Client, SUBMIT_TIMEOUT, VersionTag, ViewWatch};
 use curlew_table::{Prefix, Table};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -35,7 +36,8 @@ async fn refresh_view(client: &Client, watch: &mut ViewWatch) -> anyhow::Result<
 }
 
 /// Returns the sorted prefixes that have another route than in `before`, from a write that was
-/// issued before `issued_us`. A gateway's version is no time, so its writes do not count.
+/// issued before `issued_us`. The version of a gateway, `drain` or `revert` is no time, so their
+/// writes do not count.
 pub fn list_late_prefixes(table: &Table, before: &Table, issued_us: u64) -> Vec<Prefix> {
     let mut prefixes = table.list_changed_prefixes(before);
     prefixes.retain(|prefix| {
@@ -43,6 +45,7 @@ pub fn list_late_prefixes(table: &Table, before: &Table, issued_us: u64) -> Vec<
             entry.version < issued_us
                 && VersionTag::from_entry(&entry) != Some(VersionTag::Imported)
                 && entry.route != before.get_entry(prefix).and_then(|entry| entry.route)
+                && !may_be_undo(before.get_entry(prefix), Some(&entry), false)
         })
     });
     prefixes

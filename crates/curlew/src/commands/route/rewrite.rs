@@ -81,6 +81,7 @@ impl Rewrite {
     /// Adds to `routes` what replaces the undecided updates for which `is_selected` holds: the
     /// result of `derive_route`, or without one the route that such an update would replace.
     /// An update above the last selected one is a concurrent write, and wins if it is decided.
+    /// One that a full table has refused is only cancelled.
     pub fn plan_undecided_routes(
         &mut self,
         routes: &mut BTreeMap<Prefix, Option<Route>>,
@@ -94,6 +95,9 @@ impl Rewrite {
             };
             let route = (routes.entry(*prefix)).or_insert_with(|| table.get_entry(prefix)?.route);
             for entry in &entries[..=last_index] {
+                if self.writer.is_refused_entry(*prefix, entry) {
+                    continue;
+                }
                 if is_selected(entry) {
                     // A higher update was meant to cancel this one, so its route stays out.
                     let base = entry

@@ -1,6 +1,6 @@
 //! Reads standard input ahead of the parser, and dates each read.
 
-use std::io::{self, BufRead, Cursor, Read};
+use std::io::{self, BufRead, Cursor, IsTerminal, Read};
 use std::os::fd::AsFd;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -109,7 +109,7 @@ fn read_chunks(
     let (mut input, mut buffer) = (io::stdin().lock(), vec![0; MAX_READ_BYTES]);
     let space = Arc::new(Semaphore::new(MAX_BUFFERED_BYTES));
     let resume_signals = SignalFd::with_flags(&Signal::SIGCONT.into(), SfdFlags::SFD_NONBLOCK)?;
-    let (mut issued_at, mut is_late) = (empty_at, false);
+    let (mut issued_at, mut is_late, is_terminal) = (empty_at, false, input.is_terminal());
     let check_delay = |empty_at: Instant| -> io::Result<bool> {
         Ok(resume_signals.read_signal()?.is_some() || empty_at.elapsed() > MAX_READ_DELAY)
     };
@@ -137,7 +137,11 @@ fn read_chunks(
             latest_issued_at: (is_late && byte_count < buffer.len()).then_some(read_at),
             _queue_lock: writer.lock_queue(),
         };
-        if byte_count < buffer.len() {
+        // A terminal returns one line per read.
+        let has_more = byte_count == buffer.len()
+            || is_terminal
+                && poll(&mut [PollFd::new(input.as_fd(), PollFlags::POLLIN)], 0_u8) != Ok(0);
+        if !has_more {
             (empty_at, is_late) = (started_at, false);
         }
         // The last line needs no line ending.

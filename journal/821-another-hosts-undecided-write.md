@@ -14,6 +14,9 @@
 
 **Cost.** These commands take at least 3.3 s, and `--replace` needs a quorum at its end. Their updates are certified as early as before.
 
+**Its regressions**, found by the reviewer of the writers' fixes (a model). `--replace` kept its queue lock during that wait, and so delayed a `drain`. It also took the version of a later `drain` for an earlier time, and advised a rerun that undid it.
+Versions that may be derived no longer count, so the check misses another host's undecided `drain` or `revert` (`hold_no_lock_and_report_no_later_drain_after_updates_of_replacement`).
+
 **What stays open.** The signed bytes may wait in a paused node, a proxy or a faulty node for any time. No writer can fix that: the command sees the same answers whether or not they exist, and they may name any of 2^128 prefixes, so it cannot write a tombstone for each.
 No node can either: validity depends only on a request's bytes and the cluster file, and an expiry by time would let two honest nodes disagree for ever. Only two things outrank an unknown request. A tombstone collection expires it, and needs the administrators.
 A record that dominates a range, or for `drain` a next hop, would be a new lattice with new proofs for every reader. We did not build that.

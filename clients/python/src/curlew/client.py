@@ -99,7 +99,9 @@ class Client(Session):
                     await self._read_entries_for_write([change.prefix])
                 if reason := self._writer.find_violation(change):
                     raise ValueError(reason)
-            results, index = await self._batcher.submit_item(change, stack.pop_all())
+            results, index = await self._batcher.submit_item(
+                change, stack.pop_all(), lambda: self._writer.compute_call_timeout_s(change)
+            )
         if isinstance(result := results[index], Exception):
             raise result
         return result

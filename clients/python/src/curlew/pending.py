@@ -42,8 +42,8 @@ class PendingChanges:
         # The latest call that has a version, while any call for its prefix is pending.
         self._newest_changes: dict[Prefix, RankedChange] = {}
 
-    def __bool__(self) -> bool:
-        return bool(self._changes_by_end)
+    def __len__(self) -> int:
+        return len(self._changes_by_end)
 
     @contextmanager
     def track_changes(self, changes: Sequence[Change]) -> Iterator[None]:

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field, replace
 
 from grpclib.const import Status
 
+from curlew.batcher import MAX_BATCH_SIZE
 from curlew.certificate import Certificate
 from curlew.clock import Clock, get_monotonic_us
 from curlew.deadline import apply_deadline
@@ -31,6 +32,8 @@ MAX_EPOCH_DELAY_US = 1_500_000
 MAX_CORRECTION_DELAY_US = 3_300_000
 # If no read has shown the epoch this long after a call, all nodes are asked for it.
 EPOCH_POLL_DELAY_S = 0.3
+# A call waits this much longer than its batch, whose error names each node.
+BATCH_ERROR_DELAY_S = 0.1
 
 FreshRead = Callable[[Sequence[Prefix]], Awaitable[tuple[list[Entry | None], Certificate]]]
 
@@ -95,7 +98,7 @@ class Writer:
         self._undecided = UndecidedRequests(path.with_suffix(".undecided"))
         self._epoch_polls: list[asyncio.Task[None]] = []
         self._called_at_us = self._epoch_confirmed_at_us = 0
-        # When the first batch since the last receipt or idle period began.
+        # When the first batch since the last receipt, refusal or idle period began.
         self._waiting_since_us: int | None = None
 
     async def close(self) -> None:
@@ -120,6 +123,16 @@ class Writer:
             route.check_next_hops()
         return Change(normalize_prefix(prefix), route, issued_at_us)
 
+    def compute_call_timeout_s(self, change: Change) -> float:
+        """Returns the remaining time of a call that shares a batch, or waits behind others.
+
+        Only time in which no batch gets a result counts, or a long queue would always fail.
+        """
+        now_us = get_monotonic_us()
+        waited_us = now_us - max(change.issued_at_us, self._waiting_since_us or now_us)
+        deadline_s = self._session.compute_write_deadline_s(min(len(self._pending), MAX_BATCH_SIZE))
+        return deadline_s + BATCH_ERROR_DELAY_S - (now_us + waited_us) / 1e6
+
     def find_violation(self, change: Change | Update) -> str | None:
         operator_id = self._get_key().operator_id
         return self._session.config.cluster.find_violation(operator_id, change.prefix, change.route)
@@ -139,7 +152,8 @@ class Writer:
         # These may be decided, and removed, before the read below returns without them.
         undecided = self._undecided.find_entries(prefixes)
         started_at_us = get_monotonic_us()
-        deadline_s = self._compute_deadline_s(changes)
+        self._waiting_since_us = self._waiting_since_us or started_at_us
+        deadline_s = self._session.compute_write_deadline_s(len(changes))
         with apply_deadline(deadline_s):
             pairs = zip(prefixes, await self._read_entries(list(prefixes)), strict=True)
             read_at_us = get_monotonic_us()
@@ -209,9 +223,12 @@ class Writer:
         except RequestError as error:
             if not self._is_refusal(error):
                 raise
+            self._waiting_since_us = None
             proven = await self._read_outcomes(request)
             if proven or not self._may_be_admitted(request, error):
                 self._undecided.remove_request(request)
+            elif error.count_refusals() >= len(error.errors_by_node.keys() - error.unreached_nodes):
+                self._undecided.mark_refused(request)
             if proven is None:
                 raise
             return proven
@@ -462,14 +479,6 @@ class Writer:
             reason = f"{change.prefix} may predate minimum_request_epoch {minimum_epoch}"
             raise RequestError({}, f"nothing was signed: the change of {reason}")
         return epoch, version
-
-    def _compute_deadline_s(self, changes: Sequence[Change]) -> float:
-        """The wait behind other batches counts only while none of them gets a receipt."""
-        now_us = get_monotonic_us()
-        self._waiting_since_us = self._waiting_since_us or now_us
-        issued_at_us = min((change.issued_at_us for change in changes), default=now_us)
-        waited_s = (now_us - max(issued_at_us, self._waiting_since_us)) / 1e6
-        return self._session.compute_write_deadline_s(len(changes)) - waited_s
 
     async def _poll_epochs(self) -> None:
         """A call must learn its epoch in time, also while it waits behind a slow one."""

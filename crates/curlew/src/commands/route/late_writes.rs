@@ -45,7 +45,7 @@ pub fn list_late_prefixes(table: &Table, before: &Table, issued_us: u64) -> Vec<
             entry.version < issued_us
                 && VersionTag::from_entry(&entry) != Some(VersionTag::Imported)
                 && entry.route != before.get_entry(prefix).and_then(|entry| entry.route)
-                && !may_be_undo(before.get_entry(prefix), Some(&entry), false)
+                && !may_be_undo(before.get_entry(prefix).as_ref(), Some(&entry), false)
         })
     });
     prefixes

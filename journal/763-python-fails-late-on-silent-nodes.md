@@ -5,12 +5,12 @@
 **Cause.** `timeout_s` bounded the call to each node, and nothing bounded the write.
 
 **Fix.** The read, the clock and the first submission share one deadline of 3.3 s, plus 0.5 ms per change. It shortens each call to a node, so the error still lists every node, and a refusal by f + 1 still counts.
-The wait behind other batches counts only while none gets a receipt, or a long queue would fail on a healthy cluster. If a batch cannot read, the queued calls fail with it.
+A batched call also has its own deadline. Its wait counts only while no batch gets a result, or a long queue would fail on a healthy cluster.
 
-In simulated time, with silent nodes at each of four steps, the slowest of three calls failed after 9.2 to 22.6 s before, and after 3.3 s now.
+In simulated time, with silent nodes at each of four steps, the slowest of three calls failed after 9.2 to 22.6 s before, and after at most 3.5 s now.
 
-**What failed.** With a deadline from the start of each batch, a queued call took 4.0 s.
+**What failed.** With a deadline from the start of each batch, a queued call took 4.0 s. With the deadline of a batch's oldest call, the reviewer (a model) saw a later call fail after 0.03 s.
 
-**Cost.** A write that needs over 3.3 s now fails, as on the command line, unless the client has a larger `timeout_s`.
+**Cost.** A write that needs over 3.3 s now fails, as on the command line, unless the client has a larger `timeout_s`. That includes the client's own processor time: the reviewer once saw 300 concurrent `submit_changes` calls fail together on an overloaded host, which had taken 6.9 s before.
 
 **Test.** `test_write_to_silent_nodes_fails_within_promised_time`. It used the wall clock, and now runs on an event loop that advances its time instead of waiting.

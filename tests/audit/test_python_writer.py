@@ -6,18 +6,20 @@ import fcntl
 import itertools
 import os
 import selectors
+import signal
 import socket
 import time
 from contextlib import closing, suppress
 from dataclasses import replace
 from ipaddress import ip_address, ip_network
+from pathlib import Path
 
 import pytest
 from grpclib import GRPCError, Status
 
 from audit.deployment import Deployment, run_successfully
 from audit.faulty_proxy import run_proxy
-from audit.processes import TIMEOUT_S, run_curlew, wait_until
+from audit.processes import TIMEOUT_S, kill_process, run_curlew, start_curlew, wait_until
 from audit.test_api import ROUTE, retry_write
 from audit.test_python_client import run_in_event_loop, write_routes
 from curlew import Client, ClientConfig, RequestError, Route
@@ -383,6 +385,17 @@ async def test_full_table_proves_absence_of_withdrawn_prefix(config):
         outcomes = [getattr(result, "outcome", type(result)) for result in results]
         assert outcomes == [RequestError, RequestError, "applied", RequestError, "applied"]
 
+        records = set()
+        while len(records) < 2:
+            with pytest.raises(RequestError):
+                await client.submit_changes({refused: Route(discard=True)})
+            paths = config.state_directory.glob("*.undecided/*.refused")
+            repetitions = [
+                path for path in paths if Request.load(path).updates[0].route == Route(discard=True)
+            ]
+            assert len(repetitions) <= 1
+            records.update(repetitions)
+
         submit_request, is_refused = client.submit_request, asyncio.Event()
 
         async def submit_withdrawal_first(request):
@@ -601,7 +614,7 @@ def test_write_to_silent_nodes_fails_within_promised_time(config, monkeypatch, s
         started_s = time.monotonic()
         with pytest.raises(RequestError) as error:
             await write()
-        assert len(error.value.errors_by_node) == len(config.node_addresses)
+        assert delay_s or len(error.value.errors_by_node) == len(config.node_addresses)
         return time.monotonic() - started_s
 
     async def measure_failures(addresses):
@@ -610,6 +623,7 @@ def test_write_to_silent_nodes_fails_within_promised_time(config, monkeypatch, s
                 measure_failure(lambda: client.submit_changes({prefix: ROUTE}), 0),
                 measure_failure(lambda: client.submit_change(prefix, ROUTE), 0),
                 measure_failure(lambda: client.submit_change(prefix, None), 0.9),
+                measure_failure(lambda: client.submit_change(prefix, None), 3.0),
             )
 
     with (
@@ -617,7 +631,8 @@ def test_write_to_silent_nodes_fails_within_promised_time(config, monkeypatch, s
         closing(asyncio.SelectorEventLoop(selector)) as loop,
     ):
         addresses = [f"127.0.0.1:{listener.getsockname()[1]}"] * len(config.node_addresses)
-        assert max(loop.run_until_complete(measure_failures(addresses))) <= 3.5
+        for duration_s in loop.run_until_complete(measure_failures(addresses)):
+            assert 3.2 <= duration_s <= 3.5
 
 
 @run_in_event_loop
@@ -689,3 +704,35 @@ async def test_drain_skips_only_route_with_impossible_next_hop(deployment, confi
         await wait_until("the drain", run_drain)
         entries = (await retry_write(lambda: client.get_entries(prefixes, fresh=True))).value
     assert [drained in entry.route.next_hops for entry in entries] == [False, True]
+
+
+@run_in_event_loop
+async def test_waiting_lines_of_terminal_outrank_no_later_command(deployment, config):
+    async with Client(config, TIMEOUT_S) as client:
+        entries = dict((await retry_write(client.read_table)).value.iter_entries())
+    prefixes = list(itertools.islice(itertools.chain(entries, PREFIXES), 2))
+    terminal, stream_input = os.openpty()
+    options = ("--config", deployment.config_path)
+    stream = await start_curlew("route", "stream", *options, stdin=stream_input)
+
+    def is_stopped():
+        paths = Path(f"/proc/{stream.pid}/task").glob("*/status")
+        with suppress(OSError):
+            return all("T (stopped)" in path.read_text() for path in paths)
+
+    try:
+        os.write(terminal, b"{}\n")
+        assert b"invalid_input" in await stream.stdout.readline()
+        stream.send_signal(signal.SIGSTOP)
+        await wait_until("the stop of all threads", is_stopped)
+        for prefix in prefixes:
+            os.write(terminal, f'{{"prefix": "{prefix}", "next_hops": ["192.0.2.1"]}}\n'.encode())
+        async with Client(config, TIMEOUT_S) as client:
+            await write_routes(client, dict.fromkeys(prefixes))
+        stream.send_signal(signal.SIGCONT)
+        for _ in prefixes:
+            assert b"keeps another write" in await stream.stdout.readline()
+    finally:
+        await kill_process(stream)
+        os.close(terminal)
+        os.close(stream_input)

@@ -475,7 +475,7 @@ fn get_route(table: &Table, prefix: &Prefix) -> Option<Route> {
 
 /// Whether `entry` may have the version of a `revert` or `drain`: just above that of `previous`, or of
 /// an entry that a gap hides, or restarted in a later epoch.
-fn may_be_undo(previous: Option<&Entry>, entry: Option<&Entry>, follows_gap: bool) -> bool {
+pub fn may_be_undo(previous: Option<&Entry>, entry: Option<&Entry>, follows_gap: bool) -> bool {
     let entry = entry.filter(|entry| VersionTag::from_entry(entry) != Some(VersionTag::Imported));
     entry.is_some_and(|entry| {
         let has_base = |version| {

@@ -14,6 +14,8 @@ Result = TypeVar("Result")
 
 MAX_BATCH_SIZE = 1000
 MAX_CONCURRENT_BATCH_COUNT = 8
+# A shorter wait may end before the clock has advanced.
+MIN_TIMEOUT_S = 0.001
 
 
 class Batcher(Generic[Item, Prepared, Result]):
@@ -33,17 +35,27 @@ class Batcher(Generic[Item, Prepared, Result]):
         self._prepare_lock = asyncio.Lock()
         self._workers: list[asyncio.Task[None]] = []
 
-    async def submit_item(self, item: Item, resources: ExitStack) -> tuple[Result, int]:
+    async def submit_item(
+        self, item: Item, resources: ExitStack, get_timeout_s: Callable[[], float]
+    ) -> tuple[Result, int]:
         """Returns the result of the batch, and the index of `item` in it.
 
-        `resources` is closed at the end of the batch, which goes on if the caller is cancelled.
+        `resources` is closed at the end of the batch, which goes on if the caller is cancelled,
+        or gets `RequestError` because `get_timeout_s` has reached 0.
         """
         future: asyncio.Future[tuple[Result, int]] = asyncio.get_running_loop().create_future()
         self._queue.append((item, future, resources))
         self._workers = [worker for worker in self._workers if not worker.done()]
         if len(self._workers) < MAX_CONCURRENT_BATCH_COUNT:
             self._workers.append(asyncio.create_task(self._run_worker()))
-        return await future
+        try:
+            while not future.done():
+                if (timeout_s := get_timeout_s()) <= 0:
+                    raise RequestError({}, "the write has no receipt at its deadline")
+                await asyncio.wait([future], timeout=max(timeout_s, MIN_TIMEOUT_S))
+            return future.result()
+        finally:
+            future.cancel()
 
     async def close(self) -> None:
         while self._queue:
@@ -71,15 +83,7 @@ class Batcher(Generic[Item, Prepared, Result]):
                         futures.append(future)
                 if not items:
                     return
-                try:
-                    prepared = await self._prepare(items)
-                except RequestError:
-                    # Otherwise each queued batch would wait for the same nodes again.
-                    while self._queue:
-                        _, future, resources = self._queue.popleft()
-                        batch_resources.enter_context(resources)
-                        futures.append(future)
-                    raise
+                prepared = await self._prepare(items)
             result = await self._submit(prepared)
             for index, future in enumerate(futures):
                 if not future.done():

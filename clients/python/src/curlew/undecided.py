@@ -10,6 +10,14 @@ from curlew.state import create_file, warn_of_storage_error
 from curlew.table import Entry, Prefix
 
 
+def _remove_repetitions(new: dict[Prefix, Entry], old: dict[Prefix, Entry]) -> None:
+    """Of two entries that differ at most in their rank, removes the lower or else the new one."""
+    for prefix in new.keys() & old.keys():
+        entry, other = new[prefix], old[prefix]
+        if (entry.operator_id, entry.route) == (other.operator_id, other.route):
+            del (old if other.encode() < entry.encode() else new)[prefix]
+
+
 class UndecidedRequests:
     """Each is one file with the signed bytes, from before it is sent until a view dominates it."""
 
@@ -24,7 +32,7 @@ class UndecidedRequests:
         """Returns the undecided updates of `prefixes`, of any process."""
         paths, consequence = set(self._own_paths), "a recorded write may still be decided"
         with warn_of_storage_error(consequence):
-            paths.update(self._directory.glob("*.request"))
+            paths.update(self._directory.glob("*.request"), self._directory.glob("*.refused"))
         for path in self._entries.keys() - paths:
             del self._entries[path]
         for path in paths - self._entries.keys():
@@ -47,6 +55,24 @@ class UndecidedRequests:
 
     def remove_request(self, request: Request) -> None:
         self._remove_file(self._get_path(request))
+        self._remove_file(self._get_path(request).with_suffix(".refused"))
+
+    def mark_refused(self, request: Request) -> None:
+        """Records a full table's refusal. Of equal refused routes, only the highest is kept."""
+        path, entries = self._get_path(request), request.build_entries()
+        refused_path = path.with_suffix(".refused")
+        with suppress(OSError):
+            path.rename(refused_path)
+            self._remove_file(path)
+            self._own_paths.add(refused_path)
+            self._entries[refused_path] = entries
+            for other_path, others in list(self._entries.items()):
+                if other_path.suffix == ".refused" and other_path != refused_path:
+                    _remove_repetitions(entries, others)
+                    if not others:
+                        self._remove_file(other_path)
+            if not entries:
+                self._remove_file(refused_path)
 
     def remove_dominated(self, certified: Mapping[Prefix, Entry], minimum_epoch: int) -> None:
         for path, entries in list(self._entries.items()):

@@ -7,6 +7,7 @@
 **Fix.** Global IPv6 gateways get pins too. A covered IPv6 neighbor keeps the pin that it had while its link exists or a source has no route, also across a reboot. The file `pins` already holds it, so its format is unchanged.
 
 The first form kept it only while a source had no route. The reviewer of these fixes (a model) showed that any default route defeated that (`keep_pins_of_former_path_while_default_route_covers_sources`).
+The second form still failed that script: while the link was down, the default route's path replaced the remembered one on the link. That one is now kept.
 
 **Cost.** A former gateway or source on a link keeps its pin for as long as a route covers that address.
 

@@ -186,6 +186,12 @@ async fn keep_pins_of_former_path_while_default_route_covers_sources() {
     for address in ["203.0.113.9", "fd01::1"] {
         assert!(pinned.contains(&address.parse().unwrap()), "{pinned:?}");
     }
+
+    run_ip("link set w0 down");
+    wait_for_kernel("fd01::1", "fd00::1").await;
+    run_commands(&["link set w0 up", "address add fd01::100/64 dev w0 nodad"]);
+    wait_until(async || (run_ip("-6 route show fd01::1").iter()).any(|pin| pin["dev"] == "w0"))
+        .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

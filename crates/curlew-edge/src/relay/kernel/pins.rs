@@ -287,7 +287,11 @@ impl Pins {
         );
         let certified = inputs.iter_certified_paths(address);
         if let Some(path) = host_path.filter(|path| inputs.is_working(path)) {
-            *paths = [PinPath::new(path, host)].into();
+            // While its link is down, an IPv6 neighbor must stay known as one.
+            paths.retain(|known| {
+                address.is_ipv6() && known.path.gateway.is_none() && path.gateway.is_some()
+            });
+            paths.push_front(PinPath::new(path, host));
             // A gateway may answer neighbor requests, and yet forward nothing.
             if self.is_in_trial && path.gateway.is_some() && inputs.is_unreachable(address) {
                 let others = certified

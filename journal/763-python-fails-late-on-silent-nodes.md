@@ -10,7 +10,8 @@ A batched call also has its own deadline. Its wait counts only while no batch ge
 In simulated time, with silent nodes at each of four steps, the slowest of three calls failed after 9.2 to 22.6 s before, and after at most 3.5 s now.
 
 **What failed.** With a deadline from the start of each batch, a queued call took 4.0 s. With the deadline of a batch's oldest call, the reviewer (a model) saw a later call fail after 0.03 s.
+The reviewer also saw 800 concurrent `submit_changes` calls share the processor, and all expire together. At most 64 now run at once, and the others wait like batched calls (`test_concurrent_writes_outlast_timeout_while_others_get_receipts`).
 
-**Cost.** A write that needs over 3.3 s now fails, as on the command line, unless the client has a larger `timeout_s`. That includes the client's own processor time: the reviewer once saw 300 concurrent `submit_changes` calls fail together on an overloaded host, which had taken 6.9 s before.
+**Cost.** A write that needs over 3.3 s now fails, as on the command line, unless the client has a larger `timeout_s`. In an outage, a queued `submit_changes` call that starts just before its own deadline fails after up to twice that time.
 
 **Test.** `test_write_to_silent_nodes_fails_within_promised_time`. It used the wall clock, and now runs on an event loop that advances its time instead of waiting.

@@ -15,7 +15,7 @@ The line fails because its order is unknown. A pipe has no timestamps, so "line,
 **What failed.** We first dated every line at the last check of the input, every 2 ms. By reading, that lets a line lose to a write that was issued just before it, which `test_table_follows_order_of_issue` does on purpose.
 Hence the threshold. The next version had no second signature, so an earlier undecided write silently undid a late line.
 Its test then showed an older mistake: of two changes of a prefix in one request, the applied one counted as superseded, and was never signed again, not even after an epoch change.
-The reviewer (a model) found that only the first waiting line of a terminal was late, since a terminal returns one line per read (`test_waiting_lines_of_terminal_outrank_no_later_command`).
+The reviewer (a model) found that only the first waiting line of a terminal was late, since a terminal returns one line per read (`test_waiting_lines_of_terminal_outrank_no_later_command`). A late line also outranked a version from the future, which may be such a command's. It now fails (`fail_unread_line_above_future_version`).
 
 **Cost.** Up to 64 MiB of memory, a producer that blocks later, 50 wakeups per second while idle, and two requests for a late line.
 

@@ -25,9 +25,12 @@ from audit.test_python_client import run_in_event_loop, write_routes
 from curlew import Client, ClientConfig, RequestError, Route
 from curlew.certificate import Height
 from curlew.clock import Clock, get_monotonic_us
+from curlew.deadline import limit_timeout
 from curlew.pool import cancel_tasks
 from curlew.request import Request, Update
 from curlew.state import HeightRecord
+from curlew.undecided import UndecidedRequests
+from curlew.writer import Writer
 
 pytestmark = pytest.mark.xdist_group("second_worker")
 
@@ -633,6 +636,37 @@ def test_write_to_silent_nodes_fails_within_promised_time(config, monkeypatch, s
         addresses = [f"127.0.0.1:{listener.getsockname()[1]}"] * len(config.node_addresses)
         for duration_s in loop.run_until_complete(measure_failures(addresses)):
             assert 3.2 <= duration_s <= 3.5
+
+
+def test_concurrent_writes_outlast_timeout_while_others_get_receipts(config, monkeypatch):
+    selector = SimulatedTimeSelector()
+    monkeypatch.setattr(time, "monotonic", lambda: selector.time_s)
+    monkeypatch.setattr(time, "monotonic_ns", lambda: int(selector.time_s * 1e9))
+    monkeypatch.setattr(Clock, "synchronize", lambda _: asyncio.sleep(0))
+    monkeypatch.setattr(UndecidedRequests, "add_request", lambda *_: asyncio.sleep(0))
+    monkeypatch.setattr(Writer, "_find_outdated_updates", lambda *_: [])
+    monkeypatch.setattr(Writer, "_outrank_future_versions", lambda *_: {})
+
+    async def use_processor():
+        selector.time_s += 0.01
+        await asyncio.sleep(0.1)
+        if limit_timeout(1) <= 0:
+            raise RequestError({})
+
+    async def read_entries(_, prefixes):
+        await use_processor()
+        return [None] * len(prefixes)
+
+    monkeypatch.setattr(Client, "_read_entries_for_write", read_entries)
+    monkeypatch.setattr(Client, "submit_request", lambda *_: use_processor())
+
+    async def submit_writes():
+        async with Client(config) as client:
+            prefix = next(PREFIXES)
+            await asyncio.gather(*(client.submit_changes({prefix: ROUTE}) for _ in range(800)))
+
+    with closing(asyncio.SelectorEventLoop(selector)) as loop:
+        loop.run_until_complete(submit_writes())
 
 
 @run_in_event_loop

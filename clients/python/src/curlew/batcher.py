@@ -18,6 +18,20 @@ MAX_CONCURRENT_BATCH_COUNT = 8
 MIN_TIMEOUT_S = 0.001
 
 
+async def wait_for_result(
+    future: asyncio.Future[Result], get_timeout_s: Callable[[], float]
+) -> Result:
+    """Cancels `future` and raises `RequestError` once `get_timeout_s` has reached 0."""
+    try:
+        while not future.done():
+            if (timeout_s := get_timeout_s()) <= 0:
+                raise RequestError({}, "the write has no receipt at its deadline")
+            await asyncio.wait([future], timeout=max(timeout_s, MIN_TIMEOUT_S))
+        return future.result()
+    finally:
+        future.cancel()
+
+
 class Batcher(Generic[Item, Prepared, Result]):
     """Runs `prepare` for one batch at a time, in the order of the items, and `submit` concurrently.
 
@@ -48,14 +62,7 @@ class Batcher(Generic[Item, Prepared, Result]):
         self._workers = [worker for worker in self._workers if not worker.done()]
         if len(self._workers) < MAX_CONCURRENT_BATCH_COUNT:
             self._workers.append(asyncio.create_task(self._run_worker()))
-        try:
-            while not future.done():
-                if (timeout_s := get_timeout_s()) <= 0:
-                    raise RequestError({}, "the write has no receipt at its deadline")
-                await asyncio.wait([future], timeout=max(timeout_s, MIN_TIMEOUT_S))
-            return future.result()
-        finally:
-            future.cancel()
+        return await wait_for_result(future, get_timeout_s)
 
     async def close(self) -> None:
         while self._queue:

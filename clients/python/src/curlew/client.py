@@ -7,7 +7,7 @@ from contextlib import ExitStack, aclosing
 from dataclasses import dataclass
 from typing import Generic, Self
 
-from curlew.batcher import Batcher
+from curlew.batcher import Batcher, wait_for_result
 from curlew.certificate import Certificate, Height
 from curlew.clock import get_monotonic_us
 from curlew.config import ClientConfig
@@ -30,6 +30,8 @@ from curlew.writer import ChangeResult, Commit, Writer
 MAX_PROOF_SIZE_PER_KEY = 32 << 10
 # A larger proof is verified in a thread, so that one node's reply cannot stall other calls.
 MAX_INLINE_PROOF_SIZE = 256 << 10
+# More calls of `submit_changes` wait. They would share the processor, and all reach their deadline.
+MAX_CONCURRENT_WRITE_COUNT = 64
 
 
 @dataclass(frozen=True)
@@ -62,6 +64,7 @@ class Client(Session):
             self, self._read_entries_for_write, self._read_fresh_entries, self._submit_own_request
         )
         self._batcher = Batcher(self._writer.sign_batch, self._writer.commit_batch)
+        self._write_permits = asyncio.Semaphore(MAX_CONCURRENT_WRITE_COUNT)
         self._followers: set[Follower] = set()
 
     async def __aenter__(self) -> Self:
@@ -82,7 +85,13 @@ class Client(Session):
         issued_at_us, writer = get_monotonic_us(), self._writer
         issued = [writer.build_change(*change, issued_at_us) for change in changes.items()]
         with writer.track_call(issued):
-            return await writer.commit_atomically(await writer.sign_changes(issued))
+            permit = asyncio.create_task(self._write_permits.acquire())
+            try:
+                await wait_for_result(permit, lambda: writer.compute_call_timeout_s(issued_at_us))
+                return await writer.commit_atomically(await writer.sign_changes(issued))
+            finally:
+                if permit.done() and not permit.cancelled():
+                    self._write_permits.release()
 
     async def submit_change(self, prefix: Prefix, route: Route | None) -> ChangeResult:
         """Commits one change, in one signed request with those of concurrent calls.
@@ -100,7 +109,9 @@ class Client(Session):
                 if reason := self._writer.find_violation(change):
                     raise ValueError(reason)
             results, index = await self._batcher.submit_item(
-                change, stack.pop_all(), lambda: self._writer.compute_call_timeout_s(change)
+                change,
+                stack.pop_all(),
+                lambda: self._writer.compute_call_timeout_s(change.issued_at_us),
             )
         if isinstance(result := results[index], Exception):
             raise result

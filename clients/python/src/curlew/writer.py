@@ -123,13 +123,13 @@ class Writer:
             route.check_next_hops()
         return Change(normalize_prefix(prefix), route, issued_at_us)
 
-    def compute_call_timeout_s(self, change: Change) -> float:
+    def compute_call_timeout_s(self, issued_at_us: int) -> float:
         """Returns the remaining time of a call that shares a batch, or waits behind others.
 
         Only time in which no batch gets a result counts, or a long queue would always fail.
         """
         now_us = get_monotonic_us()
-        waited_us = now_us - max(change.issued_at_us, self._waiting_since_us or now_us)
+        waited_us = now_us - max(issued_at_us, self._waiting_since_us or now_us)
         deadline_s = self._session.compute_write_deadline_s(min(len(self._pending), MAX_BATCH_SIZE))
         return deadline_s + BATCH_ERROR_DELAY_S - (now_us + waited_us) / 1e6
 

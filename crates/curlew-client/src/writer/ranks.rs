@@ -303,6 +303,7 @@ impl RankAssigner {
                 version = rank.version;
             }
             Some(entry) if self.is_issued_between(entry, change.issued_at, now) => return None,
+            Some(_) if change.latest_issued_at.is_some() => return None,
             // Its time is unknown. Unless this change has waited, it cannot be a later command's.
             Some(entry)
                 if entry.version > now_us && now <= change.get_ready_at() + SUBMIT_TIMEOUT =>

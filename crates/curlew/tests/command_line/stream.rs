@@ -301,6 +301,20 @@ async fn cancel_undecided_write_with_unread_line() {
     assert_eq!(get_next_hops(&cluster, 1), json!([]));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn fail_unread_line_above_future_version() {
+    let cluster = TestCluster::start("--nodes 4");
+    let request = sign_route(&cluster, 1, "192.0.2.9", Duration::from_secs(3600));
+    deliver_requests(&cluster, [request]).await;
+    let mut stream = Stream::start(&cluster);
+    stream.suspend_process();
+    stream.send_lines(&[(1, true)]);
+    cluster.retry_json("route withdraw 10.1.0.0/16");
+    stream.send_signal(Signal::SIGCONT);
+    assert_eq!(stream.read_results(1), ["other"]);
+    assert_eq!(get_next_hops(&cluster, 1), json!([]));
+}
+
 #[test]
 fn order_line_behind_full_queue_before_later_command() {
     let cluster = TestCluster::start("--nodes 4");
@@ -315,6 +329,8 @@ fn order_line_behind_full_queue_before_later_command() {
     let input = stream.process.0.stdin.as_mut().unwrap();
     input.write_all("x\n".repeat(25_000).as_bytes()).unwrap();
     stream.send_lines(&[(1, true)]);
+    // After this time the line has been read, or its read is late.
+    sleep(Duration::from_millis(600));
     cluster.retry_json("route withdraw 10.1.0.0/16 --node 1");
     cluster.run_testnet("heal");
     stream.read_results(25_013);

@@ -84,11 +84,12 @@ impl ResultQueue {
                     }
                     let part = results.next().expect("each valid line has a result")?;
                     let unread_duration = arrival.latest_issued_at.unwrap_or(arrival.issued_at) - arrival.issued_at;
+                    // A version from the future says nothing about the time of its write.
                     let is_order_unknown = is_last
                         && part.get_outcomes()[0] == Outcome::Superseded
                         && !unread_duration.is_zero()
                         && (superseding_delays.get(&prefix))
-                            .is_some_and(|delay| *delay < unread_duration);
+                            .is_some_and(|delay| !(unread_duration..arrival.issued_at.elapsed()).contains(delay));
                     ensure!(
                         !is_order_unknown,
                         "{prefix} keeps another write, which may be earlier or later than this line: \

@@ -7,11 +7,13 @@ use curlew_types::{OperatorId, RequestId, WireRequest};
 
 use super::undecided::iter_entries;
 
+type UnrankedUpdate = (Prefix, OperatorId, Option<Route>);
+
 /// Of the updates that differ only in their rank, only the highest needs its record.
 #[derive(Default)]
 pub struct RefusedRequests {
     /// The epoch, the version and the request of each such update.
-    highest: HashMap<(Prefix, OperatorId, Option<Route>), ((u64, u64), RequestId)>,
+    highest: HashMap<UnrankedUpdate, ((u64, u64), RequestId)>,
     /// The number of items of `highest` that name each request.
     update_counts: HashMap<RequestId, usize>,
 }

@@ -8,6 +8,7 @@
 
 The first form kept it only while a source had no route. The reviewer of these fixes (a model) showed that any default route defeated that (`keep_pins_of_former_path_while_default_route_covers_sources`).
 The second form still failed that script: while the link was down, the default route's path replaced the remembered one on the link. That one is now kept.
+A regression: while its link was down, the gateway was pinned through another link, and that pin outranked the returning subnet. It now has no pin in that time.
 
 **Cost.** A former gateway or source on a link keeps its pin for as long as a route covers that address.
 

@@ -188,7 +188,7 @@ async fn keep_pins_of_former_path_while_default_route_covers_sources() {
     }
 
     run_ip("link set w0 down");
-    wait_for_kernel("fd01::1", "fd00::1").await;
+    wait_for_kernel("fd01::1", "discard").await;
     run_commands(&["link set w0 up", "address add fd01::100/64 dev w0 nodad"]);
     wait_until(async || (run_ip("-6 route show fd01::1").iter()).any(|pin| pin["dev"] == "w0"))
         .await;
@@ -385,6 +385,30 @@ async fn try_certified_path_while_host_path_delivers_no_view() {
         .await;
         // No connection to this node has failed.
         assert_eq!(get_kernel_gateway("198.51.100.1"), "10.0.0.1");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn try_certified_path_through_first_gateway_of_multipath_pin() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    router.config.follower.upstream_relays = vec!["198.51.100.7:1".into()];
+    run_commands(&[
+        "route add default nexthop via 10.0.0.1 nexthop via 10.0.1.9",
+        "neighbor add 10.0.0.1 lladdr 02:00:00:00:00:01 dev v0",
+        "neighbor add 10.0.1.9 lladdr 02:00:00:00:00:02 dev w0",
+    ]);
+    router.publish_routes(&["198.51.100.0/24 10.0.0.1"]);
+    let _relay = router.start_relay().await;
+    for gateway in [Value::Null, json!("10.0.0.1")] {
+        wait_until(async || {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            (run_ip("route show 198.51.100.7").iter()).any(|pin| pin["gateway"] == gateway)
+        })
+        .await;
     }
 }
 

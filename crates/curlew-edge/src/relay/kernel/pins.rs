@@ -119,11 +119,14 @@ impl Pins {
             }
         }
         let mut flows = self.add_gateways(self.list_source_flows(inputs.sources), inputs.resolver);
-        self.add_former_gateways(&mut flows, inputs);
+        let absent_neighbors = self.add_former_gateways(&mut flows, inputs);
         flows.retain(|_, flow| self.needs_pin(*flow, inputs));
         // Before the first view it is unknown which addresses are covered.
-        self.paths
-            .retain(|address, _| inputs.table.is_none() || flows.contains_key(address));
+        self.paths.retain(|address, _| {
+            inputs.table.is_none()
+                || flows.contains_key(address)
+                || absent_neighbors.contains(address)
+        });
         for (&address, &flow) in &flows {
             routes
                 .extend((self.select_action(flow, inputs)).map(|action| (address.into(), action)));
@@ -167,7 +170,9 @@ impl Pins {
 
     /// Keeps the covered IPv6 neighbors and tunnel endpoints that have had a pin, since a source's
     /// route may return through one. A neighbor's link may be absent while a source has no route.
-    fn add_former_gateways(&self, flows: &mut Flows, inputs: &PinInputs) {
+    /// Returns the neighbors that are on no link now. A pin through another would outrank their subnet.
+    fn add_former_gateways(&self, flows: &mut Flows, inputs: &PinInputs) -> Vec<IpAddr> {
+        let mut absent_neighbors = Vec::new();
         let host = &inputs.resolver.host;
         let lacks_route =
             (flows.values()).any(|flow| self.find_host_route(*flow, inputs.resolver).is_none());
@@ -181,9 +186,17 @@ impl Pins {
             if inputs.is_covered(address)
                 && (is_endpoint || address.is_ipv6() && paths.iter().any(is_on_link))
             {
-                flows.entry(address).or_insert(Flow::new_tcp(address, 0));
+                let flow = Flow::new_tcp(address, 0);
+                let path =
+                    (self.find_host_route(flow, inputs.resolver)).and_then(HostMatch::get_path);
+                if is_endpoint || path.is_some_and(|path| path.gateway.is_none()) {
+                    flows.entry(address).or_insert(flow);
+                } else {
+                    absent_neighbors.push(address);
+                }
             }
         }
+        absent_neighbors
     }
 
     /// An endpoint may itself be behind a tunnel.
@@ -235,8 +248,10 @@ impl Pins {
         let host_route = self.find_host_route(flow, inputs.resolver);
         if !host_route.is_some_and(delivers_without_path) {
             let host_path = host_route.and_then(HostMatch::get_path);
-            let path = self.select_path(flow.address, host_path, inputs)?;
-            if Some(path) != host_path {
+            let is_multipath =
+                host_route.is_some_and(|route| inputs.resolver.host.list_paths(route).len() > 1);
+            let path = self.select_path(flow.address, host_path, is_multipath, inputs)?;
+            if Some(path) != host_path || self.trial_paths.contains_key(&flow.address) {
                 return Some(Action::Forward(Arc::new(path)));
             }
         }
@@ -279,6 +294,7 @@ impl Pins {
         &mut self,
         address: IpAddr,
         host_path: Option<ForwardingPath>,
+        is_multipath: bool,
         inputs: &PinInputs,
     ) -> Option<ForwardingPath> {
         let (paths, host) = (
@@ -294,8 +310,9 @@ impl Pins {
             paths.push_front(PinPath::new(path, host));
             // A gateway may answer neighbor requests, and yet forward nothing.
             if self.is_in_trial && path.gateway.is_some() && inputs.is_unreachable(address) {
-                let others = certified
-                    .filter(|other| other.gateway != path.gateway && inputs.is_working(other));
+                let others = certified.filter(|other| {
+                    (is_multipath || other.gateway != path.gateway) && inputs.is_working(other)
+                });
                 let others = Vec::from_iter(others);
                 if let Some(index) = self.trial_count.checked_rem(others.len()) {
                     self.trial_paths.entry(address).or_insert(others[index]);

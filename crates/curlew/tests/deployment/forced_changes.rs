@@ -347,6 +347,40 @@ fn issue_no_receipt_from_removed_nodes_that_reach_no_later_node() {
         deployment.kill_process(host);
     }
     (1..4).for_each(|host| deployment.start_node(host));
+    check_absence_of_receipts(&deployment);
+}
+
+/// An open bug: no key of epoch 4 has a token of an administrator of epoch 1.
+#[test]
+#[should_panic(expected = "the removed nodes have issued a receipt")]
+fn issue_no_receipt_from_removed_nodes_after_replacement_of_all_administrators_and_callers() {
+    let mut deployment = Deployment::start_with_backup();
+    (0..4).for_each(|host| deployment.kill_process(host));
+    (4..8).for_each(|host| deployment.start_standby(host));
+    deployment.write_specification(&[4, 5, 6, 7], &["noc"]);
+    deployment.assemble_plan_with("--collect-tombstones");
+    deployment.force_change("--backup backup");
+    deployment.run_json("admin generate-key administrator dave.key");
+    (8..12).for_each(|host| deployment.start_standby(host));
+    for (hosts, keys) in [
+        ([4, 5, 6, 7], "--key alice.key --key bob.key"),
+        ([8, 9, 10, 11], ""),
+    ] {
+        deployment.write_specification(&hosts, &["noc"]);
+        let administrators = "'alice.key.pub', 'bob.key.pub', 'carol.key.pub'";
+        deployment.edit_file("specification.toml", administrators, "'dave.key.pub'");
+        deployment.assemble_plan();
+        deployment.run_json(&format!(
+            "admin change-epoch plan.toml --config noc.toml --key dave.key {keys}"
+        ));
+    }
+    (4..8).for_each(|host| deployment.kill_process(host));
+    (0..4).for_each(|host| deployment.start_node(host));
+    check_absence_of_receipts(&deployment);
+}
+
+/// The client knows only epoch 1.
+fn check_absence_of_receipts(deployment: &Deployment) {
     let (write, started_at) = (
         "route add 192.0.2.2/32 --next-hop 198.51.100.1 --config lab.toml",
         Instant::now(),

@@ -358,7 +358,7 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [670](670-more-rows-skipped-as-comments.md) More rows that were skipped as comments
 - [671](671-two-bgp-peers-with-one-address.md) Two BGP peers with one address
 - [672](672-batches-compete-for-the-last-entry.md) A stream's batches compete for the last entry
-- [673](673-suspected-bugs-of-the-writers.md) Suspected bugs of the writers that stay
+- [673](673-suspected-bugs-of-the-writers.md) Suspected bugs of the writers that no writer can fix
 - [674](674-a-dry-run-held-the-queue-lock.md) A dry run held the queue lock
 - [675](675-a-route-that-returns-under-an-override.md) A route that returned under an override
 - [676](676-an-unanswered-handshake-counted-as-reached.md) An unanswered handshake counted as a reached node
@@ -376,7 +376,7 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [688](688-a-rerun-drops-collected-votes.md) The rerun of a forced change dropped the first run's votes
 - [689](689-replacements-lack-the-retired-keys.md) Replacements did not know the retired keys
 - [690](690-a-lost-node-completes-the-quorum.md) A change sealed too few voters
-- [691](691-removed-nodes-without-a-path.md) Removed nodes that reach no later node form a second cluster (open)
+- [691](691-removed-nodes-without-a-path.md) Removed nodes formed a second cluster (open without a network path)
 - [692](692-recovery-in-the-model.md) The changed sealing rules in the model
 - [693](693-latency-of-an-epoch-change.md) The latency of an epoch change (partly open)
 - [694](694-suspects-in-administration.md) Suspects in administration
@@ -401,12 +401,61 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [741](741-weak-tests.md) Weak tests
 - [742](742-two-lines-in-two-batches.md) Two lines in two batches
 - [743](743-an-admission-checked-too-early.md) An admission that the oracle checked too early
-- [744](744-a-sealed-withdrawal-is-not-charged.md) A sealed withdrawal is not charged (open)
-- [745](745-catching-up-to-an-unreachable-view.md) Catching up to an unreachable view (open)
+- [744](744-a-sealed-withdrawal-is-not-charged.md) A sealed withdrawal was not charged
+- [745](745-catching-up-to-an-unreachable-view.md) Catching up to an unreachable view
 - [760](760-an-outage-undoes-a-clock-correction.md) An outage undid the correction of a clock
 - [761](761-an-export-with-an-appended-column.md) An export with an appended column was refused
-- [762](762-a-false-age-expires-a-write.md) A false age expires a write (open)
-- [763](763-python-fails-late-on-silent-nodes.md) A Python write fails late on silent nodes (open)
+- [762](762-a-false-age-expires-a-write.md) A false age expired a write, or restored a collected route
+- [763](763-python-fails-late-on-silent-nodes.md) A Python write failed late on silent nodes
 - [764](764-an-appended-metric-was-ignored.md) An appended metric was ignored
 - [765](765-a-renewed-change-kept-a-future-version.md) A renewed change kept a future version
 - [766](766-python-carries-a-future-version.md) Python carried a future version into the next epoch
+- [800](800-a-large-request-and-a-cut-link.md) A large request and a cut link
+- [801](801-a-restarted-node-stayed-stopping.md) A restarted node stayed "stopping"
+- [802](802-an-unsynced-rename-in-a-forced-recovery.md) An unsynced rename in a forced recovery
+- [803](803-a-proposer-that-backdates-most-views.md) A proposer that backdates most views
+- [804](804-timeouts-outlast-degraded-links.md) Timeouts outlast degraded links (partly fixed)
+- [805](805-a-faulty-node-displaced-the-only-forwarder.md) A faulty node displaced the only forwarder
+- [806](806-selective-proposers.md) Selective proposers (S9 to S11): not fixed
+- [807](807-suspended-nodes-after-a-forced-recovery.md) Suspended nodes after a forced recovery
+- [820](820-a-line-that-is-read-late.md) A stream's line outranked a later command (S22)
+- [821](821-another-hosts-undecided-write.md) Another host's undecided write undid a replacement (S14, partly open)
+- [822](822-python-signs-again-in-a-later-epoch.md) Python signed a write again in too late an epoch
+- [823](823-an-impossible-next-hop-stops-a-drain.md) One stored route stopped a whole drain
+- [824](824-a-write-does-not-follow-removed-nodes.md) A write did not follow removed nodes
+- [825](825-a-drain-installs-a-refused-route.md) A drain installed a route that a full table had refused
+- [826](826-refused-records-accumulate.md) Each retry on a full table left more records
+- [827](827-leads-of-the-writers-without-a-fix.md) Leads of the writers without a fix
+- [840](840-writes-after-a-collection-expired.md) Writes that were issued after a collection failed as expired
+- [841](841-bans-outlasted-a-reinstallation.md) K44: Bans outlasted a reinstallation
+- [842](842-one-key-evicted-starting-tables.md) F17: One administrator key evicted the starting table
+- [843](843-forged-cluster-files-delayed-the-true-one.md) Forged cluster files delayed the true one
+- [844](844-a-large-cluster-file-left-nodes-sealed.md) A cluster file above 2 MiB left the nodes sealed
+- [845](845-a-fast-clock-blocked-a-signer.md) A coordinator with a fast clock blocked a signer
+- [846](846-a-rotation-dropped-node-addresses.md) A key rotation dropped `node_addresses`
+- [847](847-a-waiting-standby-refused-the-plan.md) A standby that had waited through an epoch change refused the plan
+- [848](848-a-relay-refused-its-upstreams-new-authority.md) A downstream relay never learned its upstream's new authority
+- [849](849-skipped-cluster-files-offline.md) Skipped cluster files without a node
+- [850](850-a-rerun-waited-for-the-sealed-quorum.md) A rerun waited for the quorum that it had sealed
+- [860](860-changes-after-the-archivers-stop.md) A `revert` within 3 s of the archiver's stop saw no gap
+- [861](861-an-undo-with-another-version.md) A wider `revert` missed an interrupted one
+- [862](862-corrected-clocks-of-the-nodes.md) Relays stayed unready after the nodes' clocks were set back
+- [880](880-routes-that-a-full-disk-did-not-record.md) Routes that a full disk did not record (S20)
+- [881](881-a-drain-and-a-stopped-gateway.md) A drain and a stopped gateway (S21)
+- [882](882-an-old-copy-of-a-relays-directory.md) An old copy of a relay's directory (S26)
+- [883](883-a-pin-narrows-a-multipath-route.md) A pin narrowed a multipath route (CN1)
+- [884](884-a-route-covers-a-tunnel-endpoint.md) A route covered a tunnel's endpoint (CN2)
+- [885](885-a-recursive-next-hop-to-the-nodes.md) An export covers a recursive next hop (CN3): open
+- [886](886-preference-of-ipv6-routers.md) The preference of IPv6 routers (CN4)
+- [887](887-a-discard-route-hides-a-backup.md) An exported discard route hid the router's backup (CN5)
+- [888](888-ipv6-routes-that-vanish-silently.md) IPv6 routes that vanished silently (CN6)
+- [889](889-an-earlier-export-as-own-route.md) A restarted gateway took its export for the router's route (CN7)
+- [890](890-next-hops-of-a-nexthop-object.md) A gateway missed the next hops of a nexthop object (CN8)
+- [891](891-a-route-covers-an-ipv6-gateway.md) A route covered the host's IPv6 gateway (CN9)
+- [892](892-a-next-hop-that-is-the-router.md) A next hop that is the router itself (CN10)
+- [893](893-a-forgotten-next-hop.md) A gateway forgot a next hop during a carrier loss (CN11)
+- [894](894-an-address-that-one-epoch-lacks.md) A configured address that one epoch lacks
+- [900](900-a-transfer-after-a-restart-of-all-nodes.md) A chunk transfer after a restart of all nodes (part of K55)
+- [901](901-requests-stayed-in-an-ended-epoch.md) Requests stayed on the streams of an ended epoch
+- [902](902-peak-latency-without-a-fault.md) Did the fixes slow the peak load? (not shown)
+- [903](903-a-slow-clock-hid-a-nodes-age.md) A slow clock hid the age of a node's view

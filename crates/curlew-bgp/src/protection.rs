@@ -80,12 +80,14 @@ impl ProtectedAddresses {
             }
         };
         let (mut own_routes, mut gateways) = (BTreeMap::new(), BTreeSet::new());
+        let mut needed_gateways = BTreeSet::from_iter(nodes.iter().copied());
         let mut return_addresses = BTreeSet::from([parameters.local_address]);
         for &node in nodes.iter().filter(|node| !node.is_loopback()) {
             let route = find_route(node);
             if route.as_ref().is_none_or(|route| !route.is_local) {
                 if let Some(route) = route.as_ref().filter(|route| !route.gateways.is_empty()) {
                     gateways.extend(route.gateways.iter().copied());
+                    needed_gateways.extend(route.gateways.iter().filter(|_| route.is_absent));
                     return_addresses.extend(route.source);
                 }
                 own_routes.insert(node, describe_route(node, route));
@@ -99,12 +101,12 @@ impl ProtectedAddresses {
             // If a gateway is routed elsewhere, a recursive route cannot resolve, and reverse-path
             // filtering drops its ARP requests.
             for gateway in gateways {
-                // A former gateway's route may be gone for good.
+                // Once the node has another route, a former gateway's may be gone for good.
                 let route = describe_route(gateway, find_route(gateway));
                 own_routes.insert(
                     gateway,
                     OwnRoute {
-                        is_absent: route.is_absent && nodes.contains(&gateway),
+                        is_absent: route.is_absent && needed_gateways.contains(&gateway),
                         ..route
                     },
                 );

@@ -260,6 +260,26 @@ async fn keep_path_to_tunnel_endpoint_that_link_does_not_name() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+#[should_panic(expected = "a former source keeps its pin")]
+async fn remove_pin_of_former_ipv6_source_on_link() {
+    enter_namespace_or_panic("a former source keeps its pin");
+    let (mut router, source) = (Router::new(), "fd00::7".parse().unwrap());
+    router.config.follower.upstream_relays = vec!["[fd00::7]:1".into()];
+    router.publish_routes(&["fd00::/120 discard"]);
+    let relay = router.start_relay().await;
+    wait_for_kernel("fd00::8", "discard").await;
+    wait_until(async || relay.get_kernel_status().pinned_addresses.contains(&source)).await;
+    relay.stop().await;
+
+    router.config.follower.upstream_relays.clear();
+    let relay = router.start_relay().await;
+    wait_until(async || !relay.get_kernel_status().is_loading).await;
+    let pinned = relay.get_kernel_status().pinned_addresses;
+    assert!(!pinned.contains(&source), "a former source keeps its pin");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
 async fn keep_path_that_port_rule_selects() {
     if !enter_namespace() {
         return;

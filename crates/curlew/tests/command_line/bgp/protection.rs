@@ -199,12 +199,8 @@ fn protect_former_next_hop_of_route_to_node() {
     assert!(!has_kernel_route("10.0.0.192/26"));
 }
 
-#[test]
-#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-fn keep_discard_route_that_covers_former_next_hop_without_route() {
-    if !enter_namespace() {
-        return;
-    }
+/// Removes the link of the next hop to the nodes, which an exported discard route covers.
+fn count_withheld_routes_after_loss_of_next_hop(has_other_route: bool) -> Option<u64> {
     let cluster = start_network();
     run_ip("address add 172.31.0.2/30 dev b0");
     run_ip("route add 198.51.100.0/24 via 172.31.0.1");
@@ -212,13 +208,33 @@ fn keep_discard_route_that_covers_former_next_hop_without_route() {
     let gateway = start_local_gateway(&cluster);
     cluster.retry_json("route add 172.16.0.0/12 --discard");
     wait_for_kernel_route("172.16.0.0/12", true);
-    run_ip("route replace 198.51.100.0/24 via 10.0.0.7");
+    run_ip(if has_other_route {
+        "route replace 198.51.100.0/24 via 10.0.0.7"
+    } else {
+        "route delete 198.51.100.0/24"
+    });
     run_ip("address delete 172.31.0.2/30 dev b0");
     // A new session looks up the routes first.
     drop(gateway);
     let gateway = start_local_gateway(&cluster);
     export_marker(&cluster, "203.0.113.0/24");
-    assert_eq!(gateway.get_metric("withheld_routes"), Some(0));
+    gateway.get_metric("withheld_routes")
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+fn keep_discard_route_that_covers_former_next_hop_without_route() {
+    if enter_namespace() {
+        assert_eq!(count_withheld_routes_after_loss_of_next_hop(true), Some(0));
+    }
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+fn withhold_discard_route_that_covers_absent_next_hop_of_node() {
+    if enter_namespace() {
+        assert_eq!(count_withheld_routes_after_loss_of_next_hop(false), Some(1));
+    }
 }
 
 #[test]

@@ -379,6 +379,26 @@ fn issue_no_receipt_from_removed_nodes_after_replacement_of_all_administrators_a
     check_absence_of_receipts(&deployment);
 }
 
+/// An open bug: the coordinator signs no token for an epoch whose cluster file it lacks.
+#[test]
+#[should_panic(expected = "the removed nodes have issued a receipt")]
+fn issue_no_receipt_from_removed_nodes_after_change_by_new_coordinator() {
+    let mut deployment = Deployment::start_with_backup();
+    (0..4).for_each(|host| deployment.kill_process(host));
+    (4..12).for_each(|host| deployment.start_standby(host));
+    deployment.write_specification(&[4, 5, 6, 7], &["noc"]);
+    deployment.assemble_plan_with("--collect-tombstones");
+    deployment.force_change("--backup backup");
+    deployment.write_file("epoch-2.toml", &deployment.read_file("plan.toml"));
+    deployment.edit_file("noc.toml", "cluster.toml", "epoch-2.toml");
+    deployment.edit_file("noc.toml", "noc-state", "new-state");
+    deployment.write_specification(&[8, 9, 10, 11], &["noc"]);
+    deployment.change_epoch();
+    (4..8).for_each(|host| deployment.kill_process(host));
+    (0..4).for_each(|host| deployment.start_node(host));
+    check_absence_of_receipts(&deployment);
+}
+
 /// The client knows only epoch 1.
 fn check_absence_of_receipts(deployment: &Deployment) {
     let (write, started_at) = (

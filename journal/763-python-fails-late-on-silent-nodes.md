@@ -11,7 +11,8 @@ In simulated time, with silent nodes at each of four steps, the slowest of three
 
 **What failed.** With a deadline from the start of each batch, a queued call took 4.0 s. With the deadline of a batch's oldest call, the reviewer (a model) saw a later call fail after 0.03 s.
 The reviewer also saw 800 concurrent `submit_changes` calls share the processor, and all expire together. At most 64 now run at once, and the others wait like batched calls (`test_concurrent_writes_outlast_timeout_while_others_get_receipts`).
+The last tester (a model) saw 60 calls of 1,000 changes fail in the same way, so each deadline now counts the changes of all calls. A queued call also got a second deadline, and failed after 6.2 s. It now keeps its own.
 
-**Cost.** A write that needs over 3.3 s now fails, as on the command line, unless the client has a larger `timeout_s`. In an outage, a queued `submit_changes` call that starts just before its own deadline fails after up to twice that time.
+**Cost.** A write that needs over 3.3 s now fails, as on the command line, unless the client has a larger `timeout_s`.
 
 **Test.** `test_write_to_silent_nodes_fails_within_promised_time`. It used the wall clock, and now runs on an event loop that advances its time instead of waiting.

@@ -598,11 +598,14 @@ class SimulatedTimeSelector(selectors.DefaultSelector):
 @pytest.mark.parametrize("silent_step", ["read", "fresh_read", "clock", "submission"])
 def test_write_to_silent_nodes_fails_within_promised_time(config, monkeypatch, silent_step):
     selector, prefix = SimulatedTimeSelector(), next(PREFIXES)
+    monkeypatch.setattr("curlew.client.MAX_CONCURRENT_WRITE_COUNT", 1)
+    # The simulated time would advance while a thread writes the record.
+    monkeypatch.setattr(UndecidedRequests, "add_request", lambda *_: asyncio.sleep(0))
     monkeypatch.setattr(time, "monotonic", lambda: selector.time_s)
     monkeypatch.setattr(time, "monotonic_ns", lambda: int(selector.time_s * 1e9))
 
     async def read_slowly(_, prefixes):
-        await asyncio.sleep(1)
+        await asyncio.sleep(limit_timeout(1))
         return [None] * len(prefixes)
 
     if silent_step in ("clock", "submission"):
@@ -627,6 +630,7 @@ def test_write_to_silent_nodes_fails_within_promised_time(config, monkeypatch, s
                 measure_failure(lambda: client.submit_change(prefix, ROUTE), 0),
                 measure_failure(lambda: client.submit_change(prefix, None), 0.9),
                 measure_failure(lambda: client.submit_change(prefix, None), 3.0),
+                measure_failure(lambda: client.submit_changes({prefix: None}), 0.5),
             )
 
     with (
@@ -638,7 +642,10 @@ def test_write_to_silent_nodes_fails_within_promised_time(config, monkeypatch, s
             assert 3.2 <= duration_s <= 3.5
 
 
-def test_concurrent_writes_outlast_timeout_while_others_get_receipts(config, monkeypatch):
+@pytest.mark.parametrize(("call_count", "change_count"), [(800, 1), (30, 1000)])
+def test_concurrent_writes_outlast_timeout_while_others_get_receipts(
+    config, monkeypatch, call_count, change_count
+):
     selector = SimulatedTimeSelector()
     monkeypatch.setattr(time, "monotonic", lambda: selector.time_s)
     monkeypatch.setattr(time, "monotonic_ns", lambda: int(selector.time_s * 1e9))
@@ -648,7 +655,7 @@ def test_concurrent_writes_outlast_timeout_while_others_get_receipts(config, mon
     monkeypatch.setattr(Writer, "_outrank_future_versions", lambda *_: {})
 
     async def use_processor():
-        selector.time_s += 0.01
+        selector.time_s += 0.01 + change_count * 0.0001
         await asyncio.sleep(0.1)
         if limit_timeout(1) <= 0:
             raise RequestError({})
@@ -662,8 +669,8 @@ def test_concurrent_writes_outlast_timeout_while_others_get_receipts(config, mon
 
     async def submit_writes():
         async with Client(config) as client:
-            prefix = next(PREFIXES)
-            await asyncio.gather(*(client.submit_changes({prefix: ROUTE}) for _ in range(800)))
+            changes = dict.fromkeys(itertools.islice(PREFIXES, change_count), ROUTE)
+            await asyncio.gather(*(client.submit_changes(changes) for _ in range(call_count)))
 
     with closing(asyncio.SelectorEventLoop(selector)) as loop:
         loop.run_until_complete(submit_writes())

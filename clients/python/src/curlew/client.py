@@ -86,10 +86,12 @@ class Client(Session):
         issued = [writer.build_change(*change, issued_at_us) for change in changes.items()]
         with writer.track_call(issued):
             permit = asyncio.create_task(self._write_permits.acquire())
+            self._bulk_change_count += len(issued[1:])
             try:
                 await wait_for_result(permit, lambda: writer.compute_call_timeout_s(issued_at_us))
                 return await writer.commit_atomically(await writer.sign_changes(issued))
             finally:
+                self._bulk_change_count -= len(issued[1:])
                 if permit.done() and not permit.cancelled():
                     self._write_permits.release()
 

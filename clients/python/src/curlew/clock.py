@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from curlew.connection import Connection
 from curlew.deadline import limit_timeout
-from curlew.pool import RequestError, cancel_tasks
+from curlew.pool import RequestError, cancel_tasks, hold_lock
 from curlew.session import Session
 from curlew.v1.views_pb2 import GetCertificateRequest
 
@@ -75,7 +75,7 @@ class Clock:
         return monotonic_us + self._offset_us
 
     async def synchronize(self) -> None:
-        async with self._lock:
+        async with hold_lock(self._lock):
             local_offset_us = _get_local_offset_us()
             has_stepped = abs(local_offset_us - self._local_offset_us) > MAX_OFFSET_US
             if get_monotonic_us() < self._expires_at_us and not has_stepped:

@@ -1,10 +1,11 @@
 """The connections to one epoch's nodes, and the order in which calls try them."""
 
 import asyncio
+import math
 import random
 import time
-from collections.abc import Callable, Collection, Coroutine, Iterable
-from contextlib import suppress
+from collections.abc import AsyncIterator, Callable, Collection, Coroutine, Iterable
+from contextlib import asynccontextmanager, suppress
 from typing import Any
 
 from grpclib.const import Status
@@ -22,6 +23,8 @@ FAILOVER_DELAY_S = 0.5
 # Outside its region, a client probes that region at intervals that double between these values.
 MIN_PROBE_INTERVAL_S = 1.0
 MAX_PROBE_INTERVAL_S = 8.0
+# A holder with the same deadline ends first, so that the waiter's error can name each node.
+LOCK_GRACE_S = 0.05
 # Characters of one node's error that a message repeats, since a faulty node chooses the text.
 MAX_ERROR_LENGTH = 300
 REFUSALS = (Status.FAILED_PRECONDITION, Status.INVALID_ARGUMENT, Status.PERMISSION_DENIED)
@@ -48,6 +51,21 @@ async def cancel_tasks(tasks: Iterable[asyncio.Task[Any]]) -> None:
     for task in tasks:
         task.cancel()
     await asyncio.gather(*tasks, return_exceptions=True)
+
+
+@asynccontextmanager
+async def hold_lock(lock: asyncio.Lock) -> AsyncIterator[None]:
+    """Waits for `lock` only until the write's deadline, since its holder may have a later one."""
+    timeout_s = limit_timeout(math.inf) + LOCK_GRACE_S
+    try:
+        async with asyncio.timeout(None if timeout_s == math.inf else timeout_s):
+            await lock.acquire()
+    except TimeoutError:
+        raise RequestError({}, "nothing was signed before the write's deadline") from None
+    try:
+        yield
+    finally:
+        lock.release()
 
 
 class NodePool:

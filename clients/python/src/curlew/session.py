@@ -48,6 +48,8 @@ class Session:
         self.config = config.move_to_epoch(self._state.load_newest_cluster(config.cluster))
         self.timeout_s = DEFAULT_TIMEOUT_S if timeout_s is None else timeout_s
         self._write_timeout_s = max(WRITE_TIMEOUT_S, timeout_s or 0)
+        # The changes of unfinished atomic calls beyond the first of each. They share the processor.
+        self._bulk_change_count = 0
         self.minimum_height = Height()
         # The monotonic time at which each epoch was fetched.
         self.epoch_learned_at_ns: dict[int, int] = {}
@@ -64,6 +66,7 @@ class Session:
         return self.pool.connections
 
     def compute_write_deadline_s(self, update_count: int) -> float:
+        update_count = max(update_count, self._bulk_change_count + 1)
         return time.monotonic() + self._write_timeout_s + update_count * WRITE_TIMEOUT_PER_UPDATE_S
 
     async def close(self) -> None:

@@ -154,6 +154,9 @@ class Writer:
         started_at_us = get_monotonic_us()
         self._waiting_since_us = self._waiting_since_us or started_at_us
         deadline_s = self._session.compute_write_deadline_s(len(changes))
+        if is_atomic and changes:
+            timeout_s = self.compute_call_timeout_s(changes[0].issued_at_us)
+            deadline_s = min(deadline_s, started_at_us / 1e6 + timeout_s)
         with apply_deadline(deadline_s):
             pairs = zip(prefixes, await self._read_entries(list(prefixes)), strict=True)
             read_at_us = get_monotonic_us()

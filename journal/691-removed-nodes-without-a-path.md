@@ -25,4 +25,5 @@ A forced recovery seals fewer than a quorum by definition, so nothing that it wr
 **Tests.** `stop_removed_nodes_that_know_no_later_node`, `issue_no_receipt_in_first_second_after_long_downtime`, `allow_only_add_cluster_file_to_key_with_own_token`.
 `issue_no_receipt_from_removed_nodes_that_reach_no_later_node` is expected to fail.
 So is `issue_no_receipt_from_removed_nodes_after_replacement_of_all_administrators_and_callers`. A fix would let the old nodes accept the chain of cluster files in place of a token; none was built.
-So is `issue_no_receipt_from_removed_nodes_after_change_by_new_coordinator`, which the last operations tester (a model) found too late for a fix: the coordinator should fetch the earlier cluster files first.
+
+The last operations tester (a model) found that a coordinator without the missed epoch's file also ended the calls. It now fetches the earlier files first: `stop_removed_nodes_after_change_by_new_coordinator`.

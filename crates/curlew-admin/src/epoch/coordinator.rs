@@ -188,7 +188,9 @@ impl Coordinator {
             // Sealed nodes cannot give the fresh read that a lost height file calls for.
             false => (client.get_connector().watch_views().await).map_err(anyhow::Error::from),
         };
-        let connector = client.get_connector();
+        // The tokens for nodes that a forced recovery has missed need their epoch's file.
+        client.get_connector().complete_chain().await;
+        let connector = &client.get_connector().to_newest_epoch();
         let cluster = connector.get_cluster().clone();
         check_succession(plan, &cluster)?;
         let key = signers.find_key(&cluster)?;

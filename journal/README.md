@@ -459,3 +459,5 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [901](901-requests-stayed-in-an-ended-epoch.md) Requests stayed on the streams of an ended epoch
 - [902](902-peak-latency-without-a-fault.md) Did the fixes slow the peak load? (not shown)
 - [903](903-a-slow-clock-hid-a-nodes-age.md) A slow clock hid the age of a node's view
+- [904](904-a-former-source-keeps-its-pin.md) A former IPv6 source keeps its pin (open)
+- [905](905-a-discard-route-captured-an-absent-next-hop.md) A discard route captured the absent next hop to the nodes

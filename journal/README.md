@@ -461,3 +461,4 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [903](903-a-slow-clock-hid-a-nodes-age.md) A slow clock hid the age of a node's view
 - [904](904-a-former-source-keeps-its-pin.md) A former IPv6 source keeps its pin (open)
 - [905](905-a-discard-route-captured-an-absent-next-hop.md) A discard route captured the absent next hop to the nodes
+- [906](906-connection-errors-at-the-proxy.md) Connection errors at the proxy (F25), and runs at `90eeb3d`

@@ -462,3 +462,4 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [904](904-a-former-source-keeps-its-pin.md) A former IPv6 source keeps its pin (open)
 - [905](905-a-discard-route-captured-an-absent-next-hop.md) A discard route captured the absent next hop to the nodes
 - [906](906-connection-errors-at-the-proxy.md) Connection errors at the proxy (F25), and runs at `90eeb3d`
+- [907](907-a-queued-calls-error-names-no-node.md) A queued Python call's error names no node (open)

@@ -595,8 +595,8 @@ class SimulatedTimeSelector(selectors.DefaultSelector):
         return events
 
 
-@pytest.mark.parametrize("silent_step", ["read", "fresh_read", "clock", "submission"])
-def test_write_to_silent_nodes_fails_within_promised_time(config, monkeypatch, silent_step):
+def write_to_silent_nodes(config, monkeypatch, silent_step):
+    """Returns each call's delay, its duration, and the number of nodes that its error names."""
     selector, prefix = SimulatedTimeSelector(), next(PREFIXES)
     monkeypatch.setattr("curlew.client.MAX_CONCURRENT_WRITE_COUNT", 1)
     # The simulated time would advance while a thread writes the record.
@@ -620,8 +620,7 @@ def test_write_to_silent_nodes_fails_within_promised_time(config, monkeypatch, s
         started_s = time.monotonic()
         with pytest.raises(RequestError) as error:
             await write()
-        assert delay_s or len(error.value.errors_by_node) == len(config.node_addresses)
-        return time.monotonic() - started_s
+        return delay_s, time.monotonic() - started_s, len(error.value.errors_by_node)
 
     async def measure_failures(addresses):
         async with Client(replace(config, node_addresses=addresses)) as client:
@@ -638,8 +637,21 @@ def test_write_to_silent_nodes_fails_within_promised_time(config, monkeypatch, s
         closing(asyncio.SelectorEventLoop(selector)) as loop,
     ):
         addresses = [f"127.0.0.1:{listener.getsockname()[1]}"] * len(config.node_addresses)
-        for duration_s in loop.run_until_complete(measure_failures(addresses)):
-            assert 3.2 <= duration_s <= 3.5
+        return loop.run_until_complete(measure_failures(addresses))
+
+
+@pytest.mark.parametrize("silent_step", ["read", "fresh_read", "clock", "submission"])
+def test_write_to_silent_nodes_fails_within_promised_time(config, monkeypatch, silent_step):
+    for delay_s, duration_s, node_count in write_to_silent_nodes(config, monkeypatch, silent_step):
+        assert 3.2 <= duration_s <= 3.5
+        assert delay_s or node_count == len(config.node_addresses)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a queued call's error names no node")
+def test_error_of_queued_write_names_silent_nodes(config, monkeypatch):
+    failures = write_to_silent_nodes(config, monkeypatch, "read")
+    node_counts = {delay_s: node_count for delay_s, _, node_count in failures}
+    assert node_counts[0.9] == len(config.node_addresses)
 
 
 @pytest.mark.parametrize(("call_count", "change_count"), [(800, 1), (30, 1000)])

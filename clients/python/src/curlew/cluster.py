@@ -1,7 +1,6 @@
 """The cluster file, which is a client's only trusted input (docs/formats.md)."""
 
 import struct
-import tomllib
 from dataclasses import dataclass, field, replace
 from ipaddress import ip_address, ip_network
 from pathlib import Path
@@ -20,6 +19,7 @@ from curlew.encoding import (
     is_signature_valid,
 )
 from curlew.table import KEY_SIZES, Prefix, Route, decode_key, encode_key, to_canonical
+from curlew.toml_file import open_toml
 
 CLUSTER_TAG = b"CURLEW-V1-CLUSTER:"
 # Adds discard routes, weights, prefix lengths and next-hop scopes.
@@ -114,9 +114,10 @@ class Cluster:
 
     @classmethod
     def load(cls, path: Path, previous: "Cluster | None" = None) -> Self:
-        fields = tomllib.loads(path.read_text(encoding="utf-8"))
-        check_format_version("cluster file", fields["format_version"], EXTENDED_FORMAT_VERSION)
-        return cls.decode(_encode_cluster(fields), previous)
+        with open_toml(path, {"format_version": int}) as fields:
+            check_format_version("cluster file", fields["format_version"], EXTENDED_FORMAT_VERSION)
+            data = _encode_cluster(fields)
+        return cls.decode(data, previous)
 
     @classmethod
     def decode(cls, data: bytes, previous: "Cluster | None" = None) -> Self:

@@ -1,12 +1,21 @@
 """The client configuration file (docs/command-line.md)."""
 
-import tomllib
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Self
 
 from curlew.cluster import Cluster
 from curlew.request import OperatorKey
+from curlew.toml_file import open_toml
+
+FIELD_TYPES = {
+    "cluster_file": str,
+    "credential_file": str,
+    "operator_key_file": str,
+    "state_directory": str,
+    "region": str,
+    "node_addresses": list,
+}
 
 
 @dataclass(frozen=True)
@@ -23,12 +32,17 @@ class ClientConfig:
     @classmethod
     def load(cls, path: Path | str) -> Self:
         directory = Path(path).parent
-        fields = tomllib.loads(Path(path).read_text(encoding="utf-8"))
-        cluster = Cluster.load(directory / fields["cluster_file"])
+        with open_toml(Path(path), FIELD_TYPES) as fields:
+            if unknown := sorted(fields.keys() - FIELD_TYPES.keys()):
+                raise ValueError(
+                    f"{path}: the field {unknown[0]!r} is unknown, expected {list(FIELD_TYPES)}"
+                )
+            cluster_file, credential_file = fields["cluster_file"], fields["credential_file"]
+        cluster = Cluster.load(directory / cluster_file)
         key_file = fields.get("operator_key_file")
         return cls(
             cluster,
-            directory / fields["credential_file"],
+            directory / credential_file,
             OperatorKey.load(directory / key_file) if key_file else None,
             fields.get("region"),
             fields.get("node_addresses") or [node.api_address for node in cluster.nodes],

@@ -1,7 +1,6 @@
 """Operator-signed requests (docs/formats.md)."""
 
 import struct
-import tomllib
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from ipaddress import ip_address, ip_network
@@ -20,6 +19,7 @@ from curlew.encoding import (
     is_signature_valid,
 )
 from curlew.table import Entry, Prefix, Route, encode_key
+from curlew.toml_file import open_toml
 
 REQUEST_TAG = b"CURLEW-V1-REQUEST:"
 OPERATOR_REQUEST_KIND = 0
@@ -150,10 +150,11 @@ class OperatorKey:
 
     @classmethod
     def load(cls, path: Path) -> Self:
-        fields = tomllib.loads(path.read_text(encoding="utf-8"))
-        check_format_version("operator key file", fields["format_version"])
-        secret = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(fields["operator_secret"]))
-        return cls(fields["operator_id"], secret)
+        field_types = {"format_version": int, "operator_id": int, "operator_secret": str}
+        with open_toml(path, field_types) as fields:
+            check_format_version("operator key file", fields["format_version"])
+            secret = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(fields["operator_secret"]))
+            return cls(fields["operator_id"], secret)
 
     def sign_request(self, cluster: Cluster, updates: Iterable[Update]) -> Request:
         request = Request(cluster.epoch, self.operator_id, tuple(updates), b"")

@@ -10,6 +10,6 @@ The first form kept it only while a source had no route. The reviewer of these f
 The second form still failed that script: while the link was down, the default route's path replaced the remembered one on the link. That one is now kept.
 A regression: while its link was down, the gateway was pinned through another link, and that pin outranked the returning subnet. It now has no pin in that time.
 
-**Cost.** A former gateway or source on a link keeps its pin for as long as a route covers that address.
+**Cost.** A former gateway on a link keeps its pin for as long as a route covers that address. So did a former source, until entry 904.
 
 **Test.** `let_host_add_route_through_covered_ipv6_gateway_again`.

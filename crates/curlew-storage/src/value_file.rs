@@ -1,6 +1,6 @@
 //! A file of one checksummed value that a process can do without.
 
-use std::io;
+use std::io::{self, Read};
 use std::path::Path;
 
 use borsh::BorshDeserialize;
@@ -41,6 +41,17 @@ pub(crate) fn decode_value<T: BorshDeserialize>(
     let payload = (scan.payloads.first())
         .ok_or_else(|| LoadError::Damaged(format!("{} has no valid frame", path.display())))?;
     borsh::from_slice(payload).map_err(|error| LoadError::from_unknown_record(path, error))
+}
+
+/// Decodes a field that earlier files lack. It has its default value if the record ends before it.
+pub fn deserialize_appended_field<T: BorshDeserialize + Default>(
+    reader: &mut impl Read,
+) -> io::Result<T> {
+    let mut first_byte = [0];
+    match reader.read(&mut first_byte)? {
+        0 => Ok(T::default()),
+        _ => T::deserialize_reader(&mut first_byte.chain(reader)),
+    }
 }
 
 /// Replaces the file atomically and durably. `encoded` is the Borsh encoding of the value.

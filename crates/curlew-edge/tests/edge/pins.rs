@@ -1,10 +1,15 @@
 //! The paths to sources and probed next hops, in a network namespace that the test creates.
 
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
 use curlew_client::follower::FollowerConfig;
 use curlew_edge::Relay;
+use curlew_storage::value_file::write_value;
+use curlew_types::encode_borsh;
+use curlew_types::frame::FileFormat;
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
 
@@ -260,9 +265,10 @@ async fn keep_path_to_tunnel_endpoint_that_link_does_not_name() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-#[should_panic(expected = "a former source keeps its pin")]
 async fn remove_pin_of_former_ipv6_source_on_link() {
-    enter_namespace_or_panic("a former source keeps its pin");
+    if !enter_namespace() {
+        return;
+    }
     let (mut router, source) = (Router::new(), "fd00::7".parse().unwrap());
     router.config.follower.upstream_relays = vec!["[fd00::7]:1".into()];
     router.publish_routes(&["fd00::/120 discard"]);
@@ -276,6 +282,82 @@ async fn remove_pin_of_former_ipv6_source_on_link() {
     wait_until(async || !relay.get_kernel_status().is_loading).await;
     let pinned = relay.get_kernel_status().pinned_addresses;
     assert!(!pinned.contains(&source), "a former source keeps its pin");
+    wait_for_kernel("fd00::7", "discard").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn keep_pin_of_former_ipv6_gateway_that_was_also_source() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    router.add_remote_nodes();
+    router.config.follower.upstream_relays = vec!["[fd00::1]:1".into()];
+    router.publish_routes(&["fd00::/120 discard"]);
+    let relay = router.start_relay().await;
+    wait_for_kernel("fd00::2", "discard").await;
+    relay.stop().await;
+
+    run_ip("-6 route delete default");
+    for upstream_relays in [vec!["[fd00::1]:1".into()], Vec::new()] {
+        router.config.follower.upstream_relays = upstream_relays;
+        run_ip("-6 route flush proto 203");
+        let relay = router.start_relay().await;
+        wait_for_kernel("fd00::2", "discard").await;
+        relay.stop().await;
+    }
+    run_ip("route add default via fd00::1 dev v0");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn restore_pins_from_file_without_roles() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    router.add_remote_nodes();
+    run_commands(&["route delete default", "-6 route delete default"]);
+    let parse_address = |text: &str| text.parse::<IpAddr>().unwrap();
+    // The gateway, interface index, `is_onlink`, source address, size limits and link name.
+    let build_paths = |gateway: Option<&str>| {
+        let gateway = gateway.map(parse_address);
+        vec![(gateway, 0u32, false, None::<IpAddr>, [0u32; 2], "v0")]
+    };
+    let paths = BTreeMap::from([
+        (parse_address("198.51.100.1"), build_paths(Some("10.0.0.1"))),
+        (parse_address("fd00::1"), build_paths(None)),
+        (parse_address("fd00::7"), build_paths(None)),
+    ]);
+    let upstream_addresses = vec![SocketAddr::new(parse_address("fd00::7"), 1)];
+    let upstream_relays = BTreeMap::from([("upstream.test:1", upstream_addresses)]);
+    let format = FileFormat {
+        name: "pin file",
+        magic: *b"CURLEWPN",
+        version: 1,
+    };
+    let encoded = encode_borsh(&(paths, upstream_relays, Vec::<IpAddr>::new()));
+    write_value(
+        &router.config.data_directory.join("pins"),
+        &format,
+        &encoded,
+    )
+    .unwrap();
+
+    let _files = mount_resolver_files();
+    router.config.follower.upstream_relays = vec!["upstream.test:1".into()];
+    router.publish_routes(&["fd00::/120 discard"]);
+    let relay = start_with_discarded_nodes(&mut router).await;
+    wait_for_kernel("fd00::2", "discard").await;
+    assert_eq!(get_kernel_gateway("198.51.100.1"), "10.0.0.1");
+    assert_eq!(run_ip("route get fd00::7")[0]["dev"], "v0");
+    relay.stop().await;
+
+    router.config.follower.upstream_relays.clear();
+    let _relay = router.start_relay().await;
+    wait_for_kernel("fd00::7", "discard").await;
+    run_ip("route add default via fd00::1 dev v0");
 }
 
 #[tokio::test(flavor = "multi_thread")]

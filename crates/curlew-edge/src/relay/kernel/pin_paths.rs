@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use curlew_client::follower::SourceAddresses;
+use curlew_storage::value_file::deserialize_appended_field;
 use curlew_types::frame::FileFormat;
 
 use crate::relay::netlink::route::ForwardingPath;
@@ -18,6 +19,20 @@ pub type PinPaths = BTreeMap<IpAddr, VecDeque<PinPath>>;
 pub struct StoredPins {
     pub paths: PinPaths,
     pub upstreams: UpstreamAddresses,
+    #[borsh(deserialize_with = "deserialize_appended_field")]
+    pub roles: PinRoles,
+}
+
+/// Why each address of [`PinPaths`] has its pin. An address from a file without roles has no entry
+/// until the relay needs it again.
+pub type PinRoles = BTreeMap<IpAddr, PinRole>;
+
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum PinRole {
+    /// It has only been a source.
+    Source,
+    /// It has been a gateway or a tunnel endpoint on the way to a source.
+    Transit,
 }
 
 /// The last known addresses of the configured upstream relays, and of their name servers.

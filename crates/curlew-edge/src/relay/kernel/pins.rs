@@ -2,7 +2,7 @@
 //! withdrawal from arriving, so each covered source gets a pin: a route for exactly its address.
 //! So does each probed next hop, whose probe must take the path by which the relay forwards to it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use curlew_client::follower::{SourceAddresses, list_covering_prefixes};
 use curlew_table::Table;
 use netlink_packet_route::IpProtocol;
 
-use super::pin_paths::{PinPath, PinPaths, StoredPins, UpstreamAddresses};
+use super::pin_paths::{PinPath, PinPaths, PinRole, PinRoles, StoredPins, UpstreamAddresses};
 use super::routes::RouteMap;
 use crate::relay::netlink::route::{Action, ForwardingPath, LOCAL_TABLE_ID};
 use crate::relay::netlink::rule::Flow;
@@ -30,6 +30,7 @@ pub(super) struct Pins {
     /// The pinned sources and their gateways.
     flows: Flows,
     paths: PinPaths,
+    roles: PinRoles,
     upstreams: UpstreamAddresses,
     file: Arc<StateFile<StoredPins>>,
     /// Certified paths that replace a host path which looks healthy. Each lasts until the trial
@@ -59,12 +60,17 @@ impl Pins {
         // The probe of a link-local address names its link.
         let probes = (probes.iter().filter(|probe| !is_link_local(probe.ip())))
             .map(|probe| Flow::new_tcp(probe.ip(), probe.port()));
-        let StoredPins { paths, upstreams } = file.value.lock().clone();
+        let StoredPins {
+            paths,
+            upstreams,
+            roles,
+        } = file.value.lock().clone();
         Self {
             table_id,
             probes: probes.collect(),
             flows: Flows::new(),
             paths,
+            roles,
             upstreams,
             file,
             trial_paths: BTreeMap::new(),
@@ -110,7 +116,8 @@ impl Pins {
         });
         self.upstreams.update_addresses(inputs.sources);
         let mut routes = RouteMap::new();
-        for (address, flow) in self.add_gateways(self.probes.clone(), inputs.resolver) {
+        let (probe_flows, _) = self.add_gateways(self.probes.clone(), inputs.resolver);
+        for (address, flow) in probe_flows {
             if inputs.is_covered(address)
                 && let Some(host_route) = self.find_host_route(flow, inputs.resolver)
                 && let Some(action) = self.repeat_host_route(address, host_route, inputs)
@@ -118,7 +125,14 @@ impl Pins {
                 routes.insert(address.into(), action);
             }
         }
-        let mut flows = self.add_gateways(self.list_source_flows(inputs.sources), inputs.resolver);
+        let (mut flows, transit_addresses) =
+            self.add_gateways(self.list_source_flows(inputs.sources), inputs.resolver);
+        for address in flows.keys() {
+            let role = self.roles.entry(*address).or_insert(PinRole::Source);
+            if transit_addresses.contains(address) {
+                *role = PinRole::Transit;
+            }
+        }
         let absent_neighbors = self.add_former_gateways(&mut flows, inputs);
         flows.retain(|_, flow| self.needs_pin(*flow, inputs));
         // Before the first view it is unknown which addresses are covered.
@@ -133,8 +147,13 @@ impl Pins {
         }
         self.flows = flows;
         self.paths.retain(|_, paths| !paths.is_empty());
+        (self.roles).retain(|address, _| self.paths.contains_key(address));
         let mut stored = self.file.value.lock();
-        if stored.paths != self.paths || stored.upstreams != self.upstreams {
+        if stored.paths != self.paths
+            || stored.upstreams != self.upstreams
+            || stored.roles != self.roles
+        {
+            stored.roles.clone_from(&self.roles);
             stored.paths.clone_from(&self.paths);
             stored.upstreams.clone_from(&self.upstreams);
             self.file.changes.notify_one();
@@ -156,19 +175,25 @@ impl Pins {
 
     /// Reverse-path filtering would drop the ARP requests of an IPv4 gateway that is routed elsewhere,
     /// and Linux would refuse new routes through such an IPv6 gateway.
-    fn add_gateways(&self, mut flows: Vec<Flow>, resolver: &Resolver) -> Flows {
-        self.add_tunnel_endpoints(&mut flows, resolver);
+    /// Also returns the addresses of the gateways and tunnel endpoints.
+    fn add_gateways(&self, mut flows: Vec<Flow>, resolver: &Resolver) -> (Flows, BTreeSet<IpAddr>) {
+        let mut transit_addresses = self.add_tunnel_endpoints(&mut flows, resolver);
         let gateways = (flows.iter())
             .filter_map(|flow| self.find_host_route(*flow, resolver))
             .flat_map(|route| resolver.host.list_paths(route))
             .filter_map(|path| path.gateway)
-            .filter(|gateway| !is_link_local(*gateway))
-            .map(|gateway| Flow::new_tcp(gateway, 0));
-        let flows = flows.iter().copied().chain(gateways);
-        flows.rev().map(|flow| (flow.address, flow)).collect()
+            .filter(|gateway| !is_link_local(*gateway));
+        transit_addresses.extend(gateways);
+        flows.extend(
+            transit_addresses
+                .iter()
+                .map(|address| Flow::new_tcp(*address, 0)),
+        );
+        let flows = flows.into_iter().rev().map(|flow| (flow.address, flow));
+        (flows.collect(), transit_addresses)
     }
 
-    /// Keeps the covered IPv6 neighbors and tunnel endpoints that have had a pin, since a source's
+    /// Keeps the covered IPv6 gateways and tunnel endpoints that have had a pin, since a source's
     /// route may return through one. A neighbor's link may be absent while a source has no route.
     /// Returns the neighbors that are on no link now. A pin through another would outrank their subnet.
     fn add_former_gateways(&self, flows: &mut Flows, inputs: &PinInputs) -> Vec<IpAddr> {
@@ -183,7 +208,8 @@ impl Pins {
         for (&address, paths) in &self.paths {
             let is_endpoint =
                 (host.interfaces.tunnel_endpoints.values()).any(|other| *other == address);
-            if inputs.is_covered(address)
+            if self.roles.get(&address) != Some(&PinRole::Source)
+                && inputs.is_covered(address)
                 && (is_endpoint || address.is_ipv6() && paths.iter().any(is_on_link))
             {
                 let flow = Flow::new_tcp(address, 0);
@@ -200,8 +226,8 @@ impl Pins {
     }
 
     /// An endpoint may itself be behind a tunnel.
-    fn add_tunnel_endpoints(&self, flows: &mut Vec<Flow>, resolver: &Resolver) {
-        let (host, mut index) = (&resolver.host, 0);
+    fn add_tunnel_endpoints(&self, flows: &mut Vec<Flow>, resolver: &Resolver) -> BTreeSet<IpAddr> {
+        let (host, mut index, mut endpoints) = (&resolver.host, 0, BTreeSet::new());
         while let Some(&flow) = flows.get(index) {
             index += 1;
             let host_paths = self
@@ -211,12 +237,14 @@ impl Pins {
                 .and_then(|paths| Some(paths.front()?.get_current_path(host)));
             for path in host_paths.into_iter().flatten().chain(pin_path) {
                 if let Some(&endpoint) = host.interfaces.tunnel_endpoints.get(&path.interface_index)
+                    && endpoints.insert(endpoint)
                     && flows.iter().all(|other| other.address != endpoint)
                 {
                     flows.push(Flow::new_tcp(endpoint, 0));
                 }
             }
         }
+        endpoints
     }
 
     fn find_host_route<'a>(&self, flow: Flow, resolver: &'a Resolver) -> Option<HostMatch<'a>> {

@@ -16,7 +16,7 @@ use crate::attributes::{get_family, is_unicast_prefix};
 use crate::claims::Claims;
 use crate::encode::{MAX_UPDATE_PREFIX_COUNT, Path, encode_end_of_rib, encode_update, select_path};
 use crate::handshake::Parameters;
-use crate::host_route::{add_tunnel_endpoints, find_host_route, list_host_addresses};
+use crate::host_route::{find_host_route, list_host_addresses};
 use crate::protection::{Exclusions, ProtectedAddresses};
 use crate::state::SharedState;
 
@@ -84,7 +84,7 @@ impl Exporter {
     ) -> ProtectedAddresses {
         let table = state.views.borrow().get_table().clone();
         let mut known_routes = state.known_routes.lock();
-        let nodes = add_tunnel_endpoints(nodes, &known_routes.list_gateways());
+        let nodes = known_routes.add_tunnel_endpoints(nodes);
         let addresses = ProtectedAddresses::new(&nodes, &self.parameters, |address| {
             let found = find_host_route(address).ok().flatten();
             // Until this session's first updates, the router may hold the routes of the previous one.

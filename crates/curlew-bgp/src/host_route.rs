@@ -5,10 +5,11 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, UdpSocket};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use curlew_client::follower::parse_tunnel_endpoint;
+use curlew_client::follower::tunnel::{Egress, Link, LinkGraph, parse_nexthop_endpoint, parse_route_endpoint};
+use curlew_client::follower::split_messages;
 use curlew_table::Prefix;
 use netlink_packet_core::{
-    DefaultMessage, DefaultNla, Emitable, NLM_F_REQUEST, NetlinkBuffer, NetlinkMessage,
+    DefaultMessage, DefaultNla, Emitable, NLM_F_DUMP, NLM_F_DUMP_INTR, NLM_F_REQUEST, NetlinkBuffer, NetlinkMessage,
     NetlinkPayload, Nla, NlasIterator, parse_ip, parse_u32,
 };
 use netlink_packet_route::link::LinkMessage;
@@ -20,7 +21,8 @@ use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
 use netlink_sys::Socket;
 use nix::ifaddrs::getifaddrs;
 
-const MAX_RESPONSE_BYTES: usize = 8 << 10;
+/// Holds any datagram of a dump.
+const MAX_RESPONSE_BYTES: usize = 32 << 10;
 // From `linux/rtnetlink.h` and `linux/nexthop.h`.
 const RTM_NEWNEXTHOP: u16 = 104;
 const RTM_GETNEXTHOP: u16 = 106;
@@ -54,7 +56,7 @@ pub struct HostRoute {
 /// Returns `None` if the host has no route that forwards to `address`.
 pub fn find_host_route(address: IpAddr) -> io::Result<Option<HostRoute>> {
     let route = request_route(address)?;
-    Ok(route.map(|route| parse_route(route, find_source_address(address).ok())))
+    Ok(route.map(|(route, _)| parse_route(route, find_source_address(address).ok())))
 }
 
 pub fn list_host_addresses() -> io::Result<BTreeSet<IpAddr>> {
@@ -70,41 +72,37 @@ pub fn list_host_addresses() -> io::Result<BTreeSet<IpAddr>> {
     Ok(addresses.collect())
 }
 
-/// Returns `nodes` and the remote endpoints of the tunnel links that lead to any of the result,
-/// or to one of `next_hops`.
-pub fn add_tunnel_endpoints(
-    nodes: &BTreeSet<IpAddr>,
-    next_hops: &BTreeSet<IpAddr>,
-) -> BTreeSet<IpAddr> {
-    let (mut addresses, mut links) = (nodes.clone(), BTreeSet::new());
-    let mut queue = Vec::from_iter(nodes | next_hops);
-    while let Some(address) = queue.pop() {
-        let route = request_route(address).ok().flatten();
-        for attribute in route.into_iter().flat_map(|route| route.attributes) {
-            let mut indexes = match attribute {
-                RouteAttribute::Oif(index) => vec![index],
-                RouteAttribute::MultiPath(paths) => {
-                    paths.iter().map(|path| path.interface_index).collect()
-                }
-                _ => continue,
-            };
-            indexes.retain(|index| links.insert(*index));
-            let endpoints = indexes.into_iter().filter_map(find_tunnel_endpoint);
-            queue.extend(endpoints.filter(|endpoint| addresses.insert(*endpoint)));
+/// Lists the paths of the host's route to `address`.
+pub fn list_egresses(address: IpAddr) -> Vec<Egress> {
+    let route = request_route(address).ok().flatten();
+    route.map_or(Vec::new(), |(_, egresses)| egresses)
+}
+
+/// Reads the host's links into `graph`. If a concurrent change may have hidden one, the earlier links stay.
+pub fn update_link_graph(graph: &mut LinkGraph) -> io::Result<()> {
+    let socket = start_request(RouteNetlinkMessage::GetLink(LinkMessage::default()), NLM_F_DUMP)?;
+    let (mut links, mut is_consistent) = (Vec::new(), true);
+    'dump: loop {
+        let datagram = receive_response(&socket)?;
+        for message in split_messages(&datagram) {
+            is_consistent &= message.flags() & NLM_F_DUMP_INTR == 0;
+            if message.message_type() != libc::RTM_NEWLINK {
+                // `NLMSG_DONE` and `NLMSG_ERROR` start with zero or a negated error number.
+                is_consistent &= message.payload().starts_with(&[0; 4]);
+                break 'dump;
+            }
+            links.extend(Link::parse_message(message.payload()));
         }
     }
-    addresses
+    if is_consistent {
+        *graph = LinkGraph::default();
+    }
+    links.iter().for_each(|link| graph.insert_link(link));
+    Ok(())
 }
 
-fn find_tunnel_endpoint(interface_index: u32) -> Option<IpAddr> {
-    let mut message = LinkMessage::default();
-    message.header.index = interface_index;
-    let response = send_request(RouteNetlinkMessage::GetLink(message)).ok()?;
-    let buffer = NetlinkBuffer::new(&response[..]).ok()?;
-    (buffer.message_type() == libc::RTM_NEWLINK).then(|| parse_tunnel_endpoint(buffer.payload()))?
-}
-
-fn request_route(address: IpAddr) -> io::Result<Option<RouteMessage>> {
+/// Returns the route, and the link and the tunnel endpoint of each of its paths.
+fn request_route(address: IpAddr) -> io::Result<Option<(RouteMessage, Vec<Egress>)>> {
     let mut message = RouteMessage::default();
     message.header.address_family = match address {
         IpAddr::V4(_) => AddressFamily::Inet,
@@ -118,6 +116,7 @@ fn request_route(address: IpAddr) -> io::Result<Option<RouteMessage>> {
     let response = NetlinkMessage::parse_buffer(&buffer).map_err(io::Error::other)?;
     Ok(match response.payload {
         NetlinkPayload::InnerMessage(RouteNetlinkMessage::NewRoute(mut route)) => {
+            let mut egresses = parse_egresses(&route.attributes);
             // With `nexthop_compat_mode` 0, the answer names the object but not its paths.
             let object_id = route
                 .attributes
@@ -127,16 +126,39 @@ fn request_route(address: IpAddr) -> io::Result<Option<RouteMessage>> {
                     _ => None,
                 });
             if let Some(id) = object_id {
-                add_object_paths(id, &mut route.attributes)?;
+                add_object_paths(id, &mut route.attributes, &mut egresses)?;
             }
-            Some(route)
+            Some((route, egresses))
         }
         _ => None,
     })
 }
 
-/// Adds the gateway and the link of the nexthop object `id`, or of each member of that group.
-fn add_object_paths(id: u32, attributes: &mut Vec<RouteAttribute>) -> io::Result<()> {
+fn parse_egresses(attributes: &[RouteAttribute]) -> Vec<Egress> {
+    let mut egresses = Vec::new();
+    for attribute in attributes {
+        match attribute {
+            RouteAttribute::Oif(index) => egresses.push(build_egress(*index, attributes)),
+            RouteAttribute::MultiPath(paths) => egresses.extend(
+                (paths.iter()).map(|path| build_egress(path.interface_index, &path.attributes)),
+            ),
+            _ => {}
+        }
+    }
+    egresses
+}
+
+fn build_egress(interface_index: u32, attributes: &[impl Nla]) -> Egress {
+    let mut encoded = Vec::new();
+    (attributes.iter()).for_each(|attribute| drop(attribute.emit(&mut encoded)));
+    Egress {
+        interface_index,
+        endpoint: parse_route_endpoint(&encoded),
+    }
+}
+
+/// Adds the gateway and the egress of the nexthop object `id`, or of each member of that group.
+fn add_object_paths(id: u32, attributes: &mut Vec<RouteAttribute>, egresses: &mut Vec<Egress>) -> io::Result<()> {
     let mut payload = vec![0; NEXTHOP_HEADER_BYTES];
     (DefaultNla::new(NHA_ID, id.to_ne_bytes().into()).emit(&mut payload))
         .map_err(io::Error::other)?;
@@ -149,7 +171,10 @@ fn add_object_paths(id: u32, attributes: &mut Vec<RouteAttribute>) -> io::Result
     for attribute in NlasIterator::new(bytes).map_err(io::Error::other)? {
         let value = attribute.value();
         match attribute.kind() {
-            NHA_OIF => attributes.extend(parse_u32(value).map(RouteAttribute::Oif)),
+            NHA_OIF => egresses.extend(parse_u32(value).map(|interface_index| Egress {
+                interface_index,
+                endpoint: parse_nexthop_endpoint(bytes),
+            })),
             NHA_GATEWAY => attributes
                 .extend(parse_ip(value).map(|address| RouteAttribute::Gateway(address.into()))),
             NHA_GROUP => {
@@ -157,6 +182,7 @@ fn add_object_paths(id: u32, attributes: &mut Vec<RouteAttribute>) -> io::Result
                     add_object_paths(
                         parse_u32(&member[..4]).map_err(io::Error::other)?,
                         attributes,
+egresses,
                     )?;
                 }
             }
@@ -167,14 +193,21 @@ fn add_object_paths(id: u32, attributes: &mut Vec<RouteAttribute>) -> io::Result
 }
 
 fn send_request(message: RouteNetlinkMessage) -> io::Result<Vec<u8>> {
-    let mut request = NetlinkMessage::from(message);
-    request.header.flags = NLM_F_REQUEST;
-    let (mut datagram, mut response) = (Vec::new(), [0; MAX_RESPONSE_BYTES]);
-    request.emit(&mut datagram).map_err(io::Error::other)?;
+    receive_response(&start_request(message, 0)?)
+}
 
+fn start_request(message: RouteNetlinkMessage, flags: u16) -> io::Result<Socket> {
+    let (mut request, mut datagram) = (NetlinkMessage::from(message), Vec::new());
+    request.header.flags = NLM_F_REQUEST | flags;
+    request.emit(&mut datagram).map_err(io::Error::other)?;
     let socket = Socket::new(libc::NETLINK_ROUTE)?;
-    // The kernel queues its response inside `send`.
     socket.send(&datagram, 0)?;
+    Ok(socket)
+}
+
+/// The kernel queues its response inside `send`, and the next part of a dump inside `recv`.
+fn receive_response(socket: &Socket) -> io::Result<Vec<u8>> {
+    let mut response = [0; MAX_RESPONSE_BYTES];
     let length = socket.recv(&mut response, libc::MSG_DONTWAIT)?;
     Ok(response[..length].to_vec())
 }

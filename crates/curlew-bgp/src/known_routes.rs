@@ -6,12 +6,14 @@ use std::io;
 use std::net::IpAddr;
 use std::path::PathBuf;
 
-use curlew_storage::value_file::{read_value, write_value};
+use borsh::BorshDeserialize;
+use curlew_client::follower::tunnel::{EncapsulatedRoutes, LinkGraph};
+use curlew_storage::value_file::{deserialize_appended_field, read_value, write_value};
 use curlew_table::Prefix;
 use curlew_types::encode_borsh;
 use curlew_types::frame::FileFormat;
 
-use crate::host_route::HostRoute;
+use crate::host_route::{HostRoute, list_egresses, update_link_graph};
 
 const FORMAT: FileFormat = FileFormat {
     name: "gateway route file",
@@ -22,18 +24,30 @@ const FORMAT: FileFormat = FileFormat {
 /// Most next hops that stay protected after the route to an address has left them.
 const MAX_FORMER_GATEWAY_COUNT: usize = 16;
 
+#[derive(Default, BorshDeserialize)]
+struct StoredRoutes {
+    routes: BTreeMap<IpAddr, HostRoute>,
+    #[borsh(deserialize_with = "deserialize_appended_field")]
+    encapsulated_routes: EncapsulatedRoutes,
+}
+
 pub struct KnownRoutes {
     path: PathBuf,
     previous: BTreeMap<IpAddr, HostRoute>,
     /// The results of the running round of lookups.
     current: BTreeMap<IpAddr, HostRoute>,
+    encapsulated_routes: EncapsulatedRoutes,
+    link_graph: LinkGraph,
     is_stored: bool,
 }
 
 impl KnownRoutes {
     pub fn load(path: PathBuf) -> io::Result<Self> {
+        let stored: StoredRoutes = read_value(&path, &FORMAT)?;
         Ok(Self {
-            previous: read_value(&path, &FORMAT)?,
+            previous: stored.routes,
+            encapsulated_routes: stored.encapsulated_routes,
+            link_graph: LinkGraph::default(),
             current: BTreeMap::new(),
             is_stored: true,
             path,
@@ -86,14 +100,18 @@ impl KnownRoutes {
         Some(HostRoute { is_absent, ..route })
     }
 
-    /// Lists the present and former next hops of all known routes.
-    pub fn list_gateways(&self) -> BTreeSet<IpAddr> {
-        (self
-            .previous
-            .values()
-            .flat_map(|route| &route.gateways)
-            .copied())
-        .collect()
+    /// Returns `nodes` and the endpoints of the tunnels that lead to them, or to a present or former next hop.
+    pub fn add_tunnel_endpoints(&mut self, nodes: &BTreeSet<IpAddr>) -> BTreeSet<IpAddr> {
+        if let Err(error) = update_link_graph(&mut self.link_graph) {
+            tracing::warn!(%error, "cannot read the host's links");
+        }
+        let next_hops = self.previous.values().flat_map(|route| &route.gateways);
+        let addresses = nodes.iter().chain(next_hops).copied();
+        let previous = self.encapsulated_routes.clone();
+        let endpoints =
+            (self.link_graph).list_endpoints(addresses, &mut self.encapsulated_routes, list_egresses);
+        self.is_stored &= self.encapsulated_routes == previous;
+        nodes | &endpoints
     }
 
     /// Whether an export of `prefix` can have taken the place of the last known route to `address`.
@@ -107,7 +125,8 @@ impl KnownRoutes {
         self.is_stored &= self.current == self.previous;
         self.previous = std::mem::take(&mut self.current);
         if !self.is_stored {
-            write_value(&self.path, &FORMAT, &encode_borsh(&self.previous))?;
+            let encoded = encode_borsh(&(&self.previous, &self.encapsulated_routes));
+            write_value(&self.path, &FORMAT, &encoded)?;
             self.is_stored = true;
         }
         Ok(())

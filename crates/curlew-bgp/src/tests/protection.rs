@@ -1,6 +1,9 @@
 use std::net::IpAddr;
 
+use curlew_storage::value_file::write_value;
 use curlew_table::{Prefix, Route};
+use curlew_types::encode_borsh;
+use curlew_types::frame::FileFormat;
 
 use super::{build_parameters, build_route, build_table, parse_prefix};
 use crate::host_route::HostRoute;
@@ -153,6 +156,20 @@ fn remember_own_route_while_it_is_absent_or_replaced_by_export() {
         );
         routes.finish_round().unwrap();
     }
+}
+
+#[test]
+fn load_own_route_from_file_without_encapsulated_routes() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, own) = (directory.path().join("routes"), build_daemon_route(12, "10.0.0.1"));
+    let format = FileFormat {
+        name: "gateway route file",
+        magic: *b"CURLEWGR",
+        version: 1,
+    };
+    write_value(&path, &format, &encode_borsh(&vec![(NODE, &own)])).unwrap();
+    let found = (KnownRoutes::load(path).unwrap()).select_route(NODE, None, |_| false);
+    assert_eq!(found, Some(HostRoute { is_absent: true, ..own }));
 }
 
 #[test]

@@ -7,12 +7,13 @@ mod backoff;
 mod driver;
 mod freshness;
 mod monitor;
+mod netlink;
 mod replica;
 mod source_addresses;
 mod sources;
 mod subscription;
 mod transfer;
-mod tunnel;
+pub mod tunnel;
 
 use std::collections::HashSet;
 use std::path::PathBuf;
@@ -27,12 +28,12 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::driver::Driver;
 pub use self::freshness::Freshness;
+pub use self::netlink::split_messages;
 use self::replica::{CertificateReplica, Replica, TableReplica};
 pub use self::source_addresses::{SourceAddresses, list_covering_prefixes, watch_source_addresses};
 use self::sources::PROBE_TIMEOUT;
 pub use self::sources::Source;
 pub use self::subscription::{Subscription, UnverifiedUpdate};
-pub use self::tunnel::parse_tunnel_endpoint;
 use crate::client::failure::{FailureKind, NodeFailure};
 use crate::{Connector, Error, Result};
 

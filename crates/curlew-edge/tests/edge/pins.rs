@@ -220,7 +220,7 @@ async fn keep_catching_up_after_search_that_precedes_pins() {
 }
 
 /// Routes the nodes through the link `overlay`, which `commands` create, and discards 203.0.113.0/24.
-async fn check_path_to_tunnel_endpoint(commands: &[&str]) {
+async fn check_path_to_tunnel_endpoint(commands: &[&str]) -> (Relay, Router) {
     let mut router = Router::new();
     router.add_remote_nodes();
     run_commands(commands);
@@ -229,13 +229,14 @@ async fn check_path_to_tunnel_endpoint(commands: &[&str]) {
         "route add 198.51.100.0/24 via 172.31.0.1",
     ]);
     router.publish_routes(&["203.0.113.0/24 discard"]);
-    let _relay = router.start_relay().await;
+    let relay = router.start_relay().await;
     wait_for_kernel("203.0.113.1", "discard").await;
     assert_eq!(
         get_kernel_gateway("203.0.113.9"),
         "10.0.0.1",
         "the tunnel has no path"
     );
+    (relay, router)
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -253,12 +254,99 @@ async fn keep_path_to_endpoint_of_nested_tunnel() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn keep_path_to_endpoint_of_tunnel_below_macvlan_and_bridge() {
+    if !enter_namespace() {
+        return;
+    }
+    let _relay = check_path_to_tunnel_endpoint(&[
+        "link add switch up type bridge",
+        "link add port up master switch type vxlan id 7 remote 203.0.113.9 dstport 4789",
+        "link add unused up type vxlan id 8 remote 203.0.113.10 dstport 4789",
+        "link add overlay up link switch type macvlan",
+    ])
+    .await;
+    assert_eq!(get_kernel_gateway("203.0.113.10"), "discard");
+    run_ip("link set unused master switch");
+    wait_for_kernel("203.0.113.10", "10.0.0.1").await;
+    run_ip("link delete unused");
+    wait_for_kernel("203.0.113.10", "discard").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn keep_path_to_endpoints_of_encapsulating_routes() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    router.add_remote_nodes();
+    run_commands(&[
+        "link add overlay up type vxlan external dstport 4789",
+        "address add 172.31.0.2/24 dev overlay",
+        "address add fd02::2/64 dev overlay nodad",
+        "route add 198.51.100.1 encap ip id 7 dst 203.0.113.9 via 172.31.0.1",
+        "nexthop add id 7 encap ip id 7 dst 203.0.113.10 via 172.31.0.3 dev overlay",
+        "nexthop add id 8 encap ip6 id 7 dst 2001:db9::9 via 172.31.0.4 dev overlay",
+        "nexthop add id 9 group 7/8",
+        "route add 198.51.100.2 nhid 9",
+        "route add 2001:db8::/32 nexthop encap ip id 7 dst 203.0.113.11 via fd02::1 \
+         nexthop encap ip id 7 dst 203.0.113.12 via fd02::3",
+        "route add 192.0.2.0/24 encap ip id 7 dst 203.0.113.13 dev overlay",
+    ]);
+    router.publish_routes(&[
+        "172.31.0.0/25 discard",
+        "203.0.113.0/24 discard",
+        "2001:db9::/32 discard",
+    ]);
+    let _relay = router.start_relay().await;
+    wait_for_kernel("2001:db9::1", "discard").await;
+    let addresses = [9, 10, 11, 12, 13].map(|host| format!("203.0.113.{host}"));
+    assert_eq!(
+        addresses.map(|address| get_kernel_gateway(&address)),
+        ["10.0.0.1", "10.0.0.1", "10.0.0.1", "10.0.0.1", "discard"]
+    );
+    assert_eq!(get_kernel_gateway("2001:db9::9"), "fd00::1");
+    assert_eq!(run_ip("route get 172.31.0.1")[0]["dev"], "overlay");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn keep_endpoint_of_absent_encapsulating_route_while_its_link_exists() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    router.add_remote_nodes();
+    let add_link = "link add overlay up type vxlan external dstport 4789";
+    run_commands(&[
+        add_link,
+        "route add 198.51.100.0/24 encap ip id 7 dst 203.0.113.9 dev overlay",
+    ]);
+    router.publish_routes(&["203.0.113.0/24 discard"]);
+    let relay = router.start_relay().await;
+    wait_for_kernel("203.0.113.1", "discard").await;
+    relay.stop().await;
+
+    // After a reboot, the link appears later than the relay, and the route later still.
+    run_commands(&["link delete overlay", "route flush proto 203"]);
+    let _relay = router.start_relay().await;
+    wait_for_kernel("203.0.113.9", "discard").await;
+    run_ip(add_link);
+    wait_for_kernel("203.0.113.9", "10.0.0.1").await;
+    run_ip("route add 198.51.100.0/24 encap ip id 7 dst 203.0.113.10 dev overlay");
+    wait_for_kernel("203.0.113.10", "10.0.0.1").await;
+    wait_for_kernel("203.0.113.9", "discard").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
 #[should_panic(expected = "the tunnel has no path")]
 async fn keep_path_to_tunnel_endpoint_that_link_does_not_name() {
     enter_namespace_or_panic("the tunnel has no path");
+    // As with a userspace tunnel, only the program that reads `inner` would know the endpoint.
     check_path_to_tunnel_endpoint(&[
-        "link add overlay up type bridge",
-        "link add port up master overlay type vxlan id 7 remote 203.0.113.9 dstport 4789",
+        "link add overlay up type veth peer name inner",
+        "link set inner up",
     ])
     .await;
 }

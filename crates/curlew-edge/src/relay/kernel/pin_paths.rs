@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use curlew_client::follower::SourceAddresses;
+use curlew_client::follower::tunnel::EncapsulatedRoutes;
 use curlew_storage::value_file::deserialize_appended_field;
 use curlew_types::frame::FileFormat;
 
@@ -21,6 +22,8 @@ pub struct StoredPins {
     pub upstreams: UpstreamAddresses,
     #[borsh(deserialize_with = "deserialize_appended_field")]
     pub roles: PinRoles,
+    #[borsh(deserialize_with = "deserialize_appended_field")]
+    pub encapsulated_routes: EncapsulatedRoutes,
 }
 
 /// Why each address of [`PinPaths`] has its pin. An address from a file without roles has no entry

@@ -6,13 +6,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
+use curlew_client::follower::tunnel::{Egress, EncapsulatedRoutes};
 use curlew_client::follower::{SourceAddresses, list_covering_prefixes};
 use curlew_table::Table;
 use netlink_packet_route::IpProtocol;
 
 use super::pin_paths::{PinPath, PinPaths, PinRole, PinRoles, StoredPins, UpstreamAddresses};
 use super::routes::RouteMap;
-use crate::relay::netlink::route::{Action, ForwardingPath, LOCAL_TABLE_ID};
+use crate::relay::netlink::route::{Action, ForwardingPath, LOCAL_TABLE_ID, TunnelPath};
 use crate::relay::netlink::rule::Flow;
 use crate::relay::resolver::{HostMatch, Resolver, is_link_local};
 use crate::relay::state_file::StateFile;
@@ -31,6 +32,7 @@ pub(super) struct Pins {
     flows: Flows,
     paths: PinPaths,
     roles: PinRoles,
+    encapsulated_routes: EncapsulatedRoutes,
     upstreams: UpstreamAddresses,
     file: Arc<StateFile<StoredPins>>,
     /// Certified paths that replace a host path which looks healthy. Each lasts until the trial
@@ -64,6 +66,7 @@ impl Pins {
             paths,
             upstreams,
             roles,
+encapsulated_routes,
         } = file.value.lock().clone();
         Self {
             table_id,
@@ -71,6 +74,7 @@ impl Pins {
             flows: Flows::new(),
             paths,
             roles,
+encapsulated_routes,
             upstreams,
             file,
             trial_paths: BTreeMap::new(),
@@ -116,7 +120,7 @@ impl Pins {
         });
         self.upstreams.update_addresses(inputs.sources);
         let mut routes = RouteMap::new();
-        let (probe_flows, _) = self.add_gateways(self.probes.clone(), inputs.resolver);
+        let (probe_flows, _) = self.add_gateways(self.probes.clone(), &mut EncapsulatedRoutes::default(), inputs.resolver);
         for (address, flow) in probe_flows {
             if inputs.is_covered(address)
                 && let Some(host_route) = self.find_host_route(flow, inputs.resolver)
@@ -125,8 +129,11 @@ impl Pins {
                 routes.insert(address.into(), action);
             }
         }
+        let mut encapsulated_routes = std::mem::take(&mut self.encapsulated_routes);
+        let source_flows = self.list_source_flows(inputs.sources);
         let (mut flows, transit_addresses) =
-            self.add_gateways(self.list_source_flows(inputs.sources), inputs.resolver);
+            self.add_gateways(source_flows, &mut encapsulated_routes, inputs.resolver);
+        self.encapsulated_routes = encapsulated_routes;
         for address in flows.keys() {
             let role = self.roles.entry(*address).or_insert(PinRole::Source);
             if transit_addresses.contains(address) {
@@ -151,9 +158,10 @@ impl Pins {
         let mut stored = self.file.value.lock();
         if stored.paths != self.paths
             || stored.upstreams != self.upstreams
-            || stored.roles != self.roles
+            || stored.roles != self.roles || stored.encapsulated_routes != self.encapsulated_routes
         {
             stored.roles.clone_from(&self.roles);
+(stored.encapsulated_routes).clone_from(&self.encapsulated_routes);
             stored.paths.clone_from(&self.paths);
             stored.upstreams.clone_from(&self.upstreams);
             self.file.changes.notify_one();
@@ -176,12 +184,16 @@ impl Pins {
     /// Reverse-path filtering would drop the ARP requests of an IPv4 gateway that is routed elsewhere,
     /// and Linux would refuse new routes through such an IPv6 gateway.
     /// Also returns the addresses of the gateways and tunnel endpoints.
-    fn add_gateways(&self, mut flows: Vec<Flow>, resolver: &Resolver) -> (Flows, BTreeSet<IpAddr>) {
-        let mut transit_addresses = self.add_tunnel_endpoints(&mut flows, resolver);
+    fn add_gateways(&self, mut flows: Vec<Flow>, encapsulated_routes: &mut EncapsulatedRoutes, resolver: &Resolver) -> (Flows, BTreeSet<IpAddr>) {
+        let mut transit_addresses = self.list_tunnel_endpoints(&flows, encapsulated_routes, resolver);
+        for &endpoint in &transit_addresses {
+            if flows.iter().all(|other| other.address != endpoint) {
+                flows.push(Flow::new_tcp(endpoint, 0));
+            }
+        }
         let gateways = (flows.iter())
-            .filter_map(|flow| self.find_host_route(*flow, resolver))
-            .flat_map(|route| resolver.host.list_paths(route))
-            .filter_map(|path| path.gateway)
+            .flat_map(|flow| self.list_host_paths(*flow, resolver))
+            .filter_map(|(path, _)| path.gateway)
             .filter(|gateway| !is_link_local(*gateway));
         transit_addresses.extend(gateways);
         flows.extend(
@@ -206,8 +218,7 @@ impl Pins {
                 && (lacks_route || known.get_current_path(host).interface_index != 0)
         };
         for (&address, paths) in &self.paths {
-            let is_endpoint =
-                (host.interfaces.tunnel_endpoints.values()).any(|other| *other == address);
+            let is_endpoint = host.interfaces.link_graph.has_endpoint(address);
             if self.roles.get(&address) != Some(&PinRole::Source)
                 && inputs.is_covered(address)
                 && (is_endpoint || address.is_ipv6() && paths.iter().any(is_on_link))
@@ -225,26 +236,40 @@ impl Pins {
         absent_neighbors
     }
 
-    /// An endpoint may itself be behind a tunnel.
-    fn add_tunnel_endpoints(&self, flows: &mut Vec<Flow>, resolver: &Resolver) -> BTreeSet<IpAddr> {
-        let (host, mut index, mut endpoints) = (&resolver.host, 0, BTreeSet::new());
-        while let Some(&flow) = flows.get(index) {
-            index += 1;
-            let host_paths = self
-                .find_host_route(flow, resolver)
-                .map(|route| host.list_paths(route));
-            let pin_path = (self.paths.get(&flow.address))
-                .and_then(|paths| Some(paths.front()?.get_current_path(host)));
-            for path in host_paths.into_iter().flatten().chain(pin_path) {
-                if let Some(&endpoint) = host.interfaces.tunnel_endpoints.get(&path.interface_index)
-                    && endpoints.insert(endpoint)
-                    && flows.iter().all(|other| other.address != endpoint)
-                {
-                    flows.push(Flow::new_tcp(endpoint, 0));
-                }
-            }
+    fn list_tunnel_endpoints(
+        &self,
+        flows: &[Flow],
+        encapsulated_routes: &mut EncapsulatedRoutes,
+        resolver: &Resolver,
+    ) -> BTreeSet<IpAddr> {
+        let (host, mut host_paths) = (&resolver.host, BTreeMap::<_, Vec<_>>::new());
+        for &flow in flows {
+            let paths = host_paths.entry(flow.address).or_default();
+            paths.extend(self.list_host_paths(flow, resolver));
         }
-        endpoints
+        let list_egresses = |address| {
+            let paths = (host_paths.remove(&address))
+                .unwrap_or_else(|| self.list_host_paths(Flow::new_tcp(address, 0), resolver));
+            let pin_path = (self.paths.get(&address))
+                .and_then(|paths| Some((paths.front()?.get_current_path(host), None)));
+            let egresses = (paths.into_iter().chain(pin_path)).map(|(path, endpoint)| Egress {
+                interface_index: path.interface_index,
+                endpoint,
+            });
+            egresses.collect()
+        };
+        let addresses = flows.iter().map(|flow| flow.address);
+        (host.interfaces.link_graph).list_endpoints(addresses, encapsulated_routes, list_egresses)
+    }
+
+    /// Lists the paths of the host's route for `flow`, with or without an encapsulation.
+    fn list_host_paths(&self, flow: Flow, resolver: &Resolver) -> Vec<TunnelPath> {
+        let Some(route) = self.find_host_route(flow, resolver) else {
+            return Vec::new();
+        };
+        let mut paths = resolver.host.list_tunnel_paths(route);
+        paths.extend((resolver.host.list_paths(route).into_iter()).map(|path| (path, None)));
+        paths
     }
 
     fn find_host_route<'a>(&self, flow: Flow, resolver: &'a Resolver) -> Option<HostMatch<'a>> {

@@ -7,6 +7,7 @@ pub mod rule;
 
 use std::io;
 
+pub use curlew_client::follower::split_messages;
 use netlink_packet_core::{
     Emitable, NLM_F_DUMP, NLM_F_DUMP_INTR, NLM_F_REQUEST, NetlinkBuffer, NetlinkMessage,
     NetlinkPayload,
@@ -59,15 +60,6 @@ impl Netlink {
             }));
         }
     }
-}
-
-pub fn split_messages(mut datagram: &[u8]) -> impl Iterator<Item = RawMessage<'_>> {
-    std::iter::from_fn(move || {
-        let message = NetlinkBuffer::new(datagram).ok()?;
-        let end = message.length().next_multiple_of(4) as usize;
-        datagram = datagram.get(end..).unwrap_or_default();
-        Some(message)
-    })
 }
 
 pub fn append_request(

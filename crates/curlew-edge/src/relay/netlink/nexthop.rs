@@ -3,6 +3,7 @@
 use std::io;
 use std::net::IpAddr;
 
+use curlew_client::follower::tunnel::parse_nexthop_endpoint;
 use netlink_packet_core::{
     DefaultMessage, DefaultNla, NLA_F_NESTED, NLM_F_CREATE, NLM_F_EXCL, NLM_F_REPLACE, Nla,
     NlasIterator, parse_ip, parse_u32,
@@ -10,7 +11,7 @@ use netlink_packet_core::{
 use netlink_packet_route::route::RouteFlags;
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
 
-use super::route::{ForwardingPath, get_family};
+use super::route::{ForwardingPath, TunnelPath, get_family};
 use super::{Netlink, RawMessage, dump_objects};
 
 // From `linux/rtnetlink.h` and `linux/nexthop.h`.
@@ -44,15 +45,17 @@ pub enum Nexthop {
     WeightedGroup(Vec<(u32, u8)>),
 }
 
-/// Lists the id, protocol and contents of each object. A blackhole or a tunnel has no contents.
-pub fn dump_nexthops() -> io::Result<Vec<(u32, u8, Option<Nexthop>)>> {
+/// The id, protocol and contents of an object. A blackhole has no contents, and a tunnel only the last field.
+pub type NexthopEntry = (u32, u8, Option<Nexthop>, Option<TunnelPath>);
+
+pub fn dump_nexthops() -> io::Result<Vec<NexthopEntry>> {
     match dump_objects(build_request(RTM_GETNEXTHOP, [0; 8], &[])?, parse_nexthop) {
         Err(error) if error.raw_os_error() == Some(libc::EOPNOTSUPP) => Ok(Vec::new()),
         result => result,
     }
 }
 
-fn parse_nexthop(message: &RawMessage) -> Option<(u32, u8, Option<Nexthop>)> {
+fn parse_nexthop(message: &RawMessage) -> Option<NexthopEntry> {
     let (header, attributes): (&Header, _) = message.payload().split_first_chunk()?;
     let find_value = |kind| {
         let mut attributes = NlasIterator::new(attributes).ok()?;
@@ -78,10 +81,16 @@ fn parse_nexthop(message: &RawMessage) -> Option<(u32, u8, Option<Nexthop>)> {
             is_onlink: parse_u32(&header[4..]).ok()? & RouteFlags::OnLink.bits() != 0,
             ..ForwardingPath::default()
         };
-        (find_value(NHA_ENCAP_TYPE).is_none()).then_some(Nexthop::Path(path))
+        Some(Nexthop::Path(path))
     };
     let id = parse_u32(find_value(NHA_ID)?).ok()?;
-    Some((id, header[2], parse_contents()))
+    Some(match parse_contents() {
+        Some(Nexthop::Path(path)) if find_value(NHA_ENCAP_TYPE).is_some() => {
+            let tunnel = (path, parse_nexthop_endpoint(attributes));
+            (id, header[2], None, Some(tunnel))
+        }
+        contents => (id, header[2], contents, None),
+    })
 }
 
 impl Netlink {

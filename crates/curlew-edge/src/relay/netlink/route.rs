@@ -7,6 +7,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use curlew_client::follower::tunnel::parse_route_endpoint;
 use curlew_table::Prefix;
 use foldhash::quality::FixedState;
 use netlink_packet_core::{DefaultNla, Nla, NlasIterator};
@@ -78,6 +79,15 @@ pub struct Tunnel {
     path: ForwardingPath,
     /// The encoded `RTA_ENCAP` and `RTA_ENCAP_TYPE`.
     attributes: Vec<u8>,
+}
+
+/// A path that encapsulates packets, with their outer destination if that is an IP address.
+pub type TunnelPath = (ForwardingPath, Option<IpAddr>);
+
+impl Tunnel {
+    pub fn get_path(&self) -> TunnelPath {
+        (self.path, parse_route_endpoint(&self.attributes))
+    }
 }
 
 /// What a kernel route does with a packet.

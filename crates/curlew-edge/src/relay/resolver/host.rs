@@ -11,7 +11,7 @@ use super::host_routes::{HostRoute, HostRoutes, iter_by_preference};
 use super::interfaces::{Interfaces, LINK_DOWN, LOCAL_ADDRESS, is_link_local};
 use crate::relay::netlink::nexthop::Nexthop;
 use crate::relay::netlink::route::{
-    Action, DEFAULT_TABLE_ID, ForwardingPath, LOCAL_TABLE_ID, MAIN_TABLE_ID,
+    Action, DEFAULT_TABLE_ID, ForwardingPath, LOCAL_TABLE_ID, MAIN_TABLE_ID, TunnelPath,
 };
 use crate::relay::netlink::rule::{Flow, Rule, RuleTarget};
 
@@ -260,6 +260,33 @@ impl Host {
                     Action::Object(id) => self.resolve_object(*id, route, &mut add_path),
                     _ => None,
                 };
+            }
+        }
+        paths
+    }
+
+    /// Lists the encapsulating paths of the route of `found`, which [`Self::list_paths`] omits.
+    pub fn list_tunnel_paths(&self, found: HostMatch) -> Vec<TunnelPath> {
+        let (mut paths, mut object_ids) = (Vec::new(), Vec::new());
+        // Each path of an IPv6 multipath route is a route of its own.
+        let is_ipv6 = found.prefix.get_address().is_ipv6();
+        let routes = (self.routes.get_routes(&(found.table_id, found.prefix)).iter()).filter(|route| {
+            std::ptr::eq(*route, found.route) || is_ipv6 && route.priority == found.route.priority
+        });
+        for action in routes.flat_map(|route| &route.actions) {
+            match action {
+                Action::Encapsulate(tunnel) => paths.push(tunnel.get_path()),
+                Action::Object(id) => object_ids.push(*id),
+                _ => {}
+            }
+        }
+        while let Some(id) = object_ids.pop() {
+            match self.interfaces.objects.get(&id) {
+                Some(Some(Nexthop::Group(ids))) => object_ids.extend(ids),
+                Some(Some(Nexthop::WeightedGroup(members))) => {
+                    object_ids.extend(members.iter().map(|(id, _)| id))
+                }
+                _ => paths.extend(self.interfaces.tunnel_objects.get(&id)),
             }
         }
         paths

@@ -28,7 +28,7 @@ pub enum RouteChange {
 /// An IPv4 route, or one path of an IPv6 route: the unit that Linux adds and deletes.
 #[derive(Clone)]
 pub struct HostRoute {
-    priority: u32,
+    pub priority: u32,
     pub actions: Box<[Action]>,
     pub properties: RouteProperties,
     omission_count: u8,

@@ -4,9 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 use std::net::IpAddr;
 
-use curlew_client::follower::parse_tunnel_endpoint;
+use curlew_client::follower::tunnel::{Link, LinkGraph};
 use curlew_table::Prefix;
-use netlink_packet_core::{NlasIterator, parse_string};
 use netlink_packet_route::address::AddressAttribute;
 use netlink_packet_route::link::{LinkFlags, LinkHeader};
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
@@ -14,13 +13,11 @@ use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
 use super::{Host, Resolution};
 use crate::relay::netlink::neighbor::{Neighbor, NeighborState, dump_neighbors};
 use crate::relay::netlink::nexthop::{Nexthop, dump_nexthops};
-use crate::relay::netlink::route::{Action, ForwardingPath};
+use crate::relay::netlink::route::{Action, ForwardingPath, TunnelPath};
 use crate::relay::netlink::{RawMessage, dump_objects, parse_message};
 
 pub const LINK_DOWN: Resolution = Resolution::Unresolved("its link is down");
 pub const LOCAL_ADDRESS: Resolution = Resolution::Unresolved("it is a local or broadcast address");
-/// The size of a `struct ifinfomsg`.
-const LINK_HEADER_BYTES: usize = 16;
 /// With more link-local neighbors, those that the kernel has evicted are forgotten.
 const MAX_NEIGHBOR_COUNT: usize = 16_384;
 
@@ -36,9 +33,11 @@ pub struct Interfaces {
     /// By interface index, without the loopback interface.
     pub links: BTreeMap<u32, LinkState>,
     pub link_names: BTreeMap<u32, String>,
-    pub tunnel_endpoints: BTreeMap<u32, IpAddr>,
+    pub link_graph: LinkGraph,
     /// Other programs' nexthop objects. A blackhole or a tunnel has no contents.
     pub objects: HashMap<u32, Option<Nexthop>>,
+    /// The paths of those `objects` that are tunnels.
+    pub tunnel_objects: HashMap<u32, TunnelPath>,
     /// The host's own addresses, each with its interface index.
     addresses: BTreeSet<(IpAddr, u32)>,
     /// Those that are not link-local. A failed link keeps those that it had while it worked, since
@@ -63,23 +62,22 @@ impl Interfaces {
         let addresses = dump_objects(request, parse_address)?;
         let request = RouteNetlinkMessage::GetLink(Default::default());
         let links = dump_objects(request, |message| {
-            let endpoint = parse_tunnel_endpoint(message.payload());
-            Some((parse_link(message)?, parse_link_name(message), endpoint))
+            Some((parse_link(message)?, Link::parse_message(message.payload())?))
         })?;
         let mut interfaces = Self::default();
-        for ((index, state), name, endpoint) in links {
-            (interfaces.tunnel_endpoints).extend(endpoint.map(|address| (index, address)));
+        for ((index, state), link) in links {
+            interfaces.link_graph.insert_link(&link);
             interfaces.links.insert(index, state);
-            interfaces
-                .link_names
-                .insert(index, name.unwrap_or_default());
+            interfaces.link_names.insert(index, link.name);
         }
         interfaces.add_addresses(&addresses, &host.interfaces);
         if let Some(own_protocol) = own_protocol {
-            interfaces.objects = (dump_nexthops()?.into_iter())
-                .filter(|(_, protocol, _)| *protocol != own_protocol)
-                .map(|(id, _, object)| (id, object))
-                .collect();
+            for (id, protocol, object, tunnel) in dump_nexthops()? {
+                if protocol != own_protocol {
+                    interfaces.objects.insert(id, object);
+                    (interfaces.tunnel_objects).extend(tunnel.map(|tunnel| (id, tunnel)));
+                }
+            }
             interfaces.load_neighbors(host)?;
         }
         Ok(interfaces)
@@ -223,16 +221,6 @@ pub fn parse_link(message: &RawMessage) -> Option<(u32, LinkState)> {
         LinkState::Working
     };
     (!flags.contains(LinkFlags::Loopback)).then_some((index, state))
-}
-
-fn parse_link_name(message: &RawMessage) -> Option<String> {
-    let mut attributes = NlasIterator::new(message.payload().get(LINK_HEADER_BYTES..)?).ok()?;
-    parse_string(
-        attributes
-            .find(|other| other.kind() == libc::IFLA_IFNAME)?
-            .value(),
-    )
-    .ok()
 }
 
 /// Returns the host's own address, its subnet or that of its peer, and the interface index.

@@ -261,6 +261,53 @@ fn protect_tunnel_endpoint_while_route_to_node_is_absent() {
 
 #[test]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+fn protect_endpoints_below_bridge_and_of_encapsulating_routes() {
+    if !enter_namespace() {
+        return;
+    }
+    let cluster = start_network();
+    std::fs::write("/proc/sys/net/ipv4/nexthop_compat_mode", "0").unwrap();
+    // The node is behind a chain of tunnels, whose endpoints are 172.20.1.9 to 172.20.5.9.
+    for arguments in [
+        "route add default via 10.0.0.7",
+        "link add overlay up type vxlan external dstport 4789",
+        "link add switch up type bridge",
+        "link add port up master switch type vxlan id 7 remote 172.20.5.9 dstport 4790",
+        "link add unused up type vxlan id 8 remote 172.20.6.9 dstport 4790",
+        "link add upper up link switch type macvlan",
+        "nexthop add id 7 encap ip id 7 dst 172.20.2.9 dev overlay",
+        "route add 198.51.100.0/24 encap ip id 7 dst 172.20.1.9 dev overlay",
+        "route add 172.20.1.8/30 nhid 7",
+        "route add 172.20.2.8/30 nexthop encap ip id 7 dst 172.20.3.9 dev overlay \
+         nexthop encap ip id 7 dst 172.20.4.9 dev overlay",
+        "route add 172.20.4.8/30 dev upper",
+    ] {
+        run_ip(arguments);
+    }
+    let _router = start_local_router(&cluster, "");
+    let gateway = start_local_gateway(&cluster);
+    let prefixes = [1, 2, 3, 4, 5, 6].map(|subnet| format!("172.20.{subnet}.8/31"));
+    for prefix in &prefixes {
+        cluster.retry_json(&format!("route add {prefix} --discard"));
+    }
+    let check_exports = |marker| {
+        export_marker(&cluster, marker);
+        wait_for_kernel_route(&prefixes[5], true);
+        let found = prefixes.each_ref().map(|prefix| has_kernel_route(prefix));
+        assert_eq!(found, [false, false, false, false, false, true]);
+    };
+    check_exports("203.0.113.0/25");
+
+    run_ip("route delete 198.51.100.0/24");
+    drop(gateway);
+    let _gateway = start_local_gateway(&cluster);
+    check_exports("203.0.113.128/25");
+    run_ip("link delete overlay");
+    wait_for_kernel_route(&prefixes[0], true);
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
 fn protect_next_hops_of_nexthop_group_without_compatibility_mode() {
     if !enter_namespace() {
         return;
@@ -304,6 +351,24 @@ fn announce_no_route_through_any_address_of_local_router() {
     gateway.wait_for_metric("exported_routes", 1);
     run_ip("address delete 10.0.0.9/32 dev lo");
     gateway.wait_for_metric("exported_routes", 2);
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+#[should_panic(expected = "the export's next hop is the router")]
+fn announce_no_route_through_other_address_of_remote_router() {
+    enter_namespace_or_panic("the export's next hop is the router");
+    let cluster = start_network();
+    run_ip("address add fd00::100/64 dev b0 nodad");
+    let router = Bird::start_with_gateway_as(&cluster, 1, 65000);
+    let _gateway = Gateway::start(&cluster, 1, 65000, "--export");
+    cluster.retry_json("route add 2001:db8:1::/48 --next-hop fd00::1");
+    cluster.retry_json("route add 2001:db8:2::/48 --next-hop fd00::7");
+    router.wait_for_output("show route", "2001:db8:2::/48");
+    assert!(
+        !router.get_learned_routes().contains_key("2001:db8:1::/48"),
+        "the export's next hop is the router"
+    );
 }
 
 #[test]

@@ -16,7 +16,9 @@ use crate::attributes::{get_family, is_unicast_prefix};
 use crate::claims::Claims;
 use crate::encode::{MAX_UPDATE_PREFIX_COUNT, Path, encode_end_of_rib, encode_update, select_path};
 use crate::handshake::Parameters;
-use crate::host_route::{find_host_route, list_host_addresses};
+use crate::host_route::{
+    can_resolve_next_hop, find_host_route, has_unreachable_route, list_host_addresses,
+};
 use crate::protection::{Exclusions, ProtectedAddresses};
 use crate::state::SharedState;
 
@@ -85,7 +87,7 @@ impl Exporter {
         let table = state.views.borrow().get_table().clone();
         let mut known_routes = state.known_routes.lock();
         let nodes = known_routes.add_tunnel_endpoints(nodes);
-        let addresses = ProtectedAddresses::new(&nodes, &self.parameters, |address| {
+        let mut addresses = ProtectedAddresses::new(&nodes, &self.parameters, |address| {
             let found = find_host_route(address).ok().flatten();
             // Until this session's first updates, the router may hold the routes of the previous one.
             let is_earlier_export = (found.as_ref())
@@ -99,6 +101,19 @@ impl Exporter {
                 is_earlier_export || self.sent_paths.contains_key(prefix)
             })
         });
+        addresses.mark_unresolved_exports(
+            &self.protected_addresses,
+            has_unreachable_route,
+            |prefix| {
+                let route = find_exported_route(&table, &state.claims.lock(), prefix);
+                let path = route.and_then(|route| select_path(prefix, &route, &self.parameters));
+                path.is_some_and(|path| {
+                    !can_resolve_next_hop(path.next_hop, |other| {
+                        self.sent_paths.contains_key(other)
+                    })
+                })
+            },
+        );
         if let Err(error) = known_routes.finish_round() {
             tracing::error!(%error, "cannot store the host's routes to the nodes");
             state.monitor.metrics.storage_errors.inc();

@@ -5,12 +5,14 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, UdpSocket};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use curlew_client::follower::tunnel::{Egress, Link, LinkGraph, parse_nexthop_endpoint, parse_route_endpoint};
 use curlew_client::follower::split_messages;
+use curlew_client::follower::tunnel::{
+    Egress, Link, LinkGraph, parse_nexthop_endpoint, parse_route_endpoint,
+};
 use curlew_table::Prefix;
 use netlink_packet_core::{
-    DefaultMessage, DefaultNla, Emitable, NLM_F_DUMP, NLM_F_DUMP_INTR, NLM_F_REQUEST, NetlinkBuffer, NetlinkMessage,
-    NetlinkPayload, Nla, NlasIterator, parse_ip, parse_u32,
+    DefaultMessage, DefaultNla, Emitable, NLM_F_DUMP, NLM_F_DUMP_INTR, NLM_F_REQUEST,
+    NetlinkBuffer, NetlinkMessage, NetlinkPayload, Nla, NlasIterator, parse_ip, parse_u32,
 };
 use netlink_packet_route::link::LinkMessage;
 use netlink_packet_route::route::{
@@ -53,10 +55,34 @@ pub struct HostRoute {
     pub is_absent: bool,
 }
 
+impl HostRoute {
+    /// `address` is the one that this route has matched.
+    pub fn may_be_export(&self, address: IpAddr, is_exported: impl Fn(&Prefix) -> bool) -> bool {
+        let prefix = Prefix::new_truncated(address, self.prefix_length);
+        self.is_from_daemon && prefix.is_ok_and(|prefix| is_exported(&prefix))
+    }
+}
+
 /// Returns `None` if the host has no route that forwards to `address`.
 pub fn find_host_route(address: IpAddr) -> io::Result<Option<HostRoute>> {
     let route = request_route(address)?;
     Ok(route.map(|(route, _)| parse_route(route, find_source_address(address).ok())))
+}
+
+/// Whether a route of the type `unreachable` matches `address`.
+pub fn has_unreachable_route(address: IpAddr) -> bool {
+    find_source_address(address).is_err_and(|error| error.kind() == io::ErrorKind::HostUnreachable)
+}
+
+/// Whether the host has a route through which a routing daemon is likely to resolve `next_hop`.
+/// A daemon may not know the default route, and BIRD resolves nothing through an export.
+pub fn can_resolve_next_hop(next_hop: IpAddr, is_exported: impl Fn(&Prefix) -> bool) -> bool {
+    let Ok(Some((message, _))) = request_route(next_hop) else {
+        return false;
+    };
+    let has_carrier = !message.header.flags.contains(RouteFlags::LinkDown);
+    let route = parse_route(message, None);
+    has_carrier && route.prefix_length > 0 && !route.may_be_export(next_hop, is_exported)
 }
 
 pub fn list_host_addresses() -> io::Result<BTreeSet<IpAddr>> {
@@ -80,7 +106,10 @@ pub fn list_egresses(address: IpAddr) -> Vec<Egress> {
 
 /// Reads the host's links into `graph`. If a concurrent change may have hidden one, the earlier links stay.
 pub fn update_link_graph(graph: &mut LinkGraph) -> io::Result<()> {
-    let socket = start_request(RouteNetlinkMessage::GetLink(LinkMessage::default()), NLM_F_DUMP)?;
+    let socket = start_request(
+        RouteNetlinkMessage::GetLink(LinkMessage::default()),
+        NLM_F_DUMP,
+    )?;
     let (mut links, mut is_consistent) = (Vec::new(), true);
     'dump: loop {
         let datagram = receive_response(&socket)?;
@@ -158,7 +187,11 @@ fn build_egress(interface_index: u32, attributes: &[impl Nla]) -> Egress {
 }
 
 /// Adds the gateway and the egress of the nexthop object `id`, or of each member of that group.
-fn add_object_paths(id: u32, attributes: &mut Vec<RouteAttribute>, egresses: &mut Vec<Egress>) -> io::Result<()> {
+fn add_object_paths(
+    id: u32,
+    attributes: &mut Vec<RouteAttribute>,
+    egresses: &mut Vec<Egress>,
+) -> io::Result<()> {
     let mut payload = vec![0; NEXTHOP_HEADER_BYTES];
     (DefaultNla::new(NHA_ID, id.to_ne_bytes().into()).emit(&mut payload))
         .map_err(io::Error::other)?;
@@ -182,7 +215,7 @@ fn add_object_paths(id: u32, attributes: &mut Vec<RouteAttribute>, egresses: &mu
                     add_object_paths(
                         parse_u32(&member[..4]).map_err(io::Error::other)?,
                         attributes,
-egresses,
+                        egresses,
                     )?;
                 }
             }

@@ -62,14 +62,10 @@ impl KnownRoutes {
         is_exported: impl Fn(&Prefix) -> bool,
     ) -> Option<HostRoute> {
         let previous = self.previous.get(&address).cloned();
-        let may_be_export = |route: &HostRoute| {
-            let prefix = Prefix::new_truncated(address, route.prefix_length);
-            route.is_from_daemon && prefix.is_ok_and(|prefix| is_exported(&prefix))
-        };
         let is_absent = found.is_none();
         let route = match found {
             // It may also be the daemon's own route, with the export as its backup.
-            Some(found) if may_be_export(&found) => {
+            Some(found) if found.may_be_export(address, is_exported) => {
                 let mut route = previous?;
                 if found.prefix_length < route.prefix_length {
                     // The previous route is gone. The export of this prefix stays announced, since
@@ -108,8 +104,11 @@ impl KnownRoutes {
         let next_hops = self.previous.values().flat_map(|route| &route.gateways);
         let addresses = nodes.iter().chain(next_hops).copied();
         let previous = self.encapsulated_routes.clone();
-        let endpoints =
-            (self.link_graph).list_endpoints(addresses, &mut self.encapsulated_routes, list_egresses);
+        let endpoints = (self.link_graph).list_endpoints(
+            addresses,
+            &mut self.encapsulated_routes,
+            list_egresses,
+        );
         self.is_stored &= self.encapsulated_routes == previous;
         nodes | &endpoints
     }

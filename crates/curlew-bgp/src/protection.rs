@@ -25,7 +25,11 @@ struct OwnRoute {
 
 /// The addresses on the path between the gateway and the nodes.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct ProtectedAddresses(BTreeMap<IpAddr, OwnRoute>);
+pub struct ProtectedAddresses {
+    own_routes: BTreeMap<IpAddr, OwnRoute>,
+    /// The exports that the router installs as `unreachable`, and that thus act as discard routes.
+    unresolved_prefixes: BTreeSet<Prefix>,
+}
 
 /// How the announcements differ from the table.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -121,7 +125,26 @@ impl ProtectedAddresses {
                 own_routes.insert(address, describe_route(address, subnet_route));
             }
         }
-        Self(own_routes)
+        Self {
+            own_routes,
+            unresolved_prefixes: BTreeSet::new(),
+        }
+    }
+
+    /// Marks the exports with an unresolved next hop that make an address unreachable. Withholding one
+    /// removes that symptom, so it keeps its mark of `previous` until the address or its next hop has a route.
+    pub fn mark_unresolved_exports(
+        &mut self,
+        previous: &Self,
+        is_unreachable: impl Fn(IpAddr) -> bool,
+        has_unresolved_next_hop: impl Fn(&Prefix) -> bool,
+    ) {
+        for (&address, _) in self.own_routes.iter().filter(|(_, own)| own.is_absent) {
+            let is_unreachable = is_unreachable(address);
+            let prefixes = list_covering_prefixes(address)
+                .filter(|prefix| is_unreachable || previous.unresolved_prefixes.contains(prefix));
+            (self.unresolved_prefixes).extend(prefixes.filter(&has_unresolved_next_hop));
+        }
     }
 
     pub fn compute_exclusions(
@@ -130,11 +153,17 @@ impl ProtectedAddresses {
         get_exported_route: impl Fn(&Prefix) -> Option<Route>,
     ) -> Exclusions {
         let mut exclusions = Exclusions::default();
-        for prefix in BTreeSet::from_iter(self.0.keys().copied().flat_map(list_covering_prefixes)) {
+        for prefix in BTreeSet::from_iter(
+            self.own_routes
+                .keys()
+                .copied()
+                .flat_map(list_covering_prefixes),
+        ) {
             let Some(route) = get_exported_route(&prefix) else {
                 continue;
             };
-            let outranked = self.list_outranked_routes(prefix, &route);
+            let is_discard = route.is_discard() || self.unresolved_prefixes.contains(&prefix);
+            let outranked = self.list_outranked_routes(prefix, is_discard);
             // Fragments would outrank a route of the router that the whole prefix does not.
             let can_split =
                 |own: &OwnRoute| own.is_exact && own.prefix_length < prefix.get_length();
@@ -147,7 +176,7 @@ impl ProtectedAddresses {
                     if (table.get_entry(&candidate)).is_some_and(|entry| entry.route.is_some()) {
                         continue;
                     }
-                    let outranked = self.list_outranked_routes(candidate, &route);
+                    let outranked = self.list_outranked_routes(candidate, is_discard);
                     if outranked.is_empty() {
                         exclusions.fragments.insert(candidate, prefix);
                     } else if outranked.iter().all(can_split) {
@@ -159,16 +188,16 @@ impl ProtectedAddresses {
         exclusions
     }
 
-    /// Returns the router's own routes from which `route` could take a protected address. For an
-    /// equal prefix the router prefers its own, and `route` is a backup, which must forward.
-    fn list_outranked_routes(&self, prefix: Prefix, route: &Route) -> Vec<OwnRoute> {
-        (self.0.range(prefix.get_address()..))
+    /// Returns the router's own routes from which an export of `prefix` could take a protected address.
+    /// For an equal prefix the router prefers its own, and the export is a backup, which must forward.
+    fn list_outranked_routes(&self, prefix: Prefix, is_discard: bool) -> Vec<OwnRoute> {
+        (self.own_routes.range(prefix.get_address()..))
             .take_while(|(address, _)| prefix.contains_address(**address))
             .map(|(_, own)| *own)
             .filter(|own| {
-                let loses_tie = own.is_displaceable || route.is_discard();
+                let loses_tie = own.is_displaceable || is_discard;
                 own.prefix_length < prefix.get_length() + u8::from(loses_tie)
-                    || own.is_absent && route.is_discard()
+                    || own.is_absent && is_discard
             })
             .collect()
     }

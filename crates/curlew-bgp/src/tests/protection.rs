@@ -161,7 +161,10 @@ fn remember_own_route_while_it_is_absent_or_replaced_by_export() {
 #[test]
 fn load_own_route_from_file_without_encapsulated_routes() {
     let directory = tempfile::tempdir().unwrap();
-    let (path, own) = (directory.path().join("routes"), build_daemon_route(12, "10.0.0.1"));
+    let (path, own) = (
+        directory.path().join("routes"),
+        build_daemon_route(12, "10.0.0.1"),
+    );
     let format = FileFormat {
         name: "gateway route file",
         magic: *b"CURLEWGR",
@@ -169,7 +172,13 @@ fn load_own_route_from_file_without_encapsulated_routes() {
     };
     write_value(&path, &format, &encode_borsh(&vec![(NODE, &own)])).unwrap();
     let found = (KnownRoutes::load(path).unwrap()).select_route(NODE, None, |_| false);
-    assert_eq!(found, Some(HostRoute { is_absent: true, ..own }));
+    assert_eq!(
+        found,
+        Some(HostRoute {
+            is_absent: true,
+            ..own
+        })
+    );
 }
 
 #[test]

@@ -10,4 +10,3 @@ pub fn split_messages(mut datagram: &[u8]) -> impl Iterator<Item = NetlinkBuffer
         Some(message)
     })
 }
-

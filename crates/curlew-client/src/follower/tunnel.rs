@@ -163,9 +163,10 @@ pub fn parse_nexthop_endpoint(attributes: &[u8]) -> Option<IpAddr> {
 
 fn parse_encapsulation(attributes: &[u8], type_kind: u16, value_kind: u16) -> Option<IpAddr> {
     match parse_u16(&find_attribute(attributes, &[type_kind])?).ok()? {
-        LWTUNNEL_ENCAP_IP | LWTUNNEL_ENCAP_IP6 => {
-            find_endpoint(&find_attribute(attributes, &[value_kind])?, &[LWTUNNEL_IP_DST])
-        }
+        LWTUNNEL_ENCAP_IP | LWTUNNEL_ENCAP_IP6 => find_endpoint(
+            &find_attribute(attributes, &[value_kind])?,
+            &[LWTUNNEL_IP_DST],
+        ),
         _ => None,
     }
 }
@@ -195,6 +196,7 @@ fn find_endpoint(attributes: &[u8], kinds: &[u16]) -> Option<IpAddr> {
 }
 
 fn find_attribute(bytes: &[u8], kinds: &[u16]) -> Option<Vec<u8>> {
-    let attribute = (NlasIterator::new(bytes).ok()?).find(|other| kinds.contains(&other.kind_bare()))?;
+    let attribute =
+        (NlasIterator::new(bytes).ok()?).find(|other| kinds.contains(&other.kind_bare()))?;
     Some(attribute.value().to_vec())
 }

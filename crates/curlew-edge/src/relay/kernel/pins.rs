@@ -66,7 +66,7 @@ impl Pins {
             paths,
             upstreams,
             roles,
-encapsulated_routes,
+            encapsulated_routes,
         } = file.value.lock().clone();
         Self {
             table_id,
@@ -74,7 +74,7 @@ encapsulated_routes,
             flows: Flows::new(),
             paths,
             roles,
-encapsulated_routes,
+            encapsulated_routes,
             upstreams,
             file,
             trial_paths: BTreeMap::new(),
@@ -120,7 +120,11 @@ encapsulated_routes,
         });
         self.upstreams.update_addresses(inputs.sources);
         let mut routes = RouteMap::new();
-        let (probe_flows, _) = self.add_gateways(self.probes.clone(), &mut EncapsulatedRoutes::default(), inputs.resolver);
+        let (probe_flows, _) = self.add_gateways(
+            self.probes.clone(),
+            &mut EncapsulatedRoutes::default(),
+            inputs.resolver,
+        );
         for (address, flow) in probe_flows {
             if inputs.is_covered(address)
                 && let Some(host_route) = self.find_host_route(flow, inputs.resolver)
@@ -158,10 +162,11 @@ encapsulated_routes,
         let mut stored = self.file.value.lock();
         if stored.paths != self.paths
             || stored.upstreams != self.upstreams
-            || stored.roles != self.roles || stored.encapsulated_routes != self.encapsulated_routes
+            || stored.roles != self.roles
+            || stored.encapsulated_routes != self.encapsulated_routes
         {
             stored.roles.clone_from(&self.roles);
-(stored.encapsulated_routes).clone_from(&self.encapsulated_routes);
+            (stored.encapsulated_routes).clone_from(&self.encapsulated_routes);
             stored.paths.clone_from(&self.paths);
             stored.upstreams.clone_from(&self.upstreams);
             self.file.changes.notify_one();
@@ -184,8 +189,14 @@ encapsulated_routes,
     /// Reverse-path filtering would drop the ARP requests of an IPv4 gateway that is routed elsewhere,
     /// and Linux would refuse new routes through such an IPv6 gateway.
     /// Also returns the addresses of the gateways and tunnel endpoints.
-    fn add_gateways(&self, mut flows: Vec<Flow>, encapsulated_routes: &mut EncapsulatedRoutes, resolver: &Resolver) -> (Flows, BTreeSet<IpAddr>) {
-        let mut transit_addresses = self.list_tunnel_endpoints(&flows, encapsulated_routes, resolver);
+    fn add_gateways(
+        &self,
+        mut flows: Vec<Flow>,
+        encapsulated_routes: &mut EncapsulatedRoutes,
+        resolver: &Resolver,
+    ) -> (Flows, BTreeSet<IpAddr>) {
+        let mut transit_addresses =
+            self.list_tunnel_endpoints(&flows, encapsulated_routes, resolver);
         for &endpoint in &transit_addresses {
             if flows.iter().all(|other| other.address != endpoint) {
                 flows.push(Flow::new_tcp(endpoint, 0));

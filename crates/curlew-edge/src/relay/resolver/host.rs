@@ -270,7 +270,11 @@ impl Host {
         let (mut paths, mut object_ids) = (Vec::new(), Vec::new());
         // Each path of an IPv6 multipath route is a route of its own.
         let is_ipv6 = found.prefix.get_address().is_ipv6();
-        let routes = (self.routes.get_routes(&(found.table_id, found.prefix)).iter()).filter(|route| {
+        let routes = (self
+            .routes
+            .get_routes(&(found.table_id, found.prefix))
+            .iter())
+        .filter(|route| {
             std::ptr::eq(*route, found.route) || is_ipv6 && route.priority == found.route.priority
         });
         for action in routes.flat_map(|route| &route.actions) {

@@ -62,7 +62,10 @@ impl Interfaces {
         let addresses = dump_objects(request, parse_address)?;
         let request = RouteNetlinkMessage::GetLink(Default::default());
         let links = dump_objects(request, |message| {
-            Some((parse_link(message)?, Link::parse_message(message.payload())?))
+            Some((
+                parse_link(message)?,
+                Link::parse_message(message.payload())?,
+            ))
         })?;
         let mut interfaces = Self::default();
         for ((index, state), link) in links {

@@ -159,6 +159,45 @@ fn split_discard_route_that_hides_remaining_route_to_node() {
 
 #[test]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+fn split_unresolved_export_that_hides_remaining_route_to_node() {
+    if !enter_namespace() {
+        return;
+    }
+    let cluster = start_network();
+    run_ip("address add 172.31.0.2/30 dev b0");
+    run_ip("route add 198.51.100.0/24 via 172.31.0.1");
+    run_ip("route add default via 10.0.0.8");
+    let _router = start_local_router(&cluster, "");
+    let gateway = start_local_gateway(&cluster);
+    cluster.retry_json("route add 198.51.0.0/16 --next-hop 172.31.0.1");
+    wait_for_kernel_route("198.51.0.0/16", true);
+    let wait_for_node_gateway = |expected: &str| {
+        wait_until(&format!("the node's gateway is {expected}"), || {
+            (try_ip("route get 198.51.100.1").ok()?[0]["gateway"] == expected).then_some(())
+        })
+    };
+    let fail_uplink = || {
+        run_ip("route delete 198.51.100.0/24");
+        run_ip("address delete 172.31.0.2/30 dev b0");
+    };
+    fail_uplink();
+    wait_for_kernel_route("198.51.128.0/17", true);
+    wait_for_node_gateway("10.0.0.8");
+
+    // Without a remaining route, the export is withheld only until its next hop resolves again.
+    run_ip("address add 172.31.0.2/30 dev b0");
+    run_ip("route add 198.51.100.0/24 via 172.31.0.1");
+    wait_for_kernel_route("198.51.0.0/16", true);
+    run_ip("route delete default");
+    fail_uplink();
+    gateway.wait_for_metric("withheld_routes", 1);
+    wait_for_kernel_route("198.51.0.0/16", false);
+    run_ip("address add 172.31.0.2/30 dev b0");
+    wait_for_node_gateway("172.31.0.1");
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
 fn protect_next_hop_of_absent_route_after_restart() {
     if !enter_namespace() {
         return;

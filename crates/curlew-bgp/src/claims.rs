@@ -236,9 +236,21 @@ pub struct Claims {
     unsaved_prefixes: BTreeSet<Prefix>,
     /// The prefixes whose claim has changed, while an exporter runs.
     pub changed_prefixes: Option<BTreeSet<Prefix>>,
+    /// The operator as which the gateway now signs.
+    pub operator_id: u32,
 }
 
 impl Claims {
+    /// Whether `entry` holds a route that this gateway has imported, and not yet withdrawn. The claim of
+    /// a failed request outlasts the peer's route, and does not cover another writer's equal one.
+    pub fn is_own_import(&self, prefix: &Prefix, entry: &Entry) -> bool {
+        let claim = self.get_claim(prefix);
+        entry.route.iter().any(|route| claim.contains(route))
+            && claim.owns_entry(entry, self.operator_id)
+            && !(claim.submitted.contains(&entry.route)
+                && claim.is_repeated_by_command(entry, self.operator_id))
+    }
+
     pub fn get_claim(&self, prefix: &Prefix) -> &Claim {
         static EMPTY: Claim = Claim {
             certified: None,

@@ -44,7 +44,8 @@ pub async fn run_gateway(
     ));
     let (import, claims) = if config.import {
         let key = client_config.load_operator_key()?;
-        let (log, claims) = ClaimLog::open(&directory)?;
+        let (log, mut claims) = ClaimLog::open(&directory)?;
+        claims.operator_id = key.get_operator_id();
         (Some((key, log)), claims)
     } else {
         (None, Claims::default())

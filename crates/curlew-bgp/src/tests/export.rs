@@ -1,6 +1,6 @@
 use bytes::BytesMut;
-use curlew_client::RouteChange;
-use curlew_table::Route;
+use curlew_client::{RouteChange, VersionTag};
+use curlew_table::{Record, Route, Table};
 use netgauze_bgp_pkt::BgpMessage;
 use netgauze_bgp_pkt::community::Community;
 use netgauze_bgp_pkt::path_attribute::PathAttributeValue;
@@ -8,7 +8,7 @@ use netgauze_bgp_pkt::update::BgpUpdateMessage;
 use tokio_util::codec::Encoder;
 
 use super::{
-    build_changes, build_parameters, build_route, build_table, decode_frame, parse_prefix,
+    build_changes, build_entry, build_parameters, build_route, build_table, decode_frame, parse_prefix,
 };
 use crate::attributes::NO_EXPORT;
 use crate::claims::{Claim, Claims};
@@ -131,6 +131,32 @@ fn export_changes_and_refreshes_without_echo() {
     );
     assert_eq!(export_table(2, &mut claims, false), [(routes[0].0, None)]);
     assert_eq!(export_table(2, &mut claims, true), routes[1..]);
+}
+
+#[test]
+fn export_equal_route_of_other_writer_after_failed_import() {
+    let (prefix, route) = (parse_prefix("192.0.2.0/24"), Some(build_route("10.0.0.1")));
+    let (mut exporter, mut claims) = (build_exporter(false), Claims::default());
+    let claim = Claim {
+        submitted: vec![route.clone()],
+        operator_id: Some(1),
+        ..Claim::default()
+    };
+    claims.operator_id = 1;
+    claims.set_claim(prefix, claim);
+    let tag = VersionTag::Imported as u64;
+    // Another gateway, the late request, a command with this gateway's key, the late request again.
+    for (operator_id, version, expected) in [
+        (2, tag, &route),
+        (1, 1_000 + tag, &None),
+        (1, 2_000, &route),
+        (1, 2_000 + tag, &None),
+    ] {
+        let entry = build_entry(operator_id, version, route.clone());
+        let table = Table::default().join_records([Record::Route(prefix, entry)]);
+        let messages = exporter.build_updates(table, &mut claims, None, false);
+        assert_eq!(receive_changes(messages), [(prefix, expected.clone())], "version {version}");
+    }
 }
 
 #[test]

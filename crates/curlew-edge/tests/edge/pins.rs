@@ -13,7 +13,7 @@ use curlew_types::frame::FileFormat;
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
 
-use crate::namespace::{enter_namespace, enter_namespace_or_panic, run_ip};
+use crate::namespace::{enter_namespace, enter_namespace_or_panic, run_ip, try_ip};
 use crate::resolver::{Router, get_kernel_gateway, run_commands, wait_for_kernel};
 use crate::support::wait_until;
 
@@ -197,6 +197,29 @@ async fn keep_pins_of_former_path_while_default_route_covers_sources() {
     run_commands(&["link set w0 up", "address add fd01::100/64 dev w0 nodad"]);
     wait_until(async || (run_ip("-6 route show fd01::1").iter()).any(|pin| pin["dev"] == "w0"))
         .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+#[should_panic(expected = "the kernel refuses the host's route")]
+async fn let_host_add_route_through_covered_ipv6_gateway_before_pin_returns() {
+    enter_namespace_or_panic("the kernel refuses the host's route");
+    let mut router = Router::new();
+    router.add_remote_nodes();
+    router.publish_routes(&["fd00::/120 discard"]);
+    let relay = router.start_relay().await;
+    wait_for_kernel("fd00::2", "discard").await;
+    let is_pinned = || {
+        let pinned = relay.get_kernel_status().pinned_addresses;
+        pinned.contains(&"fd00::1".parse().unwrap())
+    };
+    wait_until(async || is_pinned()).await;
+    run_ip("link set v0 down");
+    wait_until(async || !is_pinned()).await;
+    // A stopped relay always loses the race with the host's configuration.
+    relay.stop().await;
+    run_commands(&["link set v0 up", "address add fd00::100/64 dev v0 nodad"]);
+    try_ip("route add default via fd00::1").expect("the kernel refuses the host's route");
 }
 
 #[tokio::test(flavor = "multi_thread")]

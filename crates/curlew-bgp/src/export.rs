@@ -213,7 +213,10 @@ impl Exporter {
 }
 
 fn find_exported_route(table: &Table, claims: &Claims, prefix: &Prefix) -> Option<Route> {
-    (table.get_entry(prefix).filter(|entry| !claims.is_own_import(prefix, entry)))?.route
+    (table
+        .get_entry(prefix)
+        .filter(|entry| !claims.is_own_import(prefix, entry)))?
+    .route
 }
 
 /// Sends the table, the End-of-RIB markers, then each change. Without `export` the table is empty.

@@ -8,7 +8,8 @@ use netgauze_bgp_pkt::update::BgpUpdateMessage;
 use tokio_util::codec::Encoder;
 
 use super::{
-    build_changes, build_entry, build_parameters, build_route, build_table, decode_frame, parse_prefix,
+    build_changes, build_entry, build_parameters, build_route, build_table, decode_frame,
+    parse_prefix,
 };
 use crate::attributes::NO_EXPORT;
 use crate::claims::{Claim, Claims};
@@ -155,7 +156,11 @@ fn export_equal_route_of_other_writer_after_failed_import() {
         let entry = build_entry(operator_id, version, route.clone());
         let table = Table::default().join_records([Record::Route(prefix, entry)]);
         let messages = exporter.build_updates(table, &mut claims, None, false);
-        assert_eq!(receive_changes(messages), [(prefix, expected.clone())], "version {version}");
+        assert_eq!(
+            receive_changes(messages),
+            [(prefix, expected.clone())],
+            "version {version}"
+        );
     }
 }
 

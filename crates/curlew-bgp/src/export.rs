@@ -147,7 +147,11 @@ impl Exporter {
             let exclusions = self
                 .protected_addresses
                 .compute_exclusions(&table, get_exported_route);
-            if exclusions != self.exclusions {
+            // Fragments carry the route that they replace, so they change with it.
+            let has_changed_split = prefixes
+                .iter()
+                .any(|prefix| exclusions.split.contains(prefix));
+            if has_changed_split || exclusions != self.exclusions {
                 for prefix in exclusions.withheld.difference(&self.exclusions.withheld) {
                     tracing::warn!(%prefix, "not exporting a route that could cut the path to the nodes; see --node-route");
                 }

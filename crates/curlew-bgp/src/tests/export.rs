@@ -11,13 +11,14 @@ use super::{
     build_changes, build_entry, build_parameters, build_route, build_table, decode_frame,
     parse_prefix,
 };
-use crate::attributes::NO_EXPORT;
+use crate::attributes::BLACKHOLE;
 use crate::claims::{Claim, Claims};
 use crate::codec::MessageCodec;
 use crate::decode::FilterReason;
 use crate::encode::{MAX_UPDATE_PREFIX_COUNT, encode_update, select_path};
 use crate::export::Exporter;
 use crate::handshake::Parameters;
+use crate::protection::ProtectedAddresses;
 
 fn build_exporter(has_extended_next_hop: bool) -> Exporter {
     Exporter::new(Parameters {
@@ -32,7 +33,7 @@ fn encode_frame(message: BgpMessage) -> BytesMut {
     frame
 }
 
-/// Returns the changes that a peer would read from `messages` if it ignored the export community and NO_EXPORT.
+/// Returns the changes that a peer would read from `messages` if it ignored all communities but BLACKHOLE.
 fn receive_changes(messages: Vec<BgpMessage>) -> Vec<RouteChange> {
     let mut parameters = build_parameters(65002);
     parameters.config.accept_blackhole = true;
@@ -43,7 +44,7 @@ fn receive_changes(messages: Vec<BgpMessage>) -> Vec<RouteChange> {
         let mut attributes = update.path_attributes().to_vec();
         attributes.retain(|attribute| match attribute.value() {
             PathAttributeValue::Communities(value) => {
-                value.communities() != [Community::new(NO_EXPORT)]
+                value.communities().contains(&Community::new(BLACKHOLE))
             }
             value => !matches!(value, PathAttributeValue::LargeCommunities(_)),
         });
@@ -160,6 +161,23 @@ fn export_equal_route_of_other_writer_after_failed_import() {
             receive_changes(messages),
             [(prefix, expected.clone())],
             "version {version}"
+        );
+    }
+}
+
+#[test]
+fn export_fragments_again_after_change_of_split_route() {
+    let mut parameters = build_parameters(65000);
+    parameters.config.node_routes = vec![parse_prefix("198.51.0.0/16")];
+    let addresses =
+        ProtectedAddresses::new(&[[198, 51, 100, 1].into()].into(), &parameters, |_| None);
+    let (mut exporter, mut claims) = (Exporter::new(parameters), Claims::default());
+    for (version, next_hop) in [(1, "10.0.0.1"), (2, "10.0.0.2")] {
+        let table = build_table(version, &build_changes(&[("198.51.100.0/31", next_hop)]));
+        let messages = exporter.build_updates(table, &mut claims, Some(addresses.clone()), false);
+        assert_eq!(
+            receive_changes(messages),
+            build_changes(&[("198.51.100.0/32", next_hop)])
         );
     }
 }

@@ -164,7 +164,9 @@ fn split_unresolved_export_that_hides_remaining_route_to_node() {
         return;
     }
     let cluster = start_network();
-    run_ip("address add 172.31.0.2/30 dev b0");
+    run_ip("link add v0 up type veth peer name v1");
+    run_ip("link set v1 up");
+    run_ip("address add 172.31.0.2/30 dev v0");
     run_ip("route add 198.51.100.0/24 via 172.31.0.1");
     run_ip("route add default via 10.0.0.8");
     let _router = start_local_router(&cluster, "");
@@ -178,21 +180,21 @@ fn split_unresolved_export_that_hides_remaining_route_to_node() {
     };
     let fail_uplink = || {
         run_ip("route delete 198.51.100.0/24");
-        run_ip("address delete 172.31.0.2/30 dev b0");
+        run_ip("address delete 172.31.0.2/30 dev v0");
     };
     fail_uplink();
     wait_for_kernel_route("198.51.128.0/17", true);
     wait_for_node_gateway("10.0.0.8");
 
     // Without a remaining route, the export is withheld only until its next hop resolves again.
-    run_ip("address add 172.31.0.2/30 dev b0");
+    run_ip("address add 172.31.0.2/30 dev v0");
     run_ip("route add 198.51.100.0/24 via 172.31.0.1");
     wait_for_kernel_route("198.51.0.0/16", true);
     run_ip("route delete default");
     fail_uplink();
     gateway.wait_for_metric("withheld_routes", 1);
     wait_for_kernel_route("198.51.0.0/16", false);
-    run_ip("address add 172.31.0.2/30 dev b0");
+    run_ip("address add 172.31.0.2/30 dev v0");
     wait_for_node_gateway("172.31.0.1");
 }
 

@@ -160,6 +160,25 @@ async fn skip_gateway_that_has_left_its_link() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn skip_ipv6_gateway_that_has_left_its_link() {
+    if !enter_namespace() {
+        return;
+    }
+    let steps = [
+        (
+            "route add fd09::/64 nexthop via fd00::1 nexthop via fd01::1",
+            "fd00::1",
+        ),
+        ("address delete fd00::100/64 dev v0", "fd01::1"),
+        ("route add fd00::1 dev v0", "fd00::1"),
+        ("route delete fd00::1 dev v0", "fd01::1"),
+        ("route add fd09::/80 via fd00::2 dev v0 onlink", "fd00::2"),
+    ];
+    check_gateways("fd09::1", &steps).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
 async fn resolve_through_device_route_of_global_scope() {
     if !enter_namespace() {
         return;

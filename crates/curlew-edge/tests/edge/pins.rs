@@ -148,6 +148,21 @@ async fn keep_path_through_preferred_ipv6_router() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn keep_host_path_through_ipv6_gateway_that_has_left_its_link() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    router.add_remote_nodes();
+    run_ip("address delete fd00::100/64 dev v0");
+    router.publish_routes(&["2001:db8::/32 discard"]);
+    let _relay = router.start_relay().await;
+    wait_for_kernel("2001:db8::9", "discard").await;
+    assert_eq!(get_kernel_gateway("2001:db8::1"), "fd00::1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
 async fn let_host_add_route_through_covered_ipv6_gateway_again() {
     if !enter_namespace() {
         return;

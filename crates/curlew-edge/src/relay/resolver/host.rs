@@ -22,6 +22,14 @@ const UNUSABLE_ROUTE: Resolution =
 /// until it accepts one.
 pub type PathFilter<'a> = &'a mut dyn FnMut(&ForwardingPath) -> bool;
 
+/// What a lookup is for. A pin repeats the path of the host's own packets, and Linux goes on sending
+/// those to an IPv6 gateway that has left its link. A next hop does not resolve through such a gateway.
+#[derive(Clone, Copy, PartialEq)]
+enum Purpose {
+    NextHop,
+    Pin,
+}
+
 /// The host's route to an address.
 #[derive(Clone, Copy)]
 pub struct HostMatch<'a> {
@@ -105,7 +113,12 @@ impl Host {
         if is_link_local(address) {
             return self.interfaces.resolve_link_local(address);
         }
-        match self.find_route(address, down_length.unwrap_or(0).max(1), is_preferred) {
+        match self.find_route(
+            Purpose::NextHop,
+            address,
+            down_length.unwrap_or(0).max(1),
+            is_preferred,
+        ) {
             Some(HostMatch {
                 resolution: Resolution::Forward(path),
                 route,
@@ -141,12 +154,13 @@ impl Host {
     /// Returns the best route that has a working link and at least `min_length` bits.
     fn find_route(
         &self,
+        purpose: Purpose,
         address: IpAddr,
         min_length: u8,
         is_preferred: PathFilter,
     ) -> Option<HostMatch<'_>> {
         (self.table_ids.iter()).find_map(|&table_id| {
-            self.find_table_route(table_id, address, min_length, is_preferred)
+            self.find_table_route(purpose, table_id, address, min_length, is_preferred)
         })
     }
 
@@ -168,7 +182,13 @@ impl Host {
                     table_id,
                     min_length,
                 } if found.is_none() => {
-                    found = self.find_table_route(table_id, address, min_length, is_preferred);
+                    found = self.find_table_route(
+                        Purpose::Pin,
+                        table_id,
+                        address,
+                        min_length,
+                        is_preferred,
+                    );
                     has_passed_table |= table_id == pin_table_id;
                 }
                 _ => break,
@@ -182,14 +202,15 @@ impl Host {
             Some(_) if has_passed_table => found,
             // The pin then affects only other traffic, such as the packets of a tunnel itself.
             Some(_) => self
-                .find_table_route(pin_table_id, address, 0, is_preferred)
+                .find_table_route(Purpose::Pin, pin_table_id, address, 0, is_preferred)
                 .or(found),
-            None => self.find_route(address, 0, is_preferred),
+            None => self.find_route(Purpose::Pin, address, 0, is_preferred),
         }
     }
 
     fn find_table_route(
         &self,
+        purpose: Purpose,
         table_id: u32,
         address: IpAddr,
         min_length: u8,
@@ -213,8 +234,12 @@ impl Host {
                     is_preferred(path)
                 };
                 let resolution = match action {
-                    Action::Forward(path) => self.resolve_path(**path, route, &mut is_accepted),
-                    Action::Object(id) => self.resolve_object(*id, route, &mut is_accepted),
+                    Action::Forward(path) => {
+                        self.resolve_path(purpose, **path, route, &mut is_accepted)
+                    }
+                    Action::Object(id) => {
+                        self.resolve_object(purpose, *id, route, &mut is_accepted)
+                    }
                     _ if has_path => break,
                     Action::Discard => Some(Resolution::Discard {
                         is_exact: prefix == address.into(),
@@ -256,8 +281,12 @@ impl Host {
         for route in routes {
             for action in &route.actions {
                 match action {
-                    Action::Forward(path) => self.resolve_path(**path, route, &mut add_path),
-                    Action::Object(id) => self.resolve_object(*id, route, &mut add_path),
+                    Action::Forward(path) => {
+                        self.resolve_path(Purpose::Pin, **path, route, &mut add_path)
+                    }
+                    Action::Object(id) => {
+                        self.resolve_object(Purpose::Pin, *id, route, &mut add_path)
+                    }
                     _ => None,
                 };
             }
@@ -311,18 +340,23 @@ impl Host {
     }
 
     fn has_link_route(&self, address: IpAddr, interface_index: u32) -> bool {
-        let uses_link = |action: &Action| match action {
-            Action::Forward(path) => path.interface_index == interface_index,
+        // IPv6 routes have no scope.
+        let is_link_path = |route: &HostRoute, path: &ForwardingPath| {
+            path.interface_index == interface_index
+                && (route.properties.has_link_scope || address.is_ipv6() && path.gateway.is_none())
+        };
+        let uses_link = |route: &HostRoute, action: &Action| match action {
+            Action::Forward(path) => is_link_path(route, path),
             Action::Object(id) => matches!(
                 self.interfaces.objects.get(id),
-                Some(Some(Nexthop::Path(path))) if path.interface_index == interface_index
+                Some(Some(Nexthop::Path(path))) if is_link_path(route, path)
             ),
             _ => false,
         };
         (self.iter_table_ids())
             .flat_map(|table_id| self.routes.iter_matches(table_id, address, 0))
             .flat_map(|(_, routes)| routes)
-            .any(|route| route.properties.has_link_scope && route.actions.iter().any(uses_link))
+            .any(|route| route.actions.iter().any(|action| uses_link(route, action)))
     }
 
     /// Whether the change from `previous` has deleted routes, which Linux does without a notification.
@@ -338,10 +372,14 @@ impl Host {
 
     fn resolve_path(
         &self,
+        purpose: Purpose,
         mut path: ForwardingPath,
         route: &HostRoute,
         is_accepted: PathFilter,
     ) -> Option<Resolution> {
+        if purpose == Purpose::NextHop && !self.can_forward(&path) {
+            return None;
+        }
         path.is_onlink |= path.gateway.is_some_and(needs_onlink);
         (path.source, path.size_limits) = (route.properties.source, route.properties.size_limits);
         (self.can_forward(&path) && is_accepted(&path)).then_some(Resolution::Forward(path))
@@ -349,18 +387,19 @@ impl Host {
 
     fn resolve_object(
         &self,
+        purpose: Purpose,
         id: u32,
         route: &HostRoute,
         is_accepted: PathFilter,
     ) -> Option<Resolution> {
         match self.interfaces.objects.get(&id)? {
-            Some(Nexthop::Path(path)) => self.resolve_path(*path, route, is_accepted),
+            Some(Nexthop::Path(path)) => self.resolve_path(purpose, *path, route, is_accepted),
             Some(Nexthop::Group(ids)) => ids
                 .iter()
-                .find_map(|id| self.resolve_object(*id, route, is_accepted)),
+                .find_map(|id| self.resolve_object(purpose, *id, route, is_accepted)),
             Some(Nexthop::WeightedGroup(members)) => members
                 .iter()
-                .find_map(|(id, _)| self.resolve_object(*id, route, is_accepted)),
+                .find_map(|(id, _)| self.resolve_object(purpose, *id, route, is_accepted)),
             None => Some(UNUSABLE_ROUTE),
         }
     }

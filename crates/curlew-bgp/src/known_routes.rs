@@ -66,7 +66,7 @@ impl KnownRoutes {
         let route = match found {
             // It may also be the daemon's own route, with the export as its backup.
             Some(found) if found.may_be_export(address, is_exported) => {
-                let mut route = previous?;
+                let mut route = previous.or_else(|| self.find_shared_route(address, &found))?;
                 if found.prefix_length < route.prefix_length {
                     // The previous route is gone. The export of this prefix stays announced, since
                     // it may be the only path, and no more specific export may outrank it.
@@ -94,6 +94,15 @@ impl KnownRoutes {
         };
         self.current.insert(address, route.clone());
         Some(HostRoute { is_absent, ..route })
+    }
+
+    /// Returns the known route of another address, if it has the prefix that has matched `address`.
+    fn find_shared_route(&self, address: IpAddr, found: &HostRoute) -> Option<HostRoute> {
+        let prefix = Prefix::new_truncated(address, found.prefix_length).ok()?;
+        let (_, route) = self.previous.iter().find(|(other, route)| {
+            prefix.contains_address(**other) && route.prefix_length == found.prefix_length
+        })?;
+        Some(route.clone())
     }
 
     /// Returns `nodes` and the endpoints of the tunnels that lead to them, or to a present or former next hop.

@@ -159,6 +159,25 @@ fn remember_own_route_while_it_is_absent_or_replaced_by_export() {
 }
 
 #[test]
+fn keep_export_that_is_only_path_after_addition_of_node() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut routes = KnownRoutes::load(directory.path().join("routes")).unwrap();
+    let exports = ["172.16.0.0/16", "172.17.0.0/16"].map(parse_prefix);
+    let is_exported = |prefix: &Prefix| exports.contains(prefix);
+    let export = Some(build_daemon_route(16, "10.0.0.2"));
+    let [_, node_route] = [Some(build_daemon_route(24, "10.0.0.1")), export.clone()].map(|found| {
+        let route = routes.select_route(NODE, found, is_exported);
+        routes.finish_round().unwrap();
+        route
+    });
+    // No other node depends on the second export, which may be a wrong route.
+    for (added_node, expected) in [([172, 16, 1, 1], node_route), ([172, 17, 1, 1], None)] {
+        let found = routes.select_route(added_node.into(), export.clone(), is_exported);
+        assert_eq!(found, expected, "{added_node:?}");
+    }
+}
+
+#[test]
 fn load_own_route_from_file_without_encapsulated_routes() {
     let directory = tempfile::tempdir().unwrap();
     let (path, own) = (

@@ -188,9 +188,8 @@ impl Connector {
             let mut nodes = cluster.get_all_nodes().iter();
             nodes.find(|node| cluster.get_node(*node).api_address == address)
         };
-        let addresses = cluster.get_file().nodes.iter().map(|node| {
-            *(self.replaced_addresses.get(&node.api_address)).unwrap_or(&node.api_address)
-        });
+        let nodes = cluster.get_file().nodes.iter();
+        let addresses = nodes.map(|node| self.resolve_address(node.api_address));
         let pinned_node = (self.nodes.iter().next())
             .filter(|_| self.nodes.len() == 1)
             .map(|node| self.cluster.get_node(node))
@@ -210,6 +209,10 @@ impl Connector {
             cluster,
             ..self.clone()
         }
+    }
+
+    fn resolve_address(&self, api_address: SocketAddr) -> SocketAddr {
+        *(self.replaced_addresses.get(&api_address)).unwrap_or(&api_address)
     }
 
     pub fn get_credential(&self) -> &Credential {
@@ -244,9 +247,12 @@ impl Connector {
     }
 
     /// Like [`Self::connect_node`], for a node that this epoch need not list.
-    pub fn connect_identity(&self, address: SocketAddr, identity_key: NodeKey) -> Result<Channel> {
-        let dialer = self.build_dialer(address.to_string(), ServerIdentity::Node(identity_key))?;
-        Ok(self.build_lazy_channel(dialer))
+    pub fn connect_identity(
+        &self,
+        api_address: SocketAddr,
+        identity_key: NodeKey,
+    ) -> Result<Channel> {
+        Ok(self.build_lazy_channel(self.build_identity_dialer(api_address, identity_key)?))
     }
 
     /// Like [`Self::connect_node`], but accepts any server. Only for data that authenticates itself.
@@ -267,25 +273,35 @@ impl Connector {
             .map_err(|error| tonic::Status::from_error(error.into()))
     }
 
-    /// Returns the reason if `node` rejects this client's credential. A TLS 1.3 server does that after
-    /// the client's handshake has completed, so a gRPC call sees only a closed connection.
+    /// Returns the reason if `node` rejects this client's credential.
     pub(crate) async fn find_credential_rejection(&self, node: NodeIndex) -> Option<String> {
         let handshakes = self.build_node_dialer(node).ok()?.call(Uri::default());
-        let mut stream = handshakes.await.ok()?.into_inner();
-        let error = tokio::time::timeout(CONNECT_TIMEOUT, stream.read_u8())
-            .await
-            .ok()?
-            .err()?;
-        match error.get_ref()?.downcast_ref()? {
-            rustls::Error::AlertReceived(alert) => Some(format!(
-                "credential_file is rejected with TLS alert {alert:?}"
-            )),
-            _ => None,
-        }
+        read_rejection(handshakes.await.ok()?).await
+    }
+
+    /// Fails unless the server at `api_address` proves `identity_key`. Returns the reason if it then
+    /// rejects this client's credential.
+    pub async fn probe_identity(
+        &self,
+        api_address: SocketAddr,
+        identity_key: NodeKey,
+    ) -> Result<Option<String>> {
+        let handshakes =
+            (self.build_identity_dialer(api_address, identity_key)?).call(Uri::default());
+        Ok(read_rejection(handshakes.await?).await)
     }
 
     fn build_lazy_channel(&self, dialer: Dialer) -> Channel {
         wrap_channel(build_endpoint(self.keepalive_factor).connect_with_connector_lazy(dialer))
+    }
+
+    fn build_identity_dialer(
+        &self,
+        api_address: SocketAddr,
+        identity_key: NodeKey,
+    ) -> Result<Dialer> {
+        let address = self.resolve_address(api_address);
+        self.build_dialer(address.to_string(), ServerIdentity::Node(identity_key))
     }
 
     fn build_node_dialer(&self, node: NodeIndex) -> Result<Dialer> {
@@ -352,6 +368,21 @@ async fn open_stream(
             let message = format!("no connection to {address} within {timeout:?}");
             Err(io::Error::new(io::ErrorKind::TimedOut, message))
         })
+}
+
+/// A TLS 1.3 server rejects a credential after the client's handshake has completed, so a gRPC call
+/// sees only a closed connection.
+async fn read_rejection(stream: Stream) -> Option<String> {
+    let error = tokio::time::timeout(CONNECT_TIMEOUT, stream.into_inner().read_u8())
+        .await
+        .ok()?
+        .err()?;
+    match error.get_ref()?.downcast_ref()? {
+        rustls::Error::AlertReceived(alert) => Some(format!(
+            "credential_file is rejected with TLS alert {alert:?}"
+        )),
+        _ => None,
+    }
 }
 
 fn build_endpoint(keepalive_factor: u32) -> Endpoint {

@@ -32,7 +32,7 @@ use super::survey::{
     HostState, RequestsByEpoch, ReturnMonitor, UNREACHABLE_TIMEOUT, is_reachable, probe_hosts,
     survey_hosts,
 };
-use super::unreachable_nodes::{assign_callers, fetch_unreachable_nodes};
+use super::unreachable_nodes::{add_nodes_from_chain, assign_callers, fetch_unreachable_nodes};
 use crate::{Error, build_input_error, check_credential, read_backup};
 
 /// Time that members beyond the quorum get to check the plan.
@@ -115,6 +115,17 @@ fn build_survivor_error(host: &Host, failure: &str) -> anyhow::Error {
     .into()
 }
 
+fn build_mismatch_error(host: &Host, reason: &str, cluster: &Cluster) -> anyhow::Error {
+    Error::Unavailable(format!(
+        "node {:?} runs and may hold saved updates, but no call reaches it ({reason}): if it has missed \
+         epoch {}, copy that cluster file to its cluster_file and restart it, or stop it to recover \
+         without its data",
+        host.name,
+        cluster.get_epoch()
+    ))
+    .into()
+}
+
 /// Returns the newest table among `hosts`, `collected_table` and the backup, and the state of each host.
 async fn find_newest_table(
     client: &Client,
@@ -146,6 +157,9 @@ async fn find_newest_table(
         match state {
             HostState::Failed(failure) if options.is_forced => {
                 return Err(build_survivor_error(host, failure));
+            }
+            HostState::TlsMismatch(reason) if options.is_forced => {
+                return Err(build_mismatch_error(host, reason, cluster));
             }
             HostState::Unreachable => {
                 (options.report_progress)(format!("warning: node {:?} is unreachable", host.name));
@@ -198,7 +212,7 @@ impl Coordinator {
         let mut unused_addresses = Vec::new();
         for node in cluster.get_all_nodes().iter() {
             let channel = connector.connect_node(node)?;
-            hosts.push(Host::new(channel, cluster.get_node(node), key, &cluster));
+            hosts.push(Host::new(channel, cluster.get_node(node), key, connector));
         }
         for member in &plan.nodes {
             // A new key with a current name and address is a key rotation.
@@ -219,7 +233,7 @@ impl Coordinator {
             let connect_member = || {
                 let channel =
                     connector.connect_identity(member.api_address, member.identity_key)?;
-                anyhow::Ok(Host::new(channel, member, key, &cluster))
+                anyhow::Ok(Host::new(channel, member, key, connector))
             };
             match node {
                 None => hosts.push(connect_member()?),
@@ -311,6 +325,9 @@ impl Coordinator {
         tokio::time::timeout(self.timeout, deliveries).await.ok();
         let current_hosts = &self.hosts[..self.cluster.get_node_count()];
         let mut unreachable = fetch_unreachable_nodes(current_hosts, &self.cluster).await;
+        if self.is_forced {
+            add_nodes_from_chain(&mut unreachable, &self.cluster);
+        }
         let missed = NodeSet::from_iter(
             (self.cluster.get_all_nodes().iter()).filter(|node| self.is_unreachable(*node)),
         );

@@ -1,16 +1,20 @@
 //! The coordinator's connection to one node or standby.
 
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::time::Duration;
 
+use curlew_client::Connector;
 use curlew_rpc::proto::cluster_files_client::ClusterFilesClient;
 use curlew_rpc::proto::epochs_client::EpochsClient;
 use curlew_rpc::proto::{self, COORDINATOR_TOKEN_KEY, MAX_RESPONSE_BYTES};
 use curlew_rpc::transport::Channel;
 use curlew_table::{KeyRange, Table};
 use curlew_types::{
-    AdministratorKey, Certificate, Cluster, CoordinatorToken, Decided, Height, NodeInfo,
+    AdministratorKey, Certificate, Cluster, CoordinatorToken, Decided, Height, NodeInfo, NodeKey,
     WireRequest, decode_optional_certificate, encode_borsh, verify_pending_requests,
 };
+use futures::future::select_ok;
 use tonic::metadata::BinaryMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
@@ -39,6 +43,11 @@ pub struct Host {
     pub name: String,
     pub channel: Channel,
     pub client: NodeClient,
+    connector: Connector,
+    api_address: SocketAddr,
+    identity_key: NodeKey,
+    /// `identity_key`, and the node's keys before each rotation.
+    known_keys: BTreeSet<NodeKey>,
 }
 
 /// The verified description of a table that a host claims to hold.
@@ -54,8 +63,12 @@ impl Host {
         channel: Channel,
         node: &NodeInfo,
         key: &AdministratorKey,
-        cluster: &Cluster,
+        connector: &Connector,
     ) -> Self {
+        let cluster = connector.get_cluster();
+        let earlier_nodes = (cluster.iter_epochs())
+            .flat_map(|epoch| &epoch.get_file().nodes)
+            .filter(|earlier| earlier.name == node.name && earlier.api_address == node.api_address);
         let token = encode_borsh(&CoordinatorToken::sign(key, cluster, &node.identity_key));
         let token = Token(BinaryMetadataValue::from_bytes(&token));
         Self {
@@ -63,7 +76,25 @@ impl Host {
             client: EpochsClient::with_interceptor(channel.clone(), token)
                 .max_decoding_message_size(MAX_RESPONSE_BYTES),
             channel,
+            connector: connector.clone(),
+            api_address: node.api_address,
+            identity_key: node.identity_key,
+            known_keys: (earlier_nodes.chain([node]).map(|node| node.identity_key)).collect(),
         }
+    }
+
+    /// Fails unless this host runs. Returns the reason if TLS lets no call reach it.
+    pub async fn find_tls_mismatch(&self) -> anyhow::Result<Option<String>> {
+        let probes = self.known_keys.iter().map(|&key| {
+            Box::pin(async move {
+                let rejection = self.connector.probe_identity(self.api_address, key).await?;
+                anyhow::Ok(match key == self.identity_key {
+                    true => rejection,
+                    false => Some("it presents the identity_key of an earlier epoch".into()),
+                })
+            })
+        });
+        Ok(select_ok(probes).await?.0)
     }
 
     pub async fn has_cluster_file(&self, epoch: u64) -> anyhow::Result<bool> {

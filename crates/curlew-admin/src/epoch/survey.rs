@@ -14,7 +14,7 @@ use super::calls::{describe_failure, retry_call};
 use super::host::Host;
 use crate::Error;
 
-/// A host that answers no call for this long is unreachable.
+/// A host that completes no call or TLS handshake for this long is unreachable.
 pub const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Pending requests by the epoch of their voter's table. They are joined only into a table of that
@@ -26,14 +26,20 @@ pub enum HostState {
     Unreachable,
     /// The host is reachable, but may hold a newer table than it has delivered.
     Failed(String),
+    /// The host runs, but with the keys or authorities of another epoch.
+    TlsMismatch(String),
     /// With the height of its table, if it has one.
     Answered(Option<Height>),
 }
 
 pub async fn is_reachable(host: &Host) -> bool {
-    retry_call(UNREACHABLE_TIMEOUT, || host.has_cluster_file(1))
-        .await
-        .is_ok()
+    let probe = || async {
+        if host.has_cluster_file(1).await.is_err() {
+            host.find_tls_mismatch().await?;
+        }
+        Ok(())
+    };
+    retry_call(UNREACHABLE_TIMEOUT, probe).await.is_ok()
 }
 
 /// Keeps calling the hosts that a survey has not reached, since one that returns may hold a newer table.
@@ -96,6 +102,9 @@ pub async fn survey_hosts(
             };
             if !is_reachable {
                 return (HostState::Unreachable, None);
+            }
+            if let Ok(Some(reason)) = host.find_tls_mismatch().await {
+                return (HostState::TlsMismatch(reason), None);
             }
             match retry_call(timeout, pin_table).await {
                 Ok(pinned) => (

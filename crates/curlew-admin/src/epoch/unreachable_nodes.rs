@@ -38,6 +38,30 @@ pub async fn fetch_unreachable_nodes(hosts: &[Host], cluster: &Cluster) -> BTree
     nodes_by_epoch
 }
 
+/// Adds the nodes that earlier forced changes may have missed, for a change that may lack their callers.
+/// Such a change is a tombstone collection whose file names no process of a quorum of the ended epoch.
+pub fn add_nodes_from_chain(nodes_by_epoch: &mut BTreeMap<u64, NodeSet>, cluster: &Cluster) {
+    for next in cluster.iter_epochs() {
+        let epoch = next.get_file().minimum_request_epoch.saturating_sub(1);
+        let ended = cluster.select_epoch_number(epoch);
+        if epoch == 0 {
+            break;
+        } else if ended.get_epoch() != epoch {
+            // Its file is missing, which `assign_callers` reports.
+            nodes_by_epoch.entry(epoch).or_default();
+        } else if epoch + 1 == next.get_epoch() {
+            let is_absent = |node: &NodeIndex| {
+                (next.find_node(&ended.get_node(*node).identity_key))
+                    .is_none_or(|member| next.get_node(member).boot_nonce.is_none())
+            };
+            let absent: NodeSet = ended.get_all_nodes().iter().filter(is_absent).collect();
+            if absent.len() >= ended.get_quorum() {
+                *nodes_by_epoch.entry(epoch).or_default() |= absent;
+            }
+        }
+    }
+}
+
 /// Returns the part of `nodes_by_epoch` for each member of `plan`, with that member's tokens.
 pub fn assign_callers(
     nodes_by_epoch: &BTreeMap<u64, NodeSet>,

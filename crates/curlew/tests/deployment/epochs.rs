@@ -429,3 +429,29 @@ fn follow_one_removed_node_after_replacement_of_all() {
         deployment.run_json(&format!("{command} --config lab.toml"));
     }
 }
+
+/// No process listens at an `api_address` of the cluster file.
+#[test]
+fn finish_interrupted_change_through_node_addresses() {
+    let deployment = Deployment::assemble();
+    let addresses = [0, 1, 2, 3].map(|host| deployment.get_addresses(host)[1].clone());
+    for (address, host) in addresses.iter().zip(4..) {
+        deployment.edit_file(
+            "specification.toml",
+            address,
+            &deployment.get_addresses(host)[1],
+        );
+    }
+    std::fs::remove_file(deployment.get_path("cluster.toml")).unwrap();
+    deployment.run_json("admin assemble specification.toml --output cluster.toml");
+    let config = deployment.read_file("noc.toml") + &format!("node_addresses = {addresses:?}");
+    deployment.write_file("noc.toml", &config);
+    let deployment = Deployment::start_assembled(deployment);
+    deployment.assemble_plan();
+    let change = deployment.install_interrupting_signer();
+    deployment.expect_error(1, &change, "--signer");
+    std::fs::remove_file(deployment.get_path("interrupt")).unwrap();
+    let output = deployment.run_once(&change);
+    assert!(output.status.success(), "{output:?}");
+    deployment.add_route("192.0.2.1", "--config noc.toml");
+}

@@ -6,6 +6,8 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Output};
 
 use curlew_testnet::{PortBlock, reserve_port_block};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -183,6 +185,10 @@ impl Deployment {
 
     pub fn kill_process(&mut self, host: u16) {
         self.processes.remove(&host).unwrap();
+    }
+
+    pub fn send_signal(&self, host: u16, signal: Signal) {
+        kill(Pid::from_raw(self.processes[&host].0.id() as i32), signal).unwrap();
     }
 
     pub fn read_resident_memory(&self, host: u16) -> String {

@@ -8,6 +8,7 @@ use curlew_node::storage::{FileDisk, Storage, StorageOptions};
 use curlew_protocol::LogRecord;
 use curlew_table::{Route, Update};
 use curlew_types::{Height, sign_request};
+use nix::sys::signal::Signal;
 
 use crate::common::wait_until;
 use crate::fixture::Deployment;
@@ -215,6 +216,64 @@ fn recover_from_survivor_that_missed_tombstone_collection() {
     wait_until(|| !deployment.get_path("data-0/previous-view").exists());
 }
 
+/// Host 0 is down, has missed epoch 2, and is the only survivor.
+fn check_refusal_of_tls_mismatch(mut deployment: Deployment, expected_reason: &str) {
+    deployment.write_file("epoch-1.toml", &deployment.read_file("cluster.toml"));
+    deployment.edit_file("node-0.toml", "cluster.toml", "epoch-1.toml");
+    deployment.write_file("cluster.toml", &deployment.read_file("plan.toml"));
+    (1..4).for_each(|host| deployment.kill_process(host));
+    for host in 4..7 {
+        deployment.start_standby(host);
+        let ([old_peer, old_api, _], [peer, api, _]) = (
+            deployment.get_addresses(host - 3),
+            deployment.get_addresses(host),
+        );
+        let [old_name, name] = [host - 3, host].map(|host| format!("node-{host}"));
+        for (old, new) in [(old_peer, peer), (old_api, api), (old_name, name)] {
+            deployment.edit_file("specification.toml", &old, &new);
+        }
+    }
+    deployment.assemble_plan_with("--collect-tombstones");
+    deployment.start_node(0);
+    deployment.wait_for_route(0, "192.0.2.1");
+    let change = format!("{CHANGE_EPOCH} --key bob.key --force");
+    for expected in [r#"sealed no node: node "node-0" runs"#, expected_reason] {
+        deployment.expect_error(4, &change, expected);
+    }
+
+    deployment.edit_file("node-0.toml", "epoch-1.toml", "cluster.toml");
+    deployment.restart_nodes(0..1);
+    deployment.force_change("");
+    deployment.expect_route("192.0.2.1");
+}
+
+#[test]
+fn refuse_recovery_without_survivor_that_missed_new_authority() {
+    let mut deployment = Deployment::start_with_backup();
+    deployment.kill_process(0);
+    deployment.run_json("admin generate-key authority new.key");
+    let authorities = "'authority.key.pub', 'new.key.pub'";
+    deployment.edit_file("specification.toml", "'authority.key.pub'", authorities);
+    deployment.change_epoch();
+    std::fs::remove_file(deployment.get_path("noc.pem")).unwrap();
+    deployment.run_json("admin issue-credential noc.pem --authority new.key --name noc");
+    check_refusal_of_tls_mismatch(deployment, "credential_file is rejected");
+}
+
+#[test]
+fn refuse_recovery_without_survivor_that_missed_own_key_rotation() {
+    let mut deployment = Deployment::start_with_backup();
+    deployment.run_json("admin generate-key node node-0.key.next");
+    deployment.edit_file("specification.toml", "node-0.key", "node-0.key.next");
+    deployment.assemble_plan();
+    let change = deployment.install_interrupting_signer();
+    deployment.expect_error(1, &change, "--signer");
+    deployment.kill_process(0);
+    std::fs::remove_file(deployment.get_path("interrupt")).unwrap();
+    deployment.run_json(&change);
+    check_refusal_of_tls_mismatch(deployment, "identity_key of an earlier epoch");
+}
+
 #[test]
 fn keep_authorized_votes_of_survivor_that_missed_epoch() {
     let mut deployment = Deployment::start_with_backup();
@@ -323,6 +382,20 @@ fn stop_removed_nodes_after_replacement_of_their_callers() {
     });
 }
 
+#[test]
+fn stop_removed_nodes_after_loss_of_their_callers() {
+    check_calls_to_removed_nodes(|deployment| {
+        deployment.run_json("admin backup later-backup --config noc.toml");
+        (4..8).for_each(|host| deployment.kill_process(host));
+        (8..12).for_each(|host| deployment.start_standby(host));
+        deployment.write_specification(&[8, 9, 10, 11], &["noc"]);
+        deployment.assemble_plan_with("--collect-tombstones");
+        deployment.force_change("--backup later-backup");
+        // Hosts 4 to 7 stay down, so the calls to them never end.
+        0..0
+    });
+}
+
 /// That is the time in which the nodes of a later epoch call it.
 #[test]
 fn issue_no_receipt_in_first_second_after_long_downtime() {
@@ -334,6 +407,26 @@ fn issue_no_receipt_in_first_second_after_long_downtime() {
     deployment.add_route("192.0.2.2", "--config noc.toml");
     let delay = started_at.elapsed();
     assert!(delay >= Duration::from_secs(1), "a receipt after {delay:?}");
+}
+
+/// An open bug: host 0 runs on without a quorum, as behind a cut, and so delays no request.
+#[test]
+#[should_panic(expected = "a receipt within 1 s")]
+fn issue_no_receipt_in_first_second_after_long_cut() {
+    let deployment = Deployment::start_with_backup();
+    let write = "route add 192.0.2.2/32 --next-hop 198.51.100.1 --node 0 --config noc.toml";
+    for metric in 0..20 {
+        (2..4).for_each(|host| deployment.send_signal(host, Signal::SIGSTOP));
+        std::thread::sleep(Duration::from_secs(7));
+        let healed_at = Instant::now();
+        (2..4).for_each(|host| deployment.send_signal(host, Signal::SIGCONT));
+        deployment.run_json(&format!("{write} --metric {metric}"));
+        let delay = healed_at.elapsed();
+        assert!(
+            delay >= Duration::from_secs(1),
+            "a receipt within 1 s: {delay:?}"
+        );
+    }
 }
 
 /// An open bug: these nodes cannot tell their removal from a power loss during a partition.

@@ -380,3 +380,24 @@ async def test_discard_and_weighted_routes_are_committed_and_read(proxy):
         assert commit.outcomes == ["applied", "applied"]
         table = (await client.read_table()).value
     assert {prefix: table.get_entry(prefix).route for prefix in routes} == routes
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a call waits for every node")
+@run_in_event_loop
+async def test_call_leaves_ended_epoch_before_timeout_of_silent_node(proxy, deployment):
+    async with Client(proxy.config, timeout_s=10) as client:
+        first_connections, known_epochs = client.connections, []
+        await deployment.change_epoch(f"{97:064}", collects_tombstones=False)
+
+        async def call_node(connection):
+            if connection is first_connections[0]:
+                try:
+                    await wait_forever(None)
+                finally:
+                    known_epochs.append(client.config.cluster.epoch)
+            if connection in first_connections:
+                raise ConnectionResetError("a node closes its connections at an epoch change")
+            return connection
+
+        await client.call_with_failover(call_node)
+    assert known_epochs == [deployment.cluster.epoch]

@@ -1,0 +1,9 @@
+# A Python call waits for a hung node in an epoch change (open)
+
+**Found by** a tester (a model) as a pause of 5.5 s, and traced by the admin fixer (a model). With one of four nodes suspended, a Python write during an epoch change failed after 3.3 s in one run, and took 2.0 to 4.2 s in nine. The machine was overloaded.
+
+**Cause.** The other nodes close their connections as they enter the epoch. The client asks for the next cluster file only once every call has failed, so it waits for the hung node's timeout.
+
+**Attempt.** Once most nodes have failed, the client polls for the file beside the remaining calls, and abandons those when it has it. That passed the test below, and is not merged. Two runs of the first case took 2.9 and 4.4 s with it, so the load hid any gain.
+
+**Test.** `test_call_leaves_ended_epoch_before_timeout_of_silent_node` is expected to fail.

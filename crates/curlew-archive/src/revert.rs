@@ -138,6 +138,10 @@ impl Archive {
         let unclaimed_routes = planner.withdraw_unclaimed_routes(current.get_table());
         (planner.imported_prefixes).retain(|prefix| planner.routes.contains_key(prefix));
         coverage.gaps.retain(|gap| gap.end >= since);
+        planner.reinstated_routes.retain(|prefix, route| {
+            let planned_route = planner.routes.get(prefix).cloned();
+            planned_route.unwrap_or_else(|| get_route(current.get_table(), prefix)) != *route
+        });
         Ok(RevertPlan {
             uncertain_prefixes: planner.list_uncertain_prefixes(current.get_table()),
             routes: planner.routes.into_iter().filter(is_difference).collect(),
@@ -145,11 +149,7 @@ impl Archive {
             unclaimed_routes,
             overwritten_count: planner.overwritten_prefixes.len(),
             unattributed_routes: planner.unattributed_routes,
-            reinstated_routes: planner
-                .reinstated_routes
-                .into_iter()
-                .filter(is_difference)
-                .collect(),
+            reinstated_routes: planner.reinstated_routes,
             gaps: coverage.gaps,
         })
     }
@@ -168,6 +168,8 @@ struct Planner<'a> {
     /// By the hash of a prefix and a route, the index of the run that wrote that route last, if any did.
     run_indexes: HashMap<u64, usize>,
     reinstated_routes: BTreeMap<Prefix, Option<Route>>,
+    /// Each entry that has put its prefix into `reinstated_routes`, with that value. A rollback may return to it.
+    reinstatements: BTreeMap<(Prefix, Option<Entry>), Option<Route>>,
     imported_prefixes: BTreeSet<Prefix>,
     /// The prefixes that may have had no entry at some time since their route in `routes`.
     collected_prefixes: BTreeSet<Prefix>,
@@ -184,6 +186,8 @@ struct Planner<'a> {
 struct SelectedRun {
     /// The entry before them.
     base: Option<Entry>,
+    /// The route of `base`, or the one before the selected changes if `base` has reinstated one of them.
+    original_route: Option<Route>,
     /// The entry of the last one.
     last: Option<Entry>,
     /// A gap may hide an unselected change between `base` and `last`.
@@ -199,6 +203,7 @@ impl<'a> Planner<'a> {
             runs: BTreeMap::new(),
             run_indexes: HashMap::new(),
             reinstated_routes: BTreeMap::new(),
+            reinstatements: BTreeMap::new(),
             previous: None,
             initial_table: None,
             routes: BTreeMap::new(),
@@ -287,11 +292,11 @@ impl<'a> Planner<'a> {
             } else if let Some(&index) = self.run_indexes.get(&route_hash)
                 && (is_undo || may_be_cancellation(previous_entry.as_ref(), entry.as_ref()))
             {
-                let base = self.runs[&prefix][index].base.clone();
+                let route = self.runs[&prefix][index].original_route.clone();
                 self.routes.remove(&prefix);
                 self.overwritten_prefixes.remove(&prefix);
-                self.reinstated_routes
-                    .insert(prefix, base.and_then(|base| base.route));
+                self.reinstatements.insert((prefix, entry), route.clone());
+                self.reinstated_routes.insert(prefix, route);
                 is_used = true;
             } else if entry.is_none() && may_be_in_period {
                 let route = self.routes.remove(&prefix).unwrap_or(previous_route);
@@ -357,10 +362,12 @@ impl<'a> Planner<'a> {
         }
         self.collected_prefixes.remove(&prefix);
         self.overwritten_prefixes.remove(&prefix);
+        let original_route = (self.reinstated_routes.get(&prefix).unwrap_or(&route)).clone();
         self.routes.insert(prefix, route);
         let runs = (self.runs.entry(prefix)).or_insert_with(|| Vec::with_capacity(1));
         runs.push(SelectedRun {
             base,
+            original_route,
             last,
             may_hide_change,
             has_withdrawal: false,
@@ -387,13 +394,23 @@ impl<'a> Planner<'a> {
         } else if let Some(run) = runs.rfind(|run| run.base < entry && entry <= run.last)
             && self.selection.matches_author(entry.as_ref())
         {
-            self.start_run(prefix, run.base.clone(), entry, run.may_hide_change);
+            let (base, may_hide_change) = (run.base.clone(), run.may_hide_change);
+            self.restore_reinstatement(prefix, base.clone());
+            self.start_run(prefix, base, entry, may_hide_change);
         } else if entry > initial_entry
-            && entry.is_some_and(|entry| self.selection.matches_undecided(&entry))
+            && (entry.as_ref()).is_some_and(|entry| self.selection.matches_undecided(entry))
         {
             // The archive has never held this change.
             self.reinstated_routes
                 .insert(prefix, initial_entry.and_then(|entry| entry.route));
+        } else {
+            self.restore_reinstatement(prefix, entry);
+        }
+    }
+
+    fn restore_reinstatement(&mut self, prefix: Prefix, entry: Option<Entry>) {
+        if let Some(route) = self.reinstatements.get(&(prefix, entry)) {
+            self.reinstated_routes.insert(prefix, route.clone());
         }
     }
 

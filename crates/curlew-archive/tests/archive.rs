@@ -657,6 +657,58 @@ fn find_selected_routes_that_another_revert_has_restored() {
     assert_eq!(list_metrics(&plan), []);
 }
 
+/// Operator 2 writes the metrics 66 and 67 over 10, and a narrow revert restores 66. Returns the
+/// planned and the reinstated metrics after `continue_history`.
+fn plan_after_reinstatement(continue_history: impl Fn(&mut Fixture)) -> [Vec<Option<u32>>; 2] {
+    let mut fixture = Fixture::new();
+    for (time_s, (operator_id, metric)) in (1..).zip([(1, 10), (2, 66), (2, 67), (1, 66)]) {
+        fixture.archive_view(time_s, &[(operator_id, 0, Some(metric))]);
+    }
+    continue_history(&mut fixture);
+    let current = fixture.archive_view(7, &[]);
+    let plan = fixture.plan_revert((2, None), Some(2), &current).unwrap();
+    let get_metric = |route: Option<Route>| route.as_ref().map(Route::get_metric);
+    [
+        Vec::from_iter(plan.routes.into_iter().map(|(_, route)| get_metric(route))),
+        Vec::from_iter(plan.reinstated_routes.into_values().map(get_metric)),
+    ]
+}
+
+#[test]
+fn name_reinstated_route_that_the_plan_restores() {
+    let metrics = plan_after_reinstatement(|fixture| {
+        fixture.archive_view(5, &[(2, 0, Some(10))]);
+    });
+    assert_eq!(metrics, [vec![Some(66)], vec![Some(10)]]);
+}
+
+#[test]
+fn name_original_route_after_second_reinstatement() {
+    let metrics = plan_after_reinstatement(|fixture| {
+        for (time_s, operator_id, metric) in [(5, 2, 66), (5, 2, 67), (6, 1, 66)] {
+            fixture.archive_view(time_s, &[(operator_id, 0, Some(metric))]);
+        }
+    });
+    assert_eq!(metrics, [vec![], vec![Some(10)]]);
+}
+
+#[test]
+fn name_reinstated_route_to_which_a_recovery_has_returned() {
+    for has_later_run in [false, true] {
+        let metrics = plan_after_reinstatement(|fixture| {
+            if has_later_run {
+                fixture.archive_view(5, &[(2, 0, Some(68))]);
+            }
+            let backup = fixture.table.clone();
+            fixture.archive_view(6, &[(1, 0, Some(10))]);
+            fixture.table = backup;
+            fixture.collect_tombstones();
+        });
+        let expected = Vec::from_iter(has_later_run.then_some(Some(66)));
+        assert_eq!(metrics, [expected, vec![Some(10)]]);
+    }
+}
+
 #[test]
 fn find_selected_route_that_an_interrupted_or_unarchived_revert_has_restored() {
     let mut fixture = Fixture::new();

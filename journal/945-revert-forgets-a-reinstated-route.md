@@ -1,0 +1,13 @@
+# `revert` forgets a reinstated route, and exits with 0
+
+**Found by** the operations tester (a model). Operator 2 writes B over A, then C, and a narrow revert restores B. A wider revert must then list A in `reinstated_routes`. It did not in three cases.
+
+| What follows | Cause | Fix |
+| --- | --- | --- |
+| Operator 2 writes A, so the wider revert writes B | The list was compared with the current route | It is compared with the planned route |
+| Operator 2 writes B and C again, and another narrow revert follows | The list got the route before the last run, which was B | Each run keeps the listed route |
+| A repair, and a forced recovery to the restored B | The rollback cleared the list | The planner remembers each reinstating entry |
+
+In the first case the command still writes B, since another operator may have chosen it, but names A and exits with 8.
+
+**Tests.** `name_reinstated_route_that_the_plan_restores`, `name_original_route_after_second_reinstatement`, `name_reinstated_route_to_which_a_recovery_has_returned`.

@@ -140,7 +140,8 @@ impl Acceptor {
     ) -> io::Result<()> {
         socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
         let anonymous = Peer::new(0, address, &self.shutdown);
-        let (stream, credential_id) = self.handshaker.run_handshake(stream, anonymous).await?;
+        let handshake = self.handshaker.run_handshake(stream, descriptor, anonymous);
+        let (stream, descriptor, credential_id) = handshake.await?;
         let peer = Peer::new(credential_id, address, &self.shutdown);
         let charge = (self.budgets.connections.charge_unit(&peer)).map_err(io::Error::other)?;
         self.spawn_connection(stream, peer, (charge, descriptor));

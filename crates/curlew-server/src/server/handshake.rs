@@ -14,6 +14,7 @@ use curlew_rpc::tls::{
     CLUSTER_PROTOCOL_PREFIX, CREDENTIAL_PROTOCOL_PREFIX, LOW_PRIORITY_PROTOCOL, compute_fingerprint,
 };
 use curlew_types::Hash;
+use futures::TryFutureExt;
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -70,12 +71,14 @@ impl Handshaker {
         })
     }
 
-    /// Returns the stream, and a prefix of its credential's fingerprint.
-    pub async fn run_handshake(
+    /// Returns the stream, its descriptor's `permit`, and a prefix of its credential's fingerprint.
+    /// After a failure, `permit` is dropped by the thread that closes the socket.
+    pub async fn run_handshake<P: Send + 'static>(
         self: &Arc<Self>,
         stream: TcpStream,
+        permit: P,
         peer: Arc<Peer>,
-    ) -> io::Result<(TlsStream<TcpStream>, u128)> {
+    ) -> io::Result<(TlsStream<TcpStream>, P, u128)> {
         let started_at = Instant::now();
         let charge_peer = |budget: &Arc<Budget>, peer: &Arc<Peer>| {
             budget.charge_unit(peer).map_err(io::Error::other)
@@ -102,6 +105,7 @@ impl Handshaker {
                 is_low_priority,
                 started_at,
             );
+            let handshake = handshake.map_ok(|stream| (stream, permit));
             if is_low_priority {
                 AbortOnDropHandle::new(self.reader_runtime.spawn(handshake)).await?
             } else {
@@ -109,7 +113,7 @@ impl Handshaker {
             }
         };
         let handshake = peer.closure.run_until_cancelled(Box::pin(handshake));
-        let stream = (timeout(HANDSHAKE_TIMEOUT, handshake).await?)
+        let (stream, permit) = (timeout(HANDSHAKE_TIMEOUT, handshake).await?)
             .ok_or_else(|| io::Error::other("evicted at max_handshake_count"))??;
         let certificate = (stream.get_ref().1.peer_certificates())
             .and_then(<[_]>::first)
@@ -117,7 +121,7 @@ impl Handshaker {
         let fingerprint = compute_fingerprint(certificate).map_err(io::Error::other)?;
         let credential_id = get_credential_id(fingerprint);
         KNOWN_CREDENTIAL_IDS.lock().insert(credential_id);
-        Ok((stream, credential_id))
+        Ok((stream, permit, credential_id))
     }
 
     async fn answer_hello(
@@ -209,7 +213,7 @@ mod tests {
                 TcpStream::connect(address).await.unwrap(),
             );
             let stream = listener.accept().await.unwrap().0;
-            let server = handshaker.run_handshake(stream, Peer::from_text(0, "::1"));
+            let server = handshaker.run_handshake(stream, (), Peer::from_text(0, "::1"));
             tokio::try_join!(client, server).unwrap();
         }
         let mut connections = Vec::new();
@@ -233,7 +237,7 @@ mod tests {
                 Peer::from_text(0, "::1"),
             );
             let (handshaker, closure) = (Arc::clone(&handshaker), peer.closure.clone());
-            tokio::spawn(async move { handshaker.run_handshake(stream, peer).await });
+            tokio::spawn(async move { handshaker.run_handshake(stream, (), peer).await });
             let is_answered = client.read_u8().await.is_ok();
             connections.push((closure, is_answered, client));
         }
@@ -243,6 +247,46 @@ mod tests {
             "the client's handshake was evicted"
         );
         assert!(connections[0].0.is_cancelled());
+    }
+
+    #[tokio::test]
+    async fn hold_descriptor_permit_until_reader_thread_closes_socket() {
+        let authority = ClientAuthority::generate().unwrap();
+        let credential = authority.issue_credential("client").unwrap();
+        let spec = Spec {
+            client_ca_certificates: vec![authority.get_certificate_der()],
+            ..Spec::new(4)
+        };
+        let cluster = generate_cluster(&spec, &mut rand::rng()).unwrap().cluster;
+        let mut config =
+            tls::build_client_config(&cluster, &credential, ServerIdentity::Relay).unwrap();
+        config.alpn_protocols.push(LOW_PRIORITY_PROTOCOL.to_vec());
+        let (name, mut hello) = (tls::SERVER_NAME.try_into().unwrap(), Vec::new());
+        let mut session = rustls::ClientConnection::new(config.into(), name).unwrap();
+        session.write_tls(&mut hello).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let mut client = TcpStream::connect(address).await.unwrap();
+        client.write_all(&hello).await.unwrap();
+
+        // No thread runs the tasks of this runtime.
+        let readers = tokio::runtime::Builder::new_current_thread()
+            .build()
+            .unwrap();
+        let config = tls::build_server_config(&cluster, &credential).unwrap();
+        let handshaker = Handshaker::new(
+            config,
+            readers.handle().clone(),
+            2,
+            &ServerMetrics::default(),
+        );
+        let (stream, permit) = (listener.accept().await.unwrap().0, Arc::new(()));
+        let handshake = handshaker.run_handshake(stream, permit.clone(), Peer::from_text(0, "::1"));
+        let has_failed = handshake.await.is_err();
+        let holder_count = Arc::strong_count(&permit);
+        readers.shutdown_background();
+        assert!(has_failed);
+        assert_eq!([holder_count, Arc::strong_count(&permit)], [2, 1]);
     }
 
     #[tokio::test]

@@ -1,6 +1,7 @@
 //! A replay on four hosts, each a loopback address with its own copy of the testnet directory.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, SystemTime};
@@ -9,13 +10,15 @@ use curlew_testnet::{Fault, StartOptions, Supervisor, Testnet, reserve_port_bloc
 use serde_json::{Value, json};
 
 const HARNESS_PROGRAM: &str = env!("CARGO_BIN_EXE_curlew-harness");
-/// Time for both `play` processes to get ready on a loaded machine.
-const START_DELAY_S: u64 = 15;
+/// Time for a `play` process that is ready to read its start time.
+const START_DELAY_S: u64 = 8;
 
 fn spawn_harness(directory: &Path, arguments: &str) -> Child {
     Command::new(HARNESS_PROGRAM)
         .args(arguments.split(' '))
         .current_dir(directory)
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
         .stderr(Stdio::piped())
         .spawn()
         .unwrap()
@@ -26,6 +29,14 @@ fn wait_for_exit(child: Child) -> Result<(), String> {
     let output = child.wait_with_output().unwrap();
     let message = String::from_utf8_lossy(&output.stderr).into_owned();
     output.status.success().then_some(()).ok_or(message)
+}
+
+fn wait_until_ready(mut player: Child) -> Child {
+    let mut lines = BufReader::new(player.stdout.as_mut().unwrap()).lines();
+    if !lines.any(|line| line.unwrap() == "ready") {
+        panic!("play has ended in its setup: {:?}", wait_for_exit(player));
+    }
+    player
 }
 
 fn copy_directory(directory: &Path, source: &str, destination: &str) {
@@ -76,14 +87,18 @@ fn check_recordings_of_several_hosts() {
     let hosts = start_hosts(directory, "host");
     run_step("load . --recording load").unwrap();
 
-    let start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + START_DELAY_S;
     let players = [("a,b", "west"), ("2,3", "east")].map(|(regions, recording)| {
         let arguments = format!(
             "distributed play . --directory net --regions {regions} --recording {recording} \
-             --start-time {start_time} --edge-relays 1 --warm-up-s 0"
+             --edge-relays 1 --warm-up-s 0"
         );
         spawn_harness(directory, &arguments)
     });
+    let players = players.map(wait_until_ready);
+    let start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + START_DELAY_S;
+    for player in &players {
+        writeln!(player.stdin.as_ref().unwrap(), "{start_time}").unwrap();
+    }
     let get_trace_time_s =
         || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64() - start_time as f64;
     std::thread::sleep(Duration::from_secs(START_DELAY_S + 3));

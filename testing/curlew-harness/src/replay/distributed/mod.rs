@@ -81,8 +81,9 @@ pub enum DistributedCommand {
         #[arg(long, required = true, value_delimiter = ',')]
         regions: Vec<RegionRef>,
         /// When the trace starts, in seconds since the Unix epoch. All processes need the same value.
+        /// Without it, the process prints `ready` after its setup, and reads the value from standard input.
         #[arg(long)]
-        start_time: u64,
+        start_time: Option<u64>,
     },
     /// Record the final table, after every `play` has ended.
     SaveTable {
@@ -190,9 +191,9 @@ async fn play_regions(
     options: &PlaybackOptions,
     step: &StepOptions,
     regions: &[RegionRef],
-    start_time: u64,
+    start_time: Option<u64>,
 ) -> Result<()> {
-    convert_start_time(start_time)?;
+    start_time.map(convert_start_time).transpose()?;
     let workload = &trace.workload_directory;
     let (mut run, consumer) = step.attach_run(workload)?;
     let resolve_region = |region| run.testnet.get_topology().resolve_region(region);
@@ -212,6 +213,10 @@ async fn play_regions(
         Playback::start_readers(&run, workload, options, wait_for_new_certificate(&client)).await?;
     connect_gateways(&run).await;
 
+    let start_time = match start_time {
+        Some(start_time) => start_time,
+        None => tokio::task::spawn_blocking(read_start_time).await??,
+    };
     let start = convert_start_time(start_time)?;
     tokio::time::sleep_until(start.into()).await;
     playback.play_trace(start, Vec::new()).await?;
@@ -236,6 +241,15 @@ async fn connect_gateways(run: &Run) {
         )
         .await;
     }
+}
+
+fn read_start_time() -> Result<u64> {
+    println!("ready");
+    let mut line = String::new();
+    io::stdin().read_line(&mut line)?;
+    (line.trim().parse()).with_context(|| {
+        format!("start_time on standard input is {line:?}, expected seconds since the Unix epoch")
+    })
 }
 
 fn convert_start_time(start_time: u64) -> Result<Instant> {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
+use curlew_archive::Time;
 use curlew_client::{Client, ClientConfig, Error, get_unix_time_us};
 use curlew_table::{Entry, Prefix, Record, Route, Update};
 use curlew_types::sign_request;
@@ -18,8 +19,11 @@ use crate::steps::CHANGE_EPOCH;
 const ARCHIVE_HOSTS: [u16; 2] = [22, 23];
 const LEAKED_UPDATE_COUNT: u32 = 100_000;
 const BATCH_SIZE: u32 = 5_000;
+const SMALL_BATCH_SIZE: usize = 250;
 /// No archiver runs during the later ones.
-const ARCHIVED_BATCH_COUNT: u32 = 10;
+const ARCHIVED_UPDATE_COUNT: u32 = 50_000;
+/// Fewest archived updates that `revert` must not list as uncertain, however slow the machine is.
+const MIN_UNDISTURBED_UPDATE_COUNT: usize = 1_000;
 /// A longer interval between two archived views is a gap.
 const MAX_VIEW_INTERVAL: Duration = Duration::from_secs(3);
 const REVERT: &str = "route revert --since 1h --operator 2 --archive archive --config noc.toml";
@@ -37,7 +41,11 @@ fn start_archiver(deployment: &mut Deployment, host: u16) {
 }
 
 /// Every tenth update has the maximum version, and the first 100 are withdrawals.
-fn write_with_leaked_key(deployment: &Deployment, runtime: &Runtime, batch_index: u32) {
+fn write_with_leaked_key(
+    deployment: &Deployment,
+    runtime: &Runtime,
+    indexes: impl Iterator<Item = u32>,
+) {
     let config = ClientConfig::load(&deployment.get_path("lab.toml")).unwrap();
     let (client, key) = (
         Client::from_config(&config, None).unwrap(),
@@ -45,7 +53,6 @@ fn write_with_leaked_key(deployment: &Deployment, runtime: &Runtime, batch_index
     );
     let route = Route::new(&[[203, 0, 113, 66].into()], 0).unwrap();
     let version = get_unix_time_us() + 60_000_000;
-    let indexes = batch_index * BATCH_SIZE..(batch_index + 1) * BATCH_SIZE;
     let updates = Vec::from_iter(indexes.map(|index| Update {
         prefix: build_prefix(index),
         version: if index % 10 == 0 { u64::MAX } else { version },
@@ -90,35 +97,67 @@ fn read_history(deployment: &Deployment, index: u32) -> Value {
         .collect()
 }
 
-/// Writes the batches that the first archiver records. Returns the indexes of those that a gap may hold
-/// nevertheless, since the machine has stalled or the archiver has changed its source.
-fn write_archived_batches(deployment: &Deployment, runtime: &Runtime) -> Vec<u32> {
-    let count_subscriptions = || {
-        let log = deployment.read_file(&format!("{}.log", ARCHIVE_HOSTS[0]));
-        log.matches("subscribed source=").count()
-    };
-    assert!(count_subscriptions() > 0);
-    let mut previous_start = None;
-    let mut indexes = Vec::from_iter(0..ARCHIVED_BATCH_COUNT);
-    indexes.retain(|&index| {
-        let start = (Instant::now(), count_subscriptions());
-        write_with_leaked_key(deployment, runtime, index);
-        wait_until(|| {
-            read_history(deployment, index * BATCH_SIZE)
-                .to_string()
-                .contains("lab")
-        });
-        // The archive has a view from after the previous batch's start.
-        (previous_start.replace(start)).is_none_or(|(time, count)| {
-            time.elapsed() >= MAX_VIEW_INTERVAL || count != count_subscriptions()
-        })
-    });
-    indexes
+/// Writes batches with the leaked key while the first archiver runs.
+struct ArchivedWriter<'a> {
+    deployment: &'a Deployment,
+    runtime: &'a Runtime,
+    /// The time and the archiver's subscription count before the previous batch.
+    previous_start: Option<(Instant, usize)>,
 }
 
-#[test]
-fn revoke_leaked_key_and_undo_only_its_changes_under_load() {
-    let (mut deployment, runtime) = (Deployment::start(), Runtime::new().unwrap());
+impl<'a> ArchivedWriter<'a> {
+    fn new(deployment: &'a Deployment, runtime: &'a Runtime) -> Self {
+        Self {
+            deployment,
+            runtime,
+            previous_start: None,
+        }
+    }
+
+    fn count_subscriptions(&self) -> usize {
+        let log = (self.deployment).read_file(&format!("{}.log", ARCHIVE_HOSTS[0]));
+        log.matches("subscribed source=").count()
+    }
+
+    /// Waits until the batch is archived. Returns false if a gap may hold it, since it is the first,
+    /// the machine has stalled or the archiver has changed its source.
+    fn write_batch(&mut self, indexes: &[u32]) -> bool {
+        let start = (Instant::now(), self.count_subscriptions());
+        assert!(start.1 > 0);
+        write_with_leaked_key(self.deployment, self.runtime, indexes.iter().copied());
+        wait_until(|| (read_history(self.deployment, indexes[0]).to_string()).contains("lab"));
+        // The archive has a view from after the previous batch's start.
+        (self.previous_start.replace(start)).is_some_and(|(time, count)| {
+            time.elapsed() < MAX_VIEW_INTERVAL && count == self.count_subscriptions()
+        })
+    }
+}
+
+/// Writes the updates that the first archiver records. Returns the prefixes that a gap may hold
+/// nevertheless. Batches are small until [`MIN_UNDISTURBED_UPDATE_COUNT`] updates are not among them.
+fn write_archived_batches(deployment: &Deployment, runtime: &Runtime) -> BTreeSet<Prefix> {
+    let mut writer = ArchivedWriter::new(deployment, runtime);
+    let (mut disturbed_prefixes, mut undisturbed_count) = (BTreeSet::new(), 0);
+    let mut remaining_indexes = 0..ARCHIVED_UPDATE_COUNT;
+    while !remaining_indexes.is_empty() {
+        let size = match undisturbed_count {
+            ..MIN_UNDISTURBED_UPDATE_COUNT => SMALL_BATCH_SIZE,
+            _ => BATCH_SIZE as usize,
+        };
+        let indexes = Vec::from_iter(remaining_indexes.by_ref().take(size));
+        if writer.write_batch(&indexes) {
+            undisturbed_count += indexes.len();
+        } else {
+            disturbed_prefixes.extend(indexes.into_iter().map(build_prefix));
+        }
+    }
+    println!("undisturbed_count is {undisturbed_count}");
+    assert!(undisturbed_count >= MIN_UNDISTURBED_UPDATE_COUNT);
+    disturbed_prefixes
+}
+
+/// Imports routes, starts the first archiver, and returns the entries.
+fn prepare_archive(deployment: &mut Deployment, runtime: &Runtime) -> BTreeMap<Prefix, Entry> {
     let indexes = (0..1_000).chain(LEAKED_UPDATE_COUNT..LEAKED_UPDATE_COUNT + 1_000);
     let rows = indexes.map(|index| format!("{},198.51.100.1,{index}\n", build_prefix(index)));
     deployment.write_file(
@@ -126,15 +165,69 @@ fn revoke_leaked_key_and_undo_only_its_changes_under_load() {
         &format!("prefix,next_hop,metric\n{}", String::from_iter(rows)),
     );
     deployment.run_json("route import routes.csv --config noc.toml");
-    let original = read_entries(&deployment, &runtime);
-    start_archiver(&mut deployment, ARCHIVE_HOSTS[0]);
-    wait_until(|| read_history(&deployment, 0) != json!([]));
+    let entries = read_entries(deployment, runtime);
+    start_archiver(deployment, ARCHIVE_HOSTS[0]);
+    wait_until(|| read_history(deployment, 0) != json!([]));
+    entries
+}
+
+fn revoke_leaked_key(deployment: &Deployment) {
+    deployment.write_specification(&[0, 1, 2, 3], &["noc"]);
+    deployment.assemble_plan();
+    deployment.run_json(&format!("{CHANGE_EPOCH} --key bob.key"));
+}
+
+#[test]
+fn exit_with_success_after_undo_of_leaked_key_without_gap() {
+    let (mut deployment, runtime) = (Deployment::start(), Runtime::new().unwrap());
+    let original = prepare_archive(&mut deployment, &runtime);
     let load = Load::start(&deployment, 1);
-    let disturbed_batches = write_archived_batches(&deployment, &runtime);
-    println!("disturbed_batches is {disturbed_batches:?}");
+    let mut writer = ArchivedWriter::new(&deployment, &runtime);
+    let (since, indexes) = (0..90)
+        .find_map(|attempt| {
+            // One withdrawal, ten replaced routes and ten new ones.
+            let ranges = [100, 1_000].map(|base| base + attempt * 10..base + attempt * 10 + 10);
+            let indexes = Vec::from_iter(ranges.into_iter().flatten().chain([attempt]));
+            let since = Time(get_unix_time_us());
+            writer.write_batch(&indexes).then_some((since, indexes))
+        })
+        .expect("a gap may hold every batch");
+    revoke_leaked_key(&deployment);
+
+    let before = read_entries(&deployment, &runtime);
+    let revert = REVERT.replace("1h", &since.to_string());
+    let dry_run = deployment.run_json(&format!("{revert} --dry-run"));
+    let counts = ["added", "changed", "withdrawn"].map(|name| &dry_run[format!("{name}_count")]);
+    assert_eq!(counts, [1, 10, 10]);
+    let result = deployment.expect_exit_code(0, &revert);
+    assert_eq!(result["uncertain_prefixes"], json!([]));
+    assert_eq!(
+        deployment.expect_exit_code(0, &revert)["certified_count"],
+        0
+    );
+    load.stop_and_verify(2);
+
+    let after = read_entries(&deployment, &runtime);
+    let prefixes = BTreeSet::from_iter(indexes.into_iter().map(build_prefix));
+    for (prefix, entry) in &before {
+        let expected = if prefixes.contains(prefix) {
+            original.get(prefix).and_then(|entry| entry.route.as_ref())
+        } else {
+            entry.route.as_ref()
+        };
+        assert_eq!(after[prefix].route.as_ref(), expected, "{prefix}");
+    }
+}
+
+#[test]
+fn revoke_leaked_key_and_undo_only_its_changes_under_load() {
+    let (mut deployment, runtime) = (Deployment::start(), Runtime::new().unwrap());
+    let original = prepare_archive(&mut deployment, &runtime);
+    let load = Load::start(&deployment, 1);
+    let disturbed_prefixes = write_archived_batches(&deployment, &runtime);
     deployment.kill_process(ARCHIVE_HOSTS[0]);
-    for index in ARCHIVED_BATCH_COUNT..LEAKED_UPDATE_COUNT / BATCH_SIZE {
-        write_with_leaked_key(&deployment, &runtime, index);
+    for index in (ARCHIVED_UPDATE_COUNT..LEAKED_UPDATE_COUNT).step_by(BATCH_SIZE as usize) {
+        write_with_leaked_key(&deployment, &runtime, index..index + BATCH_SIZE);
     }
     start_archiver(&mut deployment, ARCHIVE_HOSTS[1]);
     let repaired_prefix = build_prefix(501);
@@ -157,23 +250,16 @@ fn revoke_leaked_key_and_undo_only_its_changes_under_load() {
         10_000
     );
 
-    deployment.write_specification(&[0, 1, 2, 3], &["noc"]);
-    deployment.assemble_plan();
-    deployment.run_json(&format!("{CHANGE_EPOCH} --key bob.key"));
+    revoke_leaked_key(&deployment);
     let result = deployment.expect_exit_code(8, REVERT);
     assert_eq!(result["outcome"], "superseded");
-    let disturbed_prefixes = BTreeSet::from_iter(
-        (disturbed_batches.iter())
-            .flat_map(|index| index * BATCH_SIZE..(index + 1) * BATCH_SIZE)
-            .map(build_prefix),
-    );
     let last_result = deployment.expect_exit_code(8, REVERT);
     assert_eq!(last_result["certified_count"], 0);
     for output in [&dry_run, &result, &last_result] {
         let mut prefixes: Vec<Prefix> =
             serde_json::from_value(output["uncertain_prefixes"].clone()).unwrap();
         prefixes.retain(|prefix| !disturbed_prefixes.contains(prefix));
-        let indexes = ARCHIVED_BATCH_COUNT * BATCH_SIZE..LEAKED_UPDATE_COUNT;
+        let indexes = ARCHIVED_UPDATE_COUNT..LEAKED_UPDATE_COUNT;
         assert!(prefixes.into_iter().eq(indexes.map(build_prefix)));
     }
     assert_eq!(

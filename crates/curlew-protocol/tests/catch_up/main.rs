@@ -401,6 +401,24 @@ fn download_delta_once_over_slow_links() {
     }
 }
 
+/// An open bug: a probe whose acknowledgment is read together with its padding shows a fast link.
+#[test]
+#[should_panic(expected = "the delta was downloaded again")]
+fn download_delta_once_although_reader_is_descheduled() {
+    for seed in 0..5 {
+        let mut network = miss_large_delta(4, 7.0, seed);
+        // Over the wide-area delay plus the time of a padding, so both replies arrive together.
+        network.receive_interval = Duration::from_millis(150);
+        network.wait_until_current(60 * SECOND);
+        let max_bytes = network.compute_compressed_table_bytes() * 3 / 2;
+        let byte_count = network.counters.wide_area_bytes;
+        assert!(
+            byte_count <= max_bytes,
+            "the delta was downloaded again: byte_count is {byte_count}, expected at most {max_bytes}"
+        );
+    }
+}
+
 #[test]
 fn ignore_overstated_delta_size_on_fast_links() {
     for seed in 0..5 {

@@ -60,6 +60,8 @@ pub struct Network {
     pub updates_per_second: u32,
     /// Per direction and pair of regions.
     pub link_bytes_per_second: f64,
+    /// Messages between regions arrive at multiples of this interval, as at a node that is often descheduled.
+    pub receive_interval: Duration,
     /// These nodes reach only each other.
     pub isolated: NodeSet,
     pub is_urgent: bool,
@@ -133,6 +135,7 @@ impl Network {
             newest: None,
             updates_per_second: 0,
             link_bytes_per_second: 100e6 / 8.0,
+            receive_interval: Duration::from_nanos(1),
             isolated: NodeSet::default(),
             is_urgent: false,
             measures_jobs: false,
@@ -345,6 +348,9 @@ impl Network {
                 } else {
                     self.now + duration
                 };
+            let interval_ns = self.receive_interval.as_nanos();
+            arrives_at =
+                Duration::from_nanos_u128(arrives_at.as_nanos().next_multiple_of(interval_ns));
         }
         self.schedule_event(arrives_at, Event::Message(from, to, bytes));
     }

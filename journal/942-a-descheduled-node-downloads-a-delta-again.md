@@ -9,4 +9,4 @@ Entry [596](596-a-delta-that-is-downloaded-many-times.md) left a second copy in 
 **Not fixed.** With the median of the probes, faulty nodes could delay a reader by appearing slow. A second probe meets the same pauses.
 The reader would need the received bytes of an incomplete message, which the mesh does not report. The cost is copies of a delta of at most 3 MiB, and no wrong answer.
 
-**Test.** `download_delta_once_although_reader_is_descheduled` is expected to fail.
+**Test.** `download_delta_once_although_reader_is_descheduled` is expected to fail. Its messages arrive every 150 ms. At 40 and 100 ms the simulated network, which has no jitter, showed no second copy.

@@ -13,12 +13,14 @@ use super::monitor::{Monitor, Replacement};
 use super::replica::Replica;
 use super::sources::{Candidate, Source, Sources, build_error};
 use super::subscription::Subscription;
+use super::transfer::Transfer;
 use crate::client::failure::{FailureKind, NodeFailure};
 use crate::{Error, Result};
 
 /// Most sources that one search asks.
 const MAX_SEARCH_SOURCE_COUNT: usize = 16;
-/// Consecutive failed subscriptions, about 6 s of backoff, from which the caller gets an error.
+/// Consecutive failed subscriptions, about 6 s of backoff, from which the caller gets an error. During
+/// a transfer it also applies to failed searches, since abandoned chunks may still occupy the link.
 const REPORTED_FAILURE_COUNT: u32 = 6;
 /// Time for the current source to deliver a height that another has shown. It doubles after each
 /// move without a stable subscription, so that a large delta gets through a slow link.
@@ -33,8 +35,10 @@ pub(super) struct Driver<R: Replica> {
     replica: R,
     outputs: mpsc::Sender<Result<R::Output>>,
     backoff: Backoff,
-    /// Failures since the last verified view.
+    /// Failed subscriptions since the last verified view, or the last growth of a transfer.
     failure_count: u32,
+    /// Failed searches since the last successful one.
+    search_failure_count: u32,
     grace_period: Duration,
 }
 
@@ -48,6 +52,7 @@ impl<R: Replica> Driver<R> {
             outputs,
             backoff: Backoff::default(),
             failure_count: 0,
+            search_failure_count: 0,
             grace_period: INITIAL_GRACE_PERIOD,
         }
     }
@@ -73,26 +78,41 @@ impl<R: Replica> Driver<R> {
                     .find_candidate(sources, minimum_height, Duration::MAX)
                     .await
             };
-            if search_result.is_ok() {
-                self.asked_sources.clear();
-            }
-            let ((error, needs_backoff), is_reported) = match search_result {
-                Ok(candidate) => (
-                    self.follow_until_failure(candidate).await,
-                    self.failure_count >= REPORTED_FAILURE_COUNT,
-                ),
-                Err(error) => ((error, true), true),
+            let has_found_source = search_result.is_ok();
+            let (error, needs_backoff) = match search_result {
+                Ok(candidate) => {
+                    self.asked_sources.clear();
+                    self.search_failure_count = 0;
+                    self.follow_until_failure(candidate).await
+                }
+                Err(error) => (error, true),
             };
             self.record_error(error.to_string());
             if self.context.config.connector.is_outdated() || !needs_backoff {
                 continue;
             }
-            if is_reported {
+            if self.count_failure(has_found_source) {
                 self.outputs.try_send(Err(error)).ok();
             }
-            self.failure_count = self.failure_count.saturating_add(1);
             sleep(self.backoff.record_failure()).await;
         }
+    }
+
+    /// Counts a failed subscription if `has_found_source`, and otherwise a failed search. Returns
+    /// whether the caller gets its error.
+    fn count_failure(&mut self, has_found_source: bool) -> bool {
+        let transfer = self.replica.get_transfer();
+        let is_immediate = !has_found_source && transfer.is_none();
+        if transfer.is_some_and(Transfer::take_growth) {
+            self.failure_count = 0;
+        }
+        let count = if has_found_source {
+            &mut self.failure_count
+        } else {
+            &mut self.search_failure_count
+        };
+        *count = count.saturating_add(1);
+        is_immediate || *count > REPORTED_FAILURE_COUNT
     }
 
     /// Consecutive failed searches ask every source in turn, whatever its penalty.

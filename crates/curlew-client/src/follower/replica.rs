@@ -31,6 +31,11 @@ pub(super) trait Replica: Send + 'static {
         self.get_height()
     }
 
+    /// The table transfer that has begun and has not produced a view yet.
+    fn get_transfer(&mut self) -> Option<&mut Transfer> {
+        None
+    }
+
     /// Advances to `update`, or to a later one of `subscription`. An error leaves the height unchanged.
     fn apply_update(
         &mut self,
@@ -96,6 +101,10 @@ impl Replica for TableReplica {
 
     fn get_delta_base(&self) -> Option<Height> {
         self.get_height().filter(|_| !self.needs_transfer)
+    }
+
+    fn get_transfer(&mut self) -> Option<&mut Transfer> {
+        self.transfer.as_mut()
     }
 
     async fn apply_update(

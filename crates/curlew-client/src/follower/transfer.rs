@@ -11,7 +11,7 @@ use curlew_rpc::proto::views_client::ViewsClient;
 use curlew_rpc::proto::{EndTransferRequest, GetChunkRequest, SplitKeySpaceRequest};
 use curlew_rpc::transport::Channel;
 use curlew_storage::chunk_file::ChunkFile;
-use curlew_table::{Chunk, Delta, KeyRange, Table, VerifiedChunk};
+use curlew_table::{Chunk, Delta, KeyRange, MAX_CHUNK_RECORD_COUNT, Table, VerifiedChunk};
 use curlew_types::{Cluster, Height};
 use futures::future::try_join_all;
 use tokio::sync::{Semaphore, mpsc, watch};
@@ -43,6 +43,8 @@ pub(super) struct Transfer {
     /// A chunk of an earlier epoch may hold routes whose tombstones have been collected.
     pub minimum_epoch: u64,
     progress_timeout: Duration,
+    /// The records in `table` when [`Self::take_growth`] last returned true, or at the start.
+    base_record_count: usize,
     chunk_file: Option<Arc<ChunkFile>>,
 }
 
@@ -56,13 +58,26 @@ impl Transfer {
             .flatten()
             .map(|saved| (saved.highest.get_height(), saved.deltas))
             .unwrap_or_default();
+        let table = table.join_deltas(&deltas);
         Self {
-            table: table.join_deltas(&deltas),
+            base_record_count: table.get_record_count(),
+            table,
             height,
             minimum_epoch: cluster.get_file().minimum_request_epoch,
             chunk_file: chunk_file.map(Arc::new),
             progress_timeout: INITIAL_PROGRESS_TIMEOUT,
         }
+    }
+
+    /// Returns true once whenever the table has grown by a full chunk. A source cannot cause that
+    /// more often than the size of the certified table allows.
+    pub fn take_growth(&mut self) -> bool {
+        let record_count = self.table.get_record_count();
+        let has_grown = record_count >= self.base_record_count + MAX_CHUNK_RECORD_COUNT;
+        if has_grown {
+            self.base_record_count = record_count;
+        }
+        has_grown
     }
 
     /// Fetches the transfer of `batch`, and extends `batch` to the height of every chunk. Returns the

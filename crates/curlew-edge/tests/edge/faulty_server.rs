@@ -1,6 +1,7 @@
 //! A node that sends valid certificates with invalid data, or withholds data.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use curlew_rpc::proto::views_server::{Views, ViewsServer};
@@ -31,6 +32,8 @@ pub enum Fault {
     DominatedRecord,
     /// Answers only this many chunk requests.
     InterruptedTransfer(usize),
+    /// Sends one large chunk per subscription, and fails the second certificate request.
+    CongestedLink,
     /// Answers each chunk request correctly, after this many seconds.
     SlowTransfer(u64),
     Silence,
@@ -43,6 +46,7 @@ struct FaultyServer {
     view: View,
     forged_table: Table,
     chunk_budget: Semaphore,
+    certificate_request_count: AtomicUsize,
 }
 
 /// Serves `view` as node 0.
@@ -72,11 +76,12 @@ pub fn serve_faulty_view(
         forged_table: view
             .get_table()
             .join_delta(&parse_routes(9, &["0.0.0.0/0 192.0.2.66"])),
-        chunk_budget: Semaphore::new(if let Fault::InterruptedTransfer(count) = fault {
-            count
-        } else {
-            Semaphore::MAX_PERMITS
+        chunk_budget: Semaphore::new(match fault {
+            Fault::InterruptedTransfer(count) => count,
+            Fault::CongestedLink => 0,
+            _ => Semaphore::MAX_PERMITS,
         }),
+        certificate_request_count: AtomicUsize::new(0),
     });
     let server = tonic::transport::Server::builder().add_service(service);
     AbortOnDropHandle::new(tokio::spawn(async {
@@ -100,6 +105,10 @@ impl Views for FaultyServer {
         &self,
         _: Request<GetCertificateRequest>,
     ) -> Reply<GetCertificateResponse> {
+        let index = (self.certificate_request_count).fetch_add(1, Ordering::Relaxed);
+        if self.fault == Fault::CongestedLink && index == 1 {
+            return Err(Status::unavailable("congested"));
+        }
         Ok(Response::new(GetCertificateResponse {
             signed_height: None,
             unix_time_us: match self.fault {
@@ -137,6 +146,10 @@ impl Views for FaultyServer {
             Fault::UnlimitedDelta if request.get_ref().height.is_some() => {
                 let delta = self.view.get_table().diff(&Table::default());
                 update.delta_part = delta.encode().into()
+            }
+            Fault::CongestedLink => {
+                self.chunk_budget.add_permits(1);
+                update.transfer_id = 1
             }
             Fault::UnlimitedDelta
             | Fault::SlowTransfer(_)
@@ -179,9 +192,13 @@ impl Views for FaultyServer {
         } else {
             self.view.get_table()
         };
+        let chunk = encode_borsh(&table.build_chunk(&query));
+        if self.fault == Fault::CongestedLink && chunk.len() < 50_000 {
+            self.chunk_budget.add_permits(1);
+        }
         Ok(Response::new(GetChunkResponse {
             certificate: self.encode_certificate(),
-            chunk: encode_borsh(&table.build_chunk(&query)).into(),
+            chunk: chunk.into(),
         }))
     }
 

@@ -3,7 +3,7 @@ use curlew_client::follower::{
     CertificateFollower, Follower, FollowerConfig, FollowerStatus, Source,
 };
 use curlew_server::ServerOptions;
-use curlew_table::Delta;
+use curlew_table::{Delta, MAX_CHUNK_RECORD_COUNT};
 use futures::FutureExt;
 
 use crate::faulty_server::{Fault, serve_faulty_view, start_faulty_server};
@@ -292,6 +292,42 @@ async fn finish_transfer_whose_chunks_exceed_call_timeout() {
     let view = fixture.publish_view(&[], generate_routes(1, 0..10));
     let _server = start_faulty_server(&fixture, &view, Fault::SlowTransfer(11));
     follow_to_view(&mut fixture.start_follower(None), &view).await;
+}
+
+/// `read_view` ends at the first error.
+#[tokio::test(flavor = "multi_thread")]
+async fn report_no_error_while_interrupted_transfer_grows() {
+    let mut fixture = Fixture::new();
+    let route_count = 8 * MAX_CHUNK_RECORD_COUNT as u32;
+    let view = fixture.publish_view(&[], generate_routes(1, 0..route_count));
+    let _server = start_faulty_server(&fixture, &view, Fault::CongestedLink);
+    let mut follower = fixture.start_follower(None);
+    wait_until(async || {
+        // On an overloaded machine, a search may also time out before the transfer begins.
+        let result = run_with_timeout(follower.receive_adoption()).await;
+        let transfer_count = get_status(&follower).transfer_count;
+        assert!(result.is_ok() || transfer_count == 0, "{:?}", result.err());
+        result.is_ok_and(|adoption| adoption.view.get_table() == view.get_table())
+    })
+    .await;
+    assert!(get_status(&follower).transfer_count >= 8);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn report_error_once_interrupted_transfer_stops_growing() {
+    let check_error = async |stops_server: bool| {
+        let mut fixture = Fixture::new();
+        let view = fixture.publish_view(&[], generate_routes(1, 0..20_000));
+        let server = start_faulty_server(&fixture, &view, Fault::InterruptedTransfer(1));
+        let mut follower = fixture.start_follower(None);
+        wait_until(async || get_status(&follower).chunk_bytes > 0).await;
+        if stops_server {
+            server.abort();
+        }
+        let result = run_with_timeout(follower.receive_adoption()).await;
+        assert!(matches!(result, Err(Error::Unavailable(_))));
+    };
+    tokio::join!(check_error(false), check_error(true));
 }
 
 /// With a backoff after each source, this would take about three minutes.

@@ -6,4 +6,4 @@
 
 **Fix.** Without `--start-time`, `play` prints `ready` after its setup and reads the time from standard input. The test chooses it once both are ready. Its workload, its faults' times and its assertions are unchanged.
 
-A model read the other sleeps and timeouts of the Rust and Python tests, and changed none. They are lower bounds, polling intervals, simulated time, or waits of at least 30 s.
+A model searched the Rust and Python tests for other sleeps and timeouts, read most of them, and found no other clear case.

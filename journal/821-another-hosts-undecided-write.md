@@ -17,10 +17,10 @@
 **Its regressions**, found by the reviewer of the writers' fixes (a model). `--replace` kept its queue lock during that wait, and so delayed a `drain`. It also took the version of a later `drain` for an earlier time, and advised a rerun that undid it.
 Versions that may be derived no longer count, so the check misses another host's undecided `drain` or `revert` (`hold_no_lock_and_report_no_later_drain_after_updates_of_replacement`).
 
-**What stays open.** The signed bytes may wait in a paused node, a proxy or a faulty node for any time. No writer can fix that: the command sees the same answers whether or not they exist, and they may name any of 2^128 prefixes, so it cannot write a tombstone for each.
+**What stays open.** The signed bytes may wait for any time in a faulty node, or in one that has admitted them. No writer can fix that: the command sees the same answers whether or not they exist, and they may name any of 2^128 prefixes, so it cannot write a tombstone for each.
 No voter can: validity depends only on a request's bytes and the cluster file, and an expiry by time would let two honest nodes disagree for ever. So for a faulty node, or one that has voted for it, only two things would outrank the request. A tombstone collection expires it, and needs the administrators.
 A record that dominates a range, or for `drain` a next hop, would be a new lattice with new proofs for every reader. We did not build that.
 
-One part has a fix left to try, as a second reader (a model) pointed out: an unsigned deadline in the submission, checked only at admission, would drop bytes that waited in a proxy or in a paused honest node's socket. It is not built, for lack of time.
+[920](920-a-request-admitted-after-its-writer-ended.md) drops the bytes that waited in a proxy or in a paused honest node's socket.
 
 **Tests.** `report_write_of_other_state_directory_that_running_node_decides_late`. `replace_undecided_write_of_other_state_directory` remains an expected failure.

@@ -70,7 +70,7 @@ impl Fixture {
             Connector::from_config(&self.testnet.get_client_config(0), Some(0)).unwrap();
         let request = SubmitRequest {
             request: bytes.to_vec().into(),
-            escalate: false,
+            ..Default::default()
         };
         let call = async {
             UpdatesClient::new(connector.connect_node(0).unwrap())
@@ -139,6 +139,7 @@ fn answer_each_streamed_request_once_and_drain_on_sigterm() {
         let tagged = tags.map(|tag| TaggedBytes {
             tag: tag as u64,
             bytes: requests[tag].clone().into(),
+            ..Default::default()
         });
         sender
             .unbounded_send(SubmitStreamRequest {
@@ -173,7 +174,7 @@ fn answer_each_streamed_request_once_and_drain_on_sigterm() {
                 assert_ne!(response.certificate, certificate);
                 certificate = response.certificate.to_vec();
             }
-            for TaggedBytes { tag, bytes } in response.proofs {
+            for TaggedBytes { tag, bytes, .. } in response.proofs {
                 let receipt = Receipt {
                     request: WireRequest::decode(&requests[tag as usize]).unwrap(),
                     certificate: borsh::from_slice(&certificate).unwrap(),

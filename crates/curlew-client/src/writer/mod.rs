@@ -408,10 +408,11 @@ impl Writer {
                 write.attempt.request.insert(request).clone()
             }
         };
-        let result = match deadline {
-            Some(deadline) => (self.client.submit_request_until(request.clone(), deadline)).await,
-            None => self.client.submit_request(request.clone()).await,
-        };
+        let clock = (self.assigner.get()).map(|assigner| assigner.lock().get_clock());
+        let result = (self
+            .client
+            .submit_with_clock(request.clone(), deadline, clock))
+        .await;
         let result = match result {
             Ok(commit) => Ok(WriteCommit {
                 outcomes: commit.outcomes,

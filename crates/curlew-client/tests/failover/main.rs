@@ -69,6 +69,7 @@ async fn succeed_despite_faulty_region() {
         Code::InvalidArgument,
         Code::Internal,
         Code::ResourceExhausted,
+        Code::DeadlineExceeded,
     ]
     .map(|code| [Behavior::Refuse(code), Behavior::RefuseStream(code)]);
     let lies = [

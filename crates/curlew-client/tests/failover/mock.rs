@@ -229,12 +229,20 @@ impl MockNode {
         })
     }
 
-    async fn commit_request(&self, bytes: &[u8]) -> Result<ProofResponse, Status> {
-        let request = WireRequest::decode(bytes).unwrap();
+    fn get_time_us(&self) -> u64 {
+        let offset_us = self.mock.clock_offsets_us.lock()[usize::from(self.node)];
+        get_unix_time_us().saturating_add_signed(offset_us)
+    }
+
+    async fn commit_request(&self, tagged: &TaggedBytes) -> Result<ProofResponse, Status> {
+        let request = WireRequest::decode(&tagged.bytes).unwrap();
         self.mock
             .submissions
             .lock()
             .push((self.node, request.get_id()));
+        if (1..self.get_time_us()).contains(&tagged.deadline_unix_us) {
+            return Err(Status::deadline_exceeded("mock refusal"));
+        }
         let cluster = Arc::clone(&self.mock.cluster.lock());
         let request = verify_request(request, &cluster)
             .map_err(|error| Status::permission_denied(error.to_string()))?;
@@ -250,23 +258,23 @@ impl MockNode {
             .await
     }
 
-    async fn answer_request(
-        self,
-        TaggedBytes { tag, bytes }: TaggedBytes,
-    ) -> Result<SubmitStreamResponse, Status> {
+    async fn answer_request(self, tagged: TaggedBytes) -> Result<SubmitStreamResponse, Status> {
         let mut response = SubmitStreamResponse {
             credit: 24_750,
             ..Default::default()
         };
-        match self.commit_request(&bytes).await {
+        match self.commit_request(&tagged).await {
             Ok(ProofResponse {
                 certificate, proof, ..
             }) => {
                 response.certificate = certificate;
-                response.proofs.push(TaggedBytes { tag, bytes: proof });
+                response.proofs.push(TaggedBytes {
+                    bytes: proof,
+                    ..tagged
+                });
             }
             Err(status) => response.refusals.push(TaggedRefusal {
-                tags: vec![tag],
+                tags: vec![tagged.tag],
                 code: status.code().into(),
                 message: status.message().into(),
             }),
@@ -368,8 +376,7 @@ impl Views for MockNode {
         Ok(Response::new(GetCertificateResponse {
             certificate,
             signed_height: Some(wire.header.height.into()),
-            unix_time_us: get_unix_time_us()
-                .saturating_add_signed(self.mock.clock_offsets_us.lock()[usize::from(self.node)]),
+            unix_time_us: self.get_time_us(),
         }))
     }
 

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use curlew_client::{
-    Error, Pipeline, PlannedChange, Result, VersionPolicy, VersionTag, Write, Writer,
+    Client, Error, Pipeline, PlannedChange, Result, VersionPolicy, VersionTag, Write, Writer,
     get_unix_time_us,
 };
 use curlew_table::{Entry, Route};
+use curlew_types::Outcome;
 use tokio::time::Instant;
 
 use crate::mock::{Behavior, MockCluster};
@@ -93,6 +94,44 @@ async fn sign_nothing_with_contradicted_clock_and_no_quorum() {
         "{error}"
     );
     assert_eq!(*mock.submissions.lock(), []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commit_write_after_step_of_all_clocks() {
+    for offset_us in [HOUR_US, -HOUR_US] {
+        let mock = MockCluster::start().await;
+        let (writer, change) = (open_writer(&mock), build_withdrawal());
+        writer.synchronize(change.issued_at).await.unwrap();
+        mock.set_clock_offset(0..16, offset_us);
+        submit_change(&writer, change).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the earlier write outranks the later one")]
+async fn supersede_undecided_write_across_step_of_all_clocks() {
+    let (mock, state_directory) = (MockCluster::start().await, tempfile::tempdir().unwrap());
+    let earlier_writer = open_writer(&mock);
+    let mut earlier_write = Write::new(vec![build_withdrawal()], VersionPolicy::Timestamp);
+    earlier_writer.synchronize(Instant::now()).await.unwrap();
+    mock.set_behavior(0..16, Behavior::Refuse(tonic::Code::Unavailable));
+    (earlier_writer.submit_write(&mut earlier_write, None).await).unwrap_err();
+    mock.set_behavior(0..16, Behavior::Honest);
+    mock.set_clock_offset(0..16, -HOUR_US);
+    tokio::time::sleep(Duration::from_secs(2)).await;
+
+    let connector = mock.build_connector(&mock.credential);
+    let client = Client::new(connector, state_directory.path()).unwrap();
+    let later_writer = Writer::open(client, mock.generated.operator_keys[0].clone()).unwrap();
+    submit_change(&later_writer, build_withdrawal())
+        .await
+        .unwrap();
+    let commit = earlier_writer.submit_write(&mut earlier_write, None).await;
+    assert_eq!(
+        commit.unwrap().outcomes,
+        [Outcome::Superseded],
+        "the earlier write outranks the later one"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

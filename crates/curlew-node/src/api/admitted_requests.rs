@@ -19,6 +19,8 @@ pub(super) struct Candidate {
     pub waiter: Waiter,
     pub operator: OperatorId,
     pub request: WireRequest,
+    /// The end of its admission, or 0 for none.
+    pub deadline_unix_us: u64,
 }
 
 struct AdmittedRequest {
@@ -82,6 +84,7 @@ impl AdmittedRequests {
             waiter,
             operator,
             request,
+            ..
         } = candidate;
         match self.requests.entry(request.get_id()) {
             Entry::Occupied(entry) => {

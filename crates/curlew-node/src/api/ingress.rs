@@ -18,7 +18,7 @@ use tonic::Status;
 use super::admission_delay::AdmissionDelay;
 use super::admitted_requests::{AdmittedRequests, Candidate, REPLY_TIMEOUT};
 use super::request_queue::{RequestQueue, Submission};
-use super::request_verifier::{decode_submission, verify_candidates};
+use super::request_verifier::{Refusals, decode_submission, verify_candidates};
 use super::responses::{Waiter, queue_receipt, send_receipts, send_refusals};
 use crate::Error;
 use crate::shared::Shared;
@@ -207,7 +207,7 @@ impl Ingress {
 
         let candidates = groups.into_iter().flatten().collect();
         let verified = verify_candidates(candidates, &self.shared.cluster, &mut refusals);
-        self.admit_requests(verified);
+        self.admit_requests(verified, &mut refusals);
         if let Some(view) = view.filter(|_| !decided.is_empty()) {
             let verified = verify_candidates(decided, &self.shared.cluster, &mut refusals);
             let mut requests: Vec<_> = verified
@@ -226,11 +226,22 @@ impl Ingress {
         send_refusals(&self.shared.metrics, refusals);
     }
 
-    fn admit_requests(&self, verified: Vec<(Candidate, Request)>) {
+    fn admit_requests(&self, verified: Vec<(Candidate, Request)>, refusals: &mut Refusals) {
         let (mut requests, mut excess) = (Vec::with_capacity(verified.len()), Vec::new());
-        let (mut admitted, now) = (self.admitted.lock(), self.shared.clock.get_now().monotonic);
+        let (mut admitted, now) = (self.admitted.lock(), self.shared.clock.get_now());
         for (candidate, request) in verified {
-            match admitted.insert(candidate, now) {
+            if (1..now.unix_us).contains(&candidate.deadline_unix_us) {
+                let message = format!(
+                    "deadline_unix_us is {}, expected at least this node's time {}",
+                    candidate.deadline_unix_us, now.unix_us
+                );
+                refusals.push((
+                    candidate.waiter,
+                    Arc::new(Status::deadline_exceeded(message)),
+                ));
+                continue;
+            }
+            match admitted.insert(candidate, now.monotonic) {
                 Ok(is_new) => requests.extend(is_new.then_some(request)),
                 Err(waiter) => excess.push(waiter),
             }

@@ -186,6 +186,7 @@ mod tests {
             requests: vec![TaggedBytes {
                 tag: index,
                 bytes: Bytes::from(vec![0; MAX_REQUEST_BYTES]),
+                ..Default::default()
             }],
             responder: build_closed_responder(),
             received_at: Instant::now(),

@@ -40,6 +40,7 @@ pub(super) fn decode_submission(submission: Submission, refusals: &mut Refusals)
                 waiter,
                 operator,
                 request,
+                deadline_unix_us: tagged.deadline_unix_us,
             }),
             Ok((author, _)) => {
                 let message = format!("request author is {author}, expected an operator");
@@ -99,6 +100,7 @@ mod tests {
             TaggedBytes {
                 tag,
                 bytes: bytes.into(),
+                ..Default::default()
             }
         };
         let submission = Submission {

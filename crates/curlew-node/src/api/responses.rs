@@ -80,7 +80,7 @@ fn group_by_call<T>(
 fn count_results(metrics: &Metrics, code: Code, request_count: usize) {
     let label = match code {
         Code::Ok => "committed",
-        Code::Unavailable => "unavailable",
+        Code::Unavailable | Code::DeadlineExceeded => "unavailable",
         Code::ResourceExhausted => "overloaded",
         Code::PermissionDenied => "unauthorized",
         Code::FailedPrecondition => "refused",
@@ -104,6 +104,7 @@ pub(super) fn send_receipts(
         TaggedBytes {
             tag: waiter.tag,
             bytes: encode_field(&proof),
+            ..Default::default()
         }
     };
     for (responder, group) in group_by_call(&mut requests) {

@@ -106,14 +106,18 @@ async fn serve_stream(
 async fn submit_request(
     ingress: Arc<Ingress>,
     caller: Arc<dyn Caller>,
-    bytes: Bytes,
+    request: SubmitRequest,
 ) -> Result<tonic::Response<SubmitResponse>, Status> {
     let connection = caller.get_connection_id();
     let (responder, mut responses) = Responder::new(caller);
     ingress.submit_requests(
         connection,
         Submission {
-            requests: vec![TaggedBytes { tag: 0, bytes }],
+            requests: vec![TaggedBytes {
+                tag: 0,
+                bytes: request.request,
+                deadline_unix_us: request.deadline_unix_us,
+            }],
             responder,
             received_at: Instant::now(),
         },
@@ -136,7 +140,7 @@ async fn serve_unary_call(
     call: Request<axum::body::Body>,
 ) -> Response<Body> {
     let service = tower::service_fn(move |call: tonic::Request<SubmitRequest>| {
-        submit_request(ingress.clone(), caller.clone(), call.into_inner().request)
+        submit_request(ingress.clone(), caller.clone(), call.into_inner())
     });
     let mut server =
         Grpc::new(SmallBufferCodec::default()).max_decoding_message_size(MAX_SUBMIT_BYTES);

@@ -27,6 +27,7 @@ fn build_messages(
     let requests = Vec::from_iter((0..copy_count).map(|tag| TaggedBytes {
         tag,
         bytes: request.to_vec().into(),
+        ..Default::default()
     }));
     stream::iter([SubmitStreamRequest { requests }]).chain(stream::pending())
 }
@@ -67,7 +68,7 @@ fn bound_unread_proofs_of_repeated_request() {
     let submit_request = || {
         runtime.block_on(updates.clone().submit(SubmitRequest {
             request: request.get_bytes().to_vec().into(),
-            escalate: false,
+            ..Default::default()
         }))
     };
     wait_until("the receipt", || submit_request().ok());

@@ -175,6 +175,12 @@ async fn outrank_version_from_faster_clock() {
         cluster.run_json("route withdraw 10.3.0.0/16", 8)["outcome"],
         "superseded"
     );
+    crate::writers::change_epoch(&cluster, false);
+    assert_eq!(
+        cluster.retry_json("route withdraw 10.3.0.0/16")["outcome"],
+        "applied"
+    );
+    assert_eq!(crate::writers::get_next_hops(&cluster, 3), json!([]));
 }
 
 #[test]

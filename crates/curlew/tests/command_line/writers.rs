@@ -7,7 +7,8 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use curlew_client::{
-    Error, Pipeline, PlannedChange, SUBMIT_TIMEOUT, VersionPolicy, Write, WriteCommit, Writer,
+    Client, Error, Pipeline, PlannedChange, SUBMIT_TIMEOUT, VersionPolicy, Write, WriteCommit,
+    Writer,
 };
 use curlew_table::{Route, Update};
 use curlew_types::{Hash, Outcome, WireRequest, sign_request};
@@ -398,6 +399,38 @@ fn drain_other_routes_if_one_does_not_fit_in_table() {
     cluster.run_json("route withdraw 10.3.0.0/16", 1);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn admit_no_request_that_waited_for_paused_node_beyond_its_deadline() {
+    let cluster = TestCluster::start("--nodes 4");
+    cluster.write_file("table.csv", "10.0.0.0/16,192.0.2.1\n");
+    let config = cluster.create_client("other");
+    let client = Client::from_config(&config, Some(0)).unwrap();
+    let writer = Writer::open(client, config.load_operator_key().unwrap()).unwrap();
+    let [mut first_write, mut delayed_write] = ["10.0.0.0/16", "10.1.0.0/16"].map(|prefix| {
+        let route = Route::new(&["192.0.2.9".parse().unwrap()], 0).ok();
+        let change = PlannedChange::new(prefix.parse().unwrap(), route, None);
+        Write::new(vec![change], VersionPolicy::Timestamp)
+    });
+    retry_write(&writer, &mut first_write).await.unwrap();
+    cluster.run_testnet("pause 0");
+    let deadline = tokio::time::Instant::now() + Duration::from_millis(300);
+    let result = writer
+        .submit_write(&mut delayed_write, Some(deadline))
+        .await;
+    assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+    cluster.retry_json("route import --replace table.csv");
+    cluster.run_testnet("resume 0");
+
+    // This request follows the delayed one on its connection.
+    let change = PlannedChange::new("10.2.0.0/16".parse().unwrap(), None, None);
+    let mut last_write = Write::new(vec![change], VersionPolicy::Timestamp);
+    retry_write(&writer, &mut last_write).await.unwrap();
+    assert_eq!(get_next_hops(&cluster, 1), json!([]));
+    retry_write(&writer, &mut delayed_write).await.unwrap();
+    assert_eq!(get_next_hops(&cluster, 1), json!(["192.0.2.9"]));
+}
+
+/// `deliver_requests` sends no deadline, and so stands for a node that is faulty or has admitted the request.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the undecided write undoes the replacement")]
 async fn replace_undecided_write_of_other_state_directory() {

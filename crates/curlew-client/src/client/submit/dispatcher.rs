@@ -244,6 +244,27 @@ impl Dispatcher {
         }
     }
 
+    /// Handles the claim that the request's `deadline_unix_us` has passed. Before the submission's
+    /// own deadline, that shows a clock error: returns the request, to be sent to `node` without one.
+    pub fn handle_expiry(
+        &mut self,
+        node: NodeIndex,
+        tag: Tag,
+        failure: &NodeFailure,
+        now: Instant,
+    ) -> Option<WireRequest> {
+        if (self.requests.get_mut(tag)).is_none_or(|pending| now >= pending.deadline) {
+            // The timers have already judged the stream's delay.
+            self.remove_attempt(node, tag);
+            return None;
+        }
+        let request = self.set.get_connection(node)?.repeat_attempt(tag);
+        if request.is_none() {
+            self.handle_refusal(node, tag, failure, now);
+        }
+        request
+    }
+
     /// The stream has broken, or has carried an invalid answer.
     pub fn close_stream(&mut self, node: NodeIndex, failure: NodeFailure, now: Instant) {
         let index = self.set.find_index(node);
@@ -339,6 +360,7 @@ impl Dispatcher {
             sent_at: now,
             is_first: *pending.first_sent_at.get_or_insert(now) == now,
             has_proof: false,
+            is_repeated: false,
         };
         if pending.holders - pending.probed_nodes == NodeSet::from_node(stream.node) {
             (pending.sent_at, pending.hedge_at) = (now, connection.compute_timeout(&attempt));

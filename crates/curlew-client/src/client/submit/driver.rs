@@ -13,7 +13,7 @@ use futures::stream::{BoxStream, FuturesUnordered, SelectAll};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
-use tonic::Status;
+use tonic::{Code, Status};
 
 use super::dispatcher::{Command, Dispatcher};
 use super::stream::{RequestStream, StreamEvent};
@@ -31,11 +31,14 @@ type Verification = (NodeIndex, Result<Vec<(Tag, Commit)>, NodeFailure>);
 pub struct Submission {
     pub request: WireRequest,
     pub deadline: Instant,
+    /// The end of its admission by the nodes' clocks, or 0 for none.
+    pub deadline_unix_us: u64,
     pub result: oneshot::Sender<Result<Commit>>,
 }
 
 struct Caller {
     result: oneshot::Sender<Result<Commit>>,
+    deadline_unix_us: u64,
     is_sent: bool,
 }
 
@@ -117,13 +120,20 @@ impl Driver {
                 Poll::Ready(Some(Submission {
                     request,
                     deadline,
+                    deadline_unix_us,
                     result,
                 })) => {
                     self.dispatcher
                         .submit_request(self.next_tag, request, deadline, now);
                     let is_sent = false;
-                    self.callers
-                        .insert(self.next_tag, Caller { result, is_sent });
+                    self.callers.insert(
+                        self.next_tag,
+                        Caller {
+                            result,
+                            deadline_unix_us,
+                            is_sent,
+                        },
+                    );
                     self.next_tag += 1;
                 }
                 Poll::Ready(None) => return false,
@@ -181,7 +191,13 @@ impl Driver {
         for refusal in response.refusals {
             let failure = Status::new(refusal.code.into(), refusal.message).into();
             for tag in refusal.tags {
-                self.dispatcher.handle_refusal(node, tag, &failure, now);
+                if refusal.code != Code::DeadlineExceeded as i32 {
+                    self.dispatcher.handle_refusal(node, tag, &failure, now);
+                } else if let Some(request) =
+                    self.dispatcher.handle_expiry(node, tag, &failure, now)
+                {
+                    self.queue_request(node, tag, &request, 0);
+                }
             }
         }
         let (Some(stream), Some(client)) = (
@@ -193,7 +209,7 @@ impl Driver {
         if !response.certificate.is_empty() {
             stream.certificate = response.certificate;
         }
-        let accept_proof = |TaggedBytes { tag, bytes }| {
+        let accept_proof = |TaggedBytes { tag, bytes, .. }| {
             Some((tag, self.dispatcher.accept_proof(node, tag)?, bytes))
         };
         let proofs: Vec<_> = response
@@ -215,6 +231,23 @@ impl Driver {
         }
     }
 
+    fn queue_request(
+        &mut self,
+        node: NodeIndex,
+        tag: Tag,
+        request: &WireRequest,
+        deadline_unix_us: u64,
+    ) {
+        if let Some(stream) = self.streams.get_mut(&node) {
+            let bytes = request.get_bytes().clone();
+            stream.unsent.push(TaggedBytes {
+                tag,
+                bytes,
+                deadline_unix_us,
+            });
+        }
+    }
+
     /// Returns whether it opened a stream, whose events have not been polled yet.
     fn execute_commands(&mut self, commands: Vec<Command>) -> bool {
         let mut has_opened = false;
@@ -228,17 +261,14 @@ impl Driver {
                     has_opened = true;
                 }
                 Command::Send(node, tag, request) => {
-                    if let Some(caller) = self.callers.get_mut(&tag)
-                        && std::mem::replace(&mut caller.is_sent, true)
-                    {
-                        self.counts.lock().hedged_request_count += 1;
+                    let mut deadline_unix_us = 0;
+                    if let Some(caller) = self.callers.get_mut(&tag) {
+                        deadline_unix_us = caller.deadline_unix_us;
+                        if std::mem::replace(&mut caller.is_sent, true) {
+                            self.counts.lock().hedged_request_count += 1;
+                        }
                     }
-                    if let Some(stream) = self.streams.get_mut(&node) {
-                        stream.unsent.push(TaggedBytes {
-                            tag,
-                            bytes: request.get_bytes().clone(),
-                        });
-                    }
+                    self.queue_request(node, tag, &request, deadline_unix_us);
                 }
                 Command::Close(node) => drop(self.streams.remove(&node)),
                 Command::Fail(tag, error) => self.send_result(tag, Err(error)),
@@ -314,6 +344,7 @@ mod tests {
         let submission = Submission {
             request: request.unwrap(),
             deadline: Instant::now() + timeout_duration,
+            deadline_unix_us: 0,
             result,
         };
         assert!(driver.send(submission).is_ok());

@@ -21,8 +21,9 @@ use tokio::time::Instant;
 
 use self::driver::{Driver, Submission};
 pub use self::timeouts::SUBMIT_TIMEOUT;
-use self::timeouts::compute_size_delay;
+use self::timeouts::{ADMISSION_GRACE, compute_size_delay};
 use super::Client;
+use super::clock::Clock;
 use super::floor::Durability;
 use crate::{Error, Result};
 
@@ -78,9 +79,7 @@ impl Client {
     ///
     /// After [`Error::Unavailable`] or [`Error::Overloaded`], wait and submit the same request again.
     pub async fn submit_request(&self, request: WireRequest) -> Result<Commit> {
-        let timeout = SUBMIT_TIMEOUT + compute_size_delay(&request);
-        self.submit_request_until(request, Instant::now() + timeout)
-            .await
+        self.submit_with_clock(request, None, None).await
     }
 
     /// Like [`Self::submit_request`], but fails at `deadline` at the latest.
@@ -89,6 +88,21 @@ impl Client {
         request: WireRequest,
         deadline: Instant,
     ) -> Result<Commit> {
+        self.submit_with_clock(request, Some(deadline), None).await
+    }
+
+    /// With the nodes' `clock`, they do not admit bytes that arrive long after the submission's end.
+    pub(crate) async fn submit_with_clock(
+        &self,
+        request: WireRequest,
+        deadline: Option<Instant>,
+        clock: Option<Clock>,
+    ) -> Result<Commit> {
+        let deadline = deadline
+            .unwrap_or_else(|| Instant::now() + SUBMIT_TIMEOUT + compute_size_delay(&request));
+        let deadline_unix_us = clock.map_or(0, |clock| {
+            (clock.get_time_us(deadline)).saturating_add(ADMISSION_GRACE.as_micros() as u64)
+        });
         // Not `Overloaded`: submissions also accumulate while no quorum is reachable.
         let _permit = (self.0.submits.permits.try_acquire()).map_err(|_| {
             Error::Unavailable(format!(
@@ -99,7 +113,9 @@ impl Client {
         let known_height = self.get_minimum_height().unwrap_or_default();
         let client = self.get_newest();
         let mut last_client = client;
-        let mut result = client.submit_in_epoch(request.clone(), deadline).await;
+        let mut result = client
+            .submit_in_epoch(request.clone(), deadline, deadline_unix_us)
+            .await;
         let is_temporary = |error: &Error| match error {
             Error::Refused(_) => {
                 request.get_epoch() >= self.get_cluster().get_file().minimum_request_epoch
@@ -115,7 +131,9 @@ impl Client {
                 Box::pin(tokio::time::sleep(DELTA)).await;
             }
             last_client = self.get_newest();
-            result = last_client.submit_in_epoch(request.clone(), deadline).await;
+            result = last_client
+                .submit_in_epoch(request.clone(), deadline, deadline_unix_us)
+                .await;
         }
         let commit = result?;
         // A lagging node can answer a repeated or superseded request from an older view. But if no
@@ -132,7 +150,12 @@ impl Client {
         Ok(commit)
     }
 
-    async fn submit_in_epoch(&self, request: WireRequest, deadline: Instant) -> Result<Commit> {
+    async fn submit_in_epoch(
+        &self,
+        request: WireRequest,
+        deadline: Instant,
+        deadline_unix_us: u64,
+    ) -> Result<Commit> {
         let (result, receiver) = oneshot::channel();
         {
             let mut driver = self.0.submits.driver.lock();
@@ -142,6 +165,7 @@ impl Client {
                 .send(Submission {
                     request,
                     deadline,
+                    deadline_unix_us,
                     result,
                 })
                 .ok();

@@ -18,7 +18,7 @@ const RECENT_AGE: Duration = PROMISED_LATENCY.checked_div(2).unwrap();
 pub struct PendingRequest {
     pub request: WireRequest,
     pub submitted_at: Instant,
-    deadline: Instant,
+    pub deadline: Instant,
     /// That of the first update: normally the time of signing, which a resubmission does not change.
     version: u64,
     pub first_sent_at: Option<Instant>,

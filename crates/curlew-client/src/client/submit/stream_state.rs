@@ -20,6 +20,8 @@ pub struct Attempt {
     pub is_first: bool,
     /// A proof has arrived, and is being verified.
     pub has_proof: bool,
+    /// The request has been sent again without `deadline_unix_us`.
+    pub is_repeated: bool,
 }
 
 impl Attempt {
@@ -128,6 +130,12 @@ impl StreamState {
     pub fn accept_proof(&mut self, tag: Tag) -> Option<WireRequest> {
         let attempt = self.attempts.get_mut(&tag)?;
         (!std::mem::replace(&mut attempt.has_proof, true)).then(|| attempt.request.clone())
+    }
+
+    /// Returns the request only once per attempt, so a node cannot cause further transmissions.
+    pub fn repeat_attempt(&mut self, tag: Tag) -> Option<WireRequest> {
+        let attempt = self.attempts.get_mut(&tag)?;
+        (!std::mem::replace(&mut attempt.is_repeated, true)).then(|| attempt.request.clone())
     }
 
     pub fn list_tags(&self) -> Vec<Tag> {

@@ -760,3 +760,24 @@ fn find_working_node_before_short_deadline() {
         run.check_latency(0..1, 100, 1800);
     }
 }
+
+#[test]
+fn repeat_expired_request_once_and_only_before_its_deadline() {
+    let ((connector, request), start) = (&CLUSTERS[0], Instant::now());
+    let failure = NodeFailure::from(Status::deadline_exceeded("expired"));
+    for (delay, expected) in [
+        (Duration::ZERO, [true, false]),
+        (SUBMIT_TIMEOUT, [false; 2]),
+    ] {
+        let mut dispatcher =
+            Dispatcher::new(connector.clone(), &mut StdRng::seed_from_u64(0), start);
+        dispatcher.submit_request(0, request.clone(), start + SUBMIT_TIMEOUT, start);
+        let Some(Command::Send(node, ..)) = dispatcher.poll_commands(start).pop() else {
+            panic!("the request is not sent");
+        };
+        let is_repeated =
+            |()| (dispatcher.handle_expiry(node, 0, &failure, start + delay)).is_some();
+        assert_eq!([(); 2].map(is_repeated), expected);
+        assert_eq!(dispatcher.has_demoted_stream(), delay.is_zero());
+    }
+}

@@ -21,6 +21,9 @@ pub const BACKLOG_LATENCY: Duration = DELTA.saturating_mul(5);
 pub const PROMISED_LATENCY: Duration = DELTA.saturating_mul(20);
 /// Default limit on one submission: a node's own limit of 3 s, and a round trip.
 pub const SUBMIT_TIMEOUT: Duration = DELTA.saturating_mul(33);
+/// Nodes admit a request for this long after its submission has timed out. It covers the offset of
+/// their clocks, and the transit of a request that was sent just before the timeout.
+pub const ADMISSION_GRACE: Duration = DELTA.saturating_mul(10);
 /// How long a stream's faults and use count. Also the interval between replacements of streams.
 pub const HISTORY_INTERVAL: Duration = DELTA.saturating_mul(100);
 /// How long a stream stays demoted if it alone is late twice in a row.

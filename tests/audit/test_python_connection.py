@@ -6,6 +6,8 @@ from dataclasses import replace
 
 import pytest
 from grpclib import GRPCError
+from grpclib.exceptions import StreamTerminatedError
+from grpclib.utils import Wrapper
 
 from audit.deployment import Deployment
 from audit.processes import wait_until
@@ -68,3 +70,21 @@ def test_silent_connection_is_replaced_although_its_calls_are_cancelled(tmp_path
 def test_offered_fingerprint_is_that_of_the_command_line(tmp_path):
     path, expected = asyncio.run(Deployment(tmp_path).issue_credential("client", is_foreign=True))
     assert compute_fingerprint(path).hex() == expected
+
+
+def test_cancellation_ends_task_whose_connection_fails_at_same_time():
+    async def poll_node(wrapper):
+        with suppress(StreamTerminatedError), wrapper:
+            await asyncio.Event().wait()
+        await asyncio.Event().wait()
+
+    async def run_test():
+        wrapper = Wrapper()
+        task = asyncio.create_task(poll_node(wrapper))
+        await asyncio.sleep(0)
+        wrapper.cancel(StreamTerminatedError("Connection lost"))
+        async with asyncio.timeout(10):
+            await cancel_tasks([task])
+        assert task.cancelled()
+
+    asyncio.run(run_test())

@@ -16,6 +16,7 @@ from pathlib import Path
 
 import pytest
 from grpclib import GRPCError, Status
+from grpclib.client import Channel
 
 from audit.deployment import Deployment, run_successfully
 from audit.faulty_proxy import run_proxy
@@ -28,9 +29,11 @@ from curlew.clock import Clock, get_monotonic_us
 from curlew.deadline import limit_timeout
 from curlew.pool import cancel_tasks
 from curlew.request import Request, Update
+from curlew.session import WRITE_TIMEOUT_S
 from curlew.state import HeightRecord
+from curlew.table import Entry
 from curlew.undecided import UndecidedRequests
-from curlew.writer import Writer
+from curlew.writer import Commit, Writer
 
 pytestmark = pytest.mark.xdist_group("second_worker")
 
@@ -88,6 +91,45 @@ async def test_version_follows_clocks_of_nodes(config, monkeypatch, offset_us):
     monkeypatch.setattr(time, "time_ns", lambda: get_time_ns() + offset_us * 1000)
     request = await lose_write(config, {next(PREFIXES): ROUTE})
     assert abs(request.updates[0].version - issued_us) < HOUR_US / 60
+
+
+@run_in_event_loop
+async def test_node_admits_no_request_that_waited_beyond_its_deadline(config, monkeypatch):
+    prefix, messages = next(PREFIXES), []
+
+    async def hold_message(message):
+        messages.append(message)
+        raise ConnectionError
+
+    # The deadline follows the nodes' clocks.
+    get_time_ns = time.time_ns
+    monkeypatch.setattr(time, "time_ns", lambda: get_time_ns() + HOUR_US * 1000)
+    async with Client(config) as client:
+        submit_message = client.connections[0].submit
+        for connection in client.connections:
+            connection.submit = hold_message
+        while not messages:
+            with pytest.raises(RequestError):
+                await client.submit_changes({prefix: ROUTE})
+        await asyncio.sleep(WRITE_TIMEOUT_S + 1.1)
+
+        async def is_refused():
+            with pytest.raises(GRPCError) as error:
+                await submit_message(messages[0])
+            return error.value.status == Status.DEADLINE_EXCEEDED
+
+        await wait_until("the refusal of a node with a quorum", is_refused)
+        read = await retry_write(lambda: client.get_entries([prefix], fresh=True))
+    assert read.value == [None]
+
+
+@run_in_event_loop
+async def test_write_commits_while_clocks_of_nodes_are_ahead(config, monkeypatch):
+    async with Client(config) as client:
+        await retry_write(client._writer._clock.synchronize)
+        monkeypatch.setattr(Clock, "synchronize", lambda _: asyncio.sleep(0))
+        client._writer._clock._offset_us -= HOUR_US
+        assert (await write_routes(client, {next(PREFIXES): None})).outcomes == ["applied"]
 
 
 @run_in_event_loop
@@ -436,11 +478,22 @@ async def test_refused_write_has_no_record_despite_unanswered_handshake(config):
     assert not list(config.state_directory.glob("*.undecided/*"))
 
 
+@pytest.mark.parametrize("handshake_delay_s", [0, 1.2])
 @run_in_event_loop
-async def test_only_change_from_before_collection_expires(deployment, config):
+async def test_only_change_from_before_collection_expires(
+    deployment, config, monkeypatch, handshake_delay_s
+):
+    create_connection = Channel._create_connection
+
+    async def connect_slowly(channel):
+        await asyncio.sleep(handshake_delay_s)
+        return await create_connection(channel)
+
     async with Client(config, TIMEOUT_S) as client:
-        prefix = next(PREFIXES)
+        prefix, submit_request = next(PREFIXES), client.submit_request
         await write_routes(client, {prefix: None})
+        monkeypatch.setattr(Channel, "_create_connection", connect_slowly)
+        client.submit_request = lambda request: retry_write(lambda: submit_request(request))
         is_waiting, may_continue = delay_first_call(client)
         calls = [asyncio.create_task(client.submit_change(prefix, None))]
         await is_waiting.wait()
@@ -457,6 +510,7 @@ async def test_only_change_from_before_collection_expires(deployment, config):
         may_continue.set()
         results = await asyncio.gather(*calls, return_exceptions=True)
     assert [type(result) for result in results[:2]] == [RequestError] * 2
+    assert all("may predate minimum_request_epoch" in str(error) for error in results[:2])
     assert results[-1].outcome == "applied"
 
 
@@ -647,11 +701,110 @@ def test_write_to_silent_nodes_fails_within_promised_time(config, monkeypatch, s
         assert delay_s or node_count == len(config.node_addresses)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a queued call's error names no node")
-def test_error_of_queued_write_names_silent_nodes(config, monkeypatch):
-    failures = write_to_silent_nodes(config, monkeypatch, "read")
-    node_counts = {delay_s: node_count for delay_s, _, node_count in failures}
-    assert node_counts[0.9] == len(config.node_addresses)
+@pytest.mark.parametrize("silent_step", ["read", "fresh_read", "clock", "submission"])
+def test_error_of_queued_write_names_silent_nodes(config, monkeypatch, silent_step):
+    failures = write_to_silent_nodes(config, monkeypatch, silent_step)
+    assert [node_count for *_, node_count in failures] == [len(config.node_addresses)] * 5
+
+
+def test_write_beside_new_prefixes_of_full_table_returns_in_promised_time(config, monkeypatch):
+    selector, existing = SimulatedTimeSelector(), next(PREFIXES)
+    monkeypatch.setattr(time, "monotonic", lambda: selector.time_s)
+    monkeypatch.setattr(time, "monotonic_ns", lambda: int(selector.time_s * 1e9))
+    monkeypatch.setattr(Clock, "synchronize", lambda _: asyncio.sleep(0))
+    monkeypatch.setattr(Client, "poll_epoch", lambda _: asyncio.sleep(0))
+    monkeypatch.setattr(UndecidedRequests, "add_request", lambda *_: asyncio.sleep(0))
+    monkeypatch.setattr(Writer, "_find_outdated_updates", lambda *_: [])
+    monkeypatch.setattr(Writer, "_outrank_future_versions", lambda *_: {})
+
+    async def read_entries(_, prefixes):
+        return [Entry(1, 1, 0, None) if prefix == existing else None for prefix in prefixes]
+
+    async def submit_request(client, request):
+        async def answer_call(_):
+            await asyncio.sleep(0.18)
+            if [update.prefix for update in request.updates] != [existing]:
+                raise GRPCError(Status.FAILED_PRECONDITION)
+            return Commit(None, ["applied"], None)
+
+        return await client.call_with_failover(answer_call)
+
+    monkeypatch.setattr(Client, "_read_entries_for_write", read_entries)
+    monkeypatch.setattr(Client, "submit_request", submit_request)
+    monkeypatch.setattr(Client, "probe_own_region", lambda _: None)
+
+    async def submit_writes():
+        async with Client(config) as client:
+            prefixes = [existing, *itertools.islice(PREFIXES, 100)]
+            calls = (client.submit_change(prefix, ROUTE) for prefix in prefixes)
+            return await asyncio.gather(*calls, return_exceptions=True)
+
+    started_s = time.monotonic()
+    with closing(asyncio.SelectorEventLoop(selector)) as loop:
+        result, *errors = loop.run_until_complete(submit_writes())
+    assert result.outcome == "applied"
+    assert {error.count_refusals() for error in errors} == {len(config.node_addresses)}
+    assert time.monotonic() - started_s < 2
+
+
+def test_small_write_meets_its_deadline_beside_later_bulk_calls(config, monkeypatch):
+    selector = SimulatedTimeSelector()
+    monkeypatch.setattr(time, "monotonic", lambda: selector.time_s)
+    monkeypatch.setattr(time, "monotonic_ns", lambda: int(selector.time_s * 1e9))
+    monkeypatch.setattr(Writer, "sign_changes", lambda _, changes: asyncio.sleep(0, changes))
+
+    async def use_processor(_, changes):
+        selector.time_s += len(changes) * 0.0001
+        await asyncio.sleep(0.2)
+
+    monkeypatch.setattr(Writer, "commit_atomically", use_processor)
+
+    async def measure_small_write():
+        prefixes = itertools.islice(ip_network("2001:db8::/32").subnets(new_prefix=48), 10_000)
+        changes, started_s = dict.fromkeys(prefixes), time.monotonic()
+        async with Client(config) as client:
+            small_write = asyncio.create_task(client.submit_changes({next(PREFIXES): ROUTE}))
+            bulk_writes = asyncio.gather(*(client.submit_changes(changes) for _ in range(5)))
+            await small_write
+            duration_s = time.monotonic() - started_s
+            await bulk_writes
+        return duration_s
+
+    with closing(asyncio.SelectorEventLoop(selector)) as loop:
+        assert loop.run_until_complete(measure_small_write()) < WRITE_TIMEOUT_S
+
+
+@pytest.mark.xfail(raises=RequestError, strict=True, reason="the deadline omits later calls")
+def test_deadline_of_running_write_includes_changes_of_later_calls(config, monkeypatch):
+    selector, build_change = SimulatedTimeSelector(), Writer.build_change
+    monkeypatch.setattr(time, "monotonic", lambda: selector.time_s)
+    monkeypatch.setattr(time, "monotonic_ns", lambda: int(selector.time_s * 1e9))
+    monkeypatch.setattr(Clock, "synchronize", lambda _: asyncio.sleep(0))
+    monkeypatch.setattr(Client, "poll_epoch", lambda _: asyncio.sleep(0))
+    monkeypatch.setattr(Client, "probe_own_region", lambda _: None)
+    monkeypatch.setattr(UndecidedRequests, "add_request", lambda *_: asyncio.sleep(0))
+    monkeypatch.setattr(Writer, "commit_atomically", lambda *_: asyncio.sleep(0))
+
+    def build_change_slowly(*arguments):
+        selector.time_s += 0.0004
+        return build_change(*arguments)
+
+    async def read_entries(client, prefixes):
+        return await client.call_with_failover(lambda _: asyncio.sleep(0.1, [None] * len(prefixes)))
+
+    monkeypatch.setattr(Writer, "build_change", build_change_slowly)
+    monkeypatch.setattr(Client, "_read_entries_for_write", read_entries)
+
+    async def submit_writes():
+        prefixes = itertools.islice(ip_network("2001:db8::/32").subnets(new_prefix=48), 10_000)
+        async with Client(config) as client:
+            small_write = asyncio.create_task(client.submit_changes({next(PREFIXES): ROUTE}))
+            await asyncio.sleep(0.05)
+            await client.submit_changes(dict.fromkeys(prefixes))
+            await small_write
+
+    with closing(asyncio.SelectorEventLoop(selector)) as loop:
+        loop.run_until_complete(submit_writes())
 
 
 @pytest.mark.parametrize(("call_count", "change_count"), [(800, 1), (30, 1000)])

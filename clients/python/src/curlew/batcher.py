@@ -1,12 +1,13 @@
 """Gathers the items of concurrent callers into batches, without a timer."""
 
 import asyncio
+import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import ExitStack
 from typing import Generic, TypeVar
 
-from curlew.pool import RequestError, cancel_tasks
+from curlew.pool import ErrorFinder, RequestError, cancel_tasks
 
 Item = TypeVar("Item")
 Prepared = TypeVar("Prepared")
@@ -19,13 +20,15 @@ MIN_TIMEOUT_S = 0.001
 
 
 async def wait_for_result(
-    future: asyncio.Future[Result], get_timeout_s: Callable[[], float]
+    future: asyncio.Future[Result], get_timeout_s: Callable[[], float], find_errors: ErrorFinder
 ) -> Result:
     """Cancels `future` and raises `RequestError` once `get_timeout_s` has reached 0."""
+    started_s = time.monotonic()
     try:
         while not future.done():
             if (timeout_s := get_timeout_s()) <= 0:
-                raise RequestError({}, "the write has no receipt at its deadline")
+                reason = "the write has no receipt at its deadline"
+                raise RequestError(find_errors(started_s), reason)
             await asyncio.wait([future], timeout=max(timeout_s, MIN_TIMEOUT_S))
         return future.result()
     finally:
@@ -42,9 +45,11 @@ class Batcher(Generic[Item, Prepared, Result]):
         self,
         prepare: Callable[[Sequence[Item]], Awaitable[Prepared]],
         submit: Callable[[Prepared], Awaitable[Result]],
+        find_errors: ErrorFinder,
     ) -> None:
         self._prepare = prepare
         self._submit = submit
+        self._find_errors = find_errors
         self._queue: deque[tuple[Item, asyncio.Future[tuple[Result, int]], ExitStack]] = deque()
         self._prepare_lock = asyncio.Lock()
         self._workers: list[asyncio.Task[None]] = []
@@ -62,7 +67,7 @@ class Batcher(Generic[Item, Prepared, Result]):
         self._workers = [worker for worker in self._workers if not worker.done()]
         if len(self._workers) < MAX_CONCURRENT_BATCH_COUNT:
             self._workers.append(asyncio.create_task(self._run_worker()))
-        return await wait_for_result(future, get_timeout_s)
+        return await wait_for_result(future, get_timeout_s, self._find_errors)
 
     async def close(self) -> None:
         while self._queue:

@@ -2,17 +2,21 @@
 
 import asyncio
 import itertools
+import time
 from collections.abc import AsyncGenerator, Callable, Coroutine, Mapping, Sequence
 from contextlib import ExitStack, aclosing
 from dataclasses import dataclass
 from typing import Generic, Self
+
+from grpclib.const import Status
+from grpclib.exceptions import GRPCError
 
 from curlew.batcher import Batcher, wait_for_result
 from curlew.certificate import Certificate, Height
 from curlew.clock import get_monotonic_us
 from curlew.config import ClientConfig
 from curlew.connection import Connection
-from curlew.deadline import apply_deadline
+from curlew.deadline import apply_deadline, limit_timeout
 from curlew.encoding import T, VerificationError
 from curlew.follower import Follower
 from curlew.pool import NodeCall, RequestError
@@ -32,6 +36,8 @@ MAX_PROOF_SIZE_PER_KEY = 32 << 10
 MAX_INLINE_PROOF_SIZE = 256 << 10
 # More calls of `submit_changes` wait. They would share the processor, and all reach their deadline.
 MAX_CONCURRENT_WRITE_COUNT = 64
+# A call counts once more per this many changes, so two calls of the maximum size run at once.
+CHANGES_PER_PERMIT = 320
 
 
 @dataclass(frozen=True)
@@ -63,8 +69,11 @@ class Client(Session):
         self._writer = Writer(
             self, self._read_entries_for_write, self._read_fresh_entries, self._submit_own_request
         )
-        self._batcher = Batcher(self._writer.sign_batch, self._writer.commit_batch)
+        self._batcher = Batcher(
+            self._writer.sign_batch, self._writer.commit_batch, self.find_errors
+        )
         self._write_permits = asyncio.Semaphore(MAX_CONCURRENT_WRITE_COUNT)
+        self._permit_lock = asyncio.Lock()
         self._followers: set[Follower] = set()
 
     async def __aenter__(self) -> Self:
@@ -84,16 +93,23 @@ class Client(Session):
         """Commits `changes` atomically, above earlier writes and below later ones."""
         issued_at_us, writer = get_monotonic_us(), self._writer
         issued = [writer.build_change(*change, issued_at_us) for change in changes.items()]
-        with writer.track_call(issued):
-            permit = asyncio.create_task(self._write_permits.acquire())
+        with writer.track_call(issued), ExitStack() as permits:
+            permit = asyncio.create_task(self._acquire_permits(len(issued), permits))
             self._bulk_change_count += len(issued[1:])
             try:
-                await wait_for_result(permit, lambda: writer.compute_call_timeout_s(issued_at_us))
+                await wait_for_result(
+                    permit, lambda: writer.compute_call_timeout_s(issued_at_us), self.find_errors
+                )
                 return await writer.commit_atomically(await writer.sign_changes(issued))
             finally:
                 self._bulk_change_count -= len(issued[1:])
-                if permit.done() and not permit.cancelled():
-                    self._write_permits.release()
+
+    async def _acquire_permits(self, change_count: int, permits: ExitStack) -> None:
+        """The lock keeps the order of the calls, so that no two hold a part of their permits."""
+        async with self._permit_lock:
+            for _ in range(min(1 + change_count // CHANGES_PER_PERMIT, MAX_CONCURRENT_WRITE_COUNT)):
+                await self._write_permits.acquire()
+                permits.callback(self._write_permits.release)
 
     async def submit_change(self, prefix: Prefix, route: Route | None) -> ChangeResult:
         """Commits one change, in one signed request with those of concurrent calls.
@@ -129,9 +145,19 @@ class Client(Session):
 
         async def call_node(connection: Connection) -> Commit:
             escalate = next(attempt_counter) > 0
+            deadline_s = time.monotonic() + limit_timeout(self.timeout_s)
             await connection.connect()
             reached_connections.add(connection)
-            reply = await connection.submit(SubmitRequest(request=request_bytes, escalate=escalate))
+            message = SubmitRequest(request=request_bytes, escalate=escalate)
+            message.deadline_unix_us = self._writer.compute_deadline_unix_us(deadline_s)
+            try:
+                reply = await connection.submit(message)
+            except GRPCError as error:
+                if error.status != Status.DEADLINE_EXCEEDED or time.monotonic() >= deadline_s:
+                    raise
+                # This call has not timed out, so the node's clock is ahead of the writer's.
+                message.deadline_unix_us = 0
+                reply = await connection.submit(message)
             certificate = await self.verify_certificate(connection, reply.certificate, Height())
             receipt, cluster = Receipt(request, reply.certificate, reply.proof), self.config.cluster
             outcomes = await run_verification(

@@ -21,6 +21,8 @@ CORRECTION_TIMEOUT_S = 1.0
 MAX_CLOCK_AGE_US = 60_000_000
 # The same for a clock that only delayed answers have confirmed.
 MAX_DELAYED_CLOCK_AGE_US = 1_000_000
+# Nodes admit a request for this long after its call's timeout, which covers their clocks' offset.
+ADMISSION_GRACE_US = 1_000_000
 
 
 def get_monotonic_us() -> int:
@@ -74,8 +76,13 @@ class Clock:
     def get_time_us(self, monotonic_us: int) -> int:
         return monotonic_us + self._offset_us
 
+    def compute_deadline_unix_us(self, deadline_s: float) -> int:
+        """Returns the end of admission for a call until the monotonic `deadline_s`, or 0."""
+        deadline_us = deadline_s * 1e6 + self._offset_us + ADMISSION_GRACE_US
+        return int(deadline_us) if self._expires_at_us and 0 < deadline_us < 2**64 else 0
+
     async def synchronize(self) -> None:
-        async with hold_lock(self._lock):
+        async with hold_lock(self._lock, self._session.find_errors):
             local_offset_us = _get_local_offset_us()
             has_stepped = abs(local_offset_us - self._local_offset_us) > MAX_OFFSET_US
             if get_monotonic_us() < self._expires_at_us and not has_stepped:

@@ -4,6 +4,7 @@ import asyncio
 import math
 import random
 import time
+import traceback
 from collections.abc import AsyncIterator, Callable, Collection, Coroutine, Iterable
 from contextlib import asynccontextmanager, suppress
 from typing import Any
@@ -17,6 +18,8 @@ from curlew.deadline import limit_timeout
 from curlew.encoding import T, VerificationError
 
 NodeCall = Callable[[Connection], Coroutine[None, None, T]]
+# `NodePool.find_errors` of the newest epoch.
+ErrorFinder = Callable[[float], dict[int, Exception]]
 
 # A call goes to one more node after each failure, and after this long without an answer.
 FAILOVER_DELAY_S = 0.5
@@ -25,9 +28,14 @@ MIN_PROBE_INTERVAL_S = 1.0
 MAX_PROBE_INTERVAL_S = 8.0
 # A holder with the same deadline ends first, so that the waiter's error can name each node.
 LOCK_GRACE_S = 0.05
+CANCEL_INTERVAL_S = 0.5
 # Characters of one node's error that a message repeats, since a faulty node chooses the text.
 MAX_ERROR_LENGTH = 300
 REFUSALS = (Status.FAILED_PRECONDITION, Status.INVALID_ARGUMENT, Status.PERMISSION_DENIED)
+
+
+def is_refusal(error: Exception, statuses: Collection[Status] = REFUSALS) -> bool:
+    return isinstance(error, GRPCError) and error.status in statuses
 
 
 class RequestError(Exception):
@@ -42,26 +50,32 @@ class RequestError(Exception):
 
     def count_refusals(self, statuses: Collection[Status] = REFUSALS) -> int:
         """Returns the number of nodes that refused the request for its contents."""
-        errors = self.errors_by_node.values()
-        return sum(isinstance(error, GRPCError) and error.status in statuses for error in errors)
+        return sum(is_refusal(error, statuses) for error in self.errors_by_node.values())
+
+
+def _cancel_task(task: asyncio.Task[Any]) -> None:
+    """Repeats until `task` ends: if its connection fails too, grpclib raises that error instead."""
+    if task.cancel():
+        task.get_loop().call_later(CANCEL_INTERVAL_S, _cancel_task, task)
 
 
 async def cancel_tasks(tasks: Iterable[asyncio.Task[Any]]) -> None:
     tasks = list(tasks)
     for task in tasks:
-        task.cancel()
+        _cancel_task(task)
     await asyncio.gather(*tasks, return_exceptions=True)
 
 
 @asynccontextmanager
-async def hold_lock(lock: asyncio.Lock) -> AsyncIterator[None]:
+async def hold_lock(lock: asyncio.Lock, find_errors: ErrorFinder) -> AsyncIterator[None]:
     """Waits for `lock` only until the write's deadline, since its holder may have a later one."""
-    timeout_s = limit_timeout(math.inf) + LOCK_GRACE_S
+    started_s, timeout_s = time.monotonic(), limit_timeout(math.inf) + LOCK_GRACE_S
     try:
         async with asyncio.timeout(None if timeout_s == math.inf else timeout_s):
             await lock.acquire()
     except TimeoutError:
-        raise RequestError({}, "nothing was signed before the write's deadline") from None
+        reason = "nothing was signed before the write's deadline"
+        raise RequestError(find_errors(started_s), reason) from None
     try:
         yield
     finally:
@@ -81,6 +95,8 @@ class NodePool:
         self._probes: list[asyncio.Task[None]] = []
         self._probe_interval_s = MIN_PROBE_INTERVAL_S
         self._next_probe_s = 0.0
+        # By node whose last call has no valid answer: that call's monotonic end and its error.
+        self._failures: dict[int, tuple[float, Exception]] = {}
 
     def open_connection(self, node: int) -> Connection:
         config = self._config
@@ -97,20 +113,42 @@ class NodePool:
         for connection in self.connections:
             connection.close()
 
+    def find_errors(self, since_s: float) -> dict[int, Exception]:
+        """Returns the errors of other calls, for a write that has waited for them since `since_s`.
+
+        It omits refusals, which concern the contents of another request.
+        """
+        return {
+            node: error
+            for node, (ended_s, error) in self._failures.items()
+            if ended_s >= since_s and not is_refusal(error)
+        }
+
     async def call_node(self, node: int, call: NodeCall[T], timeout_s: float) -> T:
         if (remaining_s := limit_timeout(timeout_s)) <= 0:
             raise TimeoutError("the write's deadline has passed")
+        unanswered = TimeoutError("no answer to the last call")
+        self._failures[node] = (math.inf, unanswered)
         try:
             async with asyncio.timeout(remaining_s) as timeout:
-                return await call(self.connections[node])
-        except (GRPCError, VerificationError):
+                result = await call(self.connections[node])
+        except asyncio.CancelledError:
+            if self._failures.get(node) == (math.inf, unanswered):
+                self._failures[node] = (time.monotonic(), unanswered)
             raise
-        except Exception:
+        except Exception as error:
+            # The frames of a stored error would keep a reply of any size.
+            traceback.clear_frames(error.__traceback__)
+            self._failures[node] = (time.monotonic(), error)
             # After a timeout or a protocol violation, the state of the connection is unknown.
             # A deadline says nothing about it, and other calls may be using it.
-            if remaining_s == timeout_s or not timeout.expired():
+            if not isinstance(error, GRPCError | VerificationError) and (
+                remaining_s == timeout_s or not timeout.expired()
+            ):
                 self.connections[node].close()
             raise
+        self._failures.pop(node, None)
+        return result
 
     async def call_with_failover(
         self,
@@ -131,7 +169,9 @@ class NodePool:
         try:
             while untried_nodes or pending_calls:
                 # Doubling the number of silent nodes leaves a silent region in a few steps.
-                for node in untried_nodes[: max(1, len(pending_calls))]:
+                # A true refusal needs every node's answer, so that number doubles too.
+                refusal_count = sum(map(is_refusal, errors.values()))
+                for node in untried_nodes[: max(1, len(pending_calls), refusal_count)]:
                     untried_nodes.remove(node)
                     pending_calls[asyncio.create_task(self.call_node(node, call, timeout_s))] = node
                 finished_calls, _ = await asyncio.wait(

@@ -23,6 +23,8 @@ WRITE_TIMEOUT_S = 3.3
 WRITE_TIMEOUT_PER_UPDATE_S = 0.0005
 # Limit on asking all nodes for a later cluster file after a call has failed.
 EPOCH_POLL_TIMEOUT_S = 1.0
+# Limit on a handshake of that poll. A slow one continues, and serves the next poll.
+EPOCH_HANDSHAKE_TIMEOUT_S = 5.0
 # Pause between attempts while the nodes of a new epoch connect to each other.
 RETRY_INTERVAL_S = 0.1
 # A healthy cluster certifies a view every 250 ms. An older one starts a search for a newer one.
@@ -58,6 +60,7 @@ class Session:
         # Calls may still be using these. The nodes close their connections at an epoch change.
         self._earlier_pools: list[NodePool] = []
         self._cluster_file_pools: dict[int, NodePool] = {}
+        self._poll_handshakes: dict[Connection, asyncio.Task[None]] = {}
         # The best height of the last search that found only stale views, and when it expires.
         self._searched_height, self._next_search_s = Height(), 0.0
 
@@ -69,7 +72,11 @@ class Session:
         update_count = max(update_count, self._bulk_change_count + 1)
         return time.monotonic() + self._write_timeout_s + update_count * WRITE_TIMEOUT_PER_UPDATE_S
 
+    def find_errors(self, since_s: float) -> dict[int, Exception]:
+        return self.pool.find_errors(since_s)
+
     async def close(self) -> None:
+        await cancel_tasks(self._poll_handshakes.values())
         for pool in (*self._earlier_pools, *self._cluster_file_pools.values(), self.pool):
             await pool.close()
 
@@ -242,12 +249,23 @@ class Session:
         # Cluster files authenticate themselves, and the next epoch may have rotated every key.
         if cluster.epoch not in self._cluster_file_pools:
             self._cluster_file_pools[cluster.epoch] = NodePool(self.config, checks_identity=False)
+
+        async def connect_node(connection: Connection) -> None:
+            # The poll's call repeats a failed handshake, and reports its error.
+            with suppress(Exception):
+                async with asyncio.timeout(EPOCH_HANDSHAKE_TIMEOUT_S):
+                    await connection.connect()
+
+        async def fetch_file(connection: Connection) -> None:
+            if connection not in self._poll_handshakes or self._poll_handshakes[connection].done():
+                self._poll_handshakes[connection] = asyncio.create_task(connect_node(connection))
+            await asyncio.wait([self._poll_handshakes[connection]])
+            await self._fetch_next_epoch(connection, cluster)
+
         with suppress(RequestError, TimeoutError):
             async with asyncio.timeout(EPOCH_POLL_TIMEOUT_S):
                 await self._cluster_file_pools[cluster.epoch].call_with_failover(
-                    lambda connection: self._fetch_next_epoch(connection, cluster),
-                    self.timeout_s,
-                    failover_delay_s=0,
+                    fetch_file, self.timeout_s, failover_delay_s=0
                 )
 
     async def _fetch_cluster_file(

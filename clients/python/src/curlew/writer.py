@@ -133,6 +133,9 @@ class Writer:
         deadline_s = self._session.compute_write_deadline_s(min(len(self._pending), MAX_BATCH_SIZE))
         return deadline_s + BATCH_ERROR_DELAY_S - (now_us + waited_us) / 1e6
 
+    def compute_deadline_unix_us(self, deadline_s: float) -> int:
+        return self._clock.compute_deadline_unix_us(deadline_s)
+
     def find_violation(self, change: Change | Update) -> str | None:
         operator_id = self._get_key().operator_id
         return self._session.config.cluster.find_violation(operator_id, change.prefix, change.route)
@@ -271,6 +274,7 @@ class Writer:
                 raise
             results: list[ChangeResult | Exception] = [error] * len(updates)
             has_expired = self.has_expired(write.request, error)
+            is_full = self._is_full_table(error)
         if has_expired and (indexes := await self._find_renewable_indexes(write)):
             renewed = await self._commit_separately(await self._renew_write(write, indexes))
             for index, result in zip(indexes, renewed, strict=True):
@@ -301,6 +305,13 @@ class Writer:
                 inserting_indexes.append(index)
         if replacing_indexes:
             await commit_indexes(replacing_indexes)
+        if is_full and inserting_indexes:
+            # A table without room for the first new prefix needs no bisection.
+            first_index = inserting_indexes.pop(0)
+            if not await commit_indexes([first_index]) and self._is_full_table(
+                results[first_index]
+            ):
+                inserting_indexes.clear()
         # Bisects for the leading new prefixes that fit in the table.
         index_count = len(inserting_indexes)
         while inserting_indexes:
@@ -380,11 +391,15 @@ class Writer:
     def _is_blocked_withdrawal(self, change: Change, result: ChangeResult | Exception) -> bool:
         """Whether a full table may be the only reason that `change` has failed with `result`."""
         return (
-            change.route is None
-            and isinstance(result, RequestError)
+            change.route is None and self._is_full_table(result) and not self.find_violation(change)
+        )
+
+    def _is_full_table(self, result: ChangeResult | Exception) -> bool:
+        """An expired request has the same status."""
+        return (
+            isinstance(result, RequestError)
             and result.count_refusals([Status.FAILED_PRECONDITION])
             > self._session.config.cluster.max_faulty_count
-            and not self.find_violation(change)
         )
 
     async def _prove_absence(

@@ -4,6 +4,7 @@
 
 **Cause.** The other nodes close their connections as they enter the epoch. The client asks for the next cluster file only once every call has failed, so it waits for the hung node's timeout.
 
-**Attempt.** Once most nodes have failed, the client polls for the file beside the remaining calls, and abandons those when it has it. That passed the test below, and is not merged. Two runs of the first case took 2.9 and 4.4 s with it, so the load hid any gain.
+**Attempt.** Once most nodes have failed, the client polls for the file beside the remaining calls, and abandons those when it has it. That passed the test below, and is not merged. Under that load, two writes took 2.9 and 4.4 s with it.
+Under less load, one of four runs failed without it, and all four took at most 1.2 s with it.
 
 **Test.** `test_call_leaves_ended_epoch_before_timeout_of_silent_node` is expected to fail.

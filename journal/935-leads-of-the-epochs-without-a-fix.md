@@ -6,7 +6,7 @@ The admin fixer (a model) tried these leads of earlier testers (models) on four 
 | --- | --- | --- |
 | A relay of `26ff5a0` is stranded by a rotation of all node keys | The rotation with that relay running, and after its upgrade, as the changelog orders | Only the old program keeps its old view. Upgraded before or after the rotation, the relay follows. |
 | One hung node stops the Rust client's writes for 5.5 s in an epoch change | `route add` and `route stream`, with a node suspended before or during the change, also a replaced one | At most 1.5 s, or 2.7 s if the writer's and the coordinator's own node hangs just before the seal. For Python, see 934. |
-| The test of 843 passes without its fix | `admin check` on a file with such a key, which decodes it as the old code did | The error names `vote_key`, and the test expects `signatures`. The test did not run against a reverted fix. |
+| The test of 843 passes without its fix | The test, with the early check of the signatures removed | It fails. |
 
-**Not explained.** One node was suspended through the seal, and resumed as another hung. The next write then took 2.4 to 2.9 s in eight runs, at a load average of 158 on 8 cores.
+**Not explained.** One node was suspended through the seal, and resumed as another hung. The next write then took 2.4 to 2.9 s in eight runs, at a load average of 158 on 8 cores, and 2.4 to 2.8 s in three at about 40. No test covers it.
 A member that lacks the starting table asks one peer for its first chunk, and waits 2 s for a hung peer's handshake, or 5 s for its answer.

@@ -1,6 +1,6 @@
 //! The messages that carry or name requests.
 
-use curlew_types::{NodeIndex, WireRequest};
+use curlew_types::{NodeIndex, NodeSet, WireRequest};
 
 use super::Mempool;
 use super::queue::{Class, QueuedBatch};
@@ -94,9 +94,9 @@ impl Mempool {
         if !self.is_proposing {
             return Ok(());
         }
-        // The sender may have missed the broadcast.
-        let mut nodes = announcements.iter().map(|announcement| announcement.node);
-        if let Some(conflict) = nodes.find_map(|node| self.censorship.get_conflict(node)) {
+        // The sender may have missed a broadcast, and a conflict that a peer sent here had none.
+        let nodes = NodeSet::from_iter(announcements.iter().map(|announcement| announcement.node));
+        for conflict in (nodes.iter()).filter_map(|node| self.censorship.get_conflict(node)) {
             (context.outbox).send(sender, Message::AnnouncementConflict(conflict));
         }
         let mut ids = Vec::new();

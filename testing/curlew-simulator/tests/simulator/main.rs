@@ -1,6 +1,7 @@
 //! Tests in simulated time. The simulator checks safety after every event of each of them.
 
 mod aggregators;
+mod announcement_conflicts;
 mod attacks;
 mod cuts;
 mod deficits;

@@ -18,4 +18,6 @@ Cost: a receipt that a late node of the old epoch still holds is dropped, and th
 **Not kept.** Starting the new driver as if the cluster were slow cut the hedges from 8,636 to 1,963 per second at 4,000 requests/s, but the window only to 1,538 ms (21% steal).
 At Peak it failed 1,930 updates (13%).
 
-**Test.** `leave_failover_to_driver_of_newest_epoch` failed without the fix.
+**Tests.** `leave_failover_to_driver_of_newest_epoch` failed without the fix.
+The simulator shows the open part once the clients' cores are scaled down with the load: windows of 2,760 to 3,314 ms for seeds 1 to 3, against 260 ms without the epoch change.
+`keep_latency_promise_while_busy_clients_reconnect_in_new_epoch` is an expected failure.

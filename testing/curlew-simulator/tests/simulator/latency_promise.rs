@@ -90,6 +90,14 @@ fn keep_latency_promise_through_epoch_change_at_peak() {
     check_recovery_then_promise(&format!("epoch {SCALED_PEAK}"), 3 + RECOVERY_S);
 }
 
+/// The clients have a fifth of their cores too. Without the epoch change, p99 is under 300 ms.
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn keep_latency_promise_while_busy_clients_reconnect_in_new_epoch() {
+    let arguments = format!("epoch {SCALED_PEAK} --client-cores 1.6");
+    check_recovery_then_promise(&arguments, 3 + RECOVERY_S);
+}
+
 #[test]
 fn keep_latency_promise_under_each_attack() -> Result<()> {
     check_each_attack("")

@@ -16,6 +16,7 @@ mod reinstallation;
 mod restarts;
 mod sealing;
 mod seeds;
+mod selective_proposers;
 mod storage;
 mod timeouts;
 mod unavailable_views;

@@ -3,7 +3,8 @@
 use anyhow::Result;
 use curlew_protocol::Refusal;
 use curlew_protocol::message::{BatchBody, Message};
-use curlew_simulator::{Config, Operators, build_update};
+use curlew_simulator::{Config, Fault, Operators, build_update};
+use curlew_types::{NodeIndex, NodeSet};
 
 use crate::{COMMIT_TIMEOUT, SECOND, get_term, start_cluster};
 
@@ -53,8 +54,52 @@ fn limit_operator_that_submits_through_all_nodes() -> Result<()> {
     Ok(())
 }
 
+/// Returns how many of two requests, each worth 200 s of the rate, are decided within 10 s.
+/// The first gets the votes of the proposer and of the node that follows it by `voter_offset`.
+fn count_decided_requests_after_shifting_partition(voter_offset: NodeIndex) -> Result<usize> {
+    let (mut simulator, proposer) = start_cluster(Config {
+        operators: Operators {
+            max_updates_per_second: RATE,
+            ..Operators::default()
+        },
+        ..Config::new(4, 1)
+    })?;
+    let mut sign_request = |index| {
+        let updates = vec![build_update(index, 1, Some(1)); 200 * RATE as usize];
+        simulator.sign_updates_as(0, &updates)
+    };
+    let requests = [sign_request(0)?, sign_request(1)?];
+    let voter = (proposer + voter_offset) % 4;
+    let (nodes, voters) = (
+        simulator.get_all_processes(),
+        NodeSet::from_iter([proposer, voter]),
+    );
+    simulator.apply_fault(voters, Fault::Isolate)?;
+    simulator.submit_request(proposer, &requests[0]);
+    simulator.run_for(4 * SECOND)?;
+    simulator.apply_fault(NodeSet::from_node(proposer), Fault::Isolate)?;
+    simulator.apply_fault(nodes - NodeSet::from_node(proposer), Fault::Heal)?;
+    for _ in 0..200 {
+        ((nodes - voters).iter()).for_each(|node| simulator.submit_request(node, &requests[1]));
+        simulator.run_for(SECOND / 50)?;
+    }
+    let other_request = simulator.sign_updates_as(1, &[build_update(2, 1, None)])?;
+    let view = simulator.commit_request(voter, &other_request, COMMIT_TIMEOUT)?;
+    let decided = (requests.iter()).filter(|request| request.is_dominated_by(view.get_table()));
+    Ok(decided.count())
+}
+
+#[test]
+#[should_panic(expected = "C12 is violated")]
+fn limit_operator_whose_request_has_votes_of_earlier_term() {
+    let counts =
+        [1, 2, 3].map(|offset| count_decided_requests_after_shifting_partition(offset).unwrap());
+    assert!(!counts.contains(&0), "no request is decided: {counts:?}");
+    assert_eq!(counts, [1; 3], "C12 is violated");
+}
+
 /// Submits three requests, of which two fit, at the nodes that follow the proposer by `node_offsets`.
-fn check_max_entry_count(node_offsets: [curlew_types::NodeIndex; 3]) -> Result<()> {
+fn check_max_entry_count(node_offsets: [NodeIndex; 3]) -> Result<()> {
     let (mut simulator, proposer) = start_cluster(Config {
         operators: Operators {
             max_entry_count: 250,

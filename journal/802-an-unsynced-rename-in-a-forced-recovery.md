@@ -5,7 +5,7 @@ A power loss in between could undo the rename, and the next run deletes the file
 
 **Fix.** The directory is synced after the rename. It costs one `fsync`.
 
-**Test.** None: the coordinator's files are not on a simulated disk, so no test can lose their unsynced changes.
+**Test.** `sync_directory_after_rename_of_collected_table` sees through inotify that the directory is opened after the rename. It loses no power: the coordinator's files are not on a simulated disk.
 
 ## A suspect that cannot happen
 

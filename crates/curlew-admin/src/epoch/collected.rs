@@ -57,3 +57,42 @@ pub fn load_collected(
         )
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use std::mem::MaybeUninit;
+
+    use curlew_table::Table;
+    use curlew_types::Decided;
+    use curlew_types::genesis::{Spec, generate_cluster};
+    use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
+
+    use super::*;
+
+    /// inotify reports no `fsync`, but only `sync_directory` opens the directory.
+    #[test]
+    fn sync_directory_after_rename_of_collected_table() -> anyhow::Result<()> {
+        let cluster = generate_cluster(&Spec::new(4), &mut rand::rng())?.cluster;
+        let view = Decided::new_starting(&cluster, Table::default());
+        let collected = StartingTable::new(view, std::iter::empty());
+        let (directory, watcher) = (tempfile::tempdir()?, inotify::init(CreateFlags::NONBLOCK)?);
+        inotify::add_watch(
+            &watcher,
+            directory.path(),
+            WatchFlags::MOVED_TO | WatchFlags::OPEN,
+        )?;
+        store_collected(&directory.path().join("plan"), &cluster, &collected)?;
+
+        let (mut buffer, mut events) = ([MaybeUninit::uninit(); 4096], Vec::new());
+        let mut reader = inotify::Reader::new(watcher, &mut buffer);
+        while let Ok(event) = reader.next() {
+            events.push((event.events(), event.file_name().map(ToOwned::to_owned)));
+        }
+        let expected = [
+            (ReadFlags::MOVED_TO, Some(c"plan.collected".to_owned())),
+            (ReadFlags::OPEN | ReadFlags::ISDIR, None),
+        ];
+        assert!(events.ends_with(&expected), "events {events:?}");
+        Ok(())
+    }
+}

@@ -239,6 +239,21 @@ async fn let_host_add_route_through_covered_ipv6_gateway_before_pin_returns() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+#[should_panic(expected = "the kernel refuses the standby route")]
+async fn let_host_replace_standby_route_through_covered_ipv6_gateway() {
+    enter_namespace_or_panic("the kernel refuses the standby route");
+    let mut router = Router::new();
+    router.add_remote_nodes();
+    let command = "route replace default via fd01::1 metric 1500";
+    run_ip(command);
+    router.publish_routes(&["fd01::/120 discard"]);
+    let _relay = router.start_relay().await;
+    wait_for_kernel("fd01::2", "discard").await;
+    try_ip(command).expect("the kernel refuses the standby route");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
 async fn keep_catching_up_after_search_that_precedes_pins() {
     if !enter_namespace() {
         return;

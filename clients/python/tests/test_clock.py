@@ -34,6 +34,9 @@ class SimulatedSession:
     async def call_with_failover(self, call):
         return await call(self.connections[0])
 
+    def find_errors(self, _):
+        return {}
+
 
 @pytest.fixture
 def session(monkeypatch):

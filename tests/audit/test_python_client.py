@@ -382,10 +382,10 @@ async def test_discard_and_weighted_routes_are_committed_and_read(proxy):
     assert {prefix: table.get_entry(prefix).route for prefix in routes} == routes
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a call waits for every node")
 @run_in_event_loop
 async def test_call_leaves_ended_epoch_before_timeout_of_silent_node(proxy, deployment):
     async with Client(proxy.config, timeout_s=10) as client:
+        await retry_write(client.read_fresh_certificate)
         first_connections, known_epochs = client.connections, []
         await deployment.change_epoch(f"{97:064}", collects_tombstones=False)
 

@@ -156,16 +156,19 @@ class NodePool:
         timeout_s: float,
         excluded_nodes: Collection[int] = (),
         failover_delay_s: float = FAILOVER_DELAY_S,
+        wait_for_epoch_end: Callable[[], Coroutine[None, None, None]] | None = None,
     ) -> tuple[int, T]:
         """Returns the first node for which `call` returns, and the result. Later calls start there.
 
         Every exception is a failure of its node: a hostile reply can make the TLS, HTTP/2 and gRPC
-        libraries raise any type.
+        libraries raise any type. Once most nodes have failed, the others count as failed when
+        `wait_for_epoch_end` returns.
         """
         untried_nodes = [node for node in self._node_order if node not in excluded_nodes]
         preferred_node = self._node_order[0]
         pending_calls: dict[asyncio.Task[T], int] = {}
         errors: dict[int, Exception] = {}
+        epoch_waits: list[asyncio.Task[Any]] = []
         try:
             while untried_nodes or pending_calls:
                 # Doubling the number of silent nodes leaves a silent region in a few steps.
@@ -174,12 +177,15 @@ class NodePool:
                 for node in untried_nodes[: max(1, len(pending_calls), refusal_count)]:
                     untried_nodes.remove(node)
                     pending_calls[asyncio.create_task(self.call_node(node, call, timeout_s))] = node
+                has_failed_majority = not untried_nodes and len(errors) > len(pending_calls)
+                if wait_for_epoch_end and has_failed_majority and not epoch_waits:
+                    epoch_waits.append(asyncio.create_task(wait_for_epoch_end()))
                 finished_calls, _ = await asyncio.wait(
-                    pending_calls,
+                    [*pending_calls, *epoch_waits],
                     timeout=failover_delay_s if untried_nodes else None,
                     return_when=asyncio.FIRST_COMPLETED,
                 )
-                for task in finished_calls:
+                for task in finished_calls.difference(epoch_waits):
                     node = pending_calls.pop(task)
                     try:
                         result = task.result()
@@ -190,9 +196,13 @@ class NodePool:
                         self._node_order.remove(node)
                         self._node_order.insert(0, node)
                     return node, result
+                if finished_calls.intersection(epoch_waits):
+                    silence = TimeoutError("no answer before the end of the epoch")
+                    errors |= dict.fromkeys(pending_calls.values(), silence)
+                    break
             raise RequestError(errors)
         finally:
-            await cancel_tasks(pending_calls)
+            await cancel_tasks([*pending_calls, *epoch_waits])
 
     def has_nearer_node(self, node: int) -> bool:
         """Returns whether `node` is in another region, while calls start in the client's own."""

@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable, Collection
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 
 from curlew.certificate import Certificate, Height, read_unverified_height, verify_certificate
 from curlew.cluster import Cluster
@@ -12,7 +13,7 @@ from curlew.config import ClientConfig
 from curlew.connection import Connection
 from curlew.deadline import limit_timeout
 from curlew.encoding import T, VerificationError
-from curlew.pool import NodeCall, NodePool, RequestError, cancel_tasks
+from curlew.pool import FAILOVER_DELAY_S, NodeCall, NodePool, RequestError, cancel_tasks
 from curlew.state import StateDirectory, warn_of_storage_error
 from curlew.v1.epochs_pb2 import GetClusterFileRequest, GetClusterFileResponse
 from curlew.v1.views_pb2 import GetCertificateRequest, ViewHeight
@@ -120,7 +121,11 @@ class Session:
         while True:
             pool = self.pool
             try:
-                return (await pool.call_with_failover(call, self.timeout_s, excluded_nodes))[1]
+                wait_for_end = partial(self._wait_for_epoch_end, pool)
+                _, result = await pool.call_with_failover(
+                    call, self.timeout_s, excluded_nodes, wait_for_epoch_end=wait_for_end
+                )
+                return result
             except RequestError as error:
                 if self.pool is pool:
                     await self.poll_epoch()
@@ -130,6 +135,13 @@ class Session:
                     raise
             excluded_nodes = ()
             await asyncio.sleep(RETRY_INTERVAL_S)
+
+    async def _wait_for_epoch_end(self, pool: NodePool) -> None:
+        await asyncio.sleep(RETRY_INTERVAL_S)
+        while self.pool is pool:
+            await self.poll_epoch()
+            if self.pool is pool:
+                await asyncio.sleep(FAILOVER_DELAY_S)
 
     async def search_nodes(
         self,

@@ -707,7 +707,13 @@ def test_error_of_queued_write_names_silent_nodes(config, monkeypatch, silent_st
     assert [node_count for *_, node_count in failures] == [len(config.node_addresses)] * 5
 
 
-def test_write_beside_new_prefixes_of_full_table_returns_in_promised_time(config, monkeypatch):
+@pytest.mark.parametrize(
+    "earlier_batch_count",
+    [0, pytest.param(8, marks=pytest.mark.xfail(raises=pytest.fail.Exception, strict=True))],
+)
+def test_write_beside_new_prefixes_of_full_table_returns_in_promised_time(
+    config, monkeypatch, earlier_batch_count
+):
     selector, existing = SimulatedTimeSelector(), next(PREFIXES)
     monkeypatch.setattr(time, "monotonic", lambda: selector.time_s)
     monkeypatch.setattr(time, "monotonic_ns", lambda: int(selector.time_s * 1e9))
@@ -735,16 +741,24 @@ def test_write_beside_new_prefixes_of_full_table_returns_in_promised_time(config
 
     async def submit_writes():
         async with Client(config) as client:
-            prefixes = [existing, *itertools.islice(PREFIXES, 100)]
-            calls = (client.submit_change(prefix, ROUTE) for prefix in prefixes)
-            return await asyncio.gather(*calls, return_exceptions=True)
 
-    started_s = time.monotonic()
+            def submit_batch(*prefixes):
+                calls = (client.submit_change(prefix, ROUTE) for prefix in prefixes)
+                return asyncio.gather(*calls, return_exceptions=True)
+
+            for _ in range(earlier_batch_count):
+                submit_batch(next(PREFIXES), next(PREFIXES))
+                await asyncio.sleep(0.01)
+            started_s = time.monotonic()
+            results = await submit_batch(existing, *itertools.islice(PREFIXES, 100))
+            return time.monotonic() - started_s, *results
+
     with closing(asyncio.SelectorEventLoop(selector)) as loop:
-        result, *errors = loop.run_until_complete(submit_writes())
+        duration_s, result, *errors = loop.run_until_complete(submit_writes())
     assert result.outcome == "applied"
     assert {error.count_refusals() for error in errors} == {len(config.node_addresses)}
-    assert time.monotonic() - started_s < 2
+    if duration_s >= 2:
+        pytest.fail(f"duration_s is {duration_s}, expected less than 2")
 
 
 def test_small_write_meets_its_deadline_beside_later_bulk_calls(config, monkeypatch):

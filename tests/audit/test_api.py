@@ -132,7 +132,7 @@ def test_node_refuses_signed_malformed_request(runner, client, update_count, upd
     [
         ({"cluster_id": bytes(32)}, "PERMISSION_DENIED"),
         ({"epoch": 0}, "FAILED_PRECONDITION"),
-        ({"epoch": 2}, "FAILED_PRECONDITION"),
+        ({"epoch": 2}, "UNAVAILABLE"),
     ],
 )
 def test_node_refuses_other_cluster_or_epoch(runner, client, cluster_fields, expected_status):

@@ -353,7 +353,7 @@ fn read_file(directory: &Path, cluster_id: Hash, epoch: u64) -> Option<ClusterFi
         .find(|file| file.cluster_id == cluster_id)
 }
 
-fn get_oldest_file(cluster: &Cluster) -> &ClusterFile {
+pub(crate) fn get_oldest_file(cluster: &Cluster) -> &ClusterFile {
     cluster.iter_epochs().last().unwrap_or(cluster).get_file()
 }
 

@@ -8,6 +8,9 @@ use curlew_types::{Certificate, Cluster, Header, WireCertificate, verify_certifi
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 
+use super::failure::{FailureKind, NodeFailure};
+use crate::chain::get_oldest_file;
+
 /// Most headers that the cache holds: about 5 s of views at a 20 ms tick.
 const MAX_CACHED_HEADER_COUNT: usize = 256;
 
@@ -24,7 +27,13 @@ impl CertificateCache {
         &self,
         wire: WireCertificate,
         cluster: &Arc<Cluster>,
-    ) -> curlew_types::Result<Certificate> {
+    ) -> Result<Certificate, NodeFailure> {
+        // An honest server that has missed an epoch change sends such a certificate.
+        let (epoch, oldest_epoch) = (wire.header.height.epoch, get_oldest_file(cluster).epoch);
+        if epoch < oldest_epoch {
+            let message = format!("its view is of epoch {epoch}, expected at least {oldest_epoch}");
+            return Err(NodeFailure::new(FailureKind::Unavailable, message));
+        }
         let cell = self.get_cell(wire.header);
         let verify = || {
             let cluster = Arc::clone(cluster);
@@ -34,7 +43,8 @@ impl CertificateCache {
             })
         };
         // Concurrent callers wait for one verification. If it fails, the next verifies its own bytes.
-        cell.get_or_try_init(verify).await.cloned()
+        let result = cell.get_or_try_init(verify).await;
+        result.cloned().map_err(NodeFailure::from_invalid_response)
     }
 
     fn get_cell(&self, header: Header) -> Arc<OnceCell<Certificate>> {

@@ -127,9 +127,7 @@ impl Client {
                             node,
                         });
                     }
-                    Err(error) => {
-                        failures.add_failure(node, NodeFailure::from_invalid_response(error))
-                    }
+                    Err(failure) => failures.add_failure(node, failure),
                 }
             }
             calls.push(start_call(node, POLL_INTERVAL, fresh_height));

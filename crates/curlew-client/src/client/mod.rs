@@ -229,7 +229,10 @@ impl Client {
         self.get_newest()
             .decode_certificate(node, bytes)
             .await
-            .map_err(|failure| Error::VerificationFailed(failure.message))
+            .map_err(|failure| match failure.kind {
+                FailureKind::InvalidResponse => Error::VerificationFailed(failure.message),
+                _ => Error::Unavailable(failure.message),
+            })
     }
 
     async fn decode_certificate(
@@ -252,7 +255,6 @@ impl Client {
             .certificates
             .verify_certificate(wire, &cluster)
             .await
-            .map_err(NodeFailure::from_invalid_response)
     }
 
     /// Verifies `certificate` while `verify_proof` checks `proof` against its header. `verify_proof`

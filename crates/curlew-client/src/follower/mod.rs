@@ -118,12 +118,10 @@ impl FollowerConfig {
     }
 
     async fn verify_certificate(&self, wire: WireCertificate) -> Result<Certificate, NodeFailure> {
-        let result = self
-            .connector
+        self.connector
             .certificates
             .verify_certificate(wire, &self.connector.get_chain().get_newest())
-            .await;
-        result.map_err(NodeFailure::from_invalid_response)
+            .await
     }
 }
 

@@ -1,5 +1,6 @@
 //! The client against mock nodes that refuse, lie or stay silent.
 
+mod earlier_epochs;
 mod epoch_starts;
 mod fresh;
 mod mock;

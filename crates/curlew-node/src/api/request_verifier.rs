@@ -14,7 +14,9 @@ pub(super) type Refusals = Vec<(Waiter, Arc<Status>)>;
 fn convert_request_error(error: curlew_types::Error) -> Arc<Status> {
     use curlew_types::Error::{Expired, FutureEpoch};
     let code = match error {
-        FutureEpoch { .. } | Expired { .. } => Code::FailedPrecondition,
+        // This node may be behind, while a quorum decides the request in its epoch.
+        FutureEpoch { .. } => Code::Unavailable,
+        Expired { .. } => Code::FailedPrecondition,
         _ if error.is_unauthorized() => Code::PermissionDenied,
         _ => Code::InvalidArgument,
     };

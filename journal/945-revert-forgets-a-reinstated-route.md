@@ -8,6 +8,6 @@
 | Operator 2 writes B and C again, and another narrow revert follows | The list got the route before the last run, which was B | Each run keeps the listed route |
 | A repair, and a forced recovery to the restored B | The rollback cleared the list | The planner remembers each reinstating entry |
 
-In the first case the command still writes B, since another operator may have chosen it, but names A and exits with 8.
+In the first case the command keeps A, and still exits with 8, since another operator may have chosen B. A first fix wrote B and only named A.
 
-**Tests.** `name_reinstated_route_that_the_plan_restores`, `name_original_route_after_second_reinstatement`, `name_reinstated_route_to_which_a_recovery_has_returned`.
+**Tests.** `keep_original_route_that_selected_operator_has_written_again`, `name_original_route_after_second_reinstatement`, `name_reinstated_route_to_which_a_recovery_has_returned`.

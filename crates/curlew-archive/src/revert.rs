@@ -136,12 +136,17 @@ impl Archive {
         let is_difference =
             |(prefix, route): &RouteChange| get_route(current.get_table(), prefix) != *route;
         let unclaimed_routes = planner.withdraw_unclaimed_routes(current.get_table());
+        planner.reinstated_routes.retain(|prefix, route| {
+            let current_route = get_route(current.get_table(), prefix);
+            let is_listed = planner.routes.get(prefix).unwrap_or(&current_route) != route;
+            if current_route == *route {
+                // The route of a selected change must not replace the one before those changes.
+                planner.routes.remove(prefix);
+            }
+            is_listed
+        });
         (planner.imported_prefixes).retain(|prefix| planner.routes.contains_key(prefix));
         coverage.gaps.retain(|gap| gap.end >= since);
-        planner.reinstated_routes.retain(|prefix, route| {
-            let planned_route = planner.routes.get(prefix).cloned();
-            planned_route.unwrap_or_else(|| get_route(current.get_table(), prefix)) != *route
-        });
         Ok(RevertPlan {
             uncertain_prefixes: planner.list_uncertain_prefixes(current.get_table()),
             routes: planner.routes.into_iter().filter(is_difference).collect(),

@@ -675,11 +675,11 @@ fn plan_after_reinstatement(continue_history: impl Fn(&mut Fixture)) -> [Vec<Opt
 }
 
 #[test]
-fn name_reinstated_route_that_the_plan_restores() {
+fn keep_original_route_that_selected_operator_has_written_again() {
     let metrics = plan_after_reinstatement(|fixture| {
         fixture.archive_view(5, &[(2, 0, Some(10))]);
     });
-    assert_eq!(metrics, [vec![Some(66)], vec![Some(10)]]);
+    assert_eq!(metrics, [vec![], vec![Some(10)]]);
 }
 
 #[test]

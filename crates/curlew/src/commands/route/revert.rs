@@ -79,7 +79,7 @@ pub async fn revert_changes(
     }
     if !plan.reinstated_routes.is_empty() {
         output::print_notice(format!(
-            "warning: a later revert, drain or recovery has given {} the route of a selected change, which stays; \
+            "warning: a later revert, drain or recovery has given {} the route of a selected change; \
              `reinstated_routes` of the --json output lists the routes before those changes",
             format_prefixes(&Vec::from_iter(plan.reinstated_routes.keys().copied()))
         ));

@@ -11,4 +11,4 @@ The tester saw that refusal once, from a node with an empty disk. Our script wit
 
 **Cost.** A request whose epoch is wrong is retried until its timeout. The message still names both epochs.
 
-**Tests.** `report_nodes_of_unknown_earlier_epoch_as_unavailable`, and the changed case of `test_node_refuses_other_cluster_or_epoch`.
+**Tests.** `report_nodes_of_unknown_earlier_epoch_as_unavailable`, and `test_node_is_unavailable_for_request_of_later_epoch`, which replaces a case that expected the old status.

@@ -98,9 +98,10 @@ def test_connection_refuses_the_key_of_another_node(runner, client):
         runner.run(fetch_status())
 
 
-def fetch_refusal(runner, client, request_bytes):
+def fetch_refusal(runner, client, request_bytes, expected_text=""):
     with pytest.raises(GRPCError) as refusal:
         runner.run(client.connections[0].submit(SubmitRequest(request=request_bytes)))
+    assert expected_text in refusal.value.message
     return refusal.value.status.name
 
 
@@ -132,10 +133,16 @@ def test_node_refuses_signed_malformed_request(runner, client, update_count, upd
     [
         ({"cluster_id": bytes(32)}, "PERMISSION_DENIED"),
         ({"epoch": 0}, "FAILED_PRECONDITION"),
-        ({"epoch": 2}, "UNAVAILABLE"),
     ],
 )
 def test_node_refuses_other_cluster_or_epoch(runner, client, cluster_fields, expected_status):
     cluster = replace(client.config.cluster, **cluster_fields)
     request = client.config.operator_key.sign_request(cluster, [Update(PREFIX, 2**63, ROUTE)])
     assert fetch_refusal(runner, client, request.encode()) == expected_status
+
+
+def test_node_is_unavailable_for_request_of_later_epoch(runner, client):
+    cluster = replace(client.config.cluster, epoch=2)
+    request = client.config.operator_key.sign_request(cluster, [Update(PREFIX, 2**63, ROUTE)])
+    expected_text = "expected at most the cluster's epoch"
+    assert fetch_refusal(runner, client, request.encode(), expected_text) == "UNAVAILABLE"

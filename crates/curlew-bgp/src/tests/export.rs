@@ -11,7 +11,7 @@ use super::{
     build_changes, build_entry, build_parameters, build_route, build_table, decode_frame,
     parse_prefix,
 };
-use crate::attributes::BLACKHOLE;
+use crate::attributes::{NO_ADVERTISE, NO_EXPORT};
 use crate::claims::{Claim, Claims};
 use crate::codec::MessageCodec;
 use crate::decode::FilterReason;
@@ -33,8 +33,15 @@ fn encode_frame(message: BgpMessage) -> BytesMut {
     frame
 }
 
-/// Returns the changes that a peer would read from `messages` if it ignored all communities but BLACKHOLE.
+/// Returns the changes that a peer would read from `messages` if it ignored the export community and NO_EXPORT.
 fn receive_changes(messages: Vec<BgpMessage>) -> Vec<RouteChange> {
+    receive_changes_ignoring(messages, &[Community::new(NO_EXPORT)])
+}
+
+fn receive_changes_ignoring(
+    messages: Vec<BgpMessage>,
+    communities: &[Community],
+) -> Vec<RouteChange> {
     let mut parameters = build_parameters(65002);
     parameters.config.accept_blackhole = true;
     let receive_message = |message| {
@@ -43,9 +50,7 @@ fn receive_changes(messages: Vec<BgpMessage>) -> Vec<RouteChange> {
         };
         let mut attributes = update.path_attributes().to_vec();
         attributes.retain(|attribute| match attribute.value() {
-            PathAttributeValue::Communities(value) => {
-                value.communities().contains(&Community::new(BLACKHOLE))
-            }
+            PathAttributeValue::Communities(value) => value.communities() != communities,
             value => !matches!(value, PathAttributeValue::LargeCommunities(_)),
         });
         let update = BgpUpdateMessage::new(
@@ -176,7 +181,7 @@ fn export_fragments_again_after_change_of_split_route() {
         let table = build_table(version, &build_changes(&[("198.51.100.0/31", next_hop)]));
         let messages = exporter.build_updates(table, &mut claims, Some(addresses.clone()), false);
         assert_eq!(
-            receive_changes(messages),
+            receive_changes_ignoring(messages, &[NO_EXPORT, NO_ADVERTISE].map(Community::new)),
             build_changes(&[("198.51.100.0/32", next_hop)])
         );
     }

@@ -396,12 +396,13 @@ async fn keep_endpoint_of_absent_encapsulating_route_while_its_link_exists() {
 #[should_panic(expected = "the tunnel has no path")]
 async fn keep_path_to_tunnel_endpoint_that_link_does_not_name() {
     enter_namespace_or_panic("the tunnel has no path");
-    // As with a userspace tunnel, only the program that reads `inner` would know the endpoint.
-    check_path_to_tunnel_endpoint(&[
-        "link add overlay up type veth peer name inner",
-        "link set inner up",
-    ])
-    .await;
+    run_ip("link add overlay up type vxlan id 7 dstport 4789");
+    let arguments = "fdb append 00:00:00:00:00:00 dev overlay dst 203.0.113.9".split(' ');
+    let status = std::process::Command::new("bridge")
+        .args(arguments)
+        .status();
+    assert!(status.unwrap().success());
+    check_path_to_tunnel_endpoint(&[]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -451,7 +451,6 @@ fn finish_interrupted_change_through_node_addresses() {
     let change = deployment.install_interrupting_signer();
     deployment.expect_error(1, &change, "--signer");
     std::fs::remove_file(deployment.get_path("interrupt")).unwrap();
-    let output = deployment.run_once(&change);
-    assert!(output.status.success(), "{output:?}");
+    deployment.run_json(&change);
     deployment.add_route("192.0.2.1", "--config noc.toml");
 }

@@ -1,4 +1,4 @@
-# Leads on epoch changes that needed no fix
+# Leads on epoch changes without a fix
 
 The admin fixer (a model) tried these leads of earlier testers (models) on four real nodes, on an overloaded machine.
 
@@ -8,5 +8,4 @@ The admin fixer (a model) tried these leads of earlier testers (models) on four 
 | One hung node stops the Rust client's writes for 5.5 s in an epoch change | `route add` and `route stream`, with a node suspended before or during the change, also a replaced one | At most 1.5 s, or 2.7 s if the writer's and the coordinator's own node hangs just before the seal. For Python, see 934. |
 | The test of 843 passes without its fix | The test, with the early check of the signatures removed | It fails. |
 
-**Not explained.** One node was suspended through the seal, and resumed as another hung. The next write then took 2.4 to 2.9 s in eight runs, at a load average of 158 on 8 cores, and 2.4 to 2.8 s in three at about 40. No test covers it.
-A member that lacks the starting table asks one peer for its first chunk, and waits 2 s for a hung peer's handshake, or 5 s for its answer.
+One of these runs showed an open bug: see 936.

@@ -6,7 +6,7 @@ use anyhow::Result;
 use curlew_protocol::message::Message;
 use curlew_protocol::tuning::SILENCE_TIMEOUT;
 use curlew_protocol::{Refusal, Role, catch_up};
-use curlew_simulator::{Config, DiskFault, Fault, Simulator, build_update};
+use curlew_simulator::{Config, DiskFault, EpochChange, Fault, Simulator, build_update};
 use curlew_types::{NodeIndex, NodeSet};
 
 use crate::{
@@ -236,14 +236,48 @@ fn keep_latency_promise_after_restart_without_one_node() {
     let nodes = select_others::<3>(&simulator, proposer);
     (simulator.apply_fault(simulator.get_all_processes(), Fault::PowerLoss)).unwrap();
     (simulator.apply_fault(NodeSet::from_iter(nodes), Fault::Start)).unwrap();
+    check_latency_once_quorum_connects(&mut simulator, nodes[0]);
+}
+
+/// Commits an update as soon as `node` reaches three of four nodes.
+fn check_latency_once_quorum_connects(simulator: &mut Simulator, node: NodeIndex) {
     let is_connected = |simulator: &Simulator| {
-        (simulator.get_status(nodes[0])).is_some_and(|status| status.reachable.len() == 3)
+        (simulator.get_status(node)).is_some_and(|status| status.reachable.len() == 3)
     };
     simulator.wait_until(TIMEOUT, is_connected).unwrap();
     let connected_at = simulator.get_time();
-    commit_update(&mut simulator, nodes[0], 2 * COMMIT_TIMEOUT).unwrap();
+    commit_update(simulator, node, 2 * COMMIT_TIMEOUT).unwrap();
     let latency = simulator.get_time() - connected_at;
     assert!(latency <= COMMIT_TIMEOUT, "P5 is violated: {latency:?}");
+}
+
+/// Node 3 misses the seal and the starting table, and enters the next epoch as node 2 fails.
+fn check_latency_with_node_that_missed_seal(is_named: bool) {
+    let (mut simulator, _) = start_cluster(Config::new(4, 1)).unwrap();
+    (0..3).for_each(|node| simulator.send_seal(node));
+    simulator.run_for(SECOND).unwrap();
+    let change = EpochChange {
+        holders: (0..3).collect(),
+        ..EpochChange::default()
+    };
+    simulator.change_epoch(change).unwrap();
+    if !is_named {
+        (simulator.apply_fault(NodeSet::from_node(3), Fault::Kill)).unwrap();
+    }
+    (simulator.apply_fault(NodeSet::from_iter([0, 1, 3]), Fault::Start)).unwrap();
+    check_latency_once_quorum_connects(&mut simulator, 0);
+}
+
+#[test]
+fn keep_latency_promise_when_quorum_needs_node_that_missed_seal() {
+    check_latency_with_node_that_missed_seal(true);
+}
+
+/// An open bug: the cluster file does not name the process of node 3, which waits for a cold start.
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn keep_latency_promise_when_quorum_needs_node_that_missed_plan() {
+    check_latency_with_node_that_missed_seal(false);
 }
 
 /// Restarts `nodes`, and drops their boot requests, so that they stay at the fence.

@@ -17,6 +17,7 @@ use tonic::Status;
 
 use super::admission_delay::AdmissionDelay;
 use super::admitted_requests::{AdmittedRequests, Candidate, REPLY_TIMEOUT};
+use super::receipt_delay::ReceiptDelay;
 use super::request_queue::{RequestQueue, Submission};
 use super::request_verifier::{Refusals, decode_submission, verify_candidates};
 use super::responses::{Waiter, queue_receipt, send_receipts, send_refusals};
@@ -37,6 +38,7 @@ pub(super) struct Ingress {
     shared: Arc<Shared>,
     queue: RequestQueue,
     delay: Mutex<AdmissionDelay>,
+    receipt_delay: Mutex<ReceiptDelay>,
     admitted: Mutex<AdmittedRequests>,
     /// A copy of the credit in `admitted`.
     credit: AtomicUsize,
@@ -49,11 +51,12 @@ impl Ingress {
     pub fn start(shared: Arc<Shared>) -> Result<Arc<Self>, Error> {
         let admitted = AdmittedRequests::new(shared.cluster.get_node_count());
         let was_down = (shared.get_status().protocol.view.as_ref())
-            .is_some_and(|view| shared.get_view_age(view) >= MIN_DOWNTIME);
+            .is_some_and(|view| is_view_old(&shared, view));
         let ingress = Arc::new(Self {
             shared,
             queue: RequestQueue::default(),
             delay: Mutex::new(AdmissionDelay::new(was_down, Instant::now())),
+            receipt_delay: Mutex::new(ReceiptDelay::new(Instant::now())),
             credit: admitted.get_credit().into(),
             admitted: Mutex::new(admitted),
             draining: CancellationToken::new(),
@@ -137,6 +140,27 @@ impl Ingress {
         })
     }
 
+    /// Updates both delays, and returns whether the receipts of new views are held.
+    fn poll_delays(&self) -> bool {
+        self.delay.lock().poll(Instant::now());
+        let mut receipt_delay = self.receipt_delay.lock();
+        let status = &self.shared.get_status().protocol;
+        let is_cut_off = status.reachable.len() < self.shared.cluster.get_quorum()
+            && (status.view.as_ref()).is_some_and(|view| is_view_old(&self.shared, view));
+        receipt_delay.poll(Instant::now(), is_cut_off)
+    }
+
+    /// Returns `view` once the receipt delay has ended, unless the epoch ends first.
+    fn wait_for_receipt_delay(&self, view: View) -> Result<View, Refusal> {
+        while self.poll_delays() {
+            std::thread::sleep(DELTA / 10);
+            if self.stopped.is_cancelled() {
+                return Err(Refusal::Unavailable("this node has left the epoch".into()));
+            }
+        }
+        Ok(view)
+    }
+
     fn measure_view_age(&self) -> Duration {
         (self.shared.publisher.get_publication_age()).unwrap_or(Duration::MAX)
     }
@@ -174,6 +198,8 @@ impl Ingress {
 
     fn process_batch(&self, batch: Vec<Submission>) {
         let (view, outage) = (self.shared.publisher.get_view(), self.find_outage());
+        // During the receipt delay, a decided request is admitted, and so waits like any other.
+        let view = view.filter(|view| !self.poll_delays() || is_view_old(&self.shared, view));
         let is_decided = |request: &WireRequest| {
             view.as_ref()
                 .is_some_and(|view| request.is_dominated_by(view.get_table()))
@@ -256,12 +282,13 @@ impl Ingress {
 
     fn process_replies(&self, runtime: &Handle) {
         while !self.stopped.is_cancelled() {
-            self.delay.lock().poll(Instant::now());
+            self.poll_delays();
             let deadline = Instant::now() + DELTA;
             while Instant::now() < deadline
                 && let Some((request_ids, result)) =
                     self.shared.pending_replies.receive_reply(deadline)
             {
+                let result = result.and_then(|view| self.wait_for_receipt_delay(view));
                 self.answer_requests(&request_ids, result, runtime);
             }
             let load = self.shared.get_status().protocol.load;
@@ -304,6 +331,11 @@ impl Ingress {
             }
         }
     }
+}
+
+/// Returns whether a forced recovery may have run since `view`.
+fn is_view_old(shared: &Shared, view: &View) -> bool {
+    shared.get_view_age(view) >= MIN_DOWNTIME
 }
 
 fn is_large((_, request): &mut (Waiter, WireRequest)) -> bool {

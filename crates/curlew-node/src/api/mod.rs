@@ -6,6 +6,7 @@ mod epochs;
 mod ingress;
 mod monitor;
 mod pending_replies;
+mod receipt_delay;
 mod request_queue;
 mod request_verifier;
 mod responses;

@@ -237,9 +237,13 @@ fn check_refusal_of_tls_mismatch(mut deployment: Deployment, expected_reason: &s
     deployment.start_node(0);
     deployment.wait_for_route(0, "192.0.2.1");
     let change = format!("{CHANGE_EPOCH} --key bob.key --force");
-    for expected in [r#"sealed no node: node "node-0" runs"#, expected_reason] {
-        deployment.expect_error(4, &change, expected);
-    }
+    // A transient error has the same exit code, and another message.
+    wait_until(|| {
+        let output = deployment.expect_exit_code(4, &change);
+        let message = output["message"].as_str().unwrap();
+        message.contains(r#"sealed no node: node "node-0" runs"#)
+            && message.contains(expected_reason)
+    });
 
     deployment.edit_file("node-0.toml", "epoch-1.toml", "cluster.toml");
     deployment.restart_nodes(0..1);
@@ -409,24 +413,21 @@ fn issue_no_receipt_in_first_second_after_long_downtime() {
     assert!(delay >= Duration::from_secs(1), "a receipt after {delay:?}");
 }
 
-/// An open bug: host 0 runs on without a quorum, as behind a cut, and so delays no request.
+/// Host 0 runs on without a quorum, as behind a cut.
 #[test]
-#[should_panic(expected = "a receipt within 1 s")]
 fn issue_no_receipt_in_first_second_after_long_cut() {
     let deployment = Deployment::start_with_backup();
     let write = "route add 192.0.2.2/32 --next-hop 198.51.100.1 --node 0 --config noc.toml";
-    for metric in 0..20 {
-        (2..4).for_each(|host| deployment.send_signal(host, Signal::SIGSTOP));
-        std::thread::sleep(Duration::from_secs(7));
-        let healed_at = Instant::now();
-        (2..4).for_each(|host| deployment.send_signal(host, Signal::SIGCONT));
-        deployment.run_json(&format!("{write} --metric {metric}"));
-        let delay = healed_at.elapsed();
-        assert!(
-            delay >= Duration::from_secs(1),
-            "a receipt within 1 s: {delay:?}"
-        );
-    }
+    (2..4).for_each(|host| deployment.send_signal(host, Signal::SIGSTOP));
+    wait_until(|| {
+        let status = deployment.fetch_json(0, "/v1/status");
+        status["quorum_margin"] == -1 && status["age_ms"].as_u64() > Some(7000)
+    });
+    let healed_at = Instant::now();
+    (2..4).for_each(|host| deployment.send_signal(host, Signal::SIGCONT));
+    deployment.run_json(write);
+    let delay = healed_at.elapsed();
+    assert!(delay >= Duration::from_secs(1), "a receipt after {delay:?}");
 }
 
 /// An open bug: these nodes cannot tell their removal from a power loss during a partition.

@@ -139,7 +139,11 @@ impl Archive {
         planner.reinstated_routes.retain(|prefix, route| {
             let current_route = get_route(current.get_table(), prefix);
             let is_listed = planner.routes.get(prefix).unwrap_or(&current_route) != route;
-            if current_route == *route {
+            let run = planner.runs.get(prefix).and_then(|runs| runs.last());
+            let restores_undo = run.is_some_and(|run| {
+                (planner.reinstating_undos).contains(&(*prefix, run.base.clone()))
+            });
+            if current_route == *route && restores_undo {
                 // The route of a selected change must not replace the one before those changes.
                 planner.routes.remove(prefix);
             }
@@ -175,6 +179,8 @@ struct Planner<'a> {
     reinstated_routes: BTreeMap<Prefix, Option<Route>>,
     /// Each entry that has put its prefix into `reinstated_routes`, with that value. A rollback may return to it.
     reinstatements: BTreeMap<(Prefix, Option<Entry>), Option<Route>>,
+    /// Those of them that have changed the route. The others may be another operator's choice of it.
+    reinstating_undos: BTreeSet<(Prefix, Option<Entry>)>,
     imported_prefixes: BTreeSet<Prefix>,
     /// The prefixes that may have had no entry at some time since their route in `routes`.
     collected_prefixes: BTreeSet<Prefix>,
@@ -209,6 +215,7 @@ impl<'a> Planner<'a> {
             run_indexes: HashMap::new(),
             reinstated_routes: BTreeMap::new(),
             reinstatements: BTreeMap::new(),
+            reinstating_undos: BTreeSet::new(),
             previous: None,
             initial_table: None,
             routes: BTreeMap::new(),
@@ -300,6 +307,9 @@ impl<'a> Planner<'a> {
                 let route = self.runs[&prefix][index].original_route.clone();
                 self.routes.remove(&prefix);
                 self.overwritten_prefixes.remove(&prefix);
+                if get_route(table, &prefix) != previous_route {
+                    self.reinstating_undos.insert((prefix, entry.clone()));
+                }
                 self.reinstatements.insert((prefix, entry), route.clone());
                 self.reinstated_routes.insert(prefix, route);
                 is_used = true;

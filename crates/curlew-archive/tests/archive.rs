@@ -683,6 +683,19 @@ fn keep_original_route_that_selected_operator_has_written_again() {
 }
 
 #[test]
+fn restore_selected_route_that_another_operator_has_taken_over() {
+    let mut fixture = Fixture::new();
+    let changes = [(1, None), (2, Some(66)), (1, Some(66)), (2, None)];
+    for (time_s, (operator_id, metric)) in (1..).zip(changes) {
+        fixture.archive_view(time_s, &[(operator_id, 0, metric)]);
+    }
+    let current = fixture.archive_view(5, &[]);
+    let plan = fixture.plan_revert((2, None), Some(2), &current).unwrap();
+    let metrics = (plan.routes.iter()).map(|(_, route)| route.as_ref().map(Route::get_metric));
+    assert_eq!(Vec::from_iter(metrics), [Some(66)]);
+}
+
+#[test]
 fn name_original_route_after_second_reinstatement() {
     let metrics = plan_after_reinstatement(|fixture| {
         for (time_s, operator_id, metric) in [(5, 2, 66), (5, 2, 67), (6, 1, 66)] {

@@ -8,6 +8,6 @@
 
 **Format.** The roles follow the earlier fields, so an earlier file opens whole. Release `26ff5a0` has no such file, and ignores it. A build between the two refuses the longer record.
 
-**Cost.** An earlier file cannot tell a former source from a former gateway. Such an address counts as a gateway until the relay needs it again, since a relay that is cut off for good is worse.
+**Cost.** An earlier file cannot tell a former source from a former gateway. Such an address counts as a gateway until the relay needs it again, since a relay that is cut off for good is worse. So a former source in such a file keeps its pin, as the reviewer (a model) showed: only unreleased builds wrote those files.
 
 **Tests.** `remove_pin_of_former_ipv6_source_on_link`, `keep_pin_of_former_ipv6_gateway_that_was_also_source`, `restore_pins_from_file_without_roles`.

@@ -4,10 +4,8 @@
 
 **Cause.** While the own route was absent, the gateway withheld only discard routes.
 
-**Fix.** An export counts as a discard route if a protected address that it covers matches an `unreachable` route, and its next hop does not resolve. That takes a route with a carrier that is neither a default route nor an export.
-The mark lasts until the address or the next hop has a route, so the export does not flap. Once the default route shows, the export is split around the nodes as usual.
-
-Either condition alone would withhold working routes. The `unreachable` route may be the router's own, and a daemon may resolve a next hop through a route that the kernel lacks.
+**Fix.** An export counts as a discard route while it is `unreachable` in the kernel and hides a forwarding route to a protected address. Once the default route shows, the export is split around the nodes as usual.
+The first fix guessed whether the next hop resolves, and caused the regressions of entry 958.
 
 **Cost.** The gateway is cut off until its next lookup, for up to 1 s.
 

@@ -4,6 +4,6 @@
 
 **Cause.** The router's own route was gone, and an exported backup had taken over. An epoch added a node in that prefix. With no earlier route for its address, the gateway withheld every covering export, and so lost all nodes.
 
-**Fix.** If another protected address has exactly that prefix as its known route, the new address shares it. Any other export that covers a new node is still withheld.
+**Fix.** If another protected address has exactly that prefix as its known route, the new address shares it. Entry 970 extends that to less specific known routes.
 
 **Test.** `keep_export_that_is_only_path_after_addition_of_node`.

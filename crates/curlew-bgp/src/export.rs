@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::net::IpAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use curlew_client::follower::list_covering_prefixes;
 use curlew_table::{Prefix, Route, Table};
 use netgauze_bgp_pkt::BgpMessage;
 use tokio::sync::{Notify, mpsc};
@@ -17,13 +18,15 @@ use crate::claims::Claims;
 use crate::encode::{MAX_UPDATE_PREFIX_COUNT, Path, encode_end_of_rib, encode_update, select_path};
 use crate::handshake::Parameters;
 use crate::host_route::{
-    can_resolve_next_hop, find_host_route, has_unreachable_route, list_host_addresses,
+    find_host_route, has_unreachable_route, list_covering_routes, list_host_addresses,
 };
 use crate::protection::{Exclusions, ProtectedAddresses};
 use crate::state::SharedState;
 
 /// Interval at which the host's routes to the nodes are looked up.
 const HOST_LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
+/// The interval between dumps of the host's routes, which may be a full table, in durations of a dump.
+const ROUTE_DUMP_INTERVAL_FACTOR: u32 = 10;
 
 /// The Adj-RIB-Out of one session.
 pub struct Exporter {
@@ -38,6 +41,7 @@ pub struct Exporter {
     router_addresses: BTreeSet<IpAddr>,
     /// The prefixes with a next hop that has entered or left `router_addresses`.
     changed_prefixes: Vec<Prefix>,
+    next_route_dump_time: Option<Instant>,
 }
 
 impl Exporter {
@@ -51,6 +55,7 @@ impl Exporter {
             has_built_updates: false,
             router_addresses: BTreeSet::new(),
             changed_prefixes: Vec::new(),
+            next_route_dump_time: None,
         }
     }
 
@@ -80,7 +85,7 @@ impl Exporter {
 
     /// An address without a known route gets the strictest protection.
     fn find_protected_addresses(
-        &self,
+        &mut self,
         nodes: &BTreeSet<IpAddr>,
         state: &SharedState,
     ) -> ProtectedAddresses {
@@ -101,24 +106,30 @@ impl Exporter {
                 is_earlier_export || self.sent_paths.contains_key(prefix)
             })
         });
-        addresses.mark_unresolved_exports(
-            &self.protected_addresses,
-            has_unreachable_route,
-            |prefix| {
-                let route = find_exported_route(&table, &state.claims.lock(), prefix);
-                let path = route.and_then(|route| select_path(prefix, &route, &self.parameters));
-                path.is_some_and(|path| {
-                    !can_resolve_next_hop(path.next_hop, |other| {
-                        self.sent_paths.contains_key(other)
-                    })
-                })
-            },
-        );
         if let Err(error) = known_routes.finish_round() {
             tracing::error!(%error, "cannot store the host's routes to the nodes");
             state.monitor.metrics.storage_errors.inc();
         }
+        drop(known_routes);
+        self.find_unresolved_exports(&mut addresses);
         addresses
+    }
+
+    fn find_unresolved_exports(&mut self, addresses: &mut ProtectedAddresses) {
+        let is_exported = |prefix: &Prefix| self.sent_paths.contains_key(prefix);
+        let unreachable = Vec::from_iter(addresses.iter_absent_addresses().filter(|&address| {
+            list_covering_prefixes(address).any(|prefix| is_exported(&prefix))
+                && has_unreachable_route(address)
+        }));
+        let start = Instant::now();
+        if unreachable.is_empty() || self.next_route_dump_time.is_some_and(|time| start < time) {
+            return;
+        }
+        match list_covering_routes(&unreachable) {
+            Ok(routes) => addresses.mark_unresolved_exports(&unreachable, routes, is_exported),
+            Err(error) => tracing::warn!(%error, "cannot read the host's routes"),
+        }
+        self.next_route_dump_time = Some(start + start.elapsed() * ROUTE_DUMP_INTERVAL_FACTOR);
     }
 
     /// Returns the messages that bring the peer to `table`, announcements before withdrawals.

@@ -74,15 +74,75 @@ pub fn has_unreachable_route(address: IpAddr) -> bool {
     find_source_address(address).is_err_and(|error| error.kind() == io::ErrorKind::HostUnreachable)
 }
 
-/// Whether the host has a route through which a routing daemon is likely to resolve `next_hop`.
-/// A daemon may not know the default route, and BIRD resolves nothing through an export.
-pub fn can_resolve_next_hop(next_hop: IpAddr, is_exported: impl Fn(&Prefix) -> bool) -> bool {
-    let Ok(Some((message, _))) = request_route(next_hop) else {
-        return false;
+/// A route of any of the kernel's tables.
+pub struct TableRoute {
+    pub table: u32,
+    pub prefix: Prefix,
+    pub metric: u32,
+    pub kind: RouteType,
+    pub is_from_daemon: bool,
+}
+
+/// Lists the routes that cover one of `addresses`, except those without a carrier. Unlike a lookup,
+/// a dump also shows the routes that reject a packet, and those that they hide.
+pub fn list_covering_routes(addresses: &[IpAddr]) -> io::Result<Vec<TableRoute>> {
+    let mut routes = Vec::new();
+    for family in [AddressFamily::Inet, AddressFamily::Inet6] {
+        let is_ipv4 = family == AddressFamily::Inet;
+        let Some(&address) = addresses.iter().find(|other| other.is_ipv4() == is_ipv4) else {
+            continue;
+        };
+        let mut request = RouteMessage::default();
+        request.header.address_family = family;
+        let request = RouteNetlinkMessage::GetRoute(request);
+        read_dump(request, libc::RTM_NEWROUTE, |message| {
+            routes.extend(parse_table_route(message, address).filter(|route| {
+                (addresses.iter()).any(|address| route.prefix.contains_address(*address))
+            }));
+        })?;
+    }
+    Ok(routes)
+}
+
+/// A default route has no destination attribute, so it is built from `destination`, of the same family.
+fn parse_table_route(buffer: &NetlinkBuffer<&[u8]>, mut destination: IpAddr) -> Option<TableRoute> {
+    let NetlinkPayload::InnerMessage(RouteNetlinkMessage::NewRoute(message)) =
+        NetlinkMessage::parse_buffer(buffer).ok()?.payload
+    else {
+        return None;
     };
-    let has_carrier = !message.header.flags.contains(RouteFlags::LinkDown);
-    let route = parse_route(message, None);
-    has_carrier && route.prefix_length > 0 && !route.may_be_export(next_hop, is_exported)
+    let header = message.header;
+    if header.flags.contains(RouteFlags::LinkDown) {
+        return None;
+    }
+    let (mut table, mut metric) = (u32::from(header.table), 0);
+    for attribute in message.attributes {
+        match attribute {
+            RouteAttribute::Destination(RouteAddress::Inet(address)) => {
+                destination = address.into()
+            }
+            RouteAttribute::Destination(RouteAddress::Inet6(address)) => {
+                destination = address.into()
+            }
+            RouteAttribute::Table(id) => table = id,
+            RouteAttribute::Priority(priority) => metric = priority,
+            _ => {}
+        }
+    }
+    Some(TableRoute {
+        table,
+        prefix: Prefix::new_truncated(destination, header.destination_prefix_length).ok()?,
+        metric,
+        kind: header.kind,
+        is_from_daemon: is_daemon_protocol(header.protocol),
+    })
+}
+
+fn is_daemon_protocol(protocol: RouteProtocol) -> bool {
+    matches!(
+        protocol,
+        RouteProtocol::Bird | RouteProtocol::Bgp | RouteProtocol::Zebra
+    )
 }
 
 pub fn list_host_addresses() -> io::Result<BTreeSet<IpAddr>> {
@@ -106,28 +166,39 @@ pub fn list_egresses(address: IpAddr) -> Vec<Egress> {
 
 /// Reads the host's links into `graph`. If a concurrent change may have hidden one, the earlier links stay.
 pub fn update_link_graph(graph: &mut LinkGraph) -> io::Result<()> {
-    let socket = start_request(
+    let (request, mut links) = (
         RouteNetlinkMessage::GetLink(LinkMessage::default()),
-        NLM_F_DUMP,
-    )?;
-    let (mut links, mut is_consistent) = (Vec::new(), true);
-    'dump: loop {
-        let datagram = receive_response(&socket)?;
-        for message in split_messages(&datagram) {
-            is_consistent &= message.flags() & NLM_F_DUMP_INTR == 0;
-            if message.message_type() != libc::RTM_NEWLINK {
-                // `NLMSG_DONE` and `NLMSG_ERROR` start with zero or a negated error number.
-                is_consistent &= message.payload().starts_with(&[0; 4]);
-                break 'dump;
-            }
-            links.extend(Link::parse_message(message.payload()));
-        }
-    }
+        Vec::new(),
+    );
+    let is_consistent = read_dump(request, libc::RTM_NEWLINK, |message| {
+        links.extend(Link::parse_message(message.payload()));
+    })?;
     if is_consistent {
         *graph = LinkGraph::default();
     }
     links.iter().for_each(|link| graph.insert_link(link));
     Ok(())
+}
+
+/// Returns `false` if an error or a concurrent change may have hidden a message of `message_type`.
+fn read_dump(
+    request: RouteNetlinkMessage,
+    message_type: u16,
+    mut visit_message: impl FnMut(&NetlinkBuffer<&[u8]>),
+) -> io::Result<bool> {
+    let socket = start_request(request, NLM_F_DUMP)?;
+    let mut is_consistent = true;
+    loop {
+        let datagram = receive_response(&socket)?;
+        for message in split_messages(&datagram) {
+            is_consistent &= message.flags() & NLM_F_DUMP_INTR == 0;
+            if message.message_type() != message_type {
+                // `NLMSG_DONE` and `NLMSG_ERROR` start with zero or a negated error number.
+                return Ok(is_consistent && message.payload().starts_with(&[0; 4]));
+            }
+            visit_message(&message);
+        }
+    }
 }
 
 /// Returns the route, and the link and the tunnel endpoint of each of its paths.
@@ -282,10 +353,7 @@ fn parse_route(message: RouteMessage, source: Option<IpAddr>) -> HostRoute {
             | RouteNextHopAttribute::Via(RouteVia::Inet6(address)) => Some(IpAddr::V6(address)),
             _ => None,
         });
-    let is_from_daemon = matches!(
-        message.header.protocol,
-        RouteProtocol::Bird | RouteProtocol::Bgp | RouteProtocol::Zebra
-    );
+    let is_from_daemon = is_daemon_protocol(message.header.protocol);
     HostRoute {
         prefix_length: message.header.destination_prefix_length,
         is_local: message.header.kind == RouteType::Local,

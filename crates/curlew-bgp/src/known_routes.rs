@@ -1,6 +1,7 @@
 //! The host's last known routes to the protected addresses. A route is absent while its link is down,
 //! also at a boot, and what the gateway announces in that time must not prevent its return.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::IpAddr;
@@ -96,12 +97,14 @@ impl KnownRoutes {
         Some(HostRoute { is_absent, ..route })
     }
 
-    /// Returns the known route of another address, if it has the prefix that has matched `address`.
+    /// Returns the longest known route of another address that covers the prefix that has matched `address`.
     fn find_shared_route(&self, address: IpAddr, found: &HostRoute) -> Option<HostRoute> {
-        let prefix = Prefix::new_truncated(address, found.prefix_length).ok()?;
-        let (_, route) = self.previous.iter().find(|(other, route)| {
-            prefix.contains_address(**other) && route.prefix_length == found.prefix_length
-        })?;
+        let covering = self.previous.iter().filter(|(other, route)| {
+            route.prefix_length <= found.prefix_length
+                && Prefix::new_truncated(**other, route.prefix_length)
+                    .is_ok_and(|prefix| prefix.contains_address(address))
+        });
+        let (_, route) = covering.min_by_key(|(_, route)| Reverse(route.prefix_length))?;
         Some(route.clone())
     }
 

@@ -1,15 +1,17 @@
 //! Keeps the gateway's path to the nodes. A wrong route that took over that path would stop its own
 //! withdrawal from arriving, so no announcement may outrank the router's own route to a node.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use curlew_client::follower::list_covering_prefixes;
 use curlew_table::{Prefix, Route, Table};
 use ipnet::IpNet;
+use netlink_packet_route::route::RouteType;
 
 use crate::handshake::Parameters;
-use crate::host_route::HostRoute;
+use crate::host_route::{HostRoute, TableRoute};
 
 /// What is known of the router's own route to a protected address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -131,19 +133,44 @@ impl ProtectedAddresses {
         }
     }
 
-    /// Marks the exports with an unresolved next hop that make an address unreachable. Withholding one
-    /// removes that symptom, so it keeps its mark of `previous` until the address or its next hop has a route.
+    /// Lists the addresses to which the router has lost its route.
+    pub fn iter_absent_addresses(&self) -> impl Iterator<Item = IpAddr> {
+        (self.own_routes.iter()).filter_map(|(address, own)| own.is_absent.then_some(*address))
+    }
+
+    /// Marks the `unreachable` exports among `routes` whose withdrawal gives one of `addresses` a
+    /// forwarding route. An export that hides no such route stays, so it forwards once it resolves.
     pub fn mark_unresolved_exports(
         &mut self,
-        previous: &Self,
-        is_unreachable: impl Fn(IpAddr) -> bool,
-        has_unresolved_next_hop: impl Fn(&Prefix) -> bool,
+        addresses: &[IpAddr],
+        mut routes: Vec<TableRoute>,
+        is_exported: impl Fn(&Prefix) -> bool,
     ) {
-        for (&address, _) in self.own_routes.iter().filter(|(_, own)| own.is_absent) {
-            let is_unreachable = is_unreachable(address);
-            let prefixes = list_covering_prefixes(address)
-                .filter(|prefix| is_unreachable || previous.unresolved_prefixes.contains(prefix));
-            (self.unresolved_prefixes).extend(prefixes.filter(&has_unresolved_next_hop));
+        routes.sort_by_key(|route| {
+            (
+                route.table,
+                Reverse(route.prefix.get_length()),
+                route.metric,
+            )
+        });
+        for table in routes.chunk_by(|first, second| first.table == second.table) {
+            for &address in addresses {
+                let mut prefixes = Vec::new();
+                for route in table
+                    .iter()
+                    .filter(|route| route.prefix.contains_address(address))
+                {
+                    let is_export = route.is_from_daemon && is_exported(&route.prefix);
+                    if route.kind == RouteType::Unreachable && is_export {
+                        prefixes.push(route.prefix);
+                        continue;
+                    }
+                    if route.kind == RouteType::Unicast {
+                        self.unresolved_prefixes.extend(prefixes);
+                    }
+                    break;
+                }
+            }
         }
     }
 

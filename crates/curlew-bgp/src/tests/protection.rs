@@ -178,6 +178,23 @@ fn keep_export_that_is_only_path_after_addition_of_node() {
 }
 
 #[test]
+fn share_known_route_with_added_node_under_more_specific_export() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut routes = KnownRoutes::load(directory.path().join("routes")).unwrap();
+    let exports = ["172.16.0.0/16", "172.16.1.0/24"].map(parse_prefix);
+    let is_exported = |prefix: &Prefix| exports.contains(prefix);
+    let [_, node_route] = [(24, "10.0.0.1"), (16, "10.0.0.2")].map(|(length, gateway)| {
+        let found = Some(build_daemon_route(length, gateway));
+        let route = routes.select_route(NODE, found, is_exported);
+        routes.finish_round().unwrap();
+        route.unwrap()
+    });
+    let export = Some(build_daemon_route(24, "10.0.0.2"));
+    let found = routes.select_route([172, 16, 1, 1].into(), export, is_exported);
+    assert_eq!(found, Some(node_route));
+}
+
+#[test]
 fn load_own_route_from_file_without_encapsulated_routes() {
     let directory = tempfile::tempdir().unwrap();
     let (path, own) = (

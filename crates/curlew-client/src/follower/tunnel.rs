@@ -11,7 +11,6 @@ const LINK_HEADER_BYTES: usize = 16;
 // From `linux/if_link.h` and `linux/if_tunnel.h`.
 const IFLA_IFNAME: u16 = 3;
 const IFLA_LINK: u16 = 5;
-const IFLA_MASTER: u16 = 10;
 const IFLA_LINK_NETNSID: u16 = 37;
 const IFLA_LINKINFO: u16 = 18;
 const IFLA_INFO_KIND: u16 = 1;
@@ -39,8 +38,6 @@ pub struct Link {
     endpoint: Option<IpAddr>,
     /// The link that carries its packets, as that of a macvlan.
     lower_index: Option<u32>,
-    /// The link whose port it is, such as a bridge.
-    master_index: Option<u32>,
 }
 
 impl Link {
@@ -48,15 +45,14 @@ impl Link {
     pub fn parse_message(payload: &[u8]) -> Option<Self> {
         let (header, attributes) = payload.split_at_checked(LINK_HEADER_BYTES)?;
         let find_value = |kind| find_attribute(attributes, &[kind]);
-        let find_index = |kind| parse_u32(&find_value(kind)?).ok();
         Some(Self {
             index: parse_u32(&header[4..8]).ok()?,
             name: (find_value(IFLA_IFNAME).and_then(|name| parse_string(&name).ok()))
                 .unwrap_or_default(),
             endpoint: parse_link_endpoint(attributes),
             // An index of another namespace may equal that of an unrelated link in this one.
-            lower_index: find_index(IFLA_LINK).filter(|_| find_value(IFLA_LINK_NETNSID).is_none()),
-            master_index: find_index(IFLA_MASTER),
+            lower_index: (find_value(IFLA_LINK).and_then(|index| parse_u32(&index).ok()))
+                .filter(|_| find_value(IFLA_LINK_NETNSID).is_none()),
         })
     }
 }
@@ -66,19 +62,16 @@ impl Link {
 pub struct LinkGraph {
     indexes: BTreeMap<String, u32>,
     endpoints: BTreeMap<u32, IpAddr>,
-    /// By interface index, the links that can carry its packets.
-    lower_indexes: BTreeMap<u32, BTreeSet<u32>>,
+    /// By interface index, the link that carries its packets. A bridge has none: any of its ports
+    /// may be a tunnel that leads to no source, and whose endpoint must follow the certified route.
+    lower_indexes: BTreeMap<u32, u32>,
 }
 
 impl LinkGraph {
     pub fn insert_link(&mut self, link: &Link) {
         self.indexes.insert(link.name.clone(), link.index);
         (self.endpoints).extend(link.endpoint.map(|address| (link.index, address)));
-        let to_lower = link.lower_index.map(|lower| (link.index, lower));
-        let from_master = link.master_index.map(|master| (master, link.index));
-        for (upper, lower) in to_lower.into_iter().chain(from_master) {
-            self.lower_indexes.entry(upper).or_default().insert(lower);
-        }
+        (self.lower_indexes).extend(link.lower_index.map(|lower| (link.index, lower)));
     }
 
     /// Whether any link names `address` as its endpoint.
@@ -104,7 +97,7 @@ impl LinkGraph {
             while let Some(index) = indexes.pop() {
                 if visited_indexes.insert(index) {
                     found.extend(self.endpoints.get(&index));
-                    indexes.extend(self.lower_indexes.get(&index).into_iter().flatten());
+                    indexes.extend(self.lower_indexes.get(&index));
                 }
             }
             endpoints.extend(&found);

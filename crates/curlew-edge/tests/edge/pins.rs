@@ -307,22 +307,51 @@ async fn keep_path_to_endpoint_of_nested_tunnel() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-async fn keep_path_to_endpoint_of_tunnel_below_macvlan_and_bridge() {
+async fn keep_path_to_endpoint_of_tunnel_below_macvlan() {
     if !enter_namespace() {
         return;
     }
     let _relay = check_path_to_tunnel_endpoint(&[
-        "link add switch up type bridge",
-        "link add port up master switch type vxlan id 7 remote 203.0.113.9 dstport 4789",
+        "link add lower up type vxlan id 7 remote 203.0.113.9 dstport 4789",
         "link add unused up type vxlan id 8 remote 203.0.113.10 dstport 4789",
-        "link add overlay up link switch type macvlan",
+        "link add overlay up link lower type macvlan",
     ])
     .await;
     assert_eq!(get_kernel_gateway("203.0.113.10"), "discard");
-    run_ip("link set unused master switch");
-    wait_for_kernel("203.0.113.10", "10.0.0.1").await;
-    run_ip("link delete unused");
-    wait_for_kernel("203.0.113.10", "discard").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+#[should_panic(expected = "the tunnel has no path")]
+async fn keep_path_to_endpoint_of_tunnel_below_bridge() {
+    enter_namespace_or_panic("the tunnel has no path");
+    check_path_to_tunnel_endpoint(&[
+        "link add overlay up type bridge",
+        "link add port up master overlay type vxlan id 7 remote 203.0.113.9 dstport 4789",
+    ])
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn apply_certified_route_to_endpoint_of_unrelated_bridge_port() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    router.add_remote_nodes();
+    run_commands(&[
+        "link add switch up type bridge",
+        "link add uplink up master switch type veth peer name remote",
+        "link set remote up",
+        "link add port up master switch type vxlan id 7 remote 203.0.113.9 dstport 4789",
+        "address add 172.31.0.2/30 dev switch",
+        "route add 198.51.100.0/24 via 172.31.0.1",
+    ]);
+    router.publish_routes(&["203.0.113.0/24 discard"]);
+    let _relay = router.start_relay().await;
+    wait_for_kernel("203.0.113.1", "discard").await;
+    assert_eq!(get_kernel_gateway("203.0.113.9"), "discard");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -164,13 +164,18 @@ fn split_unresolved_export_that_hides_remaining_route_to_node() {
         return;
     }
     let cluster = start_network();
+    // A port gives the default route's link a carrier.
+    run_ip("link add p0 up master b0 type veth peer name p1");
+    run_ip("link set p1 up");
     run_ip("link add v0 up type veth peer name v1");
     run_ip("link set v1 up");
     run_ip("address add 172.31.0.2/30 dev v0");
     run_ip("route add 198.51.100.0/24 via 172.31.0.1");
     run_ip("route add default via 10.0.0.8");
+    // BIRD does not learn this route to the export's next hop.
+    run_ip("route add 172.31.0.0/16 via 10.0.0.8");
     let _router = start_local_router(&cluster, "");
-    let gateway = start_local_gateway(&cluster);
+    let _gateway = start_local_gateway(&cluster);
     cluster.retry_json("route add 198.51.0.0/16 --next-hop 172.31.0.1");
     wait_for_kernel_route("198.51.0.0/16", true);
     let wait_for_node_gateway = |expected: &str| {
@@ -186,16 +191,61 @@ fn split_unresolved_export_that_hides_remaining_route_to_node() {
     wait_for_kernel_route("198.51.128.0/17", true);
     wait_for_node_gateway("10.0.0.8");
 
-    // Without a remaining route, the export is withheld only until its next hop resolves again.
+    // Without a remaining route, the export becomes the path once its next hop resolves again.
     run_ip("address add 172.31.0.2/30 dev v0");
     run_ip("route add 198.51.100.0/24 via 172.31.0.1");
     wait_for_kernel_route("198.51.0.0/16", true);
     run_ip("route delete default");
     fail_uplink();
-    gateway.wait_for_metric("withheld_routes", 1);
-    wait_for_kernel_route("198.51.0.0/16", false);
+    wait_for_kernel_route("198.51.0.0/16 type unreachable", true);
     run_ip("address add 172.31.0.2/30 dev v0");
     wait_for_node_gateway("172.31.0.1");
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+fn keep_unresolved_export_that_hides_no_route_to_node() {
+    if !enter_namespace() {
+        return;
+    }
+    let cluster = start_network();
+    run_ip("route add 198.51.100.0/24 via 10.0.0.7");
+    let _router = start_local_router(&cluster, "");
+    let gateway = start_local_gateway(&cluster);
+    cluster.retry_json("route add 198.51.0.0/16 --next-hop 172.31.0.1");
+    // The withdrawal of this route shows that the gateway has seen the loss of the node's route.
+    cluster.retry_json("route add 198.0.0.0/8 --discard");
+    wait_for_kernel_route("198.51.0.0/16 type unreachable", true);
+    wait_for_kernel_route("198.0.0.0/8", true);
+    run_ip("route delete 198.51.100.0/24");
+    wait_for_kernel_route("198.0.0.0/8", false);
+    export_marker(&cluster, "203.0.113.0/24");
+    assert!(has_kernel_route("198.51.0.0/16"));
+    assert_eq!(gateway.get_metric("withheld_routes"), Some(1));
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+#[should_panic(expected = "the export displaces the router's default route")]
+fn keep_own_default_route_after_loss_of_route_to_node() {
+    enter_namespace_or_panic("the export displaces the router's default route");
+    let cluster = start_network();
+    run_ip("route add 198.51.100.0/24 via 10.0.0.7");
+    run_ip("route add default via 10.0.0.8 metric 100");
+    let _router = start_local_router(&cluster, "");
+    let _gateway = start_local_gateway(&cluster);
+    cluster.retry_json("route add 0.0.0.0/0 --next-hop 10.0.0.9");
+    // The split of this route shows that the gateway has seen the loss of the node's route.
+    cluster.retry_json("route add 198.51.0.0/16 --discard");
+    wait_for_kernel_route("198.51.0.0/16", true);
+    run_ip("route delete 198.51.100.0/24");
+    wait_for_kernel_route("198.51.128.0/17", true);
+    export_marker(&cluster, "203.0.113.0/24");
+    assert_eq!(
+        run_ip("route get 198.51.100.1")[0]["gateway"],
+        "10.0.0.8",
+        "the export displaces the router's default route"
+    );
 }
 
 #[test]
@@ -302,7 +352,7 @@ fn protect_tunnel_endpoint_while_route_to_node_is_absent() {
 
 #[test]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-fn protect_endpoints_below_bridge_and_of_encapsulating_routes() {
+fn protect_endpoints_below_macvlan_and_of_encapsulating_routes() {
     if !enter_namespace() {
         return;
     }
@@ -312,10 +362,9 @@ fn protect_endpoints_below_bridge_and_of_encapsulating_routes() {
     for arguments in [
         "route add default via 10.0.0.7",
         "link add overlay up type vxlan external dstport 4789",
-        "link add switch up type bridge",
-        "link add port up master switch type vxlan id 7 remote 172.20.5.9 dstport 4790",
+        "link add lower up type vxlan id 7 remote 172.20.5.9 dstport 4790",
         "link add unused up type vxlan id 8 remote 172.20.6.9 dstport 4790",
-        "link add upper up link switch type macvlan",
+        "link add upper up link lower type macvlan",
         "nexthop add id 7 encap ip id 7 dst 172.20.2.9 dev overlay",
         "route add 198.51.100.0/24 encap ip id 7 dst 172.20.1.9 dev overlay",
         "route add 172.20.1.8/30 nhid 7",

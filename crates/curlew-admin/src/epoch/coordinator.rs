@@ -26,7 +26,7 @@ use super::calls::{
     RETRY_INTERVAL, build_quorum_error, collect_quorum, describe_failure, retry_call,
 };
 use super::collected::load_collected;
-use super::host::Host;
+use super::host::{Host, find_predecessor};
 use super::signers::Signers;
 use super::survey::{
     HostState, RequestsByEpoch, ReturnMonitor, UNREACHABLE_TIMEOUT, is_reachable, probe_hosts,
@@ -118,8 +118,9 @@ fn build_survivor_error(host: &Host, failure: &str) -> anyhow::Error {
 fn build_mismatch_error(host: &Host, reason: &str, cluster: &Cluster) -> anyhow::Error {
     Error::Unavailable(format!(
         "node {:?} runs and may hold saved updates, but no call reaches it ({reason}): if it has missed \
-         epoch {}, copy that cluster file to its cluster_file and restart it, or stop it to recover \
-         without its data",
+         epoch {}, copy that cluster file to its cluster_file, copy each earlier one that it has \
+         missed to epoch-N.toml in its data_directory, and restart it; or stop it to recover without \
+         its data",
         host.name,
         cluster.get_epoch()
     ))
@@ -215,15 +216,7 @@ impl Coordinator {
             hosts.push(Host::new(channel, cluster.get_node(node), key, connector));
         }
         for member in &plan.nodes {
-            // A new key with a current name and address is a key rotation.
-            let node = cluster
-                .find_node(&member.identity_key)
-                .map(usize::from)
-                .or_else(|| {
-                    cluster.get_file().nodes.iter().position(|node| {
-                        node.name == member.name && node.api_address == member.api_address
-                    })
-                });
+            let node = find_predecessor(&cluster, member).map(usize::from);
             members.push(Member {
                 host_index: node.unwrap_or(hosts.len()),
                 boot_nonce: None,

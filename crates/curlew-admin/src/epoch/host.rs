@@ -11,8 +11,8 @@ use curlew_rpc::proto::{self, COORDINATOR_TOKEN_KEY, MAX_RESPONSE_BYTES};
 use curlew_rpc::transport::Channel;
 use curlew_table::{KeyRange, Table};
 use curlew_types::{
-    AdministratorKey, Certificate, Cluster, CoordinatorToken, Decided, Height, NodeInfo, NodeKey,
-    WireRequest, decode_optional_certificate, encode_borsh, verify_pending_requests,
+    AdministratorKey, Certificate, Cluster, CoordinatorToken, Decided, Height, NodeIndex, NodeInfo,
+    NodeKey, WireRequest, decode_optional_certificate, encode_borsh, verify_pending_requests,
 };
 use futures::future::select_ok;
 use tonic::metadata::BinaryMetadataValue;
@@ -56,6 +56,17 @@ pub struct PinnedTable {
     pub height: Height,
     /// The host's votes in the table's epoch, if it has left that epoch.
     pub pending: Vec<WireRequest>,
+}
+
+/// Returns the node of `cluster` whose process becomes `member` in the next epoch.
+pub fn find_predecessor(cluster: &Cluster, member: &NodeInfo) -> Option<NodeIndex> {
+    // A new key with a current name and address is a key rotation.
+    cluster.find_node(&member.identity_key).or_else(|| {
+        cluster.get_all_nodes().iter().find(|node| {
+            let node = cluster.get_node(*node);
+            node.name == member.name && node.api_address == member.api_address
+        })
+    })
 }
 
 impl Host {

@@ -8,7 +8,7 @@ use curlew_types::{Cluster, ClusterFile, CoordinatorToken, NodeIndex, NodeSet, e
 use futures::future::join_all;
 use tokio::time::timeout;
 
-use super::host::Host;
+use super::host::{Host, find_predecessor};
 use super::signers::Signers;
 
 /// Members that call each node.
@@ -50,10 +50,12 @@ pub fn add_nodes_from_chain(nodes_by_epoch: &mut BTreeMap<u64, NodeSet>, cluster
             // Its file is missing, which `assign_callers` reports.
             nodes_by_epoch.entry(epoch).or_default();
         } else if epoch + 1 == next.get_epoch() {
-            let is_absent = |node: &NodeIndex| {
-                (next.find_node(&ended.get_node(*node).identity_key))
-                    .is_none_or(|member| next.get_node(member).boot_nonce.is_none())
-            };
+            // The coordinator gets a rotated node's boot_nonce from the holder of its earlier key.
+            let reached: NodeSet = (next.get_file().nodes.iter())
+                .filter(|member| member.boot_nonce.is_some())
+                .filter_map(|member| find_predecessor(ended, member))
+                .collect();
+            let is_absent = |node: &NodeIndex| !reached.contains(*node);
             let absent: NodeSet = ended.get_all_nodes().iter().filter(is_absent).collect();
             if absent.len() >= ended.get_quorum() {
                 *nodes_by_epoch.entry(epoch).or_default() |= absent;

@@ -104,6 +104,12 @@ impl Deployment {
         self.kill_process(21);
     }
 
+    fn has_unreachable_nodes(&self, host: u16) -> bool {
+        let entries = self.get_path(&format!("data-{host}")).read_dir().unwrap();
+        (entries.map(|entry| entry.unwrap().file_name()))
+            .any(|name| name.to_string_lossy().starts_with("unreachable-nodes"))
+    }
+
     fn force_change(&self, options: &str) {
         self.run_json(&format!("{CHANGE_EPOCH} --key bob.key --force {options}"));
     }
@@ -216,8 +222,12 @@ fn recover_from_survivor_that_missed_tombstone_collection() {
     wait_until(|| !deployment.get_path("data-0/previous-view").exists());
 }
 
-/// Host 0 is down, has missed epoch 2, and is the only survivor.
-fn check_refusal_of_tls_mismatch(mut deployment: Deployment, expected_reason: &str) {
+/// Host 0 is down, has missed `skipped_epochs` and the epoch of `plan.toml`, and is the only survivor.
+fn check_refusal_of_tls_mismatch(
+    mut deployment: Deployment,
+    skipped_epochs: &[u64],
+    expected_reason: &str,
+) {
     deployment.write_file("epoch-1.toml", &deployment.read_file("cluster.toml"));
     deployment.edit_file("node-0.toml", "cluster.toml", "epoch-1.toml");
     deployment.write_file("cluster.toml", &deployment.read_file("plan.toml"));
@@ -243,16 +253,20 @@ fn check_refusal_of_tls_mismatch(mut deployment: Deployment, expected_reason: &s
         let message = output["message"].as_str().unwrap();
         message.contains(r#"sealed no node: node "node-0" runs"#)
             && message.contains(expected_reason)
+            && message.contains("to epoch-N.toml in its data_directory")
     });
 
+    for epoch in skipped_epochs {
+        let file = deployment.read_file(&format!("noc-state/epoch-{epoch}.toml"));
+        deployment.write_file(&format!("data-0/epoch-{epoch}.toml"), &file);
+    }
     deployment.edit_file("node-0.toml", "epoch-1.toml", "cluster.toml");
     deployment.restart_nodes(0..1);
     deployment.force_change("");
     deployment.expect_route("192.0.2.1");
 }
 
-#[test]
-fn refuse_recovery_without_survivor_that_missed_new_authority() {
+fn add_authority_without_host_0() -> Deployment {
     let mut deployment = Deployment::start_with_backup();
     deployment.kill_process(0);
     deployment.run_json("admin generate-key authority new.key");
@@ -261,7 +275,21 @@ fn refuse_recovery_without_survivor_that_missed_new_authority() {
     deployment.change_epoch();
     std::fs::remove_file(deployment.get_path("noc.pem")).unwrap();
     deployment.run_json("admin issue-credential noc.pem --authority new.key --name noc");
-    check_refusal_of_tls_mismatch(deployment, "credential_file is rejected");
+    deployment
+}
+
+#[test]
+fn refuse_recovery_without_survivor_that_missed_new_authority() {
+    let deployment = add_authority_without_host_0();
+    check_refusal_of_tls_mismatch(deployment, &[], "credential_file is rejected");
+}
+
+#[test]
+fn refuse_recovery_without_survivor_that_missed_authority_replacement() {
+    let deployment = add_authority_without_host_0();
+    deployment.edit_file("specification.toml", "'authority.key.pub', ", "");
+    deployment.change_epoch();
+    check_refusal_of_tls_mismatch(deployment, &[2], "credential_file is rejected");
 }
 
 #[test]
@@ -275,7 +303,7 @@ fn refuse_recovery_without_survivor_that_missed_own_key_rotation() {
     deployment.kill_process(0);
     std::fs::remove_file(deployment.get_path("interrupt")).unwrap();
     deployment.run_json(&change);
-    check_refusal_of_tls_mismatch(deployment, "identity_key of an earlier epoch");
+    check_refusal_of_tls_mismatch(deployment, &[], "identity_key of an earlier epoch");
 }
 
 #[test]
@@ -351,19 +379,7 @@ fn check_calls_to_removed_nodes(change: fn(&mut Deployment) -> std::ops::Range<u
     (0..4).for_each(|host| deployment.start_node(host));
     (0..4).for_each(|host| deployment.wait_until_standby(host));
     for host in callers {
-        wait_until(|| {
-            let mut entries = deployment
-                .get_path(&format!("data-{host}"))
-                .read_dir()
-                .unwrap();
-            !entries.any(|entry| {
-                entry
-                    .unwrap()
-                    .file_name()
-                    .to_string_lossy()
-                    .starts_with("unreachable-nodes")
-            })
-        });
+        wait_until(|| !deployment.has_unreachable_nodes(host));
     }
 }
 
@@ -398,6 +414,29 @@ fn stop_removed_nodes_after_loss_of_their_callers() {
         // Hosts 4 to 7 stay down, so the calls to them never end.
         0..0
     });
+}
+
+#[test]
+fn call_no_node_whose_key_was_rotated_in_tombstone_collection() {
+    let mut deployment = Deployment::start_with_backup();
+    for host in 0..4 {
+        let key = format!("node-{host}.key");
+        deployment.run_json(&format!("admin generate-key node {key}.next"));
+        deployment.edit_file("specification.toml", &key, &format!("{key}.next"));
+    }
+    deployment.collect_tombstones();
+    (0..4).for_each(|host| deployment.wait_until_voting(host, 2));
+    (2..4).for_each(|host| deployment.kill_process(host));
+    (4..6).for_each(|host| deployment.start_standby(host));
+    deployment.write_specification(&[0, 1, 4, 5], &["noc"]);
+    for key in ["node-0.key", "node-1.key"] {
+        deployment.edit_file("specification.toml", key, &format!("{key}.next"));
+    }
+    deployment.assemble_plan_with("--collect-tombstones");
+    deployment.force_change("");
+    for host in [0, 1, 4, 5] {
+        assert!(!deployment.has_unreachable_nodes(host), "host {host} calls");
+    }
 }
 
 /// That is the time in which the nodes of a later epoch call it.

@@ -12,6 +12,6 @@ The route then outranked the withdrawal in 4 of 4 rounds with a step of 10 s in 
 | Forward | The writer with the old time takes the later write's version for one from a wrong clock, and signs its change again above it. |
 
 **Fix.** None is built. A request that was signed before a backward step cannot be changed, and no answer shows it to the later writer. Only a time that the cluster keeps monotonic would order the two, which is a new agreement among the nodes.
-A comparison with a quorum before each such signature would fix the forward step alone.
+A comparison with a quorum before each such signature would fix the forward step alone. A draft of that, for Rust and Python, was neither finished nor reviewed, and is not kept.
 
-**Test.** `supersede_undecided_write_across_step_of_all_clocks` is an expected failure, for the backward step.
+**Tests.** `supersede_undecided_write_across_step_of_all_clocks` and `keep_order_after_missed_forward_step_of_all_clocks` are expected failures.

@@ -384,7 +384,7 @@ async def test_discard_and_weighted_routes_are_committed_and_read(proxy):
 
 @run_in_event_loop
 async def test_call_leaves_ended_epoch_before_timeout_of_silent_node(proxy, deployment):
-    async with Client(proxy.config, timeout_s=10) as client:
+    async with Client(proxy.config, TIMEOUT_S) as client:
         await retry_write(client.read_fresh_certificate)
         first_connections, known_epochs = client.connections, []
         await deployment.change_epoch(f"{97:064}", collects_tombstones=False)

@@ -163,7 +163,7 @@ async def test_later_process_cancels_undecided_write(deployment, canceller):
         if canceller == "python":
             await write_routes(client, {prefix: None})
         else:
-            await run_successfully(
+            await retry_command(
                 "route", "drain", ROUTE.next_hops[0], "--config", deployment.config_path
             )
         for request in requests:
@@ -198,6 +198,14 @@ async def test_delayed_write_keeps_its_order_across_epochs(deployment, config, d
         assert await deliver_request(later_client, earlier) == ["superseded"]
 
 
+async def retry_command(*arguments):
+    """Like `retry_write`, for the exit codes of `unavailable` and `overloaded`."""
+    async with asyncio.timeout(TIMEOUT_S):
+        while (result := await run_curlew(*arguments))[0] in (4, 5):
+            print(result)
+    assert result[0] == 0, result
+
+
 def delay_first_call(client):
     """Returns the events that show its start and let it continue."""
     is_waiting, may_continue = asyncio.Event(), asyncio.Event()
@@ -210,6 +218,8 @@ def delay_first_call(client):
         return await call_with_failover(call)
 
     client.call_with_failover = delay_call
+    submit_request = client.submit_request
+    client.submit_request = lambda request: retry_write(lambda: submit_request(request))
     return is_waiting, may_continue
 
 
@@ -245,7 +255,7 @@ async def test_slow_read_outranks_no_later_process_above_future_version(
         if later_writer == "python":
             await write_routes(later_client, {prefix: None})
         else:
-            await run_successfully("route", "withdraw", prefix, "--config", deployment.config_path)
+            await retry_command("route", "withdraw", prefix, "--config", deployment.config_path)
         may_continue.set()
         assert (await earlier).outcome == "superseded"
 
@@ -788,6 +798,28 @@ def test_small_write_meets_its_deadline_beside_later_bulk_calls(config, monkeypa
         assert loop.run_until_complete(measure_small_write()) < WRITE_TIMEOUT_S
 
 
+@run_in_event_loop
+async def test_small_write_does_not_wait_for_stalled_bulk_calls(config, monkeypatch):
+    monkeypatch.setattr(Writer, "sign_changes", lambda _, changes: asyncio.sleep(0, changes))
+    may_continue = asyncio.Event()
+
+    async def stall_bulk_call(_, changes):
+        if len(changes) > 1:
+            await may_continue.wait()
+        return len(changes)
+
+    monkeypatch.setattr(Writer, "commit_atomically", stall_bulk_call)
+    prefixes = itertools.islice(ip_network("2001:db8::/32").subnets(new_prefix=48), 10_000)
+    changes = dict.fromkeys(prefixes)
+    async with Client(config, TIMEOUT_S) as client:
+        bulk_writes = asyncio.gather(*(client.submit_changes(changes) for _ in range(3)))
+        await asyncio.sleep(0)
+        async with asyncio.timeout(TIMEOUT_S):
+            assert await client.submit_changes({next(PREFIXES): ROUTE}) == 1
+        may_continue.set()
+        assert await bulk_writes == [10_000] * 3
+
+
 @pytest.mark.xfail(raises=RequestError, strict=True, reason="the deadline omits later calls")
 def test_deadline_of_running_write_includes_changes_of_later_calls(config, monkeypatch):
     selector, build_change = SimulatedTimeSelector(), Writer.build_change
@@ -814,7 +846,8 @@ def test_deadline_of_running_write_includes_changes_of_later_calls(config, monke
         async with Client(config) as client:
             small_write = asyncio.create_task(client.submit_changes({next(PREFIXES): ROUTE}))
             await asyncio.sleep(0.05)
-            await client.submit_changes(dict.fromkeys(prefixes))
+            with suppress(RequestError):
+                await client.submit_changes(dict.fromkeys(prefixes))
             await small_write
 
     with closing(asyncio.SelectorEventLoop(selector)) as loop:

@@ -36,7 +36,9 @@ MAX_PROOF_SIZE_PER_KEY = 32 << 10
 MAX_INLINE_PROOF_SIZE = 256 << 10
 # More calls of `submit_changes` wait. They would share the processor, and all reach their deadline.
 MAX_CONCURRENT_WRITE_COUNT = 64
-# A call counts once more per this many changes, so two calls of the maximum size run at once.
+# A call first takes one of these permits per `CHANGES_PER_PERMIT` changes, so two calls of the
+# maximum size run at once. A smaller call does not wait for them.
+BULK_PERMIT_COUNT = 64
 CHANGES_PER_PERMIT = 320
 
 
@@ -73,6 +75,7 @@ class Client(Session):
             self._writer.sign_batch, self._writer.commit_batch, self.find_errors
         )
         self._write_permits = asyncio.Semaphore(MAX_CONCURRENT_WRITE_COUNT)
+        self._bulk_permits = asyncio.Semaphore(BULK_PERMIT_COUNT)
         self._permit_lock = asyncio.Lock()
         self._followers: set[Follower] = set()
 
@@ -105,11 +108,14 @@ class Client(Session):
                 self._bulk_change_count -= len(issued[1:])
 
     async def _acquire_permits(self, change_count: int, permits: ExitStack) -> None:
-        """The lock keeps the order of the calls, so that no two hold a part of their permits."""
-        async with self._permit_lock:
-            for _ in range(min(1 + change_count // CHANGES_PER_PERMIT, MAX_CONCURRENT_WRITE_COUNT)):
-                await self._write_permits.acquire()
-                permits.callback(self._write_permits.release)
+        """The lock keeps the order of the bulk calls, so that no two hold a part of their permits."""
+        if bulk_permit_count := min(change_count // CHANGES_PER_PERMIT, BULK_PERMIT_COUNT):
+            async with self._permit_lock:
+                for _ in range(bulk_permit_count):
+                    await self._bulk_permits.acquire()
+                    permits.callback(self._bulk_permits.release)
+        await self._write_permits.acquire()
+        permits.callback(self._write_permits.release)
 
     async def submit_change(self, prefix: Prefix, route: Route | None) -> ChangeResult:
         """Commits one change, in one signed request with those of concurrent calls.

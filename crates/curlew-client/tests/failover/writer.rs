@@ -135,6 +135,26 @@ async fn supersede_undecided_write_across_step_of_all_clocks() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the earlier write has the higher version")]
+async fn keep_order_after_missed_forward_step_of_all_clocks() {
+    let mock = MockCluster::start().await;
+    let writer = open_writer(&mock);
+    writer.synchronize(Instant::now()).await.unwrap();
+    mock.set_clock_offset(0..16, HOUR_US);
+    let mut change = build_withdrawal();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    // Another writer issues its change now, by the nodes' new time.
+    let later_version = (curlew_client::get_unix_time_us() + HOUR_US as u64) / 1000 * 1000;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    (change.current, change.read_at) = (build_tombstone(1, later_version), Instant::now());
+    let version = submit_change(&writer, change).await.unwrap();
+    assert!(
+        version < later_version,
+        "the earlier write has the higher version"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn use_time_of_issue_as_version() {
     let mock = MockCluster::start().await;
     let mut change = build_withdrawal();

@@ -18,7 +18,7 @@ import pytest
 from grpclib import GRPCError, Status
 from grpclib.client import Channel
 
-from audit.deployment import Deployment, run_successfully
+from audit.deployment import Deployment
 from audit.faulty_proxy import run_proxy
 from audit.processes import TIMEOUT_S, kill_process, run_curlew, start_curlew, wait_until
 from audit.test_api import ROUTE, retry_write
@@ -199,9 +199,9 @@ async def test_delayed_write_keeps_its_order_across_epochs(deployment, config, d
 
 
 async def retry_command(*arguments):
-    """Like `retry_write`, for the exit codes of `unavailable` and `overloaded`."""
+    """Like `retry_write`, for the exit codes of `unavailable`, `overloaded` and `behind`."""
     async with asyncio.timeout(TIMEOUT_S):
-        while (result := await run_curlew(*arguments))[0] in (4, 5):
+        while (result := await run_curlew(*arguments))[0] in (4, 5, 9):
             print(result)
     assert result[0] == 0, result
 

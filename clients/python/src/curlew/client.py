@@ -108,7 +108,7 @@ class Client(Session):
                 self._bulk_change_count -= len(issued[1:])
 
     async def _acquire_permits(self, change_count: int, permits: ExitStack) -> None:
-        """The lock keeps the order of the bulk calls, so that no two hold a part of their permits."""
+        """The lock orders the bulk calls, so that no two hold a part of their permits."""
         if bulk_permit_count := min(change_count // CHANGES_PER_PERMIT, BULK_PERMIT_COUNT):
             async with self._permit_lock:
                 for _ in range(bulk_permit_count):

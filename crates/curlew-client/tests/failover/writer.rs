@@ -144,7 +144,7 @@ async fn keep_order_after_missed_forward_step_of_all_clocks() {
     let mut change = build_withdrawal();
     tokio::time::sleep(Duration::from_secs(2)).await;
     // Another writer issues its change now, by the nodes' new time.
-    let later_version = (curlew_client::get_unix_time_us() + HOUR_US as u64) / 1000 * 1000;
+    let later_version = (get_unix_time_us() + HOUR_US as u64) / 1000 * 1000;
     tokio::time::sleep(Duration::from_secs(1)).await;
     (change.current, change.read_at) = (build_tombstone(1, later_version), Instant::now());
     let version = submit_change(&writer, change).await.unwrap();

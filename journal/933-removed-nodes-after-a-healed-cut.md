@@ -19,7 +19,10 @@ The others are for a cut of 10 s on a testnet of 8 nodes, with 60 to 180 ms betw
 | **Hold receipts for 1 s** | 0 of 8 | 1,402 to 1,521 | 1,523; 1,574 | 2,034; 2,003 |
 
 **Cost.** About 0.5 s more until every region commits, which misses the matrix's aim of 1 s. Both runs also just missed its requirement of 2 s; in `partition-half`, 1 of 615 updates was late.
-The old program had 1,540 and 1,501 ms beside them. Nobody has measured this on an idle machine, or at the peak load.
+The old program had 1,540 and 1,501 ms beside them.
+
+With 16 nodes and 4,000 requests/s on 32 vCPUs, seeds 951 and 952, `partition-half` went from 1,529 and 1,431 ms to **2,454 and 2,238 ms**, with 8, 0.5, 11 and 0.3% steal. `partition-one-way` went from 2,007 and 2,019 to 2,275 and 2,220 ms.
+So this fix breaks P5 after an ordinary heal. It stays, since a receipt that is then lost is worse. No test in CI shows that, as the simulator does not run the node's ingress.
 
 **Limits.** The removed nodes can commit in that second, so their readers can see an update that gets no receipt. A call that takes over 1 s is the open bug of 691. A node without any view of its epoch holds nothing.
 

@@ -459,7 +459,48 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [901](901-requests-stayed-in-an-ended-epoch.md) Requests stayed on the streams of an ended epoch
 - [902](902-peak-latency-without-a-fault.md) Did the fixes slow the peak load? (not shown)
 - [903](903-a-slow-clock-hid-a-nodes-age.md) A slow clock hid the age of a node's view
-- [904](904-a-former-source-keeps-its-pin.md) A former IPv6 source keeps its pin (open)
+- [904](904-a-former-source-keeps-its-pin.md) A former IPv6 source kept its pin
 - [905](905-a-discard-route-captured-an-absent-next-hop.md) A discard route captured the absent next hop to the nodes
 - [906](906-connection-errors-at-the-proxy.md) Connection errors at the proxy (F25), and runs at `90eeb3d`
-- [907](907-a-queued-calls-error-names-no-node.md) A queued Python call's error names no node (open)
+- [907](907-a-queued-calls-error-names-no-node.md) A queued Python call's error named no node
+- [910](910-an-offer-got-only-one-conflict.md) An offer was answered with only one conflict
+- [911](911-slots-are-forgotten-at-a-restart.md) Slots are forgotten at a restart (S35): not fixed
+- [912](912-votes-of-an-earlier-term-pass-the-rate-limit.md) Votes of an earlier term pass the rate limit: not fixed
+- [913](913-three-attempts-at-latency-bugs.md) Three attempts at open latency bugs: none kept
+- [920](920-a-request-admitted-after-its-writer-ended.md) A node admitted a request long after its writer had ended (S14)
+- [921](921-a-step-of-all-clocks.md) A step of all nodes' clocks reorders two writes (open)
+- [922](922-python-writes-beside-a-full-table.md) A full table delayed a Python client's other changes (partly open)
+- [923](923-a-poll-restarted-slow-handshakes.md) A Python client with slow handshakes never found the next epoch
+- [924](924-a-swallowed-cancellation.md) A Python watch stopped for ever after nodes restarted
+- [925](925-python-bulk-calls-starve-each-other.md) Concurrent Python bulk calls failed on a healthy cluster (partly open)
+- [930](930-a-survivor-with-another-authority.md) A forced recovery left out a survivor with an earlier authority
+- [931](931-a-recovery-that-lost-the-callers.md) A second forced recovery ended the calls to removed nodes
+- [932](932-an-epoch-change-through-node-addresses.md) An epoch change ignored `node_addresses`
+- [933](933-removed-nodes-after-a-healed-cut.md) Removed nodes issued a receipt after a healed cut
+- [934](934-python-waits-for-a-hung-node.md) A Python call waited for a hung node in an epoch change
+- [935](935-leads-of-the-epochs-without-a-fix.md) Leads on epoch changes without a fix
+- [936](936-quorum-needs-a-node-that-missed-the-plan.md) An epoch's quorum needs a node that missed the plan (open)
+- [937](937-calls-to-nodes-with-rotated-keys.md) A forced recovery called nodes whose keys an ordinary change had rotated
+- [938](938-the-remedy-for-a-tls-mismatch.md) The remedy for a TLS mismatch left out a step
+- [940](940-a-fixed-start-delay-in-a-test.md) A fixed start delay in the distributed replay's test
+- [941](941-an-export-over-a-slow-link.md) An export over a slow link exits with 4
+- [942](942-a-descheduled-node-downloads-a-delta-again.md) A descheduled node downloads a delta again (open)
+- [943](943-a-revert-test-that-could-excuse-every-batch.md) A revert test that could excuse every batch
+- [944](944-python-ignores-unknown-configuration-fields.md) Python ignores unknown configuration fields
+- [945](945-revert-forgets-a-reinstated-route.md) `revert` forgets a reinstated route, and exits with 0
+- [946](946-low-priority-handshakes-exhaust-descriptors.md) Low-priority handshakes exhaust the descriptors
+- [950](950-a-tunnel-below-a-bridge-or-in-a-route.md) A route covered the endpoint of a bridge's port or of an encapsulating route
+- [951](951-an-unresolved-export-hides-a-route.md) An export with an unresolved next hop hid the default route
+- [952](952-a-failed-import-suppresses-an-export.md) A failed import suppressed the export of another gateway's route
+- [953](953-a-link-restart-outruns-the-pin.md) A link restart outruns the pin of an IPv6 gateway (open)
+- [954](954-fragments-keep-an-old-next-hop.md) The fragments of a split route kept its old next hop
+- [955](955-an-ipv6-gateway-has-left-its-link.md) A recursive next hop kept an IPv6 gateway that had left its link
+- [956](956-a-new-node-withholds-the-only-path.md) A new node's address made a gateway withhold its only path
+- [957](957-a-route-covers-a-standby-gateway.md) A route covers the gateway of a standby route (open)
+- [958](958-a-working-export-counts-as-unresolved.md) A working export counted as unresolved
+- [959](959-an-unrelated-bridge-port-overrides-a-route.md) An unrelated port of a bridge overrode a certified route
+- [960](960-a-node-of-an-earlier-epoch.md) A node of an earlier epoch counted as a liar (H3)
+- [961](961-the-matrix-at-peak.md) The matrix at Peak
+- [970](970-a-new-node-under-a-more-specific-export.md) A new node under a more specific export made a gateway withhold its only path
+- [971](971-an-export-displaces-the-kernel-default-route.md) An exported default route displaces the router's own
+- [972](972-regressions-of-withheld-exports.md) Three regressions of the gateway's protection (open)

@@ -218,8 +218,6 @@ def delay_first_call(client):
         return await call_with_failover(call)
 
     client.call_with_failover = delay_call
-    submit_request = client.submit_request
-    client.submit_request = lambda request: retry_write(lambda: submit_request(request))
     return is_waiting, may_continue
 
 
@@ -248,6 +246,8 @@ async def test_slow_read_outranks_no_later_process_above_future_version(
     prefix, later_config = next(PREFIXES), ClientConfig.load(deployment.config_path)
     async with Client(config, TIMEOUT_S) as client, Client(later_config, TIMEOUT_S) as later_client:
         await write_future_version(client, prefix)
+        submit_request = client.submit_request
+        client.submit_request = lambda request: retry_write(lambda: submit_request(request))
         is_waiting, may_continue = delay_first_call(client)
         earlier = asyncio.create_task(client.submit_change(prefix, ROUTE))
         await is_waiting.wait()

@@ -204,6 +204,33 @@ fn split_unresolved_export_that_hides_remaining_route_to_node() {
 
 #[test]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+#[should_panic(expected = "the export stays split")]
+fn announce_whole_export_again_after_link_flap() {
+    enter_namespace_or_panic("the export stays split");
+    let cluster = start_network();
+    run_ip("link add p0 up master b0 type veth peer name p1");
+    run_ip("link set p1 up");
+    run_ip("link add v0 up type veth peer name v1");
+    run_ip("link set v1 up");
+    run_ip("address add 172.31.0.2/30 dev v0");
+    run_ip("route add 198.51.100.0/24 via 172.31.0.1");
+    run_ip("route add default via 10.0.0.8");
+    let _router = start_local_router(&cluster, "");
+    let _gateway = start_local_gateway(&cluster);
+    cluster.retry_json("route add 198.51.0.0/16 --next-hop 172.31.0.1");
+    wait_for_kernel_route("198.51.0.0/16", true);
+    run_ip("route delete 198.51.100.0/24");
+    run_ip("address delete 172.31.0.2/30 dev v0");
+    wait_for_kernel_route("198.51.128.0/17", true);
+
+    run_ip("address add 172.31.0.2/30 dev v0");
+    wait_for_kernel_route("198.51.128.0/17 type unreachable", false);
+    export_marker(&cluster, "203.0.113.0/24");
+    assert!(has_kernel_route("198.51.0.0/16"), "the export stays split");
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
 fn keep_unresolved_export_that_hides_no_route_to_node() {
     if !enter_namespace() {
         return;

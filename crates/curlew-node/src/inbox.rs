@@ -3,15 +3,16 @@
 //! Local events go first. Among peers, the one that has been charged the least processing time
 //! goes next (start-time fair queueing), and within one peer the highest priority.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use curlew_protocol::Event;
+use curlew_scheduling::FairQueue;
 use curlew_types::NodeIndex;
 use parking_lot::{Condvar, Mutex};
 
-use crate::mesh::{CLASS_COUNT, Class};
+use crate::mesh::Class;
 
 /// Processing time that a peer accumulates while it uses less than its share. A burst within it
 /// is served before any backlogged peer.
@@ -23,23 +24,13 @@ const GRANT_DURATION: Duration = Duration::from_secs(5);
 /// Memory charged for a message in addition to its length.
 pub(crate) const MESSAGE_OVERHEAD_BYTES: usize = 128;
 
-#[derive(Default)]
-struct PeerQueue {
-    messages: [VecDeque<Bytes>; CLASS_COUNT],
-    queued_bytes: usize,
-    virtual_time: Duration,
-    granted_until: Option<Instant>,
-}
-
 struct State {
     /// Bounded by its producers: in-flight submissions, running jobs and unsynced writes.
     local_events: VecDeque<Event>,
-    peers: Vec<PeerQueue>,
-    /// Exactly the peers with queued messages, ordered by virtual time.
-    backlogged_peers: BTreeSet<(Duration, NodeIndex)>,
-    /// The highest virtual time that has been served.
-    virtual_time: Duration,
-    queued_bytes: usize,
+    /// Sizes are in bytes, and costs in nanoseconds of processing time.
+    messages: FairQueue<NodeIndex, Bytes>,
+    /// The end of each peer's window grant.
+    granted_until: Vec<Option<Instant>>,
     proposer: Option<NodeIndex>,
     is_closed: bool,
 }
@@ -55,26 +46,9 @@ pub struct Inbox {
 }
 
 impl State {
-    /// Applies `change` to the queue of `peer`, and keeps the totals and the schedule consistent.
-    fn update_peer<T>(&mut self, peer: NodeIndex, change: impl FnOnce(&mut PeerQueue) -> T) -> T {
-        let queue = &mut self.peers[usize::from(peer)];
-        self.backlogged_peers.remove(&(queue.virtual_time, peer));
-        self.queued_bytes -= queue.queued_bytes;
-        queue.virtual_time = queue.virtual_time.max(self.virtual_time - BURST_CREDIT);
-        let result = change(queue);
-        self.queued_bytes += queue.queued_bytes;
-        if queue.queued_bytes > 0 {
-            self.backlogged_peers.insert((queue.virtual_time, peer));
-        }
-        result
-    }
-
-    fn pop_message(&mut self) -> Option<Event> {
-        let &(virtual_time, from) = self.backlogged_peers.first()?;
-        self.virtual_time = self.virtual_time.max(virtual_time);
-        self.update_peer(from, |queue| {
-            let bytes = queue.messages.iter_mut().find_map(VecDeque::pop_front)?;
-            queue.queued_bytes -= bytes.len() + MESSAGE_OVERHEAD_BYTES;
+    fn pop_event(&mut self) -> Option<Event> {
+        self.local_events.pop_front().or_else(|| {
+            let (from, bytes) = self.messages.pop_item()?;
             Some(Event::Message { from, bytes })
         })
     }
@@ -85,10 +59,8 @@ impl Inbox {
         Self {
             state: Mutex::new(State {
                 local_events: VecDeque::new(),
-                peers: (0..node_count).map(|_| PeerQueue::default()).collect(),
-                backlogged_peers: BTreeSet::new(),
-                virtual_time: BURST_CREDIT,
-                queued_bytes: 0,
+                messages: FairQueue::new(BURST_CREDIT.as_nanos() as u64),
+                granted_until: vec![None; node_count],
                 proposer: None,
                 is_closed: false,
             }),
@@ -111,10 +83,8 @@ impl Inbox {
 
     /// Queues a message without waking the consumer. Call [`Self::wake_consumer`] after a batch.
     pub fn push_message(&self, from: NodeIndex, class: Class, bytes: Bytes) {
-        self.state.lock().update_peer(from, |queue| {
-            queue.queued_bytes += bytes.len() + MESSAGE_OVERHEAD_BYTES;
-            queue.messages[class.get_index()].push_back(bytes);
-        });
+        let size = bytes.len() + MESSAGE_OVERHEAD_BYTES;
+        (self.state.lock().messages).push_item(from, class.get_index(), size, bytes);
     }
 
     /// Wakes the consumer if a message is queued.
@@ -131,10 +101,7 @@ impl Inbox {
             if state.is_closed {
                 return Err(Closed);
             }
-            let event = state
-                .local_events
-                .pop_front()
-                .or_else(|| state.pop_message());
+            let event = state.pop_event();
             if event.is_some()
                 || self
                     .event_ready
@@ -148,8 +115,7 @@ impl Inbox {
 
     /// Like [`Self::pop_event`], but never waits.
     pub fn try_pop_event(&self) -> Option<Event> {
-        let mut state = self.state.lock();
-        (state.local_events.pop_front()).or_else(|| state.pop_message())
+        self.state.lock().pop_event()
     }
 
     /// Charges `peer` for the processing time of one of its messages.
@@ -157,51 +123,45 @@ impl Inbox {
         let mut state = self.state.lock();
         // The proposer's share equals that of all other nodes together.
         let weight = if state.proposer == Some(peer) {
-            state.peers.len() as u32
+            state.granted_until.len() as u32
         } else {
             1
         };
-        state.update_peer(peer, |queue| queue.virtual_time += processing_time / weight);
+        state
+            .messages
+            .charge_flow(peer, (processing_time / weight).as_nanos() as u64);
     }
 
     /// Drops the newest messages of `peer`, lowest priority first, until at most `max_bytes`
     /// remain. Returns the number of dropped messages.
     pub fn truncate_queue(&self, peer: NodeIndex, max_bytes: usize) -> u64 {
-        self.state.lock().update_peer(peer, |queue| {
-            let mut dropped_count = 0;
-            for messages in queue.messages.iter_mut().rev() {
-                while queue.queued_bytes > max_bytes
-                    && let Some(bytes) = messages.pop_back()
-                {
-                    queue.queued_bytes -= bytes.len() + MESSAGE_OVERHEAD_BYTES;
-                    dropped_count += 1;
-                }
-                messages.shrink_to_fit();
-            }
-            dropped_count
-        })
+        let (messages, mut dropped_count) = (&mut self.state.lock().messages, 0);
+        while messages.get_flow_size(peer) > max_bytes {
+            messages.evict_item(peer);
+            dropped_count += 1;
+        }
+        dropped_count
     }
 
     pub fn is_empty(&self) -> bool {
         let state = self.state.lock();
-        state.local_events.is_empty() && state.queued_bytes == 0
+        state.local_events.is_empty() && state.messages.is_empty()
     }
 
     pub fn get_queued_bytes(&self, peer: NodeIndex) -> usize {
-        self.state.lock().peers[usize::from(peer)].queued_bytes
+        self.state.lock().messages.get_flow_size(peer)
     }
 
     pub fn get_total_queued_bytes(&self) -> usize {
-        self.state.lock().queued_bytes
+        self.state.lock().messages.get_size()
     }
 
     pub fn grant_window(&self, peer: NodeIndex) {
-        self.state.lock().peers[usize::from(peer)].granted_until =
-            Some(Instant::now() + GRANT_DURATION);
+        self.state.lock().granted_until[usize::from(peer)] = Some(Instant::now() + GRANT_DURATION);
     }
 
     pub fn has_window_grant(&self, peer: NodeIndex, now: Instant) -> bool {
-        self.state.lock().peers[usize::from(peer)].granted_until > Some(now)
+        self.state.lock().granted_until[usize::from(peer)] > Some(now)
     }
 
     pub fn get_proposer(&self) -> Option<NodeIndex> {

@@ -27,7 +27,6 @@ mod replica;
 mod safety;
 #[cfg(test)]
 mod test_requests;
-mod token_bucket;
 pub mod tuning;
 
 pub use interface::{

@@ -2,18 +2,18 @@
 
 use std::time::Duration;
 
+use curlew_scheduling::TokenBucket;
 use curlew_table::MAX_CHUNK_RECORD_COUNT;
 use curlew_types::{Adoption, Certificate, Change, Height, NodeIndex, ViewHistory};
 
 use super::allowances::Allowances;
 use super::bandwidth::PADDING_BYTES;
-use super::fair_queue::FairQueue;
 use super::job::Finished;
 use super::payload::{self, MAX_DELTA_RECORD_COUNT};
 use super::relay::Relay;
+use super::request_queue::RequestQueue;
 use super::step::Step;
 use super::{Context, Job, Output, Query, Refusal, Reply, Request};
-use crate::token_bucket::TokenBucket;
 
 /// The requests of one peer in one queue, or waiting in the relay. Exceeds a reader's window.
 pub(super) const MAX_REQUESTS_PER_PEER: usize = 40;
@@ -59,12 +59,12 @@ impl Class {
     ];
 
     /// The limits are bytes per second, per peer and in total.
-    fn create_queue(self) -> FairQueue {
+    fn create_queue(self) -> RequestQueue {
         match self {
-            Self::SmallDelta => FairQueue::new(2 << 20, 8 << 20),
-            Self::RegionBulk => FairQueue::new(8 << 20, 12 << 20),
-            Self::RemoteBulk => FairQueue::new(3 << 20, 4 << 20),
-            Self::Relayed => FairQueue::new(16 << 20, 128 << 20),
+            Self::SmallDelta => RequestQueue::new(2 << 20, 8 << 20),
+            Self::RegionBulk => RequestQueue::new(8 << 20, 12 << 20),
+            Self::RemoteBulk => RequestQueue::new(3 << 20, 4 << 20),
+            Self::Relayed => RequestQueue::new(16 << 20, 128 << 20),
         }
     }
 }
@@ -97,7 +97,7 @@ pub(super) struct Server {
     urgent_since: Option<Duration>,
     relay: Relay,
     /// By `Class`.
-    queues: [FairQueue; Class::ALL.len()],
+    queues: [RequestQueue; Class::ALL.len()],
     job_counts: [usize; Class::ALL.len()],
 }
 

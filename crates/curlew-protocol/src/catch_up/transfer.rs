@@ -8,18 +8,18 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use curlew_scheduling::TokenBucket;
 use curlew_table::{Delta, KeyRange, Table, VerifiedChunk};
 use curlew_types::{Adoption, Certificate, Height, NodeIndex, NodeSet, SavedChunks};
 
-use super::fair_queue::create_bucket;
 use super::fetch::Fetch;
 use super::job::Finished;
 use super::message::get_next_height;
 use super::payload::{PayloadError, RANGE_CHUNK_COUNT, build_adoption};
+use super::request_queue::create_bucket;
 use super::side_delta::SideDelta;
 use super::step::{Origin, Step};
 use super::{Answer, Context, Output, Query, Reply};
-use crate::token_bucket::TokenBucket;
 
 /// The rate of one reader whose sources are in its region.
 const BYTES_PER_SECOND: usize = 8 << 20;

@@ -15,6 +15,7 @@ mod votes;
 
 use std::time::Duration;
 
+use curlew_scheduling::TokenBucket;
 use curlew_types::{Certificate, Height};
 
 use self::aggregation::Aggregation;
@@ -27,7 +28,6 @@ pub(crate) use self::routing::Delivery;
 pub(crate) use self::votes::get_vote_recipients;
 use crate::context::Context;
 use crate::recent_ids::RecentIds;
-use crate::token_bucket::TokenBucket;
 use crate::tuning::{get_min_tick, get_repair_rate};
 
 pub(crate) struct Dissemination {

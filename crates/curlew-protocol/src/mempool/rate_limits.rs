@@ -12,12 +12,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use curlew_scheduling::TokenBucket;
 use curlew_table::Table;
 use curlew_types::{Author, Cluster, Height, NodeIndex, OperatorId, Request};
 use foldhash::{HashMap, HashSet};
 
 use crate::context::Context;
-use crate::token_bucket::TokenBucket;
 use crate::{Deficits, LogRecord, RateLimitState};
 
 /// The proposer accepts requests down to this balance, in seconds of the operator's rate.

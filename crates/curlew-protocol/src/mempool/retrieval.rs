@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use curlew_scheduling::TokenBucket;
 use curlew_types::{Cluster, NodeIndex, NodeSet};
 use rand::RngExt;
 
@@ -9,7 +10,6 @@ use super::verification::Origin;
 use crate::IdMap;
 use crate::context::Context;
 use crate::message::{Announcement, BatchBody, BatchId};
-use crate::token_bucket::TokenBucket;
 use crate::tuning::{OVERDUE_TIMEOUT, get_nack_bytes, get_repair_rate};
 
 /// Of the fewest honest nodes that can end a term, the proposer asks this many on average. Faulty

@@ -7,11 +7,11 @@
 
 use std::time::Duration;
 
+use curlew_scheduling::TokenBucket;
 use curlew_table::Table;
 use curlew_types::{Author, Request};
 use foldhash::{HashMap, HashSet};
 
-use crate::token_bucket::TokenBucket;
 use crate::tuning::{FIRST_PROGRESS_TIMEOUT, GUARANTEED_REQUEST_RATE, PEAK_REQUEST_RATE};
 
 /// Every node sees an excess after one burst above a rate. The proposer drops after two.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use curlew_scheduling::TokenBucket;
 use curlew_types::{Header, NodeIndex, SignedProposal};
 
 use super::Replica;
@@ -12,7 +13,6 @@ use crate::mempool::Batch;
 use crate::message::{MAX_PROPOSAL_BYTES, Proposal, is_direct_height};
 use crate::misbehavior::Misbehavior;
 use crate::safety::Rejection;
-use crate::token_bucket::TokenBucket;
 use crate::tuning::MAX_UNCERTIFIED_PROPOSAL_COUNT;
 
 /// Beyond this many uncertified bytes, a node accepts more only at a quarter of it per second.

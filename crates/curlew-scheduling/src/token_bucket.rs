@@ -5,7 +5,7 @@ use std::time::Duration;
 /// Admits work while its balance is positive. The balance may become negative, so one item that
 /// is larger than `capacity` is delayed and not refused forever.
 #[derive(Clone)]
-pub(crate) struct TokenBucket {
+pub struct TokenBucket {
     tokens_per_second: f64,
     capacity: f64,
     balance: f64,

@@ -1,30 +1,30 @@
 //! Requests that wait for a server's rate limits, served round robin by peer.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
+use curlew_scheduling::{FairQueue, TokenBucket};
 use curlew_types::NodeIndex;
 
 use super::server::MAX_REQUESTS_PER_PEER;
 use super::{Context, Request};
-use crate::token_bucket::TokenBucket;
 
 /// A bucket that allows a burst of a quarter of a second.
 pub(super) fn create_bucket(bytes_per_second: usize) -> TokenBucket {
     TokenBucket::new(bytes_per_second, bytes_per_second / 4)
 }
 
-pub(super) struct FairQueue {
-    /// The peers with requests, in serving order.
-    waiting: VecDeque<(NodeIndex, VecDeque<Request>)>,
+pub(super) struct RequestQueue {
+    /// Each request has size 1 and cost 1.
+    waiting: FairQueue<NodeIndex, Request>,
     peer_bytes_per_second: usize,
     peer_budgets: BTreeMap<NodeIndex, TokenBucket>,
     total_budget: TokenBucket,
 }
 
-impl FairQueue {
+impl RequestQueue {
     pub fn new(peer_bytes_per_second: usize, total_bytes_per_second: usize) -> Self {
         Self {
-            waiting: VecDeque::new(),
+            waiting: FairQueue::default(),
             peer_bytes_per_second,
             peer_budgets: BTreeMap::new(),
             total_budget: create_bucket(total_bytes_per_second),
@@ -32,17 +32,12 @@ impl FairQueue {
     }
 
     pub fn has_capacity(&self, peer: NodeIndex) -> bool {
-        self.waiting
-            .iter()
-            .all(|(other, requests)| *other != peer || requests.len() < MAX_REQUESTS_PER_PEER)
+        self.waiting.get_flow_size(peer) < MAX_REQUESTS_PER_PEER
     }
 
     /// The caller checks [`Self::has_capacity`] first.
     pub fn push_request(&mut self, peer: NodeIndex, request: Request) {
-        match self.waiting.iter_mut().find(|(other, _)| *other == peer) {
-            Some((_, requests)) => requests.push_back(request),
-            None => self.waiting.push_back((peer, [request].into())),
-        }
+        self.waiting.push_item(peer, 0, 1, request);
     }
 
     /// The next request of a peer that is within the limits.
@@ -52,15 +47,9 @@ impl FairQueue {
         if self.waiting.is_empty() || !has_budget(&mut self.total_budget) {
             return None;
         }
-        let index = self
-            .waiting
-            .iter()
-            .position(|(peer, _)| self.peer_budgets.get_mut(peer).is_none_or(has_budget))?;
-        let (peer, mut requests) = self.waiting.remove(index)?;
-        let request = requests.pop_front()?;
-        if !requests.is_empty() {
-            self.waiting.push_back((peer, requests));
-        }
+        let (peer, request) = (self.waiting)
+            .pop_item_if(|peer| self.peer_budgets.get_mut(&peer).is_none_or(has_budget))?;
+        self.waiting.charge_flow(peer, 1);
         Some((peer, request))
     }
 

@@ -1,18 +1,8 @@
 //! Ed25519 under the ZIP-215 rules, by which single and batch verification agree.
 
-use std::sync::LazyLock;
-use std::thread;
-
 use ed25519_zebra::{SigningKey, VerificationKey, batch};
 
 use super::{Domain, PublicKey, Signature};
-
-/// A batch uses at most one thread per this many signatures. Each part decompresses and multiplies
-/// its keys again, so the protocol's jobs, which already run in parallel, stay below twice this size.
-const MIN_THREAD_ITEM_COUNT: usize = 1024;
-
-static MAX_THREAD_COUNT: LazyLock<usize> =
-    LazyLock::new(|| thread::available_parallelism().map_or(1, |count| count.get().min(4)));
 
 fn prefix_tag(domain: Domain, message: &[u8]) -> Vec<u8> {
     [domain.get_tag(), message].concat()
@@ -26,7 +16,7 @@ pub(crate) fn sign_message(key: &SigningKey, domain: Domain, message: &[u8]) -> 
     Signature(key.sign(&prefix_tag(domain, message)).to_bytes())
 }
 
-pub(crate) fn build_item(
+pub(super) fn build_item(
     key: PublicKey,
     domain: Domain,
     message: &[u8],
@@ -47,40 +37,12 @@ pub(crate) fn verify_message(
         .is_ok()
 }
 
-/// Returns whether all `items` are valid. A large batch, as in a recovery, is split over threads.
-pub(crate) fn verify_items(items: &[batch::Item]) -> bool {
-    let thread_count = MAX_THREAD_COUNT.min(items.len() / MIN_THREAD_ITEM_COUNT);
-    if thread_count < 2 {
-        return verify_batch(items);
-    }
-    let (own_part, other_parts) = items.split_at(items.len().div_ceil(thread_count));
-    thread::scope(|scope| {
-        let start_worker = |part| {
-            let builder = thread::Builder::new().name("verify".into());
-            (
-                part,
-                builder.spawn_scoped(scope, move || verify_batch(part)),
-            )
-        };
-        let workers: Vec<_> = other_parts
-            .chunks(own_part.len())
-            .map(start_worker)
-            .collect();
-        verify_batch(own_part)
-            && workers.into_iter().all(|(part, worker)| match worker {
-                Ok(worker) => worker.join().expect("a verification does not panic"),
-                // The thread could not start.
-                Err(_) => verify_batch(part),
-            })
-    })
-}
-
-fn verify_batch(items: &[batch::Item]) -> bool {
-    if let [item] = items {
-        return item.clone().verify_single().is_ok();
+pub(super) fn verify_batch(mut items: impl ExactSizeIterator<Item = batch::Item>) -> bool {
+    if items.len() == 1 {
+        return items.all(|item| item.verify_single().is_ok());
     }
     let mut verifier = batch::Verifier::new();
-    items.iter().cloned().for_each(|item| verifier.queue(item));
+    items.for_each(|item| verifier.queue(item));
     verifier.verify(rand::rng()).is_ok()
 }
 

@@ -3,7 +3,12 @@
 pub(crate) mod bls;
 mod counts;
 pub(crate) mod ed25519;
+#[cfg(all(feature = "ifma", target_arch = "x86_64"))]
+mod ifma;
+mod operator_batch;
 mod signature_cache;
+#[cfg(test)]
+mod test_vectors;
 pub(crate) mod threshold;
 mod verifier;
 

@@ -4,6 +4,7 @@ use blst::MultiPoint;
 use blst::min_sig::{self, AggregatePublicKey};
 
 use super::counts::count_ed25519_verifications;
+use super::operator_batch::{Item, verify_items};
 use super::signature_cache::{CacheKey, SignatureCache};
 use super::{
     BlsPublicKey, BlsSignature, Domain, OperatorSignature, PublicKey, Signature, Verifier, bls,
@@ -116,18 +117,14 @@ impl Verifier for ClusterVerifier {
             let Some(&key) = self.operator_keys.get(&signed.operator_id) else {
                 return false;
             };
-            unverified.push((CacheKey::new(key, signed), (key, signed)));
+            unverified.push((CacheKey::new(key, signed), Item { key, signed }));
         }
         self.signature_cache.remove_verified(&mut unverified);
         if unverified.is_empty() {
             return true;
         }
         count_ed25519_verifications(unverified.len());
-        let items = Vec::from_iter(unverified.iter().map(|&(_, (key, signed))| {
-            let domain = Domain::OperatorRequest;
-            ed25519::build_item(key, domain, &signed.message, &signed.signature)
-        }));
-        let is_valid = ed25519::verify_items(&items);
+        let is_valid = verify_items(unverified.iter().map(|(_, item)| *item).collect());
         if is_valid {
             (self.signature_cache).insert_verified(unverified.iter().map(|(key, _)| *key));
         }
@@ -169,47 +166,8 @@ impl Verifier for ClusterVerifier {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::crypto::test_vectors::{GROUP_ORDER, iter_small_order_encodings};
     use crate::genesis::{Spec, generate_cluster};
-
-    /// The eight points of small order, up to the sign bit, then non-canonical encodings of some.
-    const SMALL_ORDER_POINTS: [&str; 7] = [
-        "0000000000000000000000000000000000000000000000000000000000000000",
-        "0100000000000000000000000000000000000000000000000000000000000000",
-        "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
-        "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
-        "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
-        "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
-        "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
-    ];
-    /// A non-canonical encoding of the scalar 0.
-    const GROUP_ORDER: &str = "edd3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010";
-
-    fn iter_small_order_encodings() -> impl Iterator<Item = [u8; 32]> {
-        SMALL_ORDER_POINTS.into_iter().flat_map(|text| {
-            [0, 0x80].map(|sign_bit| {
-                let mut point: [u8; 32] = hex::FromHex::from_hex(text).unwrap();
-                point[31] |= sign_bit;
-                point
-            })
-        })
-    }
-
-    #[test]
-    fn reject_invalid_signature_in_any_part_of_parallel_batch() {
-        let secret_key = ed25519_zebra::SigningKey::from([1; 32]);
-        let (key, domain) = (
-            ed25519::get_public_key(&secret_key),
-            Domain::OperatorRequest,
-        );
-        let signature = ed25519::sign_message(&secret_key, domain, b"signed");
-        let valid_items = vec![ed25519::build_item(key, domain, b"signed", &signature); 4501];
-        assert!(ed25519::verify_items(&valid_items));
-        for index in (0..valid_items.len()).step_by(450) {
-            let mut items = valid_items.clone();
-            items[index] = ed25519::build_item(key, domain, b"forged", &signature);
-            assert!(!ed25519::verify_items(&items), "index {index}");
-        }
-    }
 
     #[test]
     fn cache_signature_only_if_valid_and_only_for_its_key_and_message() {
@@ -266,7 +224,8 @@ mod tests {
                             signature,
                         }
                     });
-                    for signatures in [&batch[1..], &batch] {
+                    let large_batch = [&[batch[0]; 15][..], &batch].concat();
+                    for signatures in [&batch[1..], &batch, &large_batch] {
                         verifier.signature_cache = SignatureCache::default();
                         let result = verifier.verify_operator_signatures(signatures);
                         assert_eq!(result, *is_valid, "key {key}, signature {crafted}");

@@ -9,7 +9,7 @@ use rand_chacha::ChaCha12Rng;
 
 use crate::interface::{Counters, Now, ReplicaConfig};
 use crate::misbehavior::Penalties;
-use crate::outbox::Outbox;
+use crate::outbox::{Effect, Outbox};
 use crate::tuning::DELTA;
 
 pub(crate) struct Context {
@@ -46,6 +46,19 @@ impl Context {
             outbox: Outbox::default(),
             penalties: Penalties::default(),
             counters: Counters::default(),
+        }
+    }
+
+    pub fn lend_to_safety(&mut self) -> curlew_safety::Context<'_, Effect> {
+        curlew_safety::Context {
+            cluster: &self.cluster,
+            node: self.node,
+            signer: &*self.signer,
+            rng: &mut self.rng,
+            now: self.now,
+            unix_us: self.unix_us,
+            term_certificate: self.term.as_ref().map(|(certificate, _)| certificate),
+            outputs: &mut self.outbox.queue,
         }
     }
 

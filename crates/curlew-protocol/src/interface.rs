@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use curlew_table::Table;
 use curlew_types::{
@@ -12,7 +11,7 @@ use curlew_types::{
 };
 
 use crate::catch_up::{Job, JobOutput, Progress};
-use crate::{Load, LogRecord, RateLimitState, VerificationJob, VerificationOutput};
+use crate::{Load, LogRecord, RateLimitState, Role, VerificationJob, VerificationOutput};
 
 /// Upper bound on one encoded message between nodes.
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
@@ -137,17 +136,6 @@ pub enum Refusal {
         entry_count: u64,
         max_entry_count: u64,
     },
-}
-
-/// Whether a node may vote (`docs/protocol.md` section 7).
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Role {
-    /// Started with an intact disk; waits for the fence or a cold start.
-    #[default]
-    Fenced,
-    /// Started with a lost disk; waits for the fence.
-    Lost,
-    Voting,
 }
 
 #[derive(Clone, Debug)]

@@ -1,7 +1,6 @@
-//! Collects a replica's output, and withholds what depends on log records that are not yet synced.
+//! Collects a replica's output.
 
-use std::collections::VecDeque;
-
+use curlew_safety::{Output, OutputQueue};
 use curlew_types::{NodeIndex, NodeSet};
 
 use crate::LogRecord;
@@ -21,13 +20,29 @@ pub(crate) enum Effect {
     TermSynced(u64),
 }
 
+impl From<Output> for Effect {
+    fn from(output: Output) -> Self {
+        Self::Action(match output {
+            Output::SendVote {
+                to,
+                vote,
+                is_awaited,
+            } => {
+                let message = Message::Vote { vote, is_awaited };
+                return Self::Send { to, message };
+            }
+            Output::Persist(record) => Action::Persist(record),
+            Output::Publish(adoption) => Action::Publish(adoption),
+            Output::Unpublish => Action::Unpublish,
+            Output::AnswerSeal(reply) => Action::AnswerSeal(reply),
+            Output::AnswerSealBeforeFence(reply) => Action::AnswerSealBeforeFence(reply),
+        })
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Outbox {
-    ready: VecDeque<Effect>,
-    /// Each effect with the number of records that must be synced before it.
-    withheld: VecDeque<(u64, Effect)>,
-    persisted_count: u64,
-    synced_count: u64,
+    pub queue: OutputQueue<Effect>,
 }
 
 impl Outbox {
@@ -36,52 +51,25 @@ impl Outbox {
     }
 
     pub fn multicast(&mut self, to: NodeSet, message: Message) {
-        self.ready.push_back(Effect::Send { to, message });
+        self.queue.push_ready(Effect::Send { to, message });
     }
 
     pub fn push_action(&mut self, action: Action) {
-        self.ready.push_back(Effect::Action(action));
+        self.queue.push_ready(Effect::Action(action));
     }
 
     pub fn persist_record(&mut self, record: LogRecord) {
-        self.persisted_count += 1;
-        self.push_action(Action::Persist(record));
+        self.queue.persist_record(record);
     }
 
     /// Releases `effect` once every record persisted so far is synced.
     pub fn push_after_sync(&mut self, effect: Effect) {
-        self.withheld.push_back((self.persisted_count, effect));
-        self.release_synced(self.synced_count);
-    }
-
-    pub fn release_synced(&mut self, record_count: u64) {
-        self.synced_count = record_count;
-        while let Some((_, effect)) = self
-            .withheld
-            .pop_front_if(|(required, _)| *required <= record_count)
-        {
-            self.ready.push_back(effect);
-        }
-    }
-
-    /// Stops serving reads at once, and cancels the views that wait for their sync.
-    pub fn withdraw_view(&mut self) {
-        (self.withheld).retain(|(_, effect)| !matches!(effect, Effect::Action(Action::Publish(_))));
-        self.push_action(Action::Unpublish);
-    }
-
-    /// Returns the index of the oldest record that waits for its sync.
-    pub fn get_first_unsynced_index(&self) -> Option<u64> {
-        (self.synced_count < self.persisted_count).then_some(self.synced_count)
+        self.queue.push_after_sync(effect);
     }
 
     /// Returns whether the node should add no records until the log has caught up.
     pub fn is_disk_behind(&self) -> bool {
-        self.persisted_count - self.synced_count >= MAX_UNSYNCED_RECORD_COUNT
-    }
-
-    pub fn pop_ready(&mut self) -> Option<Effect> {
-        self.ready.pop_front()
+        self.queue.get_unsynced_count() >= MAX_UNSYNCED_RECORD_COUNT
     }
 }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use curlew_types::Cluster;
 
+pub use curlew_safety::MAX_BATCH_BYTES;
 pub use curlew_types::DELTA;
 
 const fn multiply_delta(factor: f64) -> Duration {
@@ -99,8 +100,6 @@ pub const MAX_REGION_AGGREGATOR_COUNT: usize = 3;
 /// A message around a cut link takes this many random paths, since a forwarder may be faulty.
 pub const FORWARDER_COUNT: usize = 2;
 
-/// Upper bound on a batch of several requests, and on the input of one verification job.
-pub const MAX_BATCH_BYTES: usize = 64 << 10;
 /// An ingress forwards a backlog in batches of this size, so that the proposer's fair queue serves
 /// every node's oldest requests first.
 pub const BACKLOG_BATCH_BYTES: usize = 4 << 10;

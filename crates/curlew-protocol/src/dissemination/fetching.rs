@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use curlew_safety::Safety;
 use curlew_types::{Height, NodeIndex, NodeSet};
 use rand::seq::IteratorRandom;
 
@@ -12,7 +13,6 @@ use crate::interface::MAX_MESSAGE_BYTES;
 use crate::mempool::BatchStore;
 use crate::message::{BatchId, Fetch, MAX_LIST_LENGTH, Message};
 use crate::misbehavior::{Misbehavior, check_format};
-use crate::safety::Safety;
 use crate::tuning::{AGGREGATOR_TIMEOUT, LAG_TIMEOUT, RETRY_TIMEOUT, SILENCE_TIMEOUT};
 
 #[derive(Default)]

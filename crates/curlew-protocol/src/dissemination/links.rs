@@ -4,14 +4,15 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use curlew_safety::{MAX_CLOCK_OFFSET_US, Safety};
 use curlew_types::{Cluster, Height, NodeIndex, NodeSet, RegionIndex};
 use rand::seq::IteratorRandom;
 use rand::{Rng, RngExt};
 
+use crate::Role;
 use crate::context::Context;
-use crate::interface::{PeerStatus, Role};
+use crate::interface::PeerStatus;
 use crate::message::{Heartbeat, LinkReport};
-use crate::safety::MAX_CLOCK_OFFSET_US;
 use crate::tuning::{
     DELTA, FORWARDER_COUNT, HEARTBEAT_INTERVAL, LOSSY_CONGESTION_INTERVAL, SILENCE_TIMEOUT,
     STEADY_HEARTBEAT_COUNT,
@@ -44,8 +45,6 @@ struct Link {
     probed_at: Duration,
     congested_since: Option<Duration>,
     is_probe_due: bool,
-    /// The send time of the latest answered probe.
-    echoed_probe_at: Option<Duration>,
     round_trips: VecDeque<Duration>,
     clock_offset_us: i64,
     reported_height: Height,
@@ -215,25 +214,10 @@ impl Links {
         ahead.contains(proposer) && ahead.len() > self.cluster.get_max_faulty_count()
     }
 
-    /// Returns the latest time since which `peer_count` peers have each built a heartbeat for this node.
-    pub fn find_report_time(&self, peer_count: usize) -> Option<Duration> {
-        let mut times: Vec<_> = self.links.iter().map(|link| link.echoed_probe_at).collect();
-        let index = times.len() - peer_count;
-        *times.select_nth_unstable(index).1
-    }
-
     /// Makes a heartbeat with a probe due on each link that has had none recently.
     pub fn request_reports(&mut self, now: Duration) {
         for link in &mut self.links {
             link.is_probe_due = now >= link.probed_at + HEARTBEAT_INTERVAL / 2;
-        }
-    }
-
-    /// Records the answer to a probe that went around the link, and so says nothing about the link.
-    pub fn record_echo(&mut self, peer: NodeIndex, probe: u64) {
-        let link = &mut self.links[usize::from(peer)];
-        if let Some((_, sent_at)) = link.probes.iter().find(|(nonce, _)| *nonce == probe) {
-            link.echoed_probe_at = link.echoed_probe_at.max(Some(*sent_at));
         }
     }
 
@@ -299,13 +283,16 @@ impl Links {
     pub fn build_report(
         &mut self,
         context: &mut Context,
+        safety: &mut Safety,
         peer: NodeIndex,
         echo: Option<u64>,
         round_trips_ms: Vec<Option<u16>>,
     ) -> LinkReport {
-        let (now, rng) = (context.now, &mut context.rng);
+        let now = context.now;
         let link = &mut self.links[usize::from(peer)];
-        let probe = echo.is_none().then(|| rng.random());
+        let probe = echo
+            .is_none()
+            .then(|| safety.create_probe(&mut context.lend_to_safety(), peer));
         if let Some(nonce) = probe {
             push_sample(&mut link.probes, (nonce, now));
             (link.probed_at, link.is_probe_due) = (now, false);
@@ -350,7 +337,6 @@ impl Links {
             .map(|(_, sent_at)| sent_at);
         if let Some(sent_at) = probed_at {
             push_sample(&mut link.round_trips, context.now - sent_at);
-            link.echoed_probe_at = link.echoed_probe_at.max(Some(sent_at));
             self.responders.insert(peer);
         }
         if report.is_acknowledged {

@@ -4,7 +4,6 @@
 //! proposer that no faulty node is on.
 
 mod aggregation;
-mod certificates;
 mod fetching;
 mod links;
 mod proposal_store;
@@ -15,11 +14,11 @@ mod votes;
 
 use std::time::Duration;
 
+use curlew_safety::Safety;
 use curlew_scheduling::TokenBucket;
-use curlew_types::{Certificate, Height};
+use curlew_types::Height;
 
 use self::aggregation::Aggregation;
-use self::certificates::Certificates;
 use self::fetching::Fetcher;
 pub(crate) use self::links::Links;
 use self::proposal_store::{MAX_PROPOSAL_COUNT, ProposalStore};
@@ -33,7 +32,6 @@ use crate::tuning::{get_min_tick, get_repair_rate};
 pub(crate) struct Dissemination {
     pub links: Links,
     pub proposals: ProposalStore,
-    pub certificates: Certificates,
     pub aggregation: Aggregation,
     /// `Some` if this node is the proposer of a term that it entered since it started.
     pub proposer: Option<Proposer>,
@@ -52,14 +50,13 @@ pub(crate) struct Dissemination {
 }
 
 impl Dissemination {
-    pub fn new(context: &mut Context, newest: Option<Certificate>) -> Self {
+    pub fn new(context: &mut Context) -> Self {
         let cluster = context.cluster.clone();
         let proposals_per_second = 2.0 / get_min_tick(&cluster).as_secs_f64();
         let forwarding_rate = 4 * get_repair_rate(&cluster);
         Self {
             links: Links::new(cluster.clone(), context.node, context.now, &mut context.rng),
             proposals: ProposalStore::default(),
-            certificates: Certificates::new(newest),
             proposer: None,
             proposer_heard_at: None,
             fetcher: Fetcher::default(),
@@ -86,9 +83,10 @@ impl Dissemination {
     }
 
     /// Returns `true` when messages begin to bypass the link to the proposer.
-    pub fn poll(&mut self, context: &Context, decided_height: Height) -> bool {
-        self.proposals.remove_expired(context, decided_height);
-        (self.aggregation).remove_finished(context, self.certificates.get_newest_height());
+    pub fn poll(&mut self, context: &Context, safety: &Safety) -> bool {
+        self.proposals
+            .remove_expired(context, safety.get_decided().get_height());
+        (self.aggregation).remove_finished(context, safety.get_certificates().get_newest_height());
         let Some(proposer) = context.get_proposer().filter(|node| *node != context.node) else {
             return false;
         };

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
+use curlew_safety::ProposalChain;
 use curlew_types::{Height, NodeSet, SignedProposal};
 
 use crate::context::Context;
 use crate::mempool::{Batch, BatchStore, Unusable};
 use crate::message::{BatchId, Fetch, MAX_LIST_LENGTH, is_direct_height};
 use crate::outbox::Transmissions;
-use crate::safety::ProposalChain;
 use crate::tuning::{LAG_TIMEOUT, RETENTION_TIMEOUT};
 
 /// Upper bound on the store. The lowest heights are evicted first.

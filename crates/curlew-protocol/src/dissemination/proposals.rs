@@ -1,5 +1,6 @@
 //! Sends, checks and passes on proposals and their batches.
 
+use curlew_safety::Safety;
 use curlew_types::{
     Evidence, Header, Height, NodeIndex, NodeSet, SignedProposal, compute_batch_hash,
 };
@@ -10,7 +11,6 @@ use crate::context::Context;
 use crate::mempool::{Batch, BatchStore};
 use crate::message::{BatchBody, BatchId, MAX_LIST_LENGTH, Message, Proposal, is_direct_height};
 use crate::misbehavior::{Misbehavior, check_author, check_format};
-use crate::safety::Safety;
 use crate::tuning::{MAX_BATCH_BYTES, MAX_REGION_AGGREGATOR_COUNT};
 
 /// A batch up to this size fits in the header's packet, and goes to every node directly.

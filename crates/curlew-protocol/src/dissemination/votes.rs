@@ -1,7 +1,8 @@
 //! Sends votes and nacks, and collects votes into certificates as an aggregator or the proposer.
 
+use curlew_safety::Safety;
 use curlew_types::{
-    Certificate, Evidence, NodeIndex, NodeSet, PartialCertificate, SignedProposal, Vote,
+    Certificate, Evidence, Height, NodeIndex, NodeSet, PartialCertificate, SignedProposal, Vote,
 };
 use rand::seq::SliceRandom;
 
@@ -10,7 +11,6 @@ use crate::context::Context;
 use crate::mempool::Batch;
 use crate::message::{MAX_LIST_LENGTH, Message, Nack, is_direct_height};
 use crate::misbehavior::{Misbehavior, check_author, check_format};
-use crate::safety::Safety;
 use crate::tuning::{AGGREGATOR_TIMEOUT, MAX_BATCH_BYTES, RETRY_TIMEOUT, get_nack_bytes};
 
 /// Returns the nodes that collect this node's vote for `signed`.
@@ -130,20 +130,16 @@ impl Dissemination {
         certificates
     }
 
-    /// Stores a verified certificate, and hands it to the region as its aggregator. Returns `false`
-    /// unless it is the highest so far.
+    /// Hands the newest certificate to the region as its aggregator. The previous one had `previous_height`.
     pub fn record_certificate(
         &mut self,
         context: &mut Context,
         safety: &Safety,
         certificate: &Certificate,
-    ) -> bool {
+        previous_height: Height,
+    ) {
         let (height, now) = (certificate.get_height(), context.now);
-        let is_aggregator = self.certificates.get_newest_height() < self.aggregated_height;
-        if !self.certificates.insert_verified(certificate, now) {
-            return false;
-        }
-        if is_aggregator {
+        if previous_height < self.aggregated_height {
             // The other nodes find the certificate in the next proposal that this node passes on.
             let is_proposal_expected = (self.proposals.get_newest()).is_some_and(|stored| {
                 !stored.batch_ids.is_empty() && now < stored.received_at + AGGREGATOR_TIMEOUT
@@ -164,6 +160,5 @@ impl Dissemination {
             certificate.get_header(),
             certificate.get_signers(),
         );
-        true
     }
 }

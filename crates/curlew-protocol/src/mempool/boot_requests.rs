@@ -4,12 +4,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use curlew_safety::ProposalChain;
 use curlew_types::{Author, Height, NodeIndex, NodeSet, Request, WireRequest, verify_request};
 
 use crate::context::Context;
 use crate::message::Message;
 use crate::misbehavior::{Misbehavior, check_format};
-use crate::safety::ProposalChain;
 use crate::tuning::{KEEP_ALIVE_INTERVAL, LATE_TIMEOUT, OVERDUE_TIMEOUT, RETRY_TIMEOUT};
 
 /// Returns a height that the proposer's next proposal is sure to reach, and so the highest boot

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use curlew_safety::{MAX_CLOCK_OFFSET_US, ProposalChain};
 use curlew_types::{Author, Cluster, Height, NodeIndex, NodeSet, Request};
 
 use super::Batch;
@@ -15,7 +16,6 @@ use crate::context::Context;
 use crate::message::{Announcement, MAX_LIST_LENGTH, Message};
 use crate::misbehavior::{Misbehavior, check_format};
 use crate::recent_ids::RecentIds;
-use crate::safety::{MAX_CLOCK_OFFSET_US, ProposalChain};
 use crate::tuning::{OVERDUE_TIMEOUT, RETENTION_TIMEOUT};
 
 pub(super) struct CensorshipMonitor {

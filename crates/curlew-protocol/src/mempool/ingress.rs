@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use curlew_safety::Safety;
 use curlew_table::Table;
 use curlew_types::{Author, Height, Request, View};
 
@@ -18,7 +19,6 @@ use crate::interface::{Action, Refusal};
 use crate::message::Message;
 use crate::outbox::Effect;
 use crate::recent_ids::RecentIds;
-use crate::safety::Safety;
 use crate::tuning::{
     BACKLOG_BATCH_BYTES, FIRST_PROGRESS_TIMEOUT, FORWARD_TIMEOUT, GRACE_TIMEOUT,
     GUARANTEED_REQUEST_RATE, MAX_BATCH_BYTES, PROGRESS_TIMEOUT, REQUEST_LIFETIME, TICK_PER_NODE,

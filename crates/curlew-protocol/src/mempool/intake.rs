@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use curlew_safety::{ProposalChain, Safety};
 use curlew_types::{Author, Request};
 
 use super::Batch;
@@ -16,7 +17,6 @@ use super::rate_limits::RateLimits;
 use super::tracker::RequestTracker;
 use crate::context::Context;
 use crate::message::{BatchBody, MAX_LIST_LENGTH, MAX_PROPOSAL_BYTES};
-use crate::safety::{ProposalChain, Safety};
 use crate::tuning::{
     EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, MAX_PROPOSAL_COST, PEAK_REQUEST_RATE, RETRY_TIMEOUT,
     WINDOW_BYTES_PER_COST,

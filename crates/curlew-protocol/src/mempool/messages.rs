@@ -1,5 +1,6 @@
 //! The messages that carry or name requests.
 
+use curlew_safety::ProposalChain;
 use curlew_types::{NodeIndex, NodeSet, WireRequest};
 
 use super::Mempool;
@@ -9,7 +10,6 @@ use crate::context::Context;
 use crate::interface::Action;
 use crate::message::{Announcement, BatchBody, BatchId, Fetch, MAX_LIST_LENGTH, Message, Nack};
 use crate::misbehavior::{Misbehavior, check_author, check_format};
-use crate::safety::ProposalChain;
 
 impl Mempool {
     fn enqueue_batch(&mut self, context: &Context, origin: Origin, body: BatchBody) {

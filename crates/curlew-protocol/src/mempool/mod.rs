@@ -5,7 +5,6 @@
 
 mod admission;
 mod announcer;
-mod batch;
 mod boot_requests;
 mod capacity;
 mod censorship;
@@ -26,6 +25,8 @@ mod verification;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+pub(crate) use curlew_safety::Batch;
+use curlew_safety::{ProposalChain, Safety};
 use curlew_table::Table;
 use curlew_types::{Author, Change, Cluster, Height, NodeIndex, NodeSet, Request};
 
@@ -33,7 +34,6 @@ pub use self::admission::{Admission, AdmissionPermit};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
-pub(crate) use self::batch::Batch;
 use self::boot_requests::{BootRequests, get_max_boot_height};
 use self::capacity::Capacity;
 use self::censorship::CensorshipMonitor;
@@ -53,7 +53,6 @@ use crate::context::Context;
 use crate::interface::Action;
 use crate::message::BatchBody;
 use crate::recent_ids::RecentIds;
-use crate::safety::{ProposalChain, Safety};
 use crate::tuning::{
     EFFICIENT_BATCH_BYTES, MAX_BATCH_BYTES, REQUEST_LIFETIME, VERIFICATION_INTERVAL,
     WINDOW_BYTES_PER_COST,

@@ -259,7 +259,7 @@ mod tests {
             context.now = time_s * SECOND;
             limits.apply_reports(&mut context, Height::default());
             let has_empty_record = matches!(
-                context.outbox.pop_ready(),
+                context.outbox.queue.pop_ready(),
                 Some(Effect::Action(Action::Persist(LogRecord::RateLimits(state))))
                     if state.deficits.is_empty()
             );

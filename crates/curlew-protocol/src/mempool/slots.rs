@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use crate::safety::MAX_CLOCK_OFFSET_US;
+use curlew_safety::MAX_CLOCK_OFFSET_US;
 
 /// Exceeds the slot of a full batch. Slots that are closer than this form one span.
 const MIN_GAP_US: u64 = 2_100_000;

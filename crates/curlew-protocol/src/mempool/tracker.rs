@@ -5,11 +5,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use curlew_safety::ProposalChain;
 use curlew_types::{Author, Height, Request, RequestId};
 use foldhash::HashMap;
 
 use super::Batch;
-use crate::safety::ProposalChain;
 use crate::tuning::{RETRY_TIMEOUT, WINDOW_BYTES_PER_COST};
 
 /// Upper bound on the table lookups of one poll that find nothing.

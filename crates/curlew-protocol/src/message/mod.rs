@@ -1,21 +1,21 @@
 //! Messages between nodes. Nothing in a decoded message has been verified.
 
 mod announcement;
-mod batch;
 mod envelope;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+pub use curlew_safety::{BatchBody, BatchId};
 use curlew_types::{
     Evidence, Height, NodeSet, PartialCertificate, SignedProposal, TermVote, Vote, WireCertificate,
     WireRequest, WireTermCertificate, encode_borsh,
 };
 
 pub use self::announcement::Announcement;
-pub use self::batch::{BatchBody, BatchId};
 pub use self::envelope::Envelope;
 use crate::Deficits;
-use crate::interface::{Priority, Role};
+use crate::Role;
+use crate::interface::Priority;
 
 /// Upper bound on the ids, gaps or announcements in one message.
 pub const MAX_LIST_LENGTH: usize = 1024;

@@ -1,40 +1,42 @@
 //! Verifies certificates, and adopts their views from the chain or a catch-up.
+//!
+//! A verification costs a pairing, and a node need not learn every decided view. So a node verifies
+//! at once only what a client waits for, and otherwise the newest certificate at an interval.
 
 use std::time::Duration;
 
-use curlew_types::{
-    Adoption, Certificate, Height, NodeIndex, NodeSet, WireCertificate, verify_certificate,
-};
+use curlew_types::{Adoption, Certificate, Height, NodeIndex, NodeSet, WireCertificate};
 
 use super::Replica;
+use crate::Role;
 use crate::catch_up::{self, CatchUp};
-use crate::interface::{Action, Priority, Role};
+use crate::interface::{Action, Priority};
 use crate::message::Message;
 use crate::misbehavior::Misbehavior;
-use crate::tuning::{FIRST_PROGRESS_TIMEOUT, LAG_TIMEOUT, RETENTION_TIMEOUT};
+use crate::tuning::{FIRST_PROGRESS_TIMEOUT, IDLE_INTERVAL, LAG_TIMEOUT, RETENTION_TIMEOUT};
 
 impl Replica {
     /// Handles a certificate whose table `sender` is expected to hold.
     pub(super) fn handle_held_certificate(&mut self, sender: NodeIndex, wire: WireCertificate) {
         if sender != self.context.node {
             (self.catch_up).note_peer_height(sender, wire.header.height, self.context.now);
-            self.handle_certificate(sender, wire);
+            self.handle_report(sender, None, Some(wire));
         }
     }
 
-    pub(super) fn handle_certificate(&mut self, sender: NodeIndex, wire: WireCertificate) {
-        if self.safety.is_forgotten_vote(&wire) {
-            self.verify_wire_certificate(sender, wire);
-        } else {
-            self.dissemination
-                .certificates
-                .insert_unverified(sender, wire);
-            self.verify_due_certificates();
-        }
+    /// `echo` is the nonce of the probe that `sender` answers, if any.
+    pub(super) fn handle_report(
+        &mut self,
+        sender: NodeIndex,
+        echo: Option<u64>,
+        certificate: Option<WireCertificate>,
+    ) {
+        self.safety.handle_report(sender, echo, certificate);
+        self.verify_due_certificates();
     }
 
     pub(super) fn verify_newest_certificate(&mut self) {
-        self.dissemination.certificates.expedite_verification();
+        self.next_verification_at = Duration::ZERO;
         self.verify_due_certificates();
     }
 
@@ -44,25 +46,26 @@ impl Replica {
             let is_stalled_at_fence = self.safety.get_role() == Role::Fenced
                 && !self.pacemaker.is_progressing(&self.context);
             let awaited_heights = [
-                is_stalled_at_fence.then(Height::default),
+                (is_stalled_at_fence || self.context.now >= self.next_verification_at)
+                    .then(Height::default),
                 self.mempool.get_awaited_height(),
                 self.dissemination.aggregation.get_awaited_height(),
             ];
-            let awaited_height = awaited_heights.into_iter().flatten().min();
-            let Some((sender, wire)) =
-                (self.dissemination.certificates).pop_due(awaited_height, self.context.now)
+            let due_height = awaited_heights.into_iter().flatten().min();
+            let previous_height = self.safety.get_certificates().get_newest_height();
+            let Some((sender, result)) = (self.safety)
+                .verify_next_certificate(&mut self.context.lend_to_safety(), due_height)
             else {
                 return;
             };
-            self.verify_wire_certificate(sender, wire);
-        }
-    }
-
-    fn verify_wire_certificate(&mut self, sender: NodeIndex, wire: WireCertificate) {
-        self.context.counters.bls_verification_count += 1;
-        match verify_certificate(wire, &self.context.cluster) {
-            Ok(certificate) => self.handle_verified_certificate(&certificate),
-            Err(error) => self.context.ban_peer(sender, error.into()),
+            self.context.counters.bls_verification_count += 1;
+            match result {
+                Ok(Some(certificate)) => {
+                    self.handle_newest_certificate(&certificate, previous_height)
+                }
+                Ok(None) => {}
+                Err(error) => self.context.ban_peer(sender, error.into()),
+            }
         }
     }
 
@@ -71,26 +74,35 @@ impl Replica {
             .dissemination
             .take_aggregated_certificates(&mut self.context)
         {
-            self.handle_verified_certificate(&certificate);
+            if let Some(previous_height) = self.record_in_safety(&certificate) {
+                self.handle_newest_certificate(&certificate, previous_height);
+            }
         }
     }
 
-    /// Tells every component of `certificate`. Returns whether it is the highest so far.
-    fn record_certificate(&mut self, certificate: &Certificate) -> bool {
+    /// Returns the height of the previous newest certificate, if `certificate` is above it.
+    fn record_in_safety(&mut self, certificate: &Certificate) -> Option<Height> {
+        let previous_height = self.safety.get_certificates().get_newest_height();
+        (self.safety)
+            .record_certificate(&mut self.context.lend_to_safety(), certificate)
+            .then_some(previous_height)
+    }
+
+    /// Tells the components of the newest certificate. The previous one had `previous_height`.
+    fn record_progress(&mut self, certificate: &Certificate, previous_height: Height) {
         let context = &mut self.context;
-        let is_newest = (self.dissemination).record_certificate(context, &self.safety, certificate);
-        self.safety
-            .record_certificate(context, certificate, is_newest);
-        if is_newest {
-            self.pacemaker.record_certificate(context, certificate);
-        }
-        is_newest
+        self.next_verification_at = context.now + IDLE_INTERVAL;
+        (self.dissemination).record_certificate(
+            context,
+            &self.safety,
+            certificate,
+            previous_height,
+        );
+        self.pacemaker.record_certificate(context, certificate);
     }
 
-    fn handle_verified_certificate(&mut self, certificate: &Certificate) {
-        if !self.record_certificate(certificate) {
-            return;
-        }
+    fn handle_newest_certificate(&mut self, certificate: &Certificate, previous_height: Height) {
+        self.record_progress(certificate, previous_height);
         self.adopt_from_chain();
         let (height, chain) = (certificate.get_height(), self.safety.get_chain());
         if chain.get_base_height() < height
@@ -105,7 +117,7 @@ impl Replica {
 
     /// Adopts the highest verified certificate whose table the chain holds.
     pub(super) fn adopt_from_chain(&mut self) {
-        let adoption = (self.dissemination.certificates.iter_unadopted())
+        let adoption = (self.safety.get_certificates().iter_unadopted())
             .find_map(|(certificate, _)| self.safety.get_chain().build_adoption(certificate));
         if let Some(adoption) = adoption {
             self.adopt_view(adoption);
@@ -120,9 +132,16 @@ impl Replica {
         adoption.base = adoption
             .base
             .max(self.context.cluster.get_starting_height());
-        self.record_certificate(adoption.view.get_certificate());
+        let certificate = adoption.view.get_certificate();
+        if let Some(previous_height) = self.record_in_safety(certificate) {
+            self.record_progress(certificate, previous_height);
+        }
+        self.context.counters.adoption_count += 1;
         let previous = self.safety.get_decided().get_table().clone();
-        if !self.safety.adopt_view(&mut self.context, &adoption) {
+        if !self
+            .safety
+            .adopt_view(&mut self.context.lend_to_safety(), &adoption)
+        {
             self.mempool.forget_proposals();
         }
         (self.mempool).record_adoption(
@@ -131,7 +150,6 @@ impl Replica {
             &previous,
             &adoption.change,
         );
-        (self.dissemination.certificates).remove_adopted(adoption.view.get_height());
         self.catch_up.record_adoption(&adoption);
         self.update_backlog();
     }
@@ -140,7 +158,7 @@ impl Replica {
     pub(super) fn poll_certificates(&mut self) {
         self.verify_due_certificates();
         self.catch_up.set_gap(self.measure_gap());
-        let (context, certificates) = (&self.context, &self.dissemination.certificates);
+        let (context, certificates) = (&self.context, self.safety.get_certificates());
         let newest_height = certificates.get_newest_height();
         if let Some(&(_, behind_since)) = certificates.iter_unadopted().last() {
             let is_outside_chain = !self.builder.has_backlog
@@ -157,7 +175,7 @@ impl Replica {
 
     /// Returns the time between the timestamps of the decided view and the newest certificate.
     fn measure_gap(&self) -> Duration {
-        (self.dissemination.certificates.get_newest())
+        (self.safety.get_certificates().get_newest())
             .zip(self.safety.get_decided().get_view())
             .map_or(Duration::ZERO, |(newest, view)| {
                 (view.get_certificate()).get_age(newest.get_header().timestamp_us)

@@ -6,18 +6,19 @@ mod voting;
 
 use std::time::Duration;
 
+use curlew_safety::{Safety, is_timestamp_early};
 use curlew_types::{Height, NodeSet, Request};
 use rand::RngExt;
 
 use crate::DurableState;
+use crate::Role;
 use crate::catch_up::CatchUp;
 use crate::context::Context;
 use crate::dissemination::Dissemination;
-use crate::interface::{Action, Counters, Event, Now, ReplicaConfig, Role, StateMachine, Status};
+use crate::interface::{Action, Counters, Event, Now, ReplicaConfig, StateMachine, Status};
 use crate::mempool::Mempool;
 use crate::outbox::Effect;
 use crate::pacemaker::{Observations, Pacemaker};
-use crate::safety::{Safety, StartupInput, is_timestamp_early};
 use crate::tuning::{POLL_INTERVAL, STALLED_SYNC_INTERVAL};
 
 pub struct Replica {
@@ -29,6 +30,8 @@ pub struct Replica {
     catch_up: CatchUp,
     builder: voting::Builder,
     next_poll_at: Duration,
+    /// Until then, only a certificate that something waits for is verified.
+    next_verification_at: Duration,
     is_checkpoint_requested: bool,
     is_stopping: bool,
     /// See [`Status::is_stalled`].
@@ -47,10 +50,6 @@ impl Replica {
         context.penalties.evidence = evidence
             .map(|evidence| (evidence.get_node(), evidence))
             .collect();
-        let certificate = state
-            .decided
-            .get_view()
-            .map(|view| view.get_certificate().clone());
         let mut mempool = Mempool::new(&context.cluster);
         mempool
             .rate_limits
@@ -58,12 +57,13 @@ impl Replica {
         let recent_adoption = state.recent_adoption.take();
         let mut replica = Self {
             pacemaker: Pacemaker::new(&mut context, state.term_certificate.take()),
-            dissemination: Dissemination::new(&mut context, certificate),
+            dissemination: Dissemination::new(&mut context),
             mempool,
-            safety: Safety::new(&context, state),
+            safety: Safety::new(&context.lend_to_safety(), state),
             catch_up: CatchUp::new(context.cluster.clone(), context.node, context.rng.random()),
             builder: voting::Builder::new(),
             next_poll_at: now.monotonic,
+            next_verification_at: Duration::ZERO,
             is_checkpoint_requested: false,
             is_stopping: false,
             is_stalled: false,
@@ -86,7 +86,7 @@ impl Replica {
     /// Votes as soon as the node holds the starting table. Only for a node whose current
     /// process the cluster file names: no earlier process can have voted in this epoch.
     pub fn skip_fence(&mut self) {
-        self.safety.skip_fence(&self.context);
+        self.safety.skip_fence(&self.context.lend_to_safety());
     }
 
     fn dispatch_event(&mut self, event: Event) {
@@ -98,14 +98,16 @@ impl Replica {
             Event::Congested(peers) => context.congested_peers = peers,
             Event::Message { from, bytes } => self.receive_bytes(from, &bytes),
             Event::Submit(requests) => self.submit_requests(requests),
-            Event::Synced { record_count } => context.outbox.release_synced(record_count),
+            Event::Synced { record_count } => context.outbox.queue.release_synced(record_count),
             Event::Verified(output) => self.handle_verified(output),
             Event::ViewRequested => self.verify_newest_certificate(),
             Event::CheckpointRequested => self.is_checkpoint_requested = true,
-            Event::Seal => (self.safety)
-                .handle_seal(context, self.dissemination.certificates.get_newest_height()),
+            Event::Seal => (self.safety).handle_seal(&mut context.lend_to_safety()),
             Event::StartingTable(table) => {
-                if self.safety.adopt_starting_table(context, table) {
+                if self
+                    .safety
+                    .adopt_starting_table(&mut context.lend_to_safety(), table)
+                {
                     self.clear_chain();
                 }
             }
@@ -128,7 +130,7 @@ impl Replica {
     fn find_obstacle(&self) -> Option<String> {
         let (links, cluster) = (&self.dissemination.links, &self.context.cluster);
         let quorum = cluster.get_quorum();
-        if !links.has_quorum() && !self.safety.is_entering_epoch(&self.context) {
+        if !links.has_quorum() && !self.safety.is_entering_epoch(self.context.now) {
             let reachable_count = links.get_reachable().len();
             return Some(format!(
                 "this node reaches {reachable_count} nodes, fewer than the quorum of {quorum}"
@@ -184,28 +186,19 @@ impl Replica {
         if self.safety.needs_reports(self.context.now) {
             self.verify_newest_certificate();
         }
-        let Dissemination {
-            links,
-            certificates,
-            ..
-        } = &mut self.dissemination;
         if self.safety.needs_reports(self.context.now) {
-            links.request_reports(self.context.now);
+            self.dissemination.links.request_reports(self.context.now);
         }
         let transfer = self
             .catch_up
             .get_progress()
             .filter(|progress| progress.is_bulk);
-        let input = StartupInput {
-            has_responder: !links.get_responders().is_empty(),
-            quorum_reported_since: links.find_report_time(quorum - 1),
-            all_reported_since: links.find_report_time(self.context.get_other_nodes().len()),
-            newest_height: certificates.get_newest_height(),
-            is_behind: certificates.iter_unadopted().next().is_some(),
-            transferred_bytes: transfer.map_or(0, |progress| progress.received_bytes),
-        };
+        let transferred_bytes = transfer.map_or(0, |progress| progress.received_bytes);
         let previous_role = self.safety.get_role();
-        if let Some(request) = self.safety.poll_startup(&mut self.context, &input) {
+        if let Some(request) = self
+            .safety
+            .poll_startup(&mut self.context.lend_to_safety(), transferred_bytes)
+        {
             self.mempool.submit_boot_request(&mut self.context, request);
         }
         if self.safety.get_role() != previous_role {
@@ -216,7 +209,7 @@ impl Replica {
     fn poll_stall(&mut self) {
         let (now, index) = (
             self.context.now,
-            self.context.outbox.get_first_unsynced_index(),
+            self.context.outbox.queue.get_first_unsynced_index(),
         );
         if self.awaited_sync.map(|(index, _)| index) != index {
             self.awaited_sync = index.zip(Some(now));
@@ -261,7 +254,7 @@ impl Replica {
             | NodeSet::from_iter(self.is_blocked().then_some(context.node));
         links.has_quorum()
             && context.get_proposer().is_none_or(|proposer| {
-                self.dissemination.certificates.get_newest_height() > term_start
+                self.safety.get_certificates().get_newest_height() > term_start
                     || ((links.get_reachable() - restarting - stalled).len()
                         >= context.cluster.get_quorum()
                         && !(restarting.contains(proposer)
@@ -271,7 +264,7 @@ impl Replica {
 
     fn poll_components(&mut self) {
         self.poll_certificates();
-        if (self.dissemination).poll(&self.context, self.safety.get_decided().get_height()) {
+        if (self.dissemination).poll(&self.context, &self.safety) {
             self.mempool.handle_new_proposer_path(&mut self.context);
         }
         if !self.must_catch_up() {
@@ -312,14 +305,14 @@ impl Replica {
             is_proposal_early: (self.dissemination.proposals.get_newest()).is_some_and(|stored| {
                 let header = &stored.signed.header;
                 header.height.term == self.context.get_term()
-                    && is_timestamp_early(&self.context, header)
+                    && is_timestamp_early(header, self.context.unix_us)
             }),
             is_saturated: self.mempool.load_meter.is_saturated(),
             is_voting: self.safety.get_role() == Role::Voting,
             lost_nodes: self.get_lost_nodes(),
             has_quorum,
             is_sealed: self.safety.is_sealed(),
-            newest_height: self.dissemination.certificates.get_newest_height(),
+            newest_height: self.safety.get_certificates().get_newest_height(),
         };
         let links = &mut self.dissemination.links;
         self.pacemaker.poll(&mut self.context, links, &observations);
@@ -332,7 +325,7 @@ impl Replica {
 
     /// Drains the outbox. A message to this node itself is handled here, and may add more effects.
     fn collect_actions(&mut self, actions: &mut Vec<Action>) {
-        while let Some(effect) = self.context.outbox.pop_ready() {
+        while let Some(effect) = self.context.outbox.queue.pop_ready() {
             match effect {
                 Effect::Action(action) => {
                     if let Action::Disconnect { peer, .. } = action {
@@ -364,7 +357,9 @@ impl StateMachine for Replica {
         self.dispatch_event(event);
         if self.is_checkpoint_requested && self.safety.is_publishing() {
             self.is_checkpoint_requested = false;
-            self.safety.persist_checkpoint(&mut self.context);
+            let evidence = self.context.penalties.evidence.values().cloned().collect();
+            self.safety
+                .persist_checkpoint(&mut self.context.lend_to_safety(), evidence);
             self.mempool.rate_limits.persist_state(&mut self.context);
         }
         let mut actions = Vec::new();

@@ -98,17 +98,14 @@ impl Replica {
                 catch_up.handle_message(context, sender, *message)
             }),
             Message::Probe(probe) => {
-                let certificate = dissemination
-                    .certificates
+                let certificate = safety
+                    .get_certificates()
                     .get_newest()
                     .map(Certificate::to_wire);
                 (context.outbox).send(sender, Message::Echo { probe, certificate });
             }
             Message::Echo { probe, certificate } => {
-                dissemination.links.record_echo(sender, probe);
-                if let Some(certificate) = certificate {
-                    self.handle_certificate(sender, certificate);
-                }
+                self.handle_report(sender, Some(probe), certificate);
             }
             Message::Envelope(envelope) => {
                 match dissemination.handle_envelope(context, sender, envelope)? {
@@ -206,10 +203,16 @@ impl Replica {
         for peer in peers.iter() {
             let round_trips_ms = pacemaker.placement.get_round_trips_ms();
             let heartbeat = Heartbeat {
-                link: (dissemination.links).build_report(context, peer, echo, round_trips_ms),
+                link: (dissemination.links).build_report(
+                    context,
+                    safety,
+                    peer,
+                    echo,
+                    round_trips_ms,
+                ),
                 height: safety.get_decided().get_height(),
-                certificate: dissemination
-                    .certificates
+                certificate: safety
+                    .get_certificates()
                     .get_newest()
                     .map(Certificate::to_wire),
                 term_certificate: context.get_term_certificate(),
@@ -263,9 +266,7 @@ impl Replica {
         if heartbeat.link.probe.is_some() {
             self.send_heartbeats(NodeSet::from_node(peer), heartbeat.link.probe);
         }
-        if let Some(certificate) = heartbeat.certificate {
-            self.handle_certificate(peer, certificate);
-        }
+        self.handle_report(peer, heartbeat.link.echo, heartbeat.certificate);
 
         let peer_term =
             (heartbeat.term_certificate.as_ref()).map_or(0, |certificate| certificate.term);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use curlew_safety::Rejection;
 use curlew_scheduling::TokenBucket;
 use curlew_types::{Header, NodeIndex, SignedProposal};
 
@@ -12,7 +13,6 @@ use crate::interface::Action;
 use crate::mempool::Batch;
 use crate::message::{MAX_PROPOSAL_BYTES, Proposal, is_direct_height};
 use crate::misbehavior::Misbehavior;
-use crate::safety::Rejection;
 use crate::tuning::MAX_UNCERTIFIED_PROPOSAL_COUNT;
 
 /// Beyond this many uncertified bytes, a node accepts more only at a quarter of it per second.
@@ -63,7 +63,7 @@ impl Replica {
         if let Some(certificate) = certificate {
             if !self.safety.get_chain().can_build_on(parent) && certificate.header.height >= parent
             {
-                self.dissemination.certificates.expedite_verification();
+                self.next_verification_at = Duration::ZERO;
             }
             self.handle_held_certificate(sender, certificate);
         }
@@ -161,7 +161,7 @@ impl Replica {
         self.mempool
             .record_proposal(&mut self.context, decided, batches, height);
         self.update_backlog();
-        if height <= self.dissemination.certificates.get_newest_height() {
+        if height <= self.safety.get_certificates().get_newest_height() {
             return self.adopt_from_chain();
         }
         // A node that is behind votes only for direct proposals, as all others that are behind do.
@@ -172,14 +172,14 @@ impl Replica {
             return;
         }
         let context = &mut self.context;
-        match self.safety.vote_for_tip(context) {
+        match self.safety.vote_for_tip(&context.lend_to_safety()) {
             Ok(vote) => {
                 context.counters.vote_count += 1;
                 let is_awaited = self.mempool.get_awaited_height().is_some();
                 vote.send_after_sync(
                     get_vote_recipients(context, signed),
                     is_awaited,
-                    &mut context.outbox,
+                    &mut context.outbox.queue,
                 );
             }
             Err(Rejection::NotSuperset(missing)) => {

@@ -8,15 +8,15 @@ use std::collections::VecDeque;
 use curlew_table::Table;
 use curlew_types::{Adoption, Certificate, Change, Hash, Header, Height, View};
 
-use super::durable::Decided;
+use crate::Batch;
 use crate::IdMap;
-use crate::mempool::Batch;
+use crate::durable::Decided;
 
 /// Upper bound on retained uncertified tables. A certificate for an older one needs a catch-up.
 const MAX_ENTRY_COUNT: usize = 256;
 
 /// `table` is the table with `base_root` joined with `batches`. Its root may differ from `header`'s.
-pub(crate) struct BuiltProposal<'a> {
+pub struct BuiltProposal<'a> {
     pub header: Header,
     pub base_root: Hash,
     pub table: &'a Table,
@@ -31,7 +31,7 @@ struct Entry {
     batch_count: usize,
 }
 
-pub(crate) struct ProposalChain {
+pub struct ProposalChain {
     base_height: Height,
     base_table: Table,
     entries: VecDeque<Entry>,
@@ -40,7 +40,7 @@ pub(crate) struct ProposalChain {
 }
 
 impl ProposalChain {
-    pub fn new(base: &Decided) -> Self {
+    pub(crate) fn new(base: &Decided) -> Self {
         Self {
             base_height: base.get_height(),
             base_table: base.get_table().clone(),
@@ -89,13 +89,13 @@ impl ProposalChain {
     }
 
     /// Drops all entries.
-    pub fn clear(&mut self) {
+    pub(crate) fn clear(&mut self) {
         self.entries.clear();
         self.batches.clear();
     }
 
     /// Joins `batches` into the tip. `get_header` receives the resulting root.
-    pub fn append_batches(
+    pub(crate) fn append_batches(
         &mut self,
         batches: &[Batch],
         get_header: impl FnOnce(Hash) -> Header,
@@ -134,7 +134,7 @@ impl ProposalChain {
 
     /// Makes `view` the base, and returns the batches that lead to it. Returns `None` if it is none
     /// of the entries, which are then all dropped.
-    pub(super) fn set_base(&mut self, view: &View) -> Option<Vec<Batch>> {
+    pub(crate) fn set_base(&mut self, view: &View) -> Option<Vec<Batch>> {
         self.base_height = view.get_height();
         self.base_table = view.get_table().clone();
         let Some((index, batch_count)) = self.find_entry(view.get_certificate().get_header())

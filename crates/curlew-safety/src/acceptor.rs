@@ -2,16 +2,15 @@
 
 use curlew_types::{Adoption, Change, Height, NodeSet, Request, Vote};
 
-use super::chain::BuiltProposal;
-use super::durable::{Decided, LogRecord, LoggedChange};
+use crate::Batch;
+use crate::Context;
 use crate::IdMap;
-use crate::context::Context;
-use crate::mempool::Batch;
-use crate::message::Message;
-use crate::outbox::{Effect, Outbox};
+use crate::chain::BuiltProposal;
+use crate::durable::{Decided, LogRecord, LoggedChange};
+use crate::{Output, OutputQueue};
 
 /// `accepted` is `decided` joined with `pending`.
-pub(super) struct Acceptor {
+pub(crate) struct Acceptor {
     decided: Decided,
     pending: IdMap<Batch>,
     signed_height: Height,
@@ -19,25 +18,32 @@ pub(super) struct Acceptor {
 
 /// A vote and the log record that covers it. The only way to send the vote persists the record first.
 #[must_use]
-pub(crate) struct UnsyncedVote {
+pub struct UnsyncedVote {
     vote: Vote,
     record: LogRecord,
 }
 
 impl UnsyncedVote {
-    pub fn send_after_sync(self, to: NodeSet, is_awaited: bool, outbox: &mut Outbox) {
-        outbox.persist_record(self.record);
-        outbox.push_after_sync(Effect::Send {
-            to,
-            message: Message::Vote {
-                vote: self.vote,
+    pub fn send_after_sync(
+        self,
+        to: NodeSet,
+        is_awaited: bool,
+        outputs: &mut OutputQueue<impl From<Output>>,
+    ) {
+        let vote = self.vote;
+        outputs.persist_record(self.record);
+        outputs.push_after_sync(
+            Output::SendVote {
+                to,
+                vote,
                 is_awaited,
-            },
-        });
+            }
+            .into(),
+        );
     }
 }
 
-pub(crate) enum Rejection {
+pub enum Rejection {
     /// The node may not sign this header, whatever its table holds.
     NotEligible,
     /// The header's table does not dominate `accepted`. Holds the missing batches.
@@ -71,7 +77,7 @@ impl Acceptor {
     pub fn handle_proposal(
         &mut self,
         proposal: &BuiltProposal,
-        context: &Context,
+        context: &Context<impl Sized>,
     ) -> Result<UnsyncedVote, Rejection> {
         let BuiltProposal {
             header,
@@ -107,7 +113,7 @@ impl Acceptor {
         self.pending.retain(|id, _| batches.contains_key(id));
         self.signed_height = header.height;
         Ok(UnsyncedVote {
-            vote: Vote::sign(header, context.node, &*context.signer),
+            vote: Vote::sign(header, context.node, context.signer),
             record: LogRecord::Vote {
                 height: header.height,
                 requests: added,

@@ -28,7 +28,7 @@ impl Step {
 
 /// A gapless chain that ends at the last adoption.
 #[derive(Default)]
-pub(super) struct RecentAdoptions {
+pub(crate) struct RecentAdoptions {
     steps: VecDeque<Step>,
     record_count: usize,
 }

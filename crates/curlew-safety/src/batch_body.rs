@@ -4,9 +4,10 @@ use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use curlew_types::{Hash, MAX_REQUEST_BYTES, Signature, WireRequest};
+use curlew_types::{Hash, MAX_REQUEST_BYTES, Request, Signature, WireRequest};
 
-use crate::tuning::MAX_BATCH_BYTES;
+/// Upper bound on a batch of several requests.
+pub const MAX_BATCH_BYTES: usize = 64 << 10;
 
 /// SHA-256 of a batch's bytes.
 pub type BatchId = Hash;
@@ -47,6 +48,14 @@ impl BatchBody {
 
     pub fn get_byte_count(&self) -> usize {
         self.bytes.len()
+    }
+
+    pub(crate) fn is_encoding_of(&self, requests: &[Request]) -> bool {
+        let remaining = requests.iter().try_fold(&self.bytes[..], |bytes, request| {
+            let length = u32::try_from(request.get_bytes().len()).ok()?;
+            (bytes.strip_prefix(&length.to_le_bytes()[..])?).strip_prefix(&request.get_bytes()[..])
+        });
+        remaining.is_some_and(<[u8]>::is_empty)
     }
 
     /// Fails for a body above [`MAX_BATCH_BYTES`], unless it is a single request.

@@ -5,23 +5,26 @@ use std::sync::Arc;
 use curlew_table::Table;
 use curlew_types::Request;
 
-use crate::message::{BatchBody, BatchId};
-use crate::tuning::MAX_BATCH_BYTES;
+use crate::{BatchBody, BatchId, MAX_BATCH_BYTES};
 
 /// `clone` is O(1).
 #[derive(Clone, Debug)]
-pub(crate) struct Batch(Arc<(BatchBody, Vec<Request>)>);
+pub struct Batch(Arc<(BatchBody, Vec<Request>)>);
 
 impl Batch {
-    /// `body` must be the encoding of `requests`.
-    pub(super) fn from_parts(body: BatchBody, requests: Vec<Request>) -> Self {
+    /// Avoids the copy and the hash of [`Self::seal`]. Panics unless `body` encodes `requests`.
+    pub fn from_parts(body: BatchBody, requests: Vec<Request>) -> Self {
+        assert!(
+            body.is_encoding_of(&requests),
+            "body must be the encoding of requests"
+        );
         Self(Arc::new((body, requests)))
     }
 
     /// `requests` must be one request, or fit [`MAX_BATCH_BYTES`].
-    pub(super) fn seal(requests: Vec<Request>) -> Self {
+    pub fn seal(requests: Vec<Request>) -> Self {
         let body = BatchBody::encode(requests.iter().map(|request| &**request));
-        Self::from_parts(body, requests)
+        Self(Arc::new((body, requests)))
     }
 
     /// Splits `requests` into batches within the size limit, in order.
@@ -30,7 +33,7 @@ impl Batch {
     }
 
     /// `max_bytes` is at most [`MAX_BATCH_BYTES`].
-    pub(super) fn iter_sealed_within(
+    pub fn iter_sealed_within(
         requests: impl IntoIterator<Item = Request>,
         max_bytes: usize,
     ) -> impl Iterator<Item = Self> {
@@ -72,7 +75,7 @@ impl Batch {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::test_requests::sign_withdrawal;
+    use crate::test_support::sign_withdrawal;
 
     #[test]
     fn split_at_size_limit_and_refuse_larger_body() {
@@ -84,5 +87,12 @@ mod tests {
             .collect();
         assert_eq!(counts, [max_count, 1]);
         assert!(Batch::seal(requests).get_body().decode().is_err());
+    }
+
+    #[test]
+    #[should_panic(expected = "body must be the encoding of requests")]
+    fn refuse_body_of_other_requests() {
+        let body = Batch::seal(vec![sign_withdrawal(1)]).get_body().clone();
+        Batch::from_parts(body, vec![sign_withdrawal(2)]);
     }
 }

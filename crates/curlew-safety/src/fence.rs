@@ -2,16 +2,26 @@
 
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use curlew_table::BootRecord;
 use curlew_types::{Height, NodeIndex, NodeSet};
 use rand::{Rng, RngExt};
-
-use crate::interface::Role;
 
 /// A cold start needs this long without a new certificate, which is longer than a usual failover.
 const COLD_START_TIMEOUT: Duration = Duration::from_secs(2);
 /// The first pass proves that the node's height is fresh, so the second record outranks all earlier ones.
 const REQUIRED_PASS_COUNT: u8 = 2;
+
+/// Whether a node may vote (`docs/protocol.md` section 7).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Role {
+    /// Started with an intact disk; waits for the fence or a cold start.
+    #[default]
+    Fenced,
+    /// Started with a lost disk; waits for the fence.
+    Lost,
+    Voting,
+}
 
 pub(crate) enum Step {
     /// Submit this boot record in place of the previous one.

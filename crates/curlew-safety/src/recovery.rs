@@ -9,8 +9,8 @@ use curlew_types::{
 };
 use indexmap::IndexMap;
 
-use super::durable::{Checkpoint, Decided, DurableState, LogRecord, LoggedChange, RateLimitState};
-use super::recent_adoptions::RecentAdoptions;
+use crate::durable::{Checkpoint, Decided, DurableState, LogRecord, LoggedChange, RateLimitState};
+use crate::recent_adoptions::RecentAdoptions;
 
 /// Recovery joins this many table records at once, since a large join hashes less per record.
 const RECOVERY_JOIN_RECORD_COUNT: usize = 500_000;

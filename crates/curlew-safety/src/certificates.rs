@@ -1,34 +1,30 @@
-//! Certificates on their way to adoption.
-//!
-//! A verification costs a pairing, and a node need not learn every decided view. So a node verifies
-//! at once only what a client waits for, and otherwise the newest certificate at an interval.
+//! Certificates on their way to adoption. The caller chooses when to spend a pairing on one.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use curlew_types::{Certificate, Height, NodeIndex, WireCertificate};
 
-use crate::tuning::IDLE_INTERVAL;
-
 /// Upper bound on verified certificates whose tables have not arrived.
 const MAX_UNADOPTED_COUNT: usize = 32;
 
-pub(crate) struct Certificates {
+pub struct Certificates {
     /// One slot per sender, so that a forged certificate displaces no other sender's.
     unverified: BTreeMap<NodeIndex, WireCertificate>,
+    /// Unverified certificates that hold a vote that this node's disk lacks, at any height.
+    with_forgotten_vote: BTreeMap<NodeIndex, WireCertificate>,
     /// Ascending by height, each with the time of its verification.
     unadopted: VecDeque<(Certificate, Duration)>,
     newest: Option<Certificate>,
-    next_verification_at: Duration,
 }
 
 impl Certificates {
-    pub fn new(newest: Option<Certificate>) -> Self {
+    pub(crate) fn new(newest: Option<Certificate>) -> Self {
         Self {
             unverified: BTreeMap::new(),
+            with_forgotten_vote: BTreeMap::new(),
             unadopted: VecDeque::new(),
             newest,
-            next_verification_at: Duration::ZERO,
         }
     }
 
@@ -44,42 +40,50 @@ impl Certificates {
             .unwrap_or_default()
     }
 
-    pub fn insert_unverified(&mut self, sender: NodeIndex, certificate: WireCertificate) {
+    /// Iterates over verified certificates above the decided height, highest first, each with the
+    /// time of its verification.
+    pub fn iter_unadopted(&self) -> impl Iterator<Item = &(Certificate, Duration)> {
+        self.unadopted.iter().rev()
+    }
+
+    pub(crate) fn has_unverified(&self) -> bool {
+        !(self.unverified.is_empty() && self.with_forgotten_vote.is_empty())
+    }
+
+    pub(crate) fn insert_unverified(
+        &mut self,
+        sender: NodeIndex,
+        certificate: WireCertificate,
+        has_forgotten_vote: bool,
+    ) {
         let slot_height = self.unverified.get(&sender).map(|held| held.header.height);
-        if certificate.header.height > slot_height.unwrap_or(self.get_newest_height()) {
+        if has_forgotten_vote {
+            self.with_forgotten_vote.insert(sender, certificate);
+        } else if certificate.header.height > slot_height.unwrap_or(self.get_newest_height()) {
             self.unverified.insert(sender, certificate);
         }
     }
 
-    /// Makes the highest unverified certificate due now.
-    pub fn expedite_verification(&mut self) {
-        self.next_verification_at = Duration::ZERO;
-    }
-
-    /// Removes the highest unverified certificate, if it is due or reaches `awaited_height`.
-    pub fn pop_due(
+    /// Removes a certificate with a forgotten vote, or else the highest one if it reaches `due_height`.
+    pub(crate) fn pop_unverified(
         &mut self,
-        awaited_height: Option<Height>,
-        now: Duration,
+        due_height: Option<Height>,
     ) -> Option<(NodeIndex, WireCertificate)> {
-        let (&sender, highest) = self
-            .unverified
-            .iter()
-            .max_by_key(|(_, wire)| wire.header.height)?;
-        let is_awaited = awaited_height.is_some_and(|height| highest.header.height >= height);
-        if !is_awaited && now < self.next_verification_at {
-            return None;
-        }
-        self.unverified.remove_entry(&sender)
+        self.with_forgotten_vote.pop_first().or_else(|| {
+            let due_height = due_height?;
+            let (&sender, _) = (self.unverified.iter())
+                .max_by_key(|(_, wire)| wire.header.height)
+                .filter(|(_, wire)| wire.header.height >= due_height)?;
+            self.unverified.remove_entry(&sender)
+        })
     }
 
     /// Stores `certificate` and returns `true` if it is the highest so far.
-    pub fn insert_verified(&mut self, certificate: &Certificate, now: Duration) -> bool {
+    pub(crate) fn insert_verified(&mut self, certificate: &Certificate, now: Duration) -> bool {
         let height = certificate.get_height();
         if height <= self.get_newest_height() {
             return false;
         }
-        self.next_verification_at = now + IDLE_INTERVAL;
         self.unverified
             .retain(|_, wire| wire.header.height > height);
         if self.unadopted.len() == MAX_UNADOPTED_COUNT {
@@ -91,12 +95,7 @@ impl Certificates {
         true
     }
 
-    /// Iterates over verified certificates above the decided height, highest first.
-    pub fn iter_unadopted(&self) -> impl Iterator<Item = &(Certificate, Duration)> {
-        self.unadopted.iter().rev()
-    }
-
-    pub fn remove_adopted(&mut self, decided_height: Height) {
+    pub(crate) fn remove_adopted(&mut self, decided_height: Height) {
         self.unadopted
             .retain(|(certificate, _)| certificate.get_height() > decided_height);
     }

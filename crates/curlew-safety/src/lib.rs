@@ -1,44 +1,64 @@
 //! Every condition of a vote (`docs/protocol.md` sections 4, 7 and 10), and the state on disk.
 //!
-//! The other components supply verified batches and certificates. Nothing else of theirs is trusted.
+//! The caller supplies verified batches, peers' reports and the time. It chooses what to propose and
+//! when, which can delay progress but cannot make the node sign against the rules. No I/O.
 
 mod acceptor;
+mod batch;
+mod batch_body;
+mod certificates;
 mod chain;
-pub(crate) mod durable;
+mod context;
+mod durable;
 mod fence;
+mod output;
+mod probes;
 mod recent_adoptions;
-pub(crate) mod recovery;
+mod recovery;
 mod sealing;
 mod startup;
+#[cfg(test)]
+mod test_support;
 
 use std::time::Duration;
 
-use curlew_types::{Adoption, Hash, Header, Height, Request};
+use curlew_types::{Adoption, Evidence, Hash, Header, Height, Request, TermCertificate};
 
-pub(crate) use self::acceptor::Rejection;
-use self::acceptor::{Acceptor, UnsyncedVote};
-pub(crate) use self::chain::ProposalChain;
-use self::durable::{Decided, DurableState};
+use self::acceptor::Acceptor;
+pub use self::acceptor::{Rejection, UnsyncedVote};
+pub use self::batch::Batch;
+pub use self::batch_body::{BatchBody, BatchId, MAX_BATCH_BYTES};
+pub use self::certificates::Certificates;
+pub use self::chain::{BuiltProposal, ProposalChain};
+pub use self::context::Context;
+pub use self::durable::{
+    Checkpoint, Decided, Deficits, DurableState, EpochChange, LogRecord, LoggedChange,
+    RateLimitState,
+};
 use self::fence::Fence;
+pub use self::fence::Role;
+pub use self::output::{Output, OutputQueue};
+use self::probes::Probes;
+pub use self::recovery::{Recovery, RecoveryError};
 use self::startup::Startup;
-pub(crate) use self::startup::StartupInput;
-use crate::context::Context;
-use crate::interface::{Action, Role};
-use crate::mempool::Batch;
-use crate::message::BatchId;
-use crate::outbox::Effect;
+
+/// A map from request or batch ids with a deterministic order. Ids are SHA-256 hashes, so a fast
+/// hasher with a random seed is enough.
+pub type IdMap<V> = indexmap::IndexMap<Hash, V, foldhash::fast::RandomState>;
 
 /// A node does not vote for a timestamp further than this ahead of its own clock.
-pub(crate) const MAX_CLOCK_OFFSET_US: u64 = 500_000;
+pub const MAX_CLOCK_OFFSET_US: u64 = 500_000;
 
-pub(crate) fn is_timestamp_early(context: &Context, header: &Header) -> bool {
-    header.timestamp_us > context.unix_us.saturating_add(MAX_CLOCK_OFFSET_US)
+pub fn is_timestamp_early(header: &Header, unix_us: u64) -> bool {
+    header.timestamp_us > unix_us.saturating_add(MAX_CLOCK_OFFSET_US)
 }
 
-pub(crate) struct Safety {
+pub struct Safety {
     acceptor: Acceptor,
     chain: ProposalChain,
+    certificates: Certificates,
     fence: Fence,
+    probes: Probes,
     startup: Startup,
     is_sealed: bool,
     /// The start time, if the cluster file names this process: see [`Self::skip_fence`].
@@ -46,10 +66,14 @@ pub(crate) struct Safety {
 }
 
 impl Safety {
-    pub fn new(context: &Context, state: DurableState) -> Self {
+    pub fn new(context: &Context<impl Sized>, state: DurableState) -> Self {
         let disk_height = state.signed_height.max(state.decided.get_height());
         Self {
             chain: ProposalChain::new(&state.decided),
+            certificates: Certificates::new(
+                (state.decided.get_view()).map(|view| view.get_certificate().clone()),
+            ),
+            probes: Probes::new(context.cluster.get_node_count()),
             acceptor: Acceptor::new(
                 state.decided,
                 Batch::iter_sealed(state.pending).collect(),
@@ -68,6 +92,10 @@ impl Safety {
 
     pub fn get_chain(&self) -> &ProposalChain {
         &self.chain
+    }
+
+    pub fn get_certificates(&self) -> &Certificates {
+        &self.certificates
     }
 
     pub fn get_role(&self) -> Role {
@@ -117,46 +145,61 @@ impl Safety {
     }
 
     /// Signs the header at the tip of the chain, if every rule allows it.
-    pub fn vote_for_tip(&mut self, context: &Context) -> Result<UnsyncedVote, Rejection> {
+    pub fn vote_for_tip(
+        &mut self,
+        context: &Context<impl Sized>,
+    ) -> Result<UnsyncedVote, Rejection> {
         let tip = self.chain.get_tip().filter(|tip| {
             self.may_sign()
-                && tip.header.height.term == context.get_term()
-                && !is_timestamp_early(context, &tip.header)
+                && tip.header.height.term
+                    == context
+                        .term_certificate
+                        .map_or(0, TermCertificate::get_term)
+                && !is_timestamp_early(&tip.header, context.unix_us)
         });
         (self.acceptor).handle_proposal(&tip.ok_or(Rejection::NotEligible)?, context)
     }
 
     /// Adopts a view above the decided height. Returns whether it is a table of the chain; otherwise
     /// the chain starts again from it.
-    pub fn adopt_view(&mut self, context: &mut Context, adoption: &Adoption) -> bool {
+    pub fn adopt_view(
+        &mut self,
+        context: &mut Context<impl From<Output>>,
+        adoption: &Adoption,
+    ) -> bool {
+        self.record_certificate(context, adoption.view.get_certificate());
+        self.certificates.remove_adopted(adoption.view.get_height());
         let joined = self.chain.set_base(&adoption.view);
         let record = self.acceptor.adopt_view(
             adoption,
             joined.as_deref().unwrap_or_default(),
             self.chain.get_batches(),
         );
-        context.outbox.persist_record(record);
-        context.counters.adoption_count += 1;
+        context.outputs.persist_record(record);
         if self.is_publishing() {
-            (context.outbox).push_after_sync(Effect::Action(Action::Publish(adoption.clone())));
+            context.outputs.publish_after_sync(adoption.clone());
         }
         joined.is_some()
     }
 
-    pub fn persist_checkpoint(&self, context: &mut Context) {
+    pub fn persist_checkpoint(
+        &self,
+        context: &mut Context<impl From<Output>>,
+        evidence: Vec<Evidence>,
+    ) {
         let state = DurableState {
             cluster_hash: context.cluster.get_hash(),
             decided: self.get_decided().clone(),
             pending: self.iter_pending_requests().cloned().collect(),
             signed_height: self.get_signed_height(),
-            term_certificate: context.term.clone().map(|(certificate, _)| certificate),
+            term_certificate: context.term_certificate.cloned(),
             is_lost: self.get_role() == Role::Lost,
             is_sealed: self.is_sealed,
-            evidence: context.penalties.evidence.values().cloned().collect(),
+            evidence,
             rate_limits: Default::default(),
             previous_view: None,
             recent_adoption: None,
         };
-        context.outbox.persist_record(state.to_checkpoint());
+        context.outputs.persist_record(state.to_checkpoint());
     }
 }

@@ -1,4 +1,4 @@
-//! Runs a node for one epoch. The replica, the mesh and the servers start anew in each.
+//! Runs a node for one epoch. Each has its own replica, while a member that stays keeps its connections.
 
 use std::io;
 use std::net::{TcpListener, UdpSocket};
@@ -12,7 +12,7 @@ use curlew_protocol::{DurableState, Event, Replica, ReplicaConfig};
 use curlew_rpc::tls::Credential;
 use curlew_server::{ViewPublisher, serve_http};
 use curlew_storage::chunk_file::ChunkFile;
-use curlew_types::{BootNonce, Cluster, NodeIndex, NodeKeys, PublicKey};
+use curlew_types::{BootNonce, Cluster, NodeIndex, NodeKey, NodeKeys, PublicKey};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -74,6 +74,12 @@ impl StopSignals {
     }
 }
 
+/// The connections that a member has authenticated with `identity_key`.
+pub(crate) struct Connections {
+    identity_key: NodeKey,
+    api_server: ApiServer,
+}
+
 /// What a process keeps across epochs. The ports stay bound, so connections wait during a change.
 pub(crate) struct Host {
     pub config: Arc<NodeConfig>,
@@ -90,6 +96,8 @@ pub(crate) struct Host {
     pub boot_nonce: BootNonce,
     /// The epoch in which the process has started.
     pub initial_epoch: u64,
+    /// Between two epochs, what the node had open as a member of the first.
+    pub connections: Option<Connections>,
 }
 
 impl Host {
@@ -122,6 +130,9 @@ impl Host {
         storage: Storage,
         state: DurableState,
     ) -> Result<Option<(Storage, Handover)>, Error> {
+        let identity_key = keys.get_identity_key();
+        let connections = (self.connections.take())
+            .filter(|connections| node.is_some() && connections.identity_key == identity_key);
         let Some(node) = node else {
             return self.run_standby(
                 cluster,
@@ -134,8 +145,16 @@ impl Host {
         };
         let driver = self.build_driver(cluster.clone(), node, &keys, storage, state)?;
         let shared = driver.shared.clone();
-        let api_server = self.start_api(&cluster, &keys, Participant::Member(shared.clone()))?;
         let driver_thread = spawn_thread("protocol", move || Ok(driver.run()))?;
+        let epochs = self.build_service(&cluster, &keys, Participant::Member(shared.clone()));
+        let has_ended = epochs.has_ended.clone();
+        let api_server = match connections {
+            Some(Connections { mut api_server, .. }) => {
+                api_server.enter_epoch(epochs)?;
+                api_server
+            }
+            None => self.start_api(epochs)?,
+        };
         let runtime = self.start_http(http::build_router(shared.clone()))?;
         let epoch = cluster.get_epoch();
         if epoch > 1 && cluster.get_file().minimum_request_epoch == epoch {
@@ -149,7 +168,7 @@ impl Host {
         runtime.spawn(notify_unreachable_nodes(
             poller.connector.clone(),
             self.config.data_directory.clone(),
-            keys.get_identity_key(),
+            identity_key,
         ));
         runtime.spawn(previous_view::remove_when_replaced(
             shared.clone(),
@@ -172,6 +191,11 @@ impl Host {
         }
         shared.inbox.close();
         let stopped = driver_thread.join().expect("a panic stops the process");
+        *has_ended.lock() = true;
+        self.connections = Some(Connections {
+            identity_key,
+            api_server,
+        });
         Ok(end.map(|()| stopped))
     }
 
@@ -185,7 +209,8 @@ impl Host {
         tracing::warn!(epoch, %identity_key, "standby: the cluster file does not list this node's key");
         self.publisher = ViewPublisher::new();
         let standby = Arc::new(Mutex::new(Some(standby)));
-        let _api_server = self.start_api(&cluster, keys, Participant::Standby(standby.clone()))?;
+        let epochs = self.build_service(&cluster, keys, Participant::Standby(standby.clone()));
+        let _api_server = self.start_api(epochs)?;
         let runtime = self.start_http(http::build_standby_router(epoch))?;
         // Members accept this node's key only once they hold a file that lists it. That may be
         // so already, if the node has lost the later files with its disk.
@@ -212,13 +237,13 @@ impl Host {
         }))
     }
 
-    fn start_api(
+    fn build_service(
         &self,
         cluster: &Arc<Cluster>,
         keys: &NodeKeys,
         participant: Participant,
-    ) -> Result<ApiServer, Error> {
-        let epochs = EpochsService {
+    ) -> EpochsService {
+        EpochsService {
             config: self.config.clone(),
             cluster: cluster.clone(),
             keys: Arc::new(keys.clone()),
@@ -226,9 +251,13 @@ impl Host {
             participant,
             chain: self.chain.clone(),
             pinned_table: Arc::default(),
-        };
+            has_ended: Arc::default(),
+        }
+    }
+
+    fn start_api(&self, epochs: EpochsService) -> Result<ApiServer, Error> {
         let listener = self.api_listener.try_clone().map_err(Error::ApiServer)?;
-        ApiServer::start(listener, &self.chain, epochs)
+        ApiServer::start(listener, epochs)
     }
 
     /// Dropping the result stops the server.

@@ -32,6 +32,7 @@ struct State {
     /// The end of each peer's window grant.
     granted_until: Vec<Option<Instant>>,
     proposer: Option<NodeIndex>,
+    healed_at: Option<Instant>,
     is_closed: bool,
 }
 
@@ -62,6 +63,7 @@ impl Inbox {
                 messages: FairQueue::new(BURST_CREDIT.as_nanos() as u64),
                 granted_until: vec![None; node_count],
                 proposer: None,
+                healed_at: None,
                 is_closed: false,
             }),
             event_ready: Condvar::new(),
@@ -170,6 +172,17 @@ impl Inbox {
 
     pub fn set_proposer(&self, proposer: Option<NodeIndex>) {
         self.state.lock().proposer = proposer;
+    }
+
+    /// Returns a time by which the path of every link that has come up was working.
+    pub fn get_heal_time(&self) -> Option<Instant> {
+        self.state.lock().healed_at
+    }
+
+    /// Call this before the link's `Connected` event.
+    pub fn record_heal_time(&self, healed_at: Instant) {
+        let mut state = self.state.lock();
+        state.healed_at = state.healed_at.max(Some(healed_at));
     }
 
     /// Makes the consumer stop.

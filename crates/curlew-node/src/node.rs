@@ -101,6 +101,7 @@ pub fn run_node_with(config: NodeConfig, hooks: Hooks) -> Result<(), Error> {
         metrics: Arc::new(Metrics::new()),
         publisher: ViewPublisher::new(),
         boot_nonce: rand::random(),
+        connections: None,
     };
     let (mut storage, mut state) = loop {
         let result = open_storage(directory, &host.chain.get_newest());

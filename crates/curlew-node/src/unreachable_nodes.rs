@@ -24,12 +24,12 @@ use tokio::time::{sleep, timeout};
 
 /// A forced recovery leaves out only nodes that have been unreachable for this long.
 pub(crate) const MIN_DOWNTIME: Duration = Duration::from_secs(5);
-/// After that downtime, a node admits no request for this long: one interval, and the three round
+/// After that downtime, a node issues no receipt for this long: one interval, and the three round
 /// trips of a call.
 pub(crate) const ADMISSION_DELAY: Duration = Duration::from_secs(1);
-const CALL_INTERVAL: Duration = Duration::from_millis(400);
+const CALL_INTERVAL: Duration = Duration::from_millis(200);
 /// Calls overlap, so that one to a silent address delays no later one.
-const MAX_CONCURRENT_CALL_COUNT: usize = 8;
+const MAX_CONCURRENT_CALL_COUNT: usize = 16;
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 static WRITE_LOCK: Mutex<()> = Mutex::new(());

@@ -14,35 +14,38 @@ use tonic::service::Routes;
 use super::State;
 use crate::Result;
 
-/// The returned future owns the server. It restarts the server in each epoch, which disconnects the
-/// holders of revoked credentials.
+/// The returned future owns the server. In each epoch it disconnects the holders of revoked credentials.
 pub(super) fn start_server(
     listener: TcpListener,
     mut connector: Connector,
     state: Arc<State>,
 ) -> Result<impl Future<Output = io::Result<()>>> {
-    let start = move |connector: &Connector| -> Result<GrpcServer> {
-        let routes = Routes::new(ClusterFilesServer::new(connector.get_chain().clone()));
-        let health_state = Arc::clone(&state);
-        let routes = add_health_service(routes, move |service| {
-            matches!(service, "" | views_server::SERVICE_NAME)
-                .then(|| health_state.check_readiness().is_ok())
-        });
-        Ok(GrpcServer::start(
-            listener.try_clone()?,
-            tls::build_server_config(connector.get_cluster(), connector.get_credential())?,
-            &state.publisher,
-            routes,
-            ServerOptions::default(),
-        )?)
+    let build_config = |connector: &Connector| {
+        tls::build_server_config(connector.get_cluster(), connector.get_credential())
     };
-    let mut server = start(&connector)?;
+    let publisher = state.publisher.clone();
+    let routes = Routes::new(ClusterFilesServer::new(connector.get_chain().clone()));
+    let routes = add_health_service(routes, move |service| {
+        matches!(service, "" | views_server::SERVICE_NAME).then(|| state.check_readiness().is_ok())
+    });
+    let server = GrpcServer::start(
+        listener,
+        build_config(&connector)?,
+        &publisher,
+        routes,
+        ServerOptions::default(),
+    )?;
     Ok(async move {
         loop {
             connector.wait_until_outdated().await;
-            connector = connector.to_newest_epoch();
-            drop(server);
-            server = start(&connector).map_err(io::Error::other)?;
+            let next = connector.to_newest_epoch();
+            let revocations = tls::Revocations::new(connector.get_cluster(), next.get_cluster());
+            server.enter_epoch(
+                build_config(&next).map_err(io::Error::other)?,
+                Default::default(),
+                &revocations.map_err(io::Error::other)?,
+            );
+            connector = next;
         }
     })
 }

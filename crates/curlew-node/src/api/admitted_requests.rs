@@ -24,10 +24,10 @@ pub(super) struct Candidate {
 }
 
 struct AdmittedRequest {
-    request: WireRequest,
     permit: AdmissionPermit,
     admitted_at: Duration,
-    waiters: Vec<Waiter>,
+    /// The submissions of this request.
+    candidates: Vec<Candidate>,
 }
 
 pub(super) struct AdmittedRequests {
@@ -80,36 +80,40 @@ impl AdmittedRequests {
 
     /// Returns whether the verified `candidate` is a new request, or its waiter if there is no capacity.
     pub fn insert(&mut self, candidate: Candidate, now: Duration) -> Result<bool, Waiter> {
-        let Candidate {
-            waiter,
-            operator,
-            request,
-            ..
-        } = candidate;
-        match self.requests.entry(request.get_id()) {
+        match self.requests.entry(candidate.request.get_id()) {
             Entry::Occupied(entry) => {
-                let waiters = &mut entry.into_mut().waiters;
-                waiters.retain(|waiter| !waiter.responder.is_closed());
-                if waiters.len() >= MAX_WAITER_COUNT {
-                    return Err(waiter);
+                let candidates = &mut entry.into_mut().candidates;
+                candidates.retain(|other| !other.waiter.responder.is_closed());
+                if candidates.len() >= MAX_WAITER_COUNT {
+                    return Err(candidate.waiter);
                 }
-                waiters.push(waiter);
+                candidates.push(candidate);
                 Ok(false)
             }
             Entry::Vacant(entry) => {
-                let Some(permit) = self.admission.try_admit(operator, request.get_cost(), now)
-                else {
-                    return Err(waiter);
+                let cost = candidate.request.get_cost();
+                let Some(permit) = self.admission.try_admit(candidate.operator, cost, now) else {
+                    return Err(candidate.waiter);
                 };
                 entry.insert(AdmittedRequest {
-                    request,
                     permit,
                     admitted_at: now,
-                    waiters: vec![waiter],
+                    candidates: vec![candidate],
                 });
                 Ok(true)
             }
         }
+    }
+
+    /// Removes all requests, and returns their submissions, oldest request first.
+    pub fn take_candidates(&mut self) -> Vec<Candidate> {
+        let mut requests = Vec::from_iter(std::mem::take(&mut self.requests).into_values());
+        requests.sort_by_key(|admitted| admitted.admitted_at);
+        Vec::from_iter(
+            requests
+                .into_iter()
+                .flat_map(|admitted| admitted.candidates),
+        )
     }
 
     /// Returns the waiters of `request_ids`. `decided_at` is `None` if they were refused.
@@ -124,12 +128,8 @@ impl AdmittedRequests {
                 Some(time) => self.admission.complete(admitted.permit, time),
                 None => self.admission.cancel(admitted.permit),
             }
-            waiters.extend(
-                admitted
-                    .waiters
-                    .into_iter()
-                    .map(|waiter| (waiter, admitted.request.clone())),
-            );
+            let candidates = admitted.candidates.into_iter();
+            waiters.extend(candidates.map(|candidate| (candidate.waiter, candidate.request)));
         }
         waiters
     }

@@ -50,6 +50,8 @@ pub(crate) struct EpochsService {
     pub boot_nonce: BootNonce,
     pub participant: Participant,
     pub pinned_table: Arc<Mutex<Table>>,
+    /// Locked while a start is stored. A call can outlive the epoch, whose end removes its starts.
+    pub has_ended: Arc<Mutex<bool>>,
 }
 
 /// An extension of each request: the index of its token's signer in `administrator_keys`.
@@ -186,7 +188,10 @@ impl EpochsService {
 
     /// Stores `delta` under this process's boot nonce, and returns that nonce.
     fn store_start(&self, delta: Delta, administrator: AdministratorIndex) -> StepResult<Bytes> {
-        let boot_nonce = self.boot_nonce;
+        let (boot_nonce, has_ended) = (self.boot_nonce, self.has_ended.lock());
+        if *has_ended {
+            return Err("the epoch has ended".into());
+        }
         StoredStart { boot_nonce, delta }
             .append_to(&self.config.data_directory, administrator.0)
             .unwrap_or_else(|error| exit_with_failure(&error));

@@ -4,14 +4,17 @@
 //! rest and submit it. One more thread turns the protocol's replies into receipts.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use curlew_protocol::{Event, Refusal};
+use curlew_rpc::proto::SubmitStreamResponse;
 use curlew_server::ConnectionId;
 use curlew_types::{DELTA, Request, RequestId, View, WireRequest};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tonic::Status;
 
@@ -34,6 +37,10 @@ const STALE_VIEW_TIMEOUT: Duration = curlew_protocol::tuning::PROGRESS_TIMEOUT;
 /// Limit on the wait for admitted requests when the node stops.
 const DRAIN_TIMEOUT: Duration = DELTA.saturating_mul(10);
 
+/// The ingress of the node's current epoch. It also changes when that ingress starts to drain.
+/// Submit while borrowing it, so that no request reaches an ingress that has been replaced.
+pub(super) type CurrentIngress = watch::Receiver<Arc<Ingress>>;
+
 pub(super) struct Ingress {
     shared: Arc<Shared>,
     queue: RequestQueue,
@@ -42,7 +49,8 @@ pub(super) struct Ingress {
     admitted: Mutex<AdmittedRequests>,
     /// A copy of the credit in `admitted`.
     credit: AtomicUsize,
-    pub draining: CancellationToken,
+    admission_threads: Mutex<Vec<JoinHandle<()>>>,
+    is_draining: AtomicBool,
     stopped: CancellationToken,
 }
 
@@ -59,11 +67,12 @@ impl Ingress {
             receipt_delay: Mutex::new(ReceiptDelay::new(Instant::now())),
             credit: admitted.get_credit().into(),
             admitted: Mutex::new(admitted),
-            draining: CancellationToken::new(),
+            admission_threads: Mutex::default(),
+            is_draining: false.into(),
             stopped: CancellationToken::new(),
         });
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        for _ in 0..core_count.min(MAX_VERIFIER_THREAD_COUNT) {
+        let threads = (0..core_count.min(MAX_VERIFIER_THREAD_COUNT)).map(|_| {
             let ingress = ingress.clone();
             spawn_thread("admission", move || {
                 lower_thread_priority(curlew_server::SERVER_NICE_INCREMENT);
@@ -73,8 +82,9 @@ impl Ingress {
                     ingress.process_batch(batch);
                 }
                 Ok(())
-            })?;
-        }
+            })
+        });
+        *ingress.admission_threads.lock() = threads.collect::<Result<_, _>>()?;
         let (receiver, runtime) = (ingress.clone(), Handle::current());
         spawn_thread("receipts", move || {
             lower_thread_priority(curlew_server::SERVER_NICE_INCREMENT);
@@ -89,9 +99,39 @@ impl Ingress {
         self.stopped.cancel();
     }
 
-    /// Refuses new requests, tells every stream so, and blocks until the admitted ones are answered.
-    pub fn drain(&self) {
-        self.draining.cancel();
+    /// Stops this ingress, and gives its unanswered requests to `next`, that of a later epoch.
+    pub fn transfer_requests(&self, next: &Self) {
+        self.queue.close();
+        for thread in self.admission_threads.lock().drain(..) {
+            thread.join().expect("a panic stops the process");
+        }
+        let candidates = self.admitted.lock().take_candidates();
+        self.stopped.cancel();
+        let mut refusals = Vec::new();
+        let verified = verify_candidates(candidates, &next.shared.cluster, &mut refusals);
+        next.admit_requests(verified, &mut refusals);
+        // The seal may have decided them, so no refusal is final.
+        for (_, status) in &mut refusals {
+            let message = format!("its epoch has ended, and then: {}", status.message());
+            *status = Arc::new(Status::unavailable(message));
+        }
+        send_refusals(&self.shared.metrics, refusals);
+        for submission in self.queue.take_submissions() {
+            next.submit_requests(submission.responder.get_connection_id(), submission);
+        }
+    }
+
+    pub fn get_shared(&self) -> &Arc<Shared> {
+        &self.shared
+    }
+
+    /// Refuses new requests from now on.
+    pub fn start_draining(&self) {
+        self.is_draining.store(true, Ordering::Relaxed);
+    }
+
+    /// Blocks until the admitted requests are answered.
+    pub fn wait_until_drained(&self) {
         let deadline = Instant::now() + DRAIN_TIMEOUT;
         let mut is_finished = false;
         while !is_finished {
@@ -101,8 +141,11 @@ impl Ingress {
         }
     }
 
-    pub fn get_credit(&self) -> u64 {
-        self.credit.load(Ordering::Relaxed) as u64
+    /// Sets the fields that every response of a stream has.
+    pub fn describe_state(&self, response: &mut SubmitStreamResponse) {
+        response.credit = self.credit.load(Ordering::Relaxed) as u64;
+        response.is_draining = self.is_draining.load(Ordering::Relaxed);
+        response.epoch = self.shared.cluster.get_epoch();
     }
 
     /// Each request gets exactly one answer through the submission's responder.
@@ -129,7 +172,7 @@ impl Ingress {
 
     /// Returns why this node admits no request at all.
     fn find_outage(&self) -> Option<String> {
-        if self.draining.is_cancelled() {
+        if self.is_draining.load(Ordering::Relaxed) {
             return Some("this node is stopping".into());
         }
         let (status, quorum) = (self.shared.get_status(), self.shared.cluster.get_quorum());
@@ -145,9 +188,13 @@ impl Ingress {
         self.delay.lock().poll(Instant::now());
         let mut receipt_delay = self.receipt_delay.lock();
         let status = &self.shared.get_status().protocol;
-        let is_cut_off = status.reachable.len() < self.shared.cluster.get_quorum()
+        let quorum = self.shared.cluster.get_quorum();
+        let is_cut_off = status.reachable.len() < quorum
             && (status.view.as_ref()).is_some_and(|view| is_view_old(&self.shared, view));
-        receipt_delay.poll(Instant::now(), is_cut_off)
+        // Only its own links tell a node when their paths healed.
+        let has_direct_quorum = status.peers.len() + 1 >= quorum;
+        let find_heal_time = || (self.shared.inbox.get_heal_time()).filter(|_| has_direct_quorum);
+        receipt_delay.poll(Instant::now(), is_cut_off, find_heal_time)
     }
 
     /// Returns `view` once the receipt delay has ended, unless the epoch ends first.

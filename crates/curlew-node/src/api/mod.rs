@@ -17,23 +17,26 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use curlew_client::chain::ClusterChain;
 use curlew_rpc::proto::cluster_files_server::ClusterFilesServer;
 use curlew_rpc::proto::monitor_server::MonitorServer;
 use curlew_rpc::proto::updates_server;
 use curlew_rpc::proto::views_server;
-use curlew_rpc::tls::{build_node_server_config, list_retired_keys};
+use curlew_rpc::tls::{Revocations, build_node_server_config, list_retired_keys};
 use curlew_server::{GrpcServer, ServerOptions, ViewPublisher, add_health_service};
+use curlew_types::Cluster;
 use tokio::runtime::Runtime;
+use tokio::sync::watch;
+use tonic::service::Routes;
 
 pub(crate) use self::epochs::{EpochsService, Participant};
-use self::ingress::Ingress;
+use self::ingress::{CurrentIngress, Ingress};
 use self::monitor::MonitorService;
 pub(crate) use self::monitor::build_node_status;
 pub(crate) use self::pending_replies::PendingReplies;
 use self::updates::add_updates_service;
 use crate::Error;
 use crate::http::{check_reads, check_writes};
+use crate::shared::Shared;
 use crate::starting_table::StartingTableService;
 use crate::threads::build_runtime;
 
@@ -42,77 +45,108 @@ const POLL_INTERVAL: Duration = Duration::from_millis(4);
 
 /// Dropping this value stops the server.
 pub(crate) struct ApiServer {
-    ingress: Option<Arc<Ingress>>,
-    _server: GrpcServer,
-    _runtime: Runtime,
+    /// `None` for a standby.
+    ingress: Option<watch::Sender<Arc<Ingress>>>,
+    cluster: Arc<Cluster>,
+    server: GrpcServer,
+    runtime: Runtime,
 }
 
 impl ApiServer {
-    pub fn start(
-        listener: TcpListener,
-        chain: &ClusterChain,
-        epochs: EpochsService,
-    ) -> Result<Self, Error> {
-        let tls_config = build_node_server_config(&epochs.cluster, &epochs.keys)?;
-        let mut routes =
-            (epochs.clone().into_routes()).add_service(ClusterFilesServer::new(chain.clone()));
-        let participant = epochs.participant.clone();
-        routes = add_health_service(routes, move |service| is_ready(&participant, service));
+    pub fn start(listener: TcpListener, epochs: EpochsService) -> Result<Self, Error> {
         let runtime = build_runtime("api", curlew_server::SERVER_NICE_INCREMENT, POLL_INTERVAL)?;
         let _context = runtime.enter();
-        let mut publisher = ViewPublisher::new();
-        let mut ingress = None;
-        if let Participant::Member(shared) = epochs.participant {
-            let ingress = ingress.insert(Ingress::start(shared.clone())?);
-            routes = add_updates_service(routes, ingress.clone())
-                .add_service(StartingTableService::build_server(shared.clone()))
-                .add_service(MonitorServer::new(MonitorService(shared.clone())));
-            publisher = shared.publisher.clone();
-        }
+        let (ingress, publisher) = match &epochs.participant {
+            Participant::Member(shared) => (
+                Some(watch::Sender::new(Ingress::start(shared.clone())?)),
+                shared.publisher.clone(),
+            ),
+            Participant::Standby(_) => (None, ViewPublisher::new()),
+        };
+        let cluster = epochs.cluster.clone();
         let server = GrpcServer::start(
             listener,
-            tls_config,
+            build_node_server_config(&cluster, &epochs.keys)?,
             &publisher,
-            routes,
+            build_routes(epochs, ingress.as_ref().map(watch::Sender::subscribe)),
             ServerOptions {
-                retired_keys: list_retired_keys(&epochs.cluster),
+                retired_keys: list_retired_keys(&cluster),
                 ..ServerOptions::default()
             },
         );
         Ok(Self {
-            _server: server.map_err(Error::ApiServer)?,
-            _runtime: runtime,
+            server: server.map_err(Error::ApiServer)?,
+            runtime,
+            cluster,
             ingress,
         })
+    }
+
+    /// Continues in the later epoch of `epochs`, with the open connections and their unanswered
+    /// requests. The node must be a member of both epochs, with the same keys.
+    pub fn enter_epoch(&mut self, epochs: EpochsService) -> Result<(), Error> {
+        let (Some(current), Participant::Member(shared)) = (&self.ingress, &epochs.participant)
+        else {
+            unreachable!("only a member keeps its server");
+        };
+        let _context = self.runtime.enter();
+        let (cluster, ingress) = (epochs.cluster.clone(), Ingress::start(shared.clone())?);
+        self.server.enter_epoch(
+            build_node_server_config(&cluster, &epochs.keys)?,
+            list_retired_keys(&cluster),
+            &Revocations::new(&self.cluster, &cluster)?,
+        );
+        (self.server)
+            .replace_routes(build_routes(epochs, Some(current.subscribe())))
+            .map_err(Error::ApiServer)?;
+        (current.send_replace(ingress.clone())).transfer_requests(&ingress);
+        self.cluster = cluster;
+        Ok(())
     }
 
     /// Sends writers to other nodes, and blocks until their admitted requests are answered, for about
     /// 1 s at most. The protocol thread must still run.
     pub fn drain_writers(&self) {
-        self.ingress.iter().for_each(|ingress| ingress.drain());
+        if let Some(current) = &self.ingress {
+            current.send_modify(|ingress| ingress.start_draining());
+            current.borrow().wait_until_drained();
+        }
     }
 }
 
 impl Drop for ApiServer {
     fn drop(&mut self) {
-        self.ingress.iter().for_each(|ingress| ingress.stop());
+        (self.ingress.iter()).for_each(|ingress| ingress.borrow().stop());
     }
 }
 
+fn build_routes(epochs: EpochsService, ingress: Option<CurrentIngress>) -> Routes {
+    let cluster_files = ClusterFilesServer::new(epochs.chain.clone());
+    let participant = epochs.participant.clone();
+    let mut routes = epochs.into_routes().add_service(cluster_files);
+    if let (Some(ingress), Participant::Member(shared)) = (&ingress, participant) {
+        routes = add_updates_service(routes, ingress.clone())
+            .add_service(StartingTableService::build_server(shared.clone()))
+            .add_service(MonitorServer::new(MonitorService(shared)));
+    }
+    add_health_service(routes, move |service| {
+        let shared = (ingress.as_ref()).map(|ingress| ingress.borrow().get_shared().clone());
+        is_ready(shared.as_deref(), service)
+    })
+}
+
 /// The gRPC health of `service`. The server as a whole is healthy only if it takes writes.
-fn is_ready(participant: &Participant, service: &str) -> Option<bool> {
+/// `member` is `None` for a standby.
+fn is_ready(member: Option<&Shared>, service: &str) -> Option<bool> {
     let needs_writes = match service {
         "" | updates_server::SERVICE_NAME => true,
         views_server::SERVICE_NAME => false,
         _ => return None,
     };
-    Some(match participant {
-        Participant::Member(shared) if needs_writes => {
-            check_writes(shared, &shared.get_status().protocol).is_ok()
-        }
-        Participant::Member(shared) => check_reads(shared, None).is_ok(),
-        Participant::Standby(_) => false,
-    })
+    Some(member.is_some_and(|shared| match needs_writes {
+        true => check_writes(shared, &shared.get_status().protocol).is_ok(),
+        false => check_reads(shared, None).is_ok(),
+    }))
 }
 
 /// Returns the canonical bytes of `value`.

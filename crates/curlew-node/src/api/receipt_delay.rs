@@ -1,6 +1,7 @@
 //! Holds receipts after a long cut, so that the members of a forced recovery can call this node first.
 //!
-//! Requests are admitted meanwhile, so the delay overlaps the election and their commit.
+//! The delay counts from the heal of the paths, and requests are admitted meanwhile. So it overlaps
+//! the recovery of the links, the election and the first commit.
 
 use std::time::Instant;
 
@@ -16,9 +17,16 @@ impl ReceiptDelay {
         Self { ends_at: Some(now) }
     }
 
-    /// Returns whether receipts are held. The delay starts at the first call without `is_cut_off`.
-    pub fn poll(&mut self, now: Instant, is_cut_off: bool) -> bool {
-        self.ends_at = (!is_cut_off).then(|| self.ends_at.unwrap_or(now + ADMISSION_DELAY));
+    /// Returns whether receipts are held. The first call without `is_cut_off` starts the delay, at
+    /// the result of `find_heal_time` or else at `now`.
+    pub fn poll(
+        &mut self,
+        now: Instant,
+        is_cut_off: bool,
+        find_heal_time: impl FnOnce() -> Option<Instant>,
+    ) -> bool {
+        let compute_end = || find_heal_time().unwrap_or(now) + ADMISSION_DELAY;
+        self.ends_at = (!is_cut_off).then(|| self.ends_at.unwrap_or_else(compute_end));
         self.ends_at.is_none_or(|ends_at| now < ends_at)
     }
 }
@@ -39,7 +47,23 @@ mod tests {
             (12, false, false),
         ] {
             let now = started_at + ADMISSION_DELAY / 2 * half_delay_count;
-            assert_eq!(delay.poll(now, is_cut_off), expected, "{half_delay_count}");
+            assert_eq!(
+                delay.poll(now, is_cut_off, || None),
+                expected,
+                "{half_delay_count}"
+            );
         }
+    }
+
+    #[test]
+    fn count_delay_from_heal_that_ended_cut() {
+        let cut_at = Instant::now();
+        let (mut delay, healed_at) = (ReceiptDelay::new(cut_at), cut_at + ADMISSION_DELAY * 10);
+        assert!(delay.poll(cut_at, true, || Some(cut_at)));
+        assert!(delay.poll(healed_at + ADMISSION_DELAY / 2, false, || Some(healed_at)));
+        // A link that returns later prolongs nothing.
+        let ends_at = healed_at + ADMISSION_DELAY;
+        assert!(delay.poll(ends_at - ADMISSION_DELAY / 100, false, || Some(ends_at)));
+        assert!(!delay.poll(ends_at, false, || Some(ends_at)));
     }
 }

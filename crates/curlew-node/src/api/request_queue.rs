@@ -166,6 +166,11 @@ impl RequestQueue {
         Some(batch)
     }
 
+    pub fn take_submissions(&self) -> Vec<Submission> {
+        let mut state = self.state.lock();
+        std::iter::from_fn(|| state.pop_submission()).collect()
+    }
+
     pub fn close(&self) {
         self.state.lock().is_closed = true;
         self.batch_ready.notify_all();

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use curlew_rpc::proto::{SubmitStreamResponse, TaggedBytes, TaggedRefusal, split_into_messages};
-use curlew_server::{Caller, Charge, ViewPublisher};
+use curlew_server::{Caller, Charge, ConnectionId, ViewPublisher};
 use curlew_types::{View, WireRequest};
 use prost::Message;
 use tokio::sync::mpsc;
@@ -40,6 +40,10 @@ impl Responder {
             has_failed,
         };
         (Self(Arc::new(queue)), receiver)
+    }
+
+    pub fn get_connection_id(&self) -> ConnectionId {
+        self.0.caller.get_connection_id()
     }
 
     pub fn is_closed(&self) -> bool {
@@ -172,8 +176,6 @@ pub(super) fn send_refusals(metrics: &Metrics, mut refusals: Vec<(Waiter, Arc<St
 
 #[cfg(test)]
 pub(super) mod tests {
-    use curlew_server::ConnectionId;
-
     use super::*;
 
     /// A connection that has reached every limit.

@@ -15,14 +15,15 @@ use curlew_rpc::proto::{
 use curlew_rpc::transport::SmallBufferCodec;
 use curlew_server::{Caller, Charge, decode_messages, encode_messages};
 use curlew_types::{DELTA, MAX_REQUEST_BYTES};
-use futures::TryStreamExt;
+use futures::stream::FusedStream;
+use futures::{StreamExt, TryStreamExt};
 use tokio::sync::mpsc;
 use tonic::Status;
 use tonic::body::Body;
 use tonic::server::Grpc;
 use tonic::service::Routes;
 
-use super::ingress::Ingress;
+use super::ingress::CurrentIngress;
 use super::request_queue::Submission;
 use super::responses::Responder;
 
@@ -34,7 +35,7 @@ const MAX_SUBMIT_BYTES: usize = MAX_REQUEST_BYTES + 64;
 type StreamItem = Result<(SubmitStreamResponse, Option<Charge>), Status>;
 
 /// The generated server is not used, because its idle streams keep their buffers.
-pub(super) fn add_updates_service(routes: Routes, ingress: Arc<Ingress>) -> Routes {
+pub(super) fn add_updates_service(routes: Routes, ingress: CurrentIngress) -> Routes {
     let service = Router::new()
         .route("/curlew.v1.Updates/Submit", post(serve_unary_call))
         .route("/curlew.v1.Updates/SubmitStream", post(start_stream))
@@ -42,9 +43,17 @@ pub(super) fn add_updates_service(routes: Routes, ingress: Arc<Ingress>) -> Rout
     routes.into_axum_router().merge(service).into()
 }
 
+/// Yields when the node enters an epoch or starts to drain.
+fn watch_notices(ingress: CurrentIngress) -> impl FusedStream<Item = ()> {
+    let wait_for_change = |mut ingress: CurrentIngress| async {
+        ingress.changed().await.ok().map(|()| ((), ingress))
+    };
+    futures::stream::unfold(ingress, wait_for_change).fuse()
+}
+
 /// Runs until the client has ended its requests and has all answers, or has disconnected.
 async fn serve_stream(
-    ingress: &Ingress,
+    ingress: &CurrentIngress,
     caller: Arc<dyn Caller>,
     body: Body,
     output: &mpsc::Sender<StreamItem>,
@@ -52,16 +61,13 @@ async fn serve_stream(
     let connection = caller.get_connection_id();
     let mut input = decode_messages(body, MAX_SUBMIT_BYTES);
     let (responder, mut responses) = Responder::new(caller);
-    let (mut is_input_open, mut is_draining, mut unanswered_count) = (true, false, 0);
+    let (mut is_input_open, mut unanswered_count) = (true, 0);
     let mut last_certificate = Bytes::new();
-    let mut draining = std::pin::pin!(ingress.draining.cancelled());
+    let mut notices = std::pin::pin!(watch_notices(ingress.clone()));
     while is_input_open || unanswered_count > 0 {
         let (mut response, charge) = tokio::select! {
             biased;
-            () = &mut draining, if !is_draining => {
-                is_draining = true;
-                (SubmitStreamResponse::default(), None)
-            }
+            Some(()) = notices.next() => (SubmitStreamResponse::default(), None),
             Some(result) = responses.recv() => result.map(|(response, charge)| (response, Some(charge)))?,
             message = input.try_next(), if is_input_open => {
                 let Some(SubmitStreamRequest { requests }) = message? else {
@@ -76,7 +82,7 @@ async fn serve_stream(
                 }
                 unanswered_count += requests.len();
                 let (responder, received_at) = (responder.clone(), Instant::now());
-                ingress.submit_requests(connection, Submission { requests, responder, received_at });
+                ingress.borrow().submit_requests(connection, Submission { requests, responder, received_at });
                 continue;
             }
         };
@@ -91,7 +97,7 @@ async fn serve_stream(
         } else if !response.certificate.is_empty() {
             last_certificate = response.certificate.clone();
         }
-        (response.credit, response.is_draining) = (ingress.get_credit(), is_draining);
+        ingress.borrow().describe_state(&mut response);
         if output
             .send_timeout(Ok((response, charge)), SEND_TIMEOUT)
             .await
@@ -104,13 +110,13 @@ async fn serve_stream(
 }
 
 async fn submit_request(
-    ingress: Arc<Ingress>,
+    ingress: CurrentIngress,
     caller: Arc<dyn Caller>,
     request: SubmitRequest,
 ) -> Result<tonic::Response<SubmitResponse>, Status> {
     let connection = caller.get_connection_id();
     let (responder, mut responses) = Responder::new(caller);
-    ingress.submit_requests(
+    ingress.borrow().submit_requests(
         connection,
         Submission {
             requests: vec![TaggedBytes {
@@ -135,7 +141,7 @@ async fn submit_request(
 }
 
 async fn serve_unary_call(
-    State(ingress): State<Arc<Ingress>>,
+    State(ingress): State<CurrentIngress>,
     Extension(caller): Extension<Arc<dyn Caller>>,
     call: Request<axum::body::Body>,
 ) -> Response<Body> {
@@ -148,15 +154,14 @@ async fn serve_unary_call(
 }
 
 async fn start_stream(
-    State(ingress): State<Arc<Ingress>>,
+    State(mut ingress): State<CurrentIngress>,
     Extension(caller): Extension<Arc<dyn Caller>>,
     body: axum::body::Body,
 ) -> Response<Body> {
     let (output, mut receiver) = mpsc::channel(1);
-    let first = SubmitStreamResponse {
-        credit: ingress.get_credit(),
-        ..Default::default()
-    };
+    let mut first = SubmitStreamResponse::default();
+    ingress.mark_unchanged();
+    ingress.borrow().describe_state(&mut first);
     output.try_send(Ok((first, None))).ok();
     tokio::spawn(async move {
         if let Err(status) = serve_stream(&ingress, caller, Body::new(body), &output).await {

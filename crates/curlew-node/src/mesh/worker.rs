@@ -341,6 +341,10 @@ impl Worker {
         let is_up = peer.is_up();
         if std::mem::replace(&mut peer.is_reported_connected, is_up) != is_up {
             tracing::debug!(peer = index, is_up, "link state changed");
+            if let Some(link) = peer.link.as_ref().filter(|_| is_up) {
+                // A link comes up only after a probe or a handshake has made a round trip.
+                (self.inbox).record_heal_time(Instant::now() - link.quic.connection.min_rtt());
+            }
             self.inbox.push_event(if is_up {
                 Event::Connected(index)
             } else {

@@ -17,7 +17,7 @@ use rustls::crypto::{CryptoProvider, ring};
 use rustls::server::{NoServerSessionStorage, VerifierBuilderError};
 use rustls::version::TLS13;
 pub use signing_request::SigningRequest;
-pub use verifier::{PeerVerifier, compute_fingerprint, find_token, get_identity_key};
+pub use verifier::{PeerVerifier, Revocations, compute_fingerprint, find_token, get_identity_key};
 
 /// The DNS name in every certificate. Keys identify peers, so it carries no information.
 pub const SERVER_NAME: &str = "curlew";

@@ -136,6 +136,34 @@ impl PeerVerifier {
     }
 }
 
+/// Which of the certificates that one epoch has accepted a later one refuses.
+pub struct Revocations {
+    fingerprints: HashSet<Hash>,
+    /// Only if an authority is gone, since it verifies a signature for each certificate.
+    verifier: Option<Arc<PeerVerifier>>,
+}
+
+impl Revocations {
+    pub fn new(previous: &Cluster, next: &Cluster) -> Result<Self, Error> {
+        let file = next.get_file();
+        let has_removed_authority = (previous.get_file().client_ca_certificates.iter())
+            .any(|authority| !file.client_ca_certificates.contains(authority));
+        let verifier = has_removed_authority.then(|| PeerVerifier::for_credentials(next));
+        Ok(Self {
+            fingerprints: file.revoked_credentials.iter().copied().collect(),
+            verifier: verifier.transpose()?,
+        })
+    }
+
+    pub fn covers_certificate(&self, certificate: &CertificateDer<'_>) -> bool {
+        match &self.verifier {
+            Some(verifier) => verifier.verify_peer(certificate, UnixTime::now()).is_err(),
+            None => !compute_fingerprint(certificate)
+                .is_ok_and(|fingerprint| !self.fingerprints.contains(&fingerprint)),
+        }
+    }
+}
+
 /// SHA-256 of the certificate's SubjectPublicKeyInfo. A hash of the whole certificate would not
 /// identify a credential: its holder can turn the issuer's ECDSA signature (r, s) into (r, -s).
 pub fn compute_fingerprint(certificate: &CertificateDer<'_>) -> Result<Hash, rustls::Error> {

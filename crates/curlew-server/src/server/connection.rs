@@ -3,7 +3,6 @@
 //! An established connection starts on the reader threads, and moves to the writers' runtime at its first call
 //! outside the `Views` service. `Views` calls always run on the reader threads.
 
-use std::collections::HashMap;
 use std::convert::Infallible;
 use std::io;
 use std::net::IpAddr;
@@ -12,10 +11,9 @@ use std::sync::{Arc, Weak};
 use std::task::Poll;
 use std::time::Duration;
 
+use arc_swap::ArcSwap;
 use curlew_rpc::proto::views_server::ViewsServer;
-use curlew_rpc::tls::{RetiredKey, find_token, get_identity_key};
 use curlew_rpc::transport::{Repoll, TaskGroup};
-use curlew_types::NodeKey;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use hyper::body::Incoming;
@@ -35,6 +33,7 @@ use tonic::body::Body;
 use tonic::service::Routes;
 use tower::{Service, ServiceExt};
 
+use super::access::{AccessControl, Restrictions};
 use super::batched_stream::BatchedStream;
 use super::caller::RemoteCaller;
 use super::feed::Feed;
@@ -107,8 +106,8 @@ impl Budgets {
 pub(super) struct Acceptor {
     pub handshaker: Arc<Handshaker>,
     pub budgets: Budgets,
-    pub retired_keys: HashMap<NodeKey, RetiredKey>,
-    pub routes: Routes,
+    pub access: AccessControl,
+    pub routes: ArcSwap<Routes>,
     pub views: ViewsServer<ViewService>,
     pub feed: Arc<Feed>,
     pub writer_runtime: Handle,
@@ -140,11 +139,15 @@ impl Acceptor {
     ) -> io::Result<()> {
         socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
         let anonymous = Peer::new(0, address, &self.shutdown);
-        let handshake = self.handshaker.run_handshake(stream, descriptor, anonymous);
+        let policy = self.access.get_policy();
+        let config = Arc::clone(&policy.tls_config);
+        let handshake = (self.handshaker).run_handshake(config, stream, descriptor, anonymous);
         let (stream, descriptor, credential_id) = handshake.await?;
         let peer = Peer::new(credential_id, address, &self.shutdown);
         let charge = (self.budgets.connections.charge_unit(&peer)).map_err(io::Error::other)?;
-        self.spawn_connection(stream, peer, (charge, descriptor));
+        let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
+        let restrictions = self.access.register_connection(&policy, &peer, chain)?;
+        self.spawn_connection(stream, peer, restrictions, (charge, descriptor));
         Ok(())
     }
 
@@ -152,23 +155,16 @@ impl Acceptor {
         self: &Arc<Self>,
         stream: TlsStream<TcpStream>,
         peer: Arc<Peer>,
+        restrictions: Restrictions,
         permit: (Charge, OwnedSemaphorePermit),
     ) {
-        let retired_key = (stream.get_ref().1.peer_certificates()).and_then(|chain| {
-            self.retired_keys
-                .get(&get_identity_key(chain.first()?)?)
-                .copied()
-        });
-        let has_token = (stream.get_ref().1.peer_certificates())
-            .is_some_and(|chain| chain.get(1..).and_then(find_token).is_some());
         // The connection's task runs its reads, so they wake no thread and their responses leave together.
         let (reader_calls, mut call_driver) = TaskGroup::new();
         let stream = BatchedStream::new(stream);
         stream.register_socket(&self.reader_runtime);
         let executor = Executor(Arc::new(ConnectionState {
             reader_calls,
-            retired_key,
-            has_token,
+            restrictions,
             acceptor: Arc::clone(self),
             calls: self.budgets.calls.open_account(&peer),
             caller: Arc::new(RemoteCaller {
@@ -241,8 +237,7 @@ impl Acceptor {
 struct Executor(Arc<ConnectionState>);
 
 struct ConnectionState {
-    retired_key: Option<RetiredKey>,
-    has_token: bool,
+    restrictions: Restrictions,
     acceptor: Arc<Acceptor>,
     caller: Arc<RemoteCaller>,
     calls: Arc<Account>,
@@ -262,12 +257,12 @@ impl Executor {
         &self,
         mut request: Request<Incoming>,
     ) -> Result<impl Future<Output = Result<Response<Body>, Infallible>> + use<>, Status> {
-        if self.0.has_token && request.uri().path() != ADD_CLUSTER_FILE_PATH {
+        if self.0.restrictions.has_token && request.uri().path() != ADD_CLUSTER_FILE_PATH {
             let message =
                 "a coordinator's token in place of a credential allows only AddClusterFile";
             return Err(Status::permission_denied(message));
         }
-        if let Some(key) = self.0.retired_key {
+        if let Some(key) = self.0.restrictions.retired_key {
             if request.uri().path() != GET_CLUSTER_FILE_PATH {
                 let message = format!("epoch {} has removed this node key", key.removal_epoch);
                 return Err(Status::permission_denied(message));
@@ -333,7 +328,9 @@ impl Executor {
             self.0.is_writer.store(true, Ordering::Relaxed);
             let caller: Arc<dyn Caller> = self.0.caller.clone();
             request.extensions_mut().insert(caller);
-            return acceptor.routes.clone().oneshot(request).boxed();
+            return Routes::clone(&acceptor.routes.load())
+                .oneshot(request)
+                .boxed();
         }
         request
             .extensions_mut()

@@ -42,7 +42,6 @@ const MAX_DISCARDED_BYTES: u64 = 64 << 10;
 static KNOWN_CREDENTIAL_IDS: LazyLock<Mutex<HashSet<u128>>> = LazyLock::new(Mutex::default);
 
 pub(super) struct Handshaker {
-    config: Arc<rustls::ServerConfig>,
     reader_runtime: Handle,
     /// Connections before and after their `ClientHello`. Silent ones thus evict no handshake.
     silent_connections: Arc<Budget>,
@@ -53,7 +52,6 @@ pub(super) struct Handshaker {
 
 impl Handshaker {
     pub fn new(
-        config: rustls::ServerConfig,
         reader_runtime: Handle,
         max_handshake_count: usize,
         metrics: &ServerMetrics,
@@ -63,7 +61,6 @@ impl Handshaker {
             Arc::new(budget.with_overflow(Overflow::EvictLeastRecentlyActive))
         };
         Arc::new(Self {
-            config: Arc::new(config),
             reader_runtime,
             silent_connections: build_budget(),
             handshakes: build_budget(),
@@ -75,6 +72,7 @@ impl Handshaker {
     /// After a failure, `permit` is dropped by the thread that closes the socket.
     pub async fn run_handshake<P: Send + 'static>(
         self: &Arc<Self>,
+        config: Arc<rustls::ServerConfig>,
         stream: TcpStream,
         permit: P,
         peer: Arc<Peer>,
@@ -91,7 +89,7 @@ impl Handshaker {
                 (start.client_hello().alpn().into_iter().flatten()).any(|offered| offered == name)
             };
             let is_low_priority = is_offered(LOW_PRIORITY_PROTOCOL);
-            let has_cluster_file = (self.config.alpn_protocols.iter()).any(|name| {
+            let has_cluster_file = (config.alpn_protocols.iter()).any(|name| {
                 name.starts_with(CLUSTER_PROTOCOL_PREFIX.as_bytes()) && is_offered(name)
             });
             let claimed_id = (start.client_hello().alpn().into_iter().flatten())
@@ -100,6 +98,7 @@ impl Handshaker {
             let peer = peer.with_handshake_claims(has_cluster_file, claimed_id.unwrap_or(0));
             let _charge = charge_peer(&self.handshakes, &peer)?;
             let handshake = Arc::clone(self).answer_hello(
+                config,
                 start,
                 Arc::clone(&peer),
                 is_low_priority,
@@ -126,6 +125,7 @@ impl Handshaker {
 
     async fn answer_hello(
         self: Arc<Self>,
+        config: Arc<rustls::ServerConfig>,
         start: StartHandshake<TcpStream>,
         peer: Arc<Peer>,
         is_low_priority: bool,
@@ -140,7 +140,7 @@ impl Handshaker {
         }
         peer.record_activity();
         // This call computes the key exchange and the signature.
-        let handshake = start.into_stream(Arc::clone(&self.config));
+        let handshake = start.into_stream(config);
         tokio::task::yield_now().await;
         drop(permit);
         finish_handshake(handshake).await
@@ -202,8 +202,8 @@ mod tests {
         } else {
             &other
         };
-        let config = tls::build_server_config(&cluster, &credential).unwrap();
-        let handshaker = Handshaker::new(config, Handle::current(), 2, &ServerMetrics::default());
+        let server_config = Arc::new(tls::build_server_config(&cluster, &credential).unwrap());
+        let handshaker = Handshaker::new(Handle::current(), 2, &ServerMetrics::default());
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         if is_client_known {
@@ -213,7 +213,12 @@ mod tests {
                 TcpStream::connect(address).await.unwrap(),
             );
             let stream = listener.accept().await.unwrap().0;
-            let server = handshaker.run_handshake(stream, (), Peer::from_text(0, "::1"));
+            let server = handshaker.run_handshake(
+                server_config.clone(),
+                stream,
+                (),
+                Peer::from_text(0, "::1"),
+            );
             tokio::try_join!(client, server).unwrap();
         }
         let mut connections = Vec::new();
@@ -237,7 +242,8 @@ mod tests {
                 Peer::from_text(0, "::1"),
             );
             let (handshaker, closure) = (Arc::clone(&handshaker), peer.closure.clone());
-            tokio::spawn(async move { handshaker.run_handshake(stream, (), peer).await });
+            let config = server_config.clone();
+            tokio::spawn(async move { handshaker.run_handshake(config, stream, (), peer).await });
             let is_answered = client.read_u8().await.is_ok();
             connections.push((closure, is_answered, client));
         }
@@ -274,14 +280,14 @@ mod tests {
             .build()
             .unwrap();
         let config = tls::build_server_config(&cluster, &credential).unwrap();
-        let handshaker = Handshaker::new(
-            config,
-            readers.handle().clone(),
-            2,
-            &ServerMetrics::default(),
-        );
+        let handshaker = Handshaker::new(readers.handle().clone(), 2, &ServerMetrics::default());
         let (stream, permit) = (listener.accept().await.unwrap().0, Arc::new(()));
-        let handshake = handshaker.run_handshake(stream, permit.clone(), Peer::from_text(0, "::1"));
+        let handshake = handshaker.run_handshake(
+            config.into(),
+            stream,
+            permit.clone(),
+            Peer::from_text(0, "::1"),
+        );
         let has_failed = handshake.await.is_err();
         let holder_count = Arc::strong_count(&permit);
         readers.shutdown_background();

@@ -2,6 +2,7 @@
 //!
 //! All work for readers runs on a few low-priority threads that the server owns.
 
+mod access;
 mod batched_stream;
 mod caller;
 mod connection;
@@ -23,14 +24,16 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use arc_swap::ArcSwap;
 use curlew_rpc::proto::FILE_DESCRIPTOR_SET;
-use curlew_rpc::tls::RetiredKey;
+use curlew_rpc::tls::{RetiredKey, Revocations};
 use curlew_types::NodeKey;
 use rustix::process::{getpid, getpriority_process, setpriority_process};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 
+use self::access::{AccessControl, AccessPolicy};
 pub use self::caller::{Caller, ConnectionId};
 use self::connection::{Acceptor, Budgets};
 use self::feed::Feed;
@@ -79,7 +82,7 @@ impl Default for ServerOptions {
 
 /// A running server. Dropping it closes the listener and every connection.
 pub struct GrpcServer {
-    shutdown: CancellationToken,
+    acceptor: Arc<Acceptor>,
     _runtimes: Arc<Runtimes>,
 }
 
@@ -133,16 +136,14 @@ impl GrpcServer {
         let runtimes = Arc::new(Runtimes(vec![reader_runtime, handshake_runtime]));
         let (metrics, shutdown) = (publisher.get_metrics(), CancellationToken::new());
         let feed = Feed::start(publisher, options.clone(), &reader_handle);
-        let acceptor = Acceptor {
-            retired_keys: options.retired_keys,
-            handshaker: Handshaker::new(
-                tls_config,
-                reader_handle.clone(),
-                limits.handshake_count,
-                metrics,
-            ),
+        let acceptor = Arc::new(Acceptor {
+            access: AccessControl::new(AccessPolicy {
+                tls_config: Arc::new(tls_config),
+                retired_keys: options.retired_keys,
+            }),
+            handshaker: Handshaker::new(reader_handle.clone(), limits.handshake_count, metrics),
             budgets: Budgets::new(options.max_connection_count, metrics),
-            routes: routes.prepare(),
+            routes: ArcSwap::from_pointee(routes.prepare()),
             views: ViewService::build_server(Arc::clone(&feed)),
             feed,
             writer_runtime: Handle::current(),
@@ -150,7 +151,7 @@ impl GrpcServer {
             runtimes: Arc::downgrade(&runtimes),
             metrics: metrics.clone(),
             shutdown: shutdown.clone(),
-        };
+        });
 
         // Unauthenticated sockets belong to the handshake thread, so they wake no writer's thread.
         let _context = handshake_handle.enter();
@@ -159,18 +160,40 @@ impl GrpcServer {
             tokio::net::TcpListener::from_std(listener)?,
             options.max_connection_count + 2 * limits.handshake_count,
         )?;
-        let accept_loop = Arc::new(acceptor).accept_connections(listener);
-        tokio::spawn(shutdown.clone().run_until_cancelled_owned(accept_loop));
+        let accept_loop = Arc::clone(&acceptor).accept_connections(listener);
+        tokio::spawn(shutdown.run_until_cancelled_owned(accept_loop));
         Ok(Self {
-            shutdown,
+            acceptor,
             _runtimes: runtimes,
         })
+    }
+
+    /// Applies a later epoch's `tls_config` to new connections. Open ones stay, with their calls,
+    /// unless `revocations` or `retired_keys` cover them. The server's own key must be the same.
+    pub fn enter_epoch(
+        &self,
+        tls_config: rustls::ServerConfig,
+        retired_keys: HashMap<NodeKey, RetiredKey>,
+        revocations: &Revocations,
+    ) {
+        let policy = AccessPolicy {
+            tls_config: Arc::new(tls_config),
+            retired_keys,
+        };
+        (self.acceptor.access).replace_policy(policy, |leaf| !revocations.covers_certificate(leaf));
+    }
+
+    /// Gives later calls to `routes`. Open calls continue.
+    pub fn replace_routes(&self, routes: Routes) -> io::Result<()> {
+        let routes = add_standard_services(routes).map_err(io::Error::other)?;
+        self.acceptor.routes.store(Arc::new(routes.prepare()));
+        Ok(())
     }
 }
 
 impl Drop for GrpcServer {
     fn drop(&mut self) {
-        self.shutdown.cancel();
+        self.acceptor.shutdown.cancel();
     }
 }
 

@@ -3,6 +3,7 @@
 mod backup;
 #[path = "../common/mod.rs"]
 mod common;
+mod connections;
 mod epochs;
 mod fixture;
 mod forced_changes;

@@ -11,6 +11,7 @@ use curlew_types::{Adoption, Change, Decided};
 use crate::handover::Handover;
 use crate::jobs::JobThreads;
 use crate::mesh::Mesh;
+use crate::phases::PhaseTracker;
 use crate::shared::{Shared, StatusSnapshot};
 use crate::signed_height;
 use crate::status_log::log_status_changes;
@@ -60,6 +61,7 @@ impl Driver {
     }
 
     fn process_events(&mut self) {
+        let phases = &mut PhaseTracker::new(self.shared.metrics.phases.clone());
         let mut next_status_at = Instant::now();
         let mut yield_until = Instant::now();
         loop {
@@ -67,14 +69,15 @@ impl Driver {
             if now >= next_status_at {
                 next_status_at = now + STATUS_INTERVAL;
                 self.publish_status();
+                phases.is_proposer = self.shared.inbox.get_proposer() == Some(self.shared.node);
             }
             if self.shared.publisher.take_view_request() {
-                self.process_event(Event::ViewRequested);
+                self.process_event(Event::ViewRequested, phases);
             }
             let timer_at = self.shared.clock.to_instant(self.machine.get_deadline());
             let is_timer_due = timer_at.is_some_and(|time| time <= now);
             if is_timer_due && (now >= yield_until || self.shared.inbox.is_empty()) {
-                let duration = self.process_event(Event::Timer);
+                let duration = self.process_event(Event::Timer, phases);
                 // Queued events get as much time, so a timer that is always due cannot starve them.
                 yield_until = now + 2 * duration;
             }
@@ -86,27 +89,29 @@ impl Driver {
                 return;
             };
             if let Some(event) = event {
-                self.process_event(event);
+                self.process_event(event, phases);
             }
         }
     }
 
     /// Returns the time that `event` took.
-    fn process_event(&mut self, event: Event) -> Duration {
+    fn process_event(&mut self, event: Event, phases: &mut PhaseTracker) -> Duration {
         let sender = match event {
             Event::Message { from, .. } => Some(from),
             _ => None,
         };
         let started_at = Instant::now();
-        let actions = self
-            .machine
-            .handle_event(self.shared.clock.get_now(), event);
+        let now = self.shared.clock.get_now();
+        phases.handle_event(&event, now.unix_us);
+        let actions = self.machine.handle_event(now, event);
+        let handled_us = now.unix_us + started_at.elapsed().as_micros() as u64;
         // A message that completes a vote, an adoption or a term does the whole cluster's work,
         // whichever peer delivered it, and a faulty peer cannot produce such messages at will.
         let has_made_progress = actions
             .iter()
             .any(|action| matches!(action, Action::Persist(_)));
         for action in actions {
+            phases.handle_action(&action, handled_us);
             self.execute_action(action);
         }
         self.mesh.flush_commands();

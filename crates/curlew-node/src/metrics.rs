@@ -11,6 +11,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 
+use crate::phases::PhaseMetrics;
 use crate::write_health::WriteMonitor;
 
 /// Bucket bounds in seconds for wide-area latencies. 2 s is the bound of the latency promise.
@@ -101,6 +102,7 @@ pub(crate) struct Metrics {
     pub commit_latency: LatencyMetric,
     /// From a view's proposal until this node serves it.
     pub view_latency: LatencyMetric,
+    pub phases: PhaseMetrics,
     pub writes: WriteMonitor,
     pub sync_duration: Histogram,
     pub event_duration: Histogram,
@@ -117,6 +119,7 @@ impl Metrics {
             committed_updates: Counter::default(),
             commit_latency: LatencyMetric::new(),
             view_latency: LatencyMetric::new(),
+            phases: PhaseMetrics::new(),
             writes: WriteMonitor::default(),
             sync_duration: Histogram::new(exponential_buckets(0.000_25, 2.0, 13)),
             event_duration: Histogram::new(exponential_buckets(0.000_062_5, 4.0, 8)),

@@ -1,5 +1,6 @@
 //! The unauthenticated, read-only HTTP server: status page, metrics and readiness checks.
 
+mod milestones;
 mod prometheus;
 mod readiness;
 mod status;
@@ -63,6 +64,7 @@ pub(crate) fn build_router(shared: Arc<Shared>) -> Router {
         .route("/ready/read", get(readiness::report_read_readiness))
         .route("/ready/write", get(readiness::report_write_readiness))
         .route("/v1/status", get(status::report_status))
+        .route("/v1/milestones", get(milestones::list_milestones))
         .route("/v1/lookup/{address}", get(status::look_up_address))
         .route("/v1/evidence/{node}", get(status::export_evidence))
         .layer(map_response(add_common_headers))

@@ -9,6 +9,7 @@ mod epoch_change;
 mod faults;
 mod matrix;
 mod outcomes;
+mod phases;
 mod playback;
 mod readers;
 mod recorder;
@@ -29,15 +30,18 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use curlew_client::get_unix_time_us;
 use curlew_node::storage::StorageOptions;
 use curlew_table::{KeyRange, Table};
 use curlew_testnet::{DiskState, Fault, Testnet, TestnetSpec, reserve_port_block};
+use tokio_util::sync::CancellationToken;
 
 use self::actions::{Action, ScheduledAction, check_faults, count_standby_hosts, read_faults};
 use self::affinity::Cpus;
 pub use self::distributed::{DistributedCommand, run_distributed};
 use self::faults::apply_fault;
 pub use self::matrix::{MatrixOptions, run_matrix};
+use self::phases::{build_phase_tables, observe_host};
 use self::playback::{Playback, PlaybackOptions, TraceOptions};
 use self::recorder::{EventConsumer, Recorder};
 use self::report::{AttackReport, Details, Report, ReportOptions};
@@ -197,7 +201,11 @@ async fn measure_workload(
     };
     let mut playback =
         Playback::start_readers(run, workload, &options.playback, load_table).await?;
+    let (stop_observer, start_us) = (CancellationToken::new(), get_unix_time_us());
+    let observer = tokio::spawn(observe_host(run.testnet.clone(), 0, stop_observer.clone()));
     let applied = playback.play_trace(Instant::now(), actions).await?;
+    stop_observer.cancel();
+    let hosts = [observer.await??];
     let (proxy, highest_height) = (run.testnet.get_status()?.proxy, *run.highest_height.lock());
 
     let nodes = run.timeline.lock().get_stopped_nodes().iter().collect();
@@ -232,6 +240,12 @@ async fn measure_workload(
             .map(read_attack)
             .collect::<Result<_>>()?,
         proxy: Some(proxy),
+        phases: build_phase_tables(
+            &hosts,
+            &measurements.outcomes,
+            start_us,
+            run.testnet.get_cluster().get_quorum(),
+        ),
     };
     Ok(measurements.build_report(verdict, details, &applied.times_s, &options.report))
 }

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use curlew_node::Subject;
 use curlew_types::{Height, OperatorId};
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +57,8 @@ pub struct Outcome {
     pub region: usize,
     pub operator: OperatorId,
     pub update_count: u64,
+    /// Set if the nodes record the milestones of this request.
+    pub sample: Option<Subject>,
     pub reply: Reply,
     /// Only with `--retry-without-quorum`.
     pub refusals: Vec<Refusal>,

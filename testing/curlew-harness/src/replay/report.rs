@@ -14,6 +14,7 @@ use serde_json::Value;
 
 use super::cpu::ThreadUsage;
 use super::outcomes::{Outcome, ReadOutcome, Reply, Status};
+use super::phases::PhaseTable;
 use super::sampler::{Sample, set_bytes_per_update};
 use super::summary::{
     Percentiles, RelayInstalls, Summary, WINDOW_S, compute_percentiles, count_trace_seconds,
@@ -128,6 +129,7 @@ pub struct Details {
     pub faults: Vec<Value>,
     pub byzantine: Vec<AttackReport>,
     pub proxy: Option<ProxyCounters>,
+    pub phases: Vec<PhaseTable>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -359,10 +361,19 @@ impl Report {
             .with_context(|| format!("cannot write {}", path.display()))
     }
 
-    /// Writes the report, prints its summary, and returns an error if it has a violation.
+    /// Returns Markdown.
+    pub fn format_phase_tables(&self) -> String {
+        String::from_iter(self.details.phases.iter().map(|table| format!("{table}\n")))
+    }
+
+    /// Writes the report, prints its phases and summary, and returns an error if it has a violation.
     pub fn publish_result(&self, path: &Path) -> Result<()> {
         self.write_json(path)?;
-        println!("{}", self.format_summary_line());
+        println!(
+            "{}{}",
+            self.format_phase_tables(),
+            self.format_summary_line()
+        );
         ensure!(
             self.verdict.violation_count == 0,
             "violation_count is {}; the first is {:?}",

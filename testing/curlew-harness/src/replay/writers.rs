@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use curlew_client::{Client, Error};
+use curlew_node::Subject;
 use curlew_table::{Entry, Prefix, Record, Table};
 use curlew_types::{Height, OperatorId, WireRequest};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -264,6 +265,7 @@ async fn play_request(
     let lateness = scheduled_at.elapsed();
     let client = run.writers.get_client(region, operator);
     let request = sign_changes(&run, client, operator, changes)?;
+    let sample = Subject::sample_request(request.get_id());
 
     let is_dropped =
         |error: &Error| retries.drop_overloaded && matches!(error, Error::Overloaded(_));
@@ -308,6 +310,7 @@ async fn play_request(
         region,
         operator,
         update_count,
+        sample,
         reply,
         refusals,
         status: Status::default(),

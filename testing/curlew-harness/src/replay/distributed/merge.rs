@@ -10,13 +10,15 @@ use super::recording::{Item, Preamble, RecordingReader, Trailer};
 use crate::history::{History, WatchedPrefixes};
 use crate::replay::actions::{check_faults, read_faults};
 use crate::replay::faults::build_external_timeline;
+use crate::replay::phases::{HostObservation, build_phase_tables};
 use crate::replay::report::{Details, Measurements, ReportOptions};
 use crate::replay::sampler::merge_samples;
+use crate::replay::subscribers::SubscriberTotals;
 use crate::replay::terms::list_proposers;
 
 #[derive(clap::Args)]
 pub struct MergeOptions {
-    /// The recordings of `load`, of every `play` and of `save-table`, in any order.
+    /// The recordings of `load`, of every `play` and `observe`, and of `save-table`, in any order.
     #[arg(required = true)]
     recordings: Vec<PathBuf>,
     /// A copy of the directory that `create` wrote.
@@ -39,12 +41,24 @@ struct Contents {
     start_time: Option<u64>,
     played_regions: Vec<usize>,
     measurements: Vec<Measurements>,
+    hosts: Vec<HostObservation>,
+    /// Of each `observe`: its number of subscribers, and their totals for each second.
+    host_subscribers: Vec<(usize, Vec<SubscriberTotals>)>,
     final_entries: Vec<(Prefix, Entry)>,
     /// The height and the compressed size.
     final_table: Option<(Height, usize)>,
 }
 
 impl Contents {
+    fn check_start_time(&mut self, start_time: u64) -> Result<()> {
+        let expected = *self.start_time.get_or_insert(start_time);
+        ensure!(
+            start_time == expected,
+            "start_time is {start_time}, expected {expected}"
+        );
+        Ok(())
+    }
+
     fn add_recording(
         &mut self,
         path: &Path,
@@ -53,7 +67,8 @@ impl Contents {
     ) -> Result<()> {
         let (reader, preamble) = RecordingReader::open(path)?;
         ensure!(
-            preamble == expected,
+            preamble.cluster_id == expected.cluster_id
+                && (preamble.watched_period.is_none() || preamble == expected),
             "it belongs to another testnet or workload: {preamble:?}, expected {expected:?}"
         );
         let trailer = reader.read_items(|item| match item {
@@ -67,14 +82,26 @@ impl Contents {
                 regions,
                 measurements,
             } => {
-                let expected = *self.start_time.get_or_insert(start_time);
-                ensure!(
-                    start_time == expected,
-                    "start_time is {start_time}, expected {expected}"
-                );
+                self.check_start_time(start_time)?;
                 ensure!(!measurements.samples.is_empty(), "samples is empty");
                 self.played_regions.extend(regions);
                 self.measurements.push(measurements);
+            }
+            Trailer::Observe {
+                start_time,
+                observation,
+                subscriber_count,
+                subscriber_totals,
+            } => {
+                self.check_start_time(start_time)?;
+                let host = observation.host;
+                ensure!(
+                    self.hosts.iter().all(|other| other.host != host),
+                    "expected only one recording of observe for host {host}"
+                );
+                self.hosts.push(observation);
+                self.host_subscribers
+                    .push((subscriber_count, subscriber_totals));
             }
             Trailer::FinalTable {
                 height,
@@ -126,15 +153,19 @@ pub fn merge_recordings(options: &MergeOptions) -> Result<()> {
     check_faults(&actions, &testnet)?;
 
     let describe_error = |path: &Path| format!("invalid recording {}", path.display());
-    let first_path = &options.recordings[0];
-    let (_, first_preamble) =
-        RecordingReader::open(first_path).with_context(|| describe_error(first_path))?;
+    let mut watched_period = None;
+    for path in &options.recordings {
+        let (_, preamble) = RecordingReader::open(path).with_context(|| describe_error(path))?;
+        watched_period = watched_period.or(preamble.watched_period);
+    }
     let preamble = Preamble {
         cluster_id: testnet.get_cluster().get_file().cluster_id,
-        ..first_preamble
+        watched_period,
     };
     let mut history = History::new(WatchedPrefixes {
-        period: preamble.watched_period.get(),
+        period: watched_period
+            .context("the recording of load is missing")?
+            .get(),
     });
     let mut contents = Contents::default();
     for path in &options.recordings {
@@ -159,6 +190,14 @@ pub fn merge_recordings(options: &MergeOptions) -> Result<()> {
     let highest_height = history.get_highest_height();
 
     let mut measurements = merge_measurements(contents.measurements, region_count);
+    for (subscriber_count, totals) in contents.host_subscribers {
+        measurements.subscriber_count += subscriber_count;
+        // The last totals also stand for the seconds in which the last requests end.
+        let totals = totals.iter().chain(totals.last().into_iter().cycle());
+        for (sample, totals) in measurements.samples.iter_mut().zip(totals) {
+            sample.subscribers = [sample.subscribers, *totals].into_iter().sum();
+        }
+    }
     let first_term = (
         measurements.samples[0].term,
         measurements.samples[0].proposer,
@@ -173,6 +212,12 @@ pub fn merge_recordings(options: &MergeOptions) -> Result<()> {
         faults: applied.actions,
         byzantine: Vec::new(),
         proxy: None,
+        phases: build_phase_tables(
+            &contents.hosts,
+            &measurements.outcomes,
+            contents.start_time.unwrap_or_default() * 1_000_000,
+            testnet.get_cluster().get_quorum(),
+        ),
     };
     let report = measurements.build_report(verdict, details, &applied.times_s, &options.contents);
     let result = report.publish_result(&options.report);

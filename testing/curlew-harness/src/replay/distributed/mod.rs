@@ -3,6 +3,7 @@
 
 mod attack;
 mod merge;
+mod observe;
 mod recording;
 
 use std::io;
@@ -63,6 +64,13 @@ pub enum DistributedCommand {
         #[arg(long)]
         start_time: u64,
     },
+    /// On a host that runs `up`, record where the time goes during the trace, and run its nodes' subscribers.
+    Observe {
+        #[command(flatten)]
+        options: observe::ObserveOptions,
+        #[command(flatten)]
+        step: StepOptions,
+    },
     /// Commit table.csv to the running testnet.
     Load {
         workload_directory: PathBuf,
@@ -111,7 +119,7 @@ impl StepOptions {
     fn create_recording(&self, testnet: &Testnet, workload: &Path) -> Result<RecordingWriter> {
         let preamble = Preamble {
             cluster_id: testnet.get_cluster().get_file().cluster_id,
-            watched_period: choose_watched_prefixes(workload)?.period.try_into()?,
+            watched_period: Some(choose_watched_prefixes(workload)?.period.try_into()?),
         };
         RecordingWriter::create(&self.recording, preamble)
     }
@@ -158,6 +166,17 @@ pub async fn run_distributed(command: DistributedCommand) -> Result<()> {
                 convert_start_time(start_time)?,
             )
             .await
+        }
+        DistributedCommand::Observe { options, step } => {
+            let start = convert_start_time(options.start_time)?;
+            let testnet = Testnet::open(&step.directory)?;
+            let preamble = Preamble {
+                cluster_id: testnet.get_cluster().get_file().cluster_id,
+                watched_period: None,
+            };
+            let writer = RecordingWriter::create(&step.recording, preamble)?;
+            let trailer = observe::observe_nodes(&testnet, &options, start).await?;
+            Ok(writer.write_trailer(&trailer)?)
         }
         DistributedCommand::Load {
             workload_directory,

@@ -12,20 +12,23 @@ use curlew_table::{Entry, Hash, Height, Prefix};
 use curlew_types::frame::FileFormat;
 use serde::{Deserialize, Serialize};
 
+use crate::replay::phases::HostObservation;
 use crate::replay::recorder::HistoryEvent;
 use crate::replay::report::Measurements;
+use crate::replay::subscribers::SubscriberTotals;
 
 const FILE_FORMAT: FileFormat = FileFormat {
     name: "recording",
     magic: *b"CURLEWRC",
-    version: 2,
+    version: 3,
 };
 
 /// Equal in all recordings of one replay.
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Preamble {
     pub cluster_id: Hash,
-    pub watched_period: NonZeroU64,
+    /// `None` in a recording without requests or reads.
+    pub watched_period: Option<NonZeroU64>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -44,6 +47,13 @@ pub enum Trailer {
         start_time: u64,
         regions: Vec<usize>,
         measurements: Measurements,
+    },
+    Observe {
+        start_time: u64,
+        observation: HostObservation,
+        subscriber_count: usize,
+        /// One for each second of the trace.
+        subscriber_totals: Vec<SubscriberTotals>,
     },
     FinalTable {
         height: Height,

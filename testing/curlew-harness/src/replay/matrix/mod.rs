@@ -310,6 +310,10 @@ fn execute_assignment(options: &MatrixOptions, assignment: Assignment) -> Result
         &assignment.testnet_directory,
     )?;
     report.write_json(&options.get_output_path(run, ".json"))?;
+    std::fs::write(
+        options.get_output_path(run, ".phases.md"),
+        report.format_phase_tables(),
+    )?;
     eprintln!("{}", report.format_summary_line());
     let row = Row::new(
         options.format_run_name(run),

@@ -1,18 +1,13 @@
 //! Replays on real node processes. They run the `curlew` binary beside the harness, which
-//! `cargo test --workspace` builds.
+//! `cargo nextest run --workspace` builds.
 
 use std::fs;
 use std::process::Command;
 
-use parking_lot::Mutex;
 use serde_json::{Value, json};
-
-/// One cluster at a time, so that clusters do not starve each other's timers.
-static CLUSTER_LOCK: Mutex<()> = Mutex::new(());
 
 /// Replays a light workload under `faults`, checks what holds in every scenario, and returns the report.
 fn run_replay(node_count: usize, duration_s: u32, faults: Value) -> Value {
-    let _guard = CLUSTER_LOCK.lock();
     let directory = tempfile::tempdir().unwrap();
     let run_harness = |arguments: String| {
         let mut command = Command::new(env!("CARGO_BIN_EXE_curlew-harness"));
@@ -96,7 +91,6 @@ fn refuse_action_that_would_affect_too_few_nodes() {
 
 #[test]
 fn run_matrix_in_both_client_modes_through_sigterm() {
-    let _guard = CLUSTER_LOCK.lock();
     let directory = tempfile::tempdir().unwrap();
     let actions = json!([
         {"at_s": 1, "action": "terminate", "nodes": ["random:1"]},

@@ -7,7 +7,7 @@
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
-use curlew_types::View;
+use curlew_types::{Certificate, View};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -110,6 +110,10 @@ impl Freshness {
     }
 
     pub fn get_age(&self, view: &View) -> Duration {
+        self.get_certificate_age(view.get_certificate())
+    }
+
+    pub fn get_certificate_age(&self, certificate: &Certificate) -> Duration {
         let state = self.state.lock();
         let derived_us = state.cluster_time_us + state.observed_at.elapsed().as_micros() as u64;
         let mut now_us = derived_us.max((self.read_clock)());
@@ -117,7 +121,7 @@ impl Freshness {
         if !state.has_received_view || state.is_age_unknown {
             now_us = now_us.max(self.estimate_source_time_us().unwrap_or(0));
         }
-        view.get_certificate().get_age(now_us)
+        certificate.get_age(now_us)
     }
 
     fn estimate_source_time_us(&self) -> Option<u64> {

@@ -9,7 +9,7 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::{get, put};
 use axum::{Extension, Json, Router};
-use curlew_types::View;
+use curlew_types::{Certificate, View};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -81,6 +81,12 @@ async fn lookup_address(state: SharedState, Path(text): Path<String>) -> Result<
                 Resolution::Unresolved(reason) => (None, Some(reason)),
                 Resolution::Discard { .. } | Resolution::Delegated => (None, None),
             };
+            let is_installed = (state.kernel_mirror.get()).map(|mirror| {
+                mirror
+                    .read()
+                    .has_route(address, found.prefix, found.resolution)
+            });
+            let is_effective = is_installed != Some(false);
             let shares = super::forwarding::iter_shares(found.prefix, found.route, &resolver).map(
                 |(selection, weight)| json!({ "next_hop": selection.next_hop, "weight": weight }),
             );
@@ -92,8 +98,9 @@ async fn lookup_address(state: SharedState, Path(text): Path<String>) -> Result<
                 "shares": Vec::from_iter(shares),
                 "next_hop": (!found.route.is_discard()).then_some(found.next_hop),
                 "healthy": found.is_healthy,
-                "gateway": gateway,
-                "discard": matches!(found.resolution, Resolution::Discard { .. }),
+                "installed": is_installed,
+                "gateway": gateway.filter(|_| is_effective),
+                "discard": is_effective && matches!(found.resolution, Resolution::Discard { .. }),
                 "resolved": unresolved_reason.is_none(),
                 "unresolved_reason": unresolved_reason,
             });
@@ -115,8 +122,12 @@ async fn get_status(state: SharedState) -> Reply {
     );
     let kernel = state.kernel_status.lock().clone();
     let resolver = state.resolver.borrow().clone();
+    let installed = state.get_installed_certificate();
     let fields = json!({
         "version": curlew_server::VERSION,
+        "labels": state.labels,
+        "installed_height": installed.as_ref().map(Certificate::get_height),
+        "installed_age_ms": installed.map(|view| state.freshness.get_certificate_age(&view).as_millis() as u64),
         "ready": state.check_readiness().is_ok(),
         "route_count": view.as_ref().map(|view| view.get_table().get_route_count()),
         "source": follower.source.map(|source| source.to_string()),

@@ -42,9 +42,13 @@ pub(super) fn build_registry(state: &State) -> Registry {
     ];
     if let Some(view) = state.publisher.get_view() {
         gauges.extend([
-            ("view_age_seconds", "Age of the installed view", state.freshness.get_age(&view).as_secs_f64()),
+            ("view_age_seconds", "Age of the served view", state.freshness.get_age(&view).as_secs_f64()),
             ("routes", "Live routes in the installed view", view.get_table().get_route_count() as f64),
         ]);
+    }
+    if let Some(certificate) = state.get_installed_certificate() {
+        let age = state.freshness.get_certificate_age(&certificate);
+        gauges.push(("installed_view_age_seconds", "Age of the newest view that the data plane has in full", age.as_secs_f64()));
     }
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value));

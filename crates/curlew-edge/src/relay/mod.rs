@@ -15,15 +15,15 @@ use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use curlew_client::Connector;
 use curlew_client::follower::{Follower, FollowerConfig, FollowerStatus, Freshness};
 use curlew_server::{ViewPublisher, serve_http};
 use curlew_storage::view_store::ViewStore;
-use curlew_types::View;
-use parking_lot::Mutex;
+use curlew_types::{Certificate, View};
+use parking_lot::{Mutex, RwLock};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{oneshot, watch};
@@ -34,6 +34,7 @@ pub use self::forwarding::{ForwardingTable, RouteMatch};
 use self::health::{Checker, Health};
 use self::installer::Installer;
 pub use self::kernel::KernelConfig;
+use self::kernel::KernelMirror;
 pub use self::kernel::KernelStatus;
 use self::metrics::RelayMetrics;
 pub use self::netlink::route::ForwardingPath;
@@ -45,13 +46,15 @@ use crate::{Error, Result};
 #[derive(Clone)]
 pub struct RelayConfig {
     pub follower: FollowerConfig,
+    /// Describe the relay in its reports, and are matched against the `relay_selector` of origins.
+    pub labels: BTreeMap<String, String>,
     /// Holds the view across restarts. It is created if needed, and locked.
     pub data_directory: PathBuf,
     /// Address of the unauthenticated HTTP server.
     pub http_listen: Option<SocketAddr>,
     /// Address at which other relays can follow this one.
     pub grpc_listen: Option<SocketAddr>,
-    /// With an older view the readiness check fails. Lookups go on.
+    /// With an older view, here or in the kernel table, the readiness check fails. Lookups go on.
     pub max_age: Duration,
     /// Each address is a next hop, which is healthy while its TCP port accepts connections.
     pub probes: Vec<SocketAddr>,
@@ -67,6 +70,7 @@ impl RelayConfig {
     pub fn new(connector: Connector, data_directory: impl Into<PathBuf>) -> Self {
         Self {
             follower: FollowerConfig::new(connector),
+            labels: BTreeMap::new(),
             data_directory: data_directory.into(),
             http_listen: None,
             grpc_listen: None,
@@ -85,11 +89,14 @@ struct State {
     health: Health,
     resolver: watch::Sender<Resolver>,
     kernel_status: Mutex<KernelStatus>,
+    /// Set if the relay has a kernel table.
+    kernel_mirror: OnceLock<Arc<RwLock<KernelMirror>>>,
     /// The error of each kind of file whose last write failed.
     storage_errors: Mutex<BTreeMap<&'static str, String>>,
     follower_status: watch::Receiver<FollowerStatus>,
     metrics: RelayMetrics,
     max_age: Duration,
+    labels: BTreeMap<String, String>,
 }
 
 impl State {
@@ -105,10 +112,25 @@ impl State {
                 self.max_age.as_millis()
             ));
         }
-        if self.kernel_status.lock().is_loading {
-            return Err("the kernel table does not hold the first view yet".into());
+        let installed = (self.get_installed_certificate())
+            .ok_or("the kernel table does not hold the first view yet")?;
+        let age = self.freshness.get_certificate_age(&installed);
+        if age > self.max_age {
+            return Err(format!(
+                "the kernel table is complete only up to a view of age {} ms, expected at most max_age {} ms",
+                age.as_millis(),
+                self.max_age.as_millis()
+            ));
         }
         Ok(self.freshness.check_confirmed()?)
+    }
+
+    /// The newest view that the data plane has: that in the kernel table, if the relay has one.
+    fn get_installed_certificate(&self) -> Option<Certificate> {
+        match self.kernel_mirror.get() {
+            Some(_) => self.kernel_status.lock().installed_certificate.clone(),
+            None => Some(self.publisher.get_view()?.get_certificate().clone()),
+        }
     }
 
     /// Records the outcome of a write of `subject`, and returns whether it succeeded.
@@ -205,10 +227,12 @@ impl Relay {
             health: Health::new(reports.clone(), &config.probes, resolver.clone()),
             resolver,
             kernel_status: Mutex::default(),
+            kernel_mirror: OnceLock::new(),
             storage_errors: Mutex::default(),
             follower_status: follower.watch_status(),
             metrics: RelayMetrics::default(),
             max_age: config.max_age,
+            labels: config.labels,
         });
         state.freshness.set_follower(follower.watch_status());
         let mut relay = Self {

@@ -7,6 +7,7 @@ mod follower;
 mod gateways;
 mod host_routes;
 mod kernel;
+mod kernel_lag;
 mod limits;
 mod namespace;
 mod nexthop_ids;

@@ -24,8 +24,8 @@ const MARKER_ID: u32 = 2_147_483_647;
 
 /// A host with the links `v0` (10.0.0.0/24, fd00::/64) and `w0` (10.0.1.0/24, fd01::/64).
 pub struct Router {
-    fixture: Fixture,
-    server: Server,
+    pub fixture: Fixture,
+    pub server: Server,
     pub config: RelayConfig,
     directory: TempDir,
     version: u64,

@@ -1,5 +1,6 @@
 //! `curlew edge`.
 
+use std::collections::BTreeMap;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -26,7 +27,10 @@ pub struct EdgeArguments {
     /// Follow these relays' --grpc-listen addresses, and nodes only while they fail
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = check_address)]
     upstream: Vec<String>,
-    /// Fail the readiness check while the view is older than this; lookups go on
+    /// Describe the relay, for `curlew relays` and for origins with a relay selector; repeatable
+    #[arg(long = "label", value_name = "KEY=VALUE", value_parser = parse_label)]
+    labels: Vec<(String, String)>,
+    /// Fail the readiness check while the view, or that in the kernel, is older than this; lookups go on
     #[arg(long, value_name = "N", default_value_t = RelayConfig::DEFAULT_MAX_AGE.as_millis() as u64)]
     max_age_ms: u64,
     /// Treat next hop IP as down while its TCP port accepts no connections
@@ -63,6 +67,23 @@ pub fn check_address(text: &str) -> Result<String, &'static str> {
         .ok_or("expected HOST:PORT")
 }
 
+fn parse_label(text: &str) -> Result<(String, String), &'static str> {
+    let (key, value) =
+        (text.split_once('=').filter(|(key, _)| !key.is_empty())).ok_or("expected KEY=VALUE")?;
+    Ok((key.into(), value.into()))
+}
+
+fn collect_labels(pairs: Vec<(String, String)>) -> anyhow::Result<BTreeMap<String, String>> {
+    let mut labels = BTreeMap::new();
+    for (key, value) in pairs {
+        if labels.insert(key.clone(), value).is_some() {
+            let message = format!("--label has the key {key:?} twice, expected once");
+            return Err(Failure::InvalidInput.with_message(message));
+        }
+    }
+    Ok(labels)
+}
+
 pub fn run_edge(arguments: EdgeArguments, options: &GlobalOptions) -> anyhow::Result<()> {
     output::start_logging(options.json)?;
     // The stored view and the cluster files that verify it share one directory.
@@ -77,6 +98,7 @@ pub fn run_edge(arguments: EdgeArguments, options: &GlobalOptions) -> anyhow::Re
             .map(|text| resolve_address("--grpc-listen", &text))
             .transpose()?,
         max_age: Duration::from_millis(arguments.max_age_ms),
+        labels: collect_labels(arguments.labels)?,
         probes: arguments.probe,
         kernel: arguments.kernel_table.map(|table_id| KernelConfig {
             table_id,

@@ -20,9 +20,11 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use curlew_table::{MAX_NEXT_HOP_COUNT, Route};
+use parking_lot::RwLock;
 
 use super::KernelConfig;
 use super::compatibility_mode::{MARKER_ID, SuspendedCompatibilityMode};
+use super::mirror::KernelMirror;
 use crate::relay::netlink::Netlink;
 use crate::relay::netlink::nexthop::{Nexthop, dump_nexthops};
 use crate::relay::netlink::route::ForwardingPath;
@@ -139,6 +141,7 @@ fn build_group(members: &[Member], member_ids: &[u32]) -> Nexthop {
 pub(super) struct Groups {
     netlink: Arc<Netlink>,
     config: KernelConfig,
+    mirror: Arc<RwLock<KernelMirror>>,
     /// By id. Those of an earlier run count as tails until a list adopts them.
     members: HashMap<u32, Member>,
     /// The members that new groups share.
@@ -159,10 +162,15 @@ pub(super) struct Groups {
 }
 
 impl Groups {
-    pub fn load(netlink: Arc<Netlink>, config: KernelConfig) -> io::Result<Self> {
+    pub fn load(
+        netlink: Arc<Netlink>,
+        config: KernelConfig,
+        mirror: Arc<RwLock<KernelMirror>>,
+    ) -> io::Result<Self> {
         let mut groups = Self {
             netlink,
             config,
+            mirror,
             members: HashMap::new(),
             member_ids: HashMap::new(),
             groups: HashMap::new(),
@@ -210,7 +218,28 @@ impl Groups {
         (self.member_ids).retain(|member, id| self.members.get(id) == Some(member));
         (self.other_relay_ids).retain(|id| self.foreign_ids.contains(id));
         (self.lost_ids).extend((previous_groups.keys()).filter(|id| !self.groups.contains_key(id)));
+        self.mirror_all_groups();
         Ok(())
+    }
+
+    fn list_active_paths(&self, member_ids: &[u32]) -> Vec<ForwardingPath> {
+        let members = member_ids.iter().filter_map(|id| self.members.get(id));
+        (members.enumerate())
+            .filter(|(index, member)| *index == 0 || member.weight.is_some())
+            .map(|(_, member)| member.path)
+            .collect()
+    }
+
+    fn mirror_all_groups(&self) {
+        let paths = (self.groups.iter()).map(|(id, ids)| (*id, self.list_active_paths(ids)));
+        let paths = paths.collect();
+        self.mirror.write().object_paths = paths;
+    }
+
+    fn record_group(&mut self, id: u32, member_ids: Vec<u32>) {
+        let paths = self.list_active_paths(&member_ids);
+        self.mirror.write().object_paths.insert(id, paths);
+        self.groups.insert(id, member_ids);
     }
 
     /// Leaves the groups `ids` and their members to the relay whose routes use them.
@@ -264,6 +293,7 @@ impl Groups {
                 }
             }
             if deleted_ids.is_empty() {
+                self.mirror_all_groups();
                 return Ok(());
             }
             for member_ids in self.groups.values_mut() {
@@ -299,7 +329,7 @@ impl Groups {
         let (member_ids, id) = (self.create_members(members)?, self.allocate_id()?);
         let result = self.write_object(id, &build_group(members, &member_ids), false);
         result.inspect_err(|_| self.is_rejecting_groups |= is_resilient)?;
-        self.groups.insert(id, member_ids);
+        self.record_group(id, member_ids);
         Ok(Some(id))
     }
 
@@ -308,7 +338,7 @@ impl Groups {
         let member_ids = self.create_members(members)?;
         let _suspension = SuspendedCompatibilityMode::acquire(&self.netlink);
         self.write_object(id, &build_group(members, &member_ids), true)?;
-        self.groups.insert(id, member_ids);
+        self.record_group(id, member_ids);
         Ok(())
     }
 
@@ -364,6 +394,7 @@ impl Groups {
     pub fn delete_object(&mut self, id: u32) -> io::Result<()> {
         self.netlink.delete_nexthop(id)?;
         self.groups.remove(&id);
+        self.mirror.write().object_paths.remove(&id);
         self.forget_member(id);
         Ok(())
     }

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
+use std::ops::Deref;
 use std::sync::Arc;
 
 use curlew_table::{NextHop, Prefix, Route, Table};
 use foldhash::HashMap;
 
 use super::groups::{Groups, Member, list_members, list_weighted_members};
-use super::routes::RouteMap;
+use super::mirror::RouteMap;
 use super::status::ErrorReporter;
 use crate::relay::netlink::route::Action;
 use crate::relay::resolver::{Resolution, Resolver, is_valid_gateway};
@@ -100,7 +101,12 @@ impl Lists {
 
     /// Adds the first view. A list adopts the group of an earlier run that only its own routes use,
     /// so that a restart rewrites no route.
-    pub fn add_table(&mut self, table: &Table, installed: &RouteMap, resolver: &Resolver) {
+    pub fn add_table(
+        &mut self,
+        table: &Table,
+        installed: impl Deref<Target = RouteMap>,
+        resolver: &Resolver,
+    ) {
         let mut owners = HashMap::<u32, ListKey>::default();
         let may_adopt = !installed.is_empty() && !self.hide_backups;
         for (prefix, route) in table.iter_routes().take_while(|_| may_adopt) {
@@ -110,6 +116,8 @@ impl Lists {
                 owner.take_if(|owner| Some(&*owner) != key.as_ref());
             }
         }
+        // The groups write to the mirror, of which `installed` holds a lock.
+        drop(installed);
         for (id, owner) in owners {
             if let Some(key) =
                 owner.filter(|key| self.groups.adopt_group(id, key.get_next_hops(), resolver))

@@ -1,8 +1,10 @@
 //! Keeps a Linux routing table equal to the view, with each route's first usable next hop.
 
+mod backlog;
 mod compatibility_mode;
 mod groups;
 mod lists;
+mod mirror;
 mod pin_paths;
 mod pins;
 mod routes;
@@ -20,6 +22,7 @@ use curlew_client::follower::{FollowerConfig, watch_source_addresses};
 use curlew_table::Prefix;
 use tokio::sync::{mpsc, watch};
 
+pub(super) use self::mirror::KernelMirror;
 use self::pin_paths::StoredPins;
 use self::pins::Pins;
 use self::routes::delete_route;
@@ -139,9 +142,10 @@ pub(super) async fn start_synchronizer(
     relay.store_changes(pin_file);
     let state = Arc::clone(&relay.state);
     state.kernel_status.lock().is_loading = true;
+    let mirror = Arc::clone(state.kernel_mirror.get_or_init(Arc::default));
     Ok(relay.spawn_thread_task("kernel", async move || {
         let _id_lock = id_lock;
-        let synchronizer = Synchronizer::load(config, netlink, pins, state)?;
+        let synchronizer = Synchronizer::load(config, netlink, pins, mirror, state)?;
         synchronizer
             .synchronize_routes(foreign_changes, sources, gateway_sender)
             .await

@@ -11,8 +11,8 @@ use curlew_client::follower::{SourceAddresses, list_covering_prefixes};
 use curlew_table::Table;
 use netlink_packet_route::IpProtocol;
 
+use super::mirror::RouteMap;
 use super::pin_paths::{PinPath, PinPaths, PinRole, PinRoles, StoredPins, UpstreamAddresses};
-use super::routes::RouteMap;
 use crate::relay::netlink::route::{Action, ForwardingPath, LOCAL_TABLE_ID, TunnelPath};
 use crate::relay::netlink::rule::Flow;
 use crate::relay::resolver::{HostMatch, Resolver, is_link_local};

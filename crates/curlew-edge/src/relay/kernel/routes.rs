@@ -1,13 +1,15 @@
 //! Writes the relay's own routes, those with its table, protocol and priority, and records which exist.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashSet};
 use std::io;
 use std::sync::{Arc, mpsc};
 
 use curlew_table::Prefix;
 use netlink_packet_core::{NLM_F_CREATE, NLM_F_EXCL, NLM_F_REPLACE};
+use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 
 use super::KernelConfig;
+use super::mirror::{KernelMirror, RouteMap};
 use super::status::ErrorReporter;
 use crate::relay::netlink::route::{
     Action, build_route_request, dump_routes, has_protocol, parse_route,
@@ -18,12 +20,10 @@ use crate::relay::netlink::{MAX_REQUEST_COUNT, Netlink, append_request};
 const CREATE_FLAGS: u16 = NLM_F_CREATE | NLM_F_EXCL;
 const REPLACE_FLAGS: u16 = NLM_F_CREATE | NLM_F_REPLACE;
 
-pub(super) type RouteMap = BTreeMap<Prefix, Action>;
-
 pub(super) struct Routes {
     netlink: Arc<Netlink>,
     config: KernelConfig,
-    installed: RouteMap,
+    mirror: Arc<RwLock<KernelMirror>>,
     /// Routes that were installed, but that the last audit did not list. It may have skipped them.
     unlisted: RouteMap,
     /// Prefixes changed since the running audit started. Its result is outdated for them.
@@ -81,12 +81,13 @@ impl Routes {
         netlink: Arc<Netlink>,
         config: KernelConfig,
         listing: RouteListing,
+        mirror: Arc<RwLock<KernelMirror>>,
         errors: ErrorReporter,
     ) -> io::Result<Self> {
         let mut routes = Self {
             netlink,
             config,
-            installed: RouteMap::new(),
+            mirror,
             unlisted: RouteMap::new(),
             changed_during_audit: None,
             errors,
@@ -95,8 +96,8 @@ impl Routes {
         Ok(routes)
     }
 
-    pub fn get_installed(&self) -> &RouteMap {
-        &self.installed
+    pub fn get_installed(&self) -> MappedRwLockReadGuard<'_, RouteMap> {
+        RwLockReadGuard::map(self.mirror.read(), |mirror| &mirror.routes)
     }
 
     /// Records that another program has changed the route to `prefix`.
@@ -112,14 +113,20 @@ impl Routes {
     pub fn finish_audit(&mut self, listing: RouteListing) -> io::Result<()> {
         let mut listed = listing.routes;
         for prefix in self.changed_during_audit.take().unwrap_or_default() {
-            set_action(&mut listed, prefix, self.installed.get(&prefix).cloned());
+            set_action(
+                &mut listed,
+                prefix,
+                self.get_installed().get(&prefix).cloned(),
+            );
         }
-        self.unlisted = std::mem::replace(&mut self.installed, listed);
-        let mut listed = self.installed.keys().peekable();
+        self.unlisted = std::mem::replace(&mut self.mirror.write().routes, listed);
+        let mirror = self.mirror.read();
+        let mut listed = mirror.routes.keys().peekable();
         self.unlisted.retain(|prefix, _| {
             while listed.next_if(|other| *other < prefix).is_some() {}
             listed.peek() != Some(&prefix)
         });
+        drop(mirror);
         self.remove_dead_paths(listing.degraded_prefixes)
     }
 
@@ -127,7 +134,10 @@ impl Routes {
     /// path only once no route has the dead one. The next sweep then restores it.
     fn remove_dead_paths(&mut self, prefixes: BTreeSet<Prefix>) -> io::Result<()> {
         let take_action = |prefix| {
-            let action = std::mem::replace(self.installed.get_mut(&prefix)?, Action::Unusable);
+            let action = std::mem::replace(
+                self.mirror.write().routes.get_mut(&prefix)?,
+                Action::Unusable,
+            );
             Some((prefix, Some(action)))
         };
         let routes = Vec::from_iter(prefixes.into_iter().filter_map(take_action));
@@ -174,6 +184,7 @@ impl Routes {
             }
             (self.errors).check_result(format_args!("write the route to {prefix}"), result);
         }
+        self.mirror.write().unconfirmed_prefixes.clear();
         Ok(requests.len())
     }
 
@@ -225,7 +236,11 @@ impl Routes {
 
     /// Returns the previous action.
     fn set_action(&mut self, prefix: Prefix, action: Option<Action>) -> Option<Action> {
-        let previous = set_action(&mut self.installed, prefix, action.clone());
+        let mut mirror = self.mirror.write();
+        let previous = set_action(&mut mirror.routes, prefix, action.clone());
+        if previous != action {
+            mirror.unconfirmed_prefixes.push(prefix);
+        }
         if let Some(prefixes) = &mut self.changed_during_audit
             && (previous != action || action.is_none())
         {

@@ -7,6 +7,8 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use curlew_types::Certificate;
+
 use crate::relay::State;
 
 /// Shortest time between two logged netlink errors.
@@ -16,6 +18,8 @@ const ERROR_LOG_INTERVAL: Duration = Duration::from_secs(10);
 pub struct KernelStatus {
     /// The first view has not been written in full yet.
     pub is_loading: bool,
+    /// The newest view whose changes have all been written.
+    pub installed_certificate: Option<Certificate>,
     pub route_count: usize,
     pub pending_count: usize,
     pub unresolved_route_count: usize,

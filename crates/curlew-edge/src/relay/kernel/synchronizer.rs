@@ -1,6 +1,5 @@
 //! Applies each change of the view, the resolver or the kernel, the most urgent work first.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::ops::Bound;
 use std::sync::Arc;
@@ -8,15 +7,20 @@ use std::time::Duration;
 
 use curlew_client::follower::{FollowerStatus, Source, SourceAddresses};
 use curlew_table::{KeyRange, Prefix, Record, Route, Table};
+use curlew_types::View;
+use foldhash::HashMap;
 use futures::future::OptionFuture;
+use parking_lot::RwLock;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
 use super::KernelConfig;
+use super::backlog::{Backlog, ViewToken};
 use super::groups::Groups;
 use super::lists::Lists;
+use super::mirror::{KernelMirror, RouteMap};
 use super::pins::{PinInputs, Pins};
-use super::routes::{RouteListing, RouteMap, Routes, list_routes};
+use super::routes::{RouteListing, Routes, list_routes};
 use super::status::ErrorReporter;
 use crate::relay::netlink::Netlink;
 use crate::relay::resolver::{ForeignChange, Resolver, UsedGateways};
@@ -40,8 +44,15 @@ struct Sweep {
     remainder: KeyRange,
     /// The lower bound of the prefixes in `remainder`.
     start: Bound<Prefix>,
-    /// About how many routes it has yet to write.
+    request: SweepRequest,
+}
+
+#[derive(Default)]
+struct SweepRequest {
+    /// About how many routes the sweep has yet to write.
     changed_route_count: usize,
+    /// Of the views that need the sweep.
+    tokens: Vec<ViewToken>,
 }
 
 pub(super) struct Synchronizer {
@@ -60,12 +71,10 @@ pub(super) struct Synchronizer {
     /// They take precedence over the view's routes.
     pinned_routes: RouteMap,
     /// Prefixes that a view or another program has changed.
-    pending: BTreeSet<Prefix>,
+    backlog: Backlog,
     sweep: Option<Sweep>,
-    /// The `changed_route_count` of the next sweep, if one is needed. Restarting the running one
-    /// instead would starve the end of the table while a link flaps.
-    next_sweep: Option<usize>,
-    has_swept: bool,
+    /// Restarting the running sweep instead would starve the end of the table while a link flaps.
+    next_sweep: Option<SweepRequest>,
     is_stalled: bool,
     audit: Option<oneshot::Receiver<io::Result<RouteListing>>>,
     audit_at: Instant,
@@ -76,11 +85,12 @@ impl Synchronizer {
         config: KernelConfig,
         netlink: Netlink,
         pins: Pins,
+        mirror: Arc<RwLock<KernelMirror>>,
         state: Arc<State>,
     ) -> io::Result<Self> {
         let (netlink, errors) = (Arc::new(netlink), ErrorReporter(Arc::clone(&state)));
         // The groups come first, so that no listed route names an id that counts as free.
-        let mut groups = Groups::load(Arc::clone(&netlink), config)?;
+        let mut groups = Groups::load(Arc::clone(&netlink), config, Arc::clone(&mirror))?;
         let listing = list_routes(config, 0)?;
         groups.exclude_groups(&listing.other_object_ids);
         Ok(Self {
@@ -90,15 +100,14 @@ impl Synchronizer {
             resolver: Resolver::default(),
             sources: SourceAddresses::default(),
             subscribed_source: None,
-            routes: Routes::new(netlink, config, listing, errors.clone())?,
+            routes: Routes::new(netlink, config, listing, mirror, errors.clone())?,
             lists: Lists::new(groups, config.hide_backups, errors.clone()),
             errors,
             pins,
             pinned_routes: RouteMap::new(),
-            pending: BTreeSet::new(),
+            backlog: Backlog::default(),
             sweep: None,
             next_sweep: None,
-            has_swept: false,
             is_stalled: false,
             audit: None,
             audit_at: Instant::now() + AUDIT_INTERVAL,
@@ -139,7 +148,7 @@ impl Synchronizer {
                     rotate_at = Instant::now() + ROTATION_INTERVAL;
                     self.pins.end_trial();
                     let view = views.borrow_and_update().clone();
-                    view.iter().for_each(|view| self.change_table(view.get_table()));
+                    view.iter().for_each(|view| self.change_view(view));
                 }
                 () = sleep_until(stalled_at), if !self.is_stalled => self.is_stalled = true,
                 () = sleep_until(rotate_at) => {
@@ -174,7 +183,7 @@ impl Synchronizer {
         match change {
             ForeignChange::Route(prefix) => {
                 self.routes.forget_route(prefix);
-                self.pending.insert(prefix);
+                self.backlog.add_write(vec![prefix], ViewToken::default());
             }
             ForeignChange::AnyRoute => self.audit_at = Instant::now(),
         }
@@ -197,25 +206,41 @@ impl Synchronizer {
         self.lists.update_lists(&self.resolver);
     }
 
-    fn change_table(&mut self, table: &Table) {
+    fn change_view(&mut self, view: &View) {
+        let table = view.get_table();
+        let token = self.backlog.add_view(view.get_certificate().clone());
         let Some(previous) = self.table.replace(table.clone()) else {
             let installed = self.routes.get_installed();
+            let route_count = table.get_route_count().abs_diff(installed.len());
             self.lists.add_table(table, installed, &self.resolver);
-            return self.request_sweep(table.get_route_count().abs_diff(installed.len()));
+            return self.request_sweep(route_count, [token]);
         };
+        let mut writes = HashMap::<_, Vec<Prefix>>::default();
         for prefix in table.list_changed_prefixes(&previous) {
-            if let Some(route) = get_route(table, prefix) {
-                self.lists.add_route(prefix, &route, &self.resolver);
+            let entry = table.get_entry(&prefix);
+            if let Some(route) = entry.as_ref().and_then(|entry| entry.route.as_ref()) {
+                self.lists.add_route(prefix, route, &self.resolver);
             }
             if let Some(route) = get_route(&previous, prefix) {
                 self.lists.remove_route(prefix, &route);
             }
-            self.pending.insert(prefix);
+            let write_id = entry.map(|entry| (entry.operator_id, entry.version));
+            writes.entry(write_id).or_default().push(prefix);
+        }
+        for prefixes in writes.into_values() {
+            self.backlog.add_write(prefixes, token.clone());
+        }
+        // While updates outrun the kernel, a sweep bounds the backlog's memory.
+        if self.backlog.get_prefix_count() > 2 * table.get_entry_count() + BATCH_SIZE {
+            let tokens = self.backlog.clear_writes();
+            self.request_sweep(table.get_route_count(), tokens);
         }
     }
 
-    fn request_sweep(&mut self, changed_route_count: usize) {
-        *self.next_sweep.get_or_insert(0) += changed_route_count;
+    fn request_sweep(&mut self, route_count: usize, tokens: impl IntoIterator<Item = ViewToken>) {
+        let request = self.next_sweep.get_or_insert_default();
+        request.changed_route_count += route_count;
+        request.tokens.extend(tokens);
     }
 
     fn start_audit(&mut self) -> io::Result<()> {
@@ -236,7 +261,7 @@ impl Synchronizer {
         }
         self.load_objects();
         self.lists.update_lists(&self.resolver);
-        self.request_sweep(0);
+        self.request_sweep(0, None);
         Ok(())
     }
 
@@ -252,12 +277,16 @@ impl Synchronizer {
                 .flat_map(|source| self.sources.list_addresses(source))
                 .collect(),
             table: self.table.as_ref(),
-            installed: self.routes.get_installed(),
+            installed: &self.routes.get_installed(),
             resolver: &self.resolver,
             is_stalled: self.is_stalled,
         });
         let previous = std::mem::replace(&mut self.pinned_routes, pinned_routes.clone());
-        (self.pending).extend((previous.keys()).filter(|pin| !pinned_routes.contains_key(pin)));
+        let released = previous
+            .into_keys()
+            .filter(|pin| !pinned_routes.contains_key(pin));
+        self.backlog
+            .add_write(released.collect(), ViewToken::default());
         let routes = (pinned_routes.into_iter()).map(|(prefix, action)| (prefix, Some(action)));
         self.routes.write_routes(routes).map(drop)
     }
@@ -267,7 +296,7 @@ impl Synchronizer {
     }
 
     fn has_changes(&self) -> bool {
-        !self.pending.is_empty()
+        self.backlog.get_prefix_count() > 0
             || self.sweep.is_some()
             || self.next_sweep.is_some()
             || self.lists.get_incomplete_count() > 0
@@ -278,10 +307,9 @@ impl Synchronizer {
         let table = self.table.clone().unwrap_or_default();
         self.lists.replace_next_group(&self.resolver);
         if let route_count @ 1.. = self.lists.take_changed_route_count() {
-            self.request_sweep(route_count);
+            self.request_sweep(route_count, None);
         }
-        let routes = std::iter::from_fn(|| self.pending.pop_first())
-            .take(BATCH_SIZE)
+        let routes = (self.backlog.take_prefixes(BATCH_SIZE).into_iter())
             .filter(|prefix| !self.pinned_routes.contains_key(prefix))
             .map(|prefix| {
                 let route = get_route(&table, prefix);
@@ -303,10 +331,10 @@ impl Synchronizer {
             Some(Sweep {
                 remainder: KeyRange::FULL,
                 start: Bound::Unbounded,
-                changed_route_count: self.next_sweep.take()?,
+                request: self.next_sweep.take()?,
             })
         };
-        let Some(sweep) = self.sweep.take().or_else(start_sweep) else {
+        let Some(mut sweep) = self.sweep.take().or_else(start_sweep) else {
             return Ok(());
         };
         let (records, remainder) = table.read_range(sweep.remainder, BATCH_SIZE);
@@ -323,35 +351,39 @@ impl Synchronizer {
         let mut written_count = self.routes.write_routes(routes)?;
 
         let end = remainder.map_or(Some(Bound::Unbounded), |_| last_prefix.map(Bound::Included));
-        let installed = end.map(|end| self.routes.get_installed().range((sweep.start, end)));
+        let routes = self.routes.get_installed();
+        let installed = end.map(|end| routes.range((sweep.start, end)));
         let mut expected = expected.iter().peekable();
         let deletions = installed.into_iter().flatten().filter(|(prefix, _)| {
             while expected.next_if(|other| other < prefix).is_some() {}
             expected.peek() != Some(prefix) && !self.pinned_routes.contains_key(prefix)
         });
         let deletions = Vec::from_iter(deletions.map(|(prefix, _)| (*prefix, None)));
+        drop(routes);
         written_count += self.routes.write_routes(deletions)?;
 
-        self.has_swept |= remainder.is_none();
+        let changed_route_count = &mut sweep.request.changed_route_count;
+        *changed_route_count = changed_route_count.saturating_sub(written_count);
         self.sweep = remainder.map(|remainder| Sweep {
             remainder,
             start: last_prefix.map_or(sweep.start, Bound::Excluded),
-            changed_route_count: sweep.changed_route_count.saturating_sub(written_count),
+            request: sweep.request,
         });
         Ok(())
     }
 
-    fn publish_status(&self) {
-        let sweep_count = self.sweep.as_ref().map(|sweep| sweep.changed_route_count);
+    fn publish_status(&mut self) {
+        let sweeps = (self.sweep.iter().map(|sweep| &sweep.request)).chain(&self.next_sweep);
+        let sweep_count: usize = sweeps.map(|sweep| sweep.changed_route_count).sum();
         let unresolved_route_count = self.lists.count_unresolved_routes();
         let unresolved_next_hops = self.lists.list_unresolved_next_hops();
         let mut status = self.state.kernel_status.lock();
-        status.is_loading &= !self.has_swept;
+        if let Some(certificate) = self.backlog.take_installed_view() {
+            (status.is_loading, status.installed_certificate) = (false, Some(certificate));
+        }
         status.route_count = self.routes.get_installed().len();
-        status.pending_count = self.pending.len()
-            + self.lists.get_incomplete_count()
-            + sweep_count.unwrap_or(0)
-            + self.next_sweep.unwrap_or(0);
+        status.pending_count =
+            self.backlog.get_prefix_count() + self.lists.get_incomplete_count() + sweep_count;
         status.unresolved_route_count = unresolved_route_count;
         status.unresolved_next_hops = unresolved_next_hops;
         status.pinned_addresses = (self.pinned_routes.keys().map(Prefix::get_address)).collect();

@@ -5,6 +5,9 @@ from collections import Counter, defaultdict
 from functools import lru_cache
 from itertools import groupby, pairwise
 
+from audit.formats.certificate import Certificate, Height, verify_certificate
+from audit.formats.encoding import VerificationError
+from audit.formats.table import Entry, Proof, Route
 from audit.history import (
     Call,
     Command,
@@ -16,9 +19,6 @@ from audit.history import (
     TableRead,
     Write,
 )
-from curlew.certificate import Certificate, Height, verify_certificate
-from curlew.encoding import VerificationError
-from curlew.table import Entry, Proof, Route
 
 PROMISES = (
     "saved",

@@ -1,22 +1,37 @@
 """The processes under audit: a `curlew testnet` and two edge relays."""
 
 import asyncio
+import itertools
 import json
 import os
 import random
 import shutil
 import socket
 import tomllib
-from contextlib import chdir
+from collections.abc import Iterable
+from contextlib import chdir, closing
 from pathlib import Path
 from typing import Any
 
 import tomli_w
 
+from audit.config import AuditConfig
+from audit.connection import CALL_ERRORS, Connection
+from audit.formats.certificate import read_unverified_height
+from audit.formats.cluster import Cluster
+from audit.formats.receipt import Outcome, Receipt
+from audit.formats.request import Request, Update
 from audit.history import Fault, History, get_time_us
-from audit.processes import TIMEOUT_S, kill_process, run_curlew, start_curlew, wait_until
+from audit.processes import (
+    POLL_INTERVAL_S,
+    TIMEOUT_S,
+    kill_process,
+    run_curlew,
+    start_curlew,
+    wait_until,
+)
+from audit.rpc.updates_pb2 import SubmitRequest
 from audit.settings import ALL_NODES, BINARY_DIRECTORY, NODE_COUNT
-from curlew.cluster import Cluster
 
 # Below the ephemeral ports and the testnet's default base port.
 BASE_PORTS = range(10_000, 17_900)
@@ -24,9 +39,11 @@ MAX_START_ATTEMPT_COUNT = 10
 RELAY_PORT_OFFSET = 900
 
 
-def select_base_port() -> int:
+def select_base_port(attempt: int) -> int:
+    """The workers of one run interleave their ports, so none takes those of another's relays."""
     worker_index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
-    first_port = int(os.environ.get("CURLEW_BASE_PORT", random.choice(BASE_PORTS)))
+    generator = random.Random(None if attempt else os.environ.get("PYTEST_XDIST_TESTRUNUID"))
+    first_port = int(os.environ.get("CURLEW_BASE_PORT", generator.choice(BASE_PORTS)))
     return first_port + worker_index * NODE_COUNT
 
 
@@ -89,8 +106,8 @@ class Deployment:
         return self.history.clusters[-1]
 
     async def start(self, *options: object) -> None:
-        for _ in range(MAX_START_ATTEMPT_COUNT):
-            self._base_port = select_base_port()
+        for attempt in range(MAX_START_ATTEMPT_COUNT):
+            self._base_port = select_base_port(attempt)
             self._supervisor = await start_curlew(
                 *("testnet", "up", "--json", "--directory", self.directory, "--operators", 2),
                 *("--nodes", NODE_COUNT, "--base-port", self._base_port, *options),
@@ -129,6 +146,30 @@ class Deployment:
             }
             path.write_text(tomli_w.dumps(fields))
         return path
+
+    def connect_node(self, index: int) -> Connection:
+        """Call it inside an event loop."""
+        node, config = self.cluster.nodes[index], AuditConfig.load(self.config_path)
+        return Connection(node.api_address, node.identity_key, config.credential_file)
+
+    def sign_request(self, updates: Iterable[Update]) -> Request:
+        return AuditConfig.load(self.config_path).operator_key.sign_request(self.cluster, updates)
+
+    async def deliver_request(self, request: Request) -> list[Outcome]:
+        """Submits `request` to one node after another, and verifies its receipt."""
+        message, nodes = SubmitRequest(request=request.encode()), itertools.cycle(ALL_NODES)
+        async with asyncio.timeout(TIMEOUT_S):
+            while True:
+                try:
+                    with closing(self.connect_node(next(nodes))) as connection:
+                        reply = await connection.submit(message)
+                    break
+                except CALL_ERRORS as error:
+                    print(repr(error))
+                    await asyncio.sleep(POLL_INTERVAL_S)
+        epoch = read_unverified_height(reply.certificate).epoch
+        cluster = next(cluster for cluster in self.history.clusters if cluster.epoch == epoch)
+        return Receipt(request, reply.certificate, reply.proof).verify(cluster)
 
     async def run_command(self, *arguments: object) -> dict[str, Any]:
         return await run_successfully("testnet", *arguments, "--directory", self.directory)

@@ -1,12 +1,12 @@
-"""A server with one node's identity key, which forwards calls to that node or misbehaves."""
+"""Servers with nodes' identity keys, which forward calls to those nodes or misbehave."""
 
 import asyncio
 import socket
 import ssl
 import tomllib
 from collections import Counter
-from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager, closing
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from contextlib import ExitStack, asynccontextmanager, closing
 from dataclasses import replace
 from datetime import datetime
 from functools import partial
@@ -16,22 +16,25 @@ from typing import Any
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
+from google.protobuf.message_factory import GetMessageClass
+from grpclib import GRPCError, Status
+from grpclib.client import Channel
 from grpclib.const import Cardinality, Handler
+from grpclib.exceptions import StreamTerminatedError
 from grpclib.server import Server, Stream
 
+from audit.deployment import Deployment
+from audit.formats.request import Request
+from audit.rpc import epochs_pb2, updates_pb2, views_pb2
 from curlew import ClientConfig
-from curlew.connection import Connection
-from curlew.v1 import epochs_pb2, updates_pb2, views_pb2
 
-# By the attribute of `Connection`: the method's path and its request type.
+Hook = Callable[[Any], Awaitable[None]]
+
 METHODS = {
-    "submit": ("Updates/Submit", updates_pb2.SubmitRequest),
-    "get_entries": ("Views/GetEntries", views_pb2.GetEntriesRequest),
-    "get_certificate": ("Views/GetCertificate", views_pb2.GetCertificateRequest),
-    "subscribe": ("Views/Subscribe", views_pb2.SubscribeRequest),
-    "get_chunk": ("Views/GetChunk", views_pb2.GetChunkRequest),
-    "end_transfer": ("Views/EndTransfer", views_pb2.EndTransferRequest),
-    "get_cluster_file": ("ClusterFiles/GetClusterFile", epochs_pb2.GetClusterFileRequest),
+    f"/{service.full_name}/{method.name}": method
+    for module in (epochs_pb2, updates_pb2, views_pb2)
+    for service in module.DESCRIPTOR.services_by_name.values()
+    for method in service.methods
 }
 
 
@@ -54,51 +57,100 @@ def build_server_context(key_path: Path) -> ssl.SSLContext:
 
 
 class FaultyProxy:
-    """Replaces node 0 in `config`, whose client is in that node's region."""
+    """`config` has the proxy's addresses, and the region of node 0."""
 
     def __init__(self, config: ClientConfig) -> None:
         self.config = config
         self.call_counts: Counter[str] = Counter()
         # If set, answers every call instead of the node.
-        self.answer_call: Callable[[Stream[Any, Any]], Awaitable[None]] | None = None
-        # By method: changes each reply of the node in place, or delays it.
-        self.reply_hooks: dict[str, Callable[[Any], Awaitable[None]]] = {}
+        self.answer_call: Hook | None = None
+        # By method: changes each message in place, delays it, or ends the call with its error.
+        self.request_hooks: dict[str, Hook | None] = {}
+        self.reply_hooks: dict[str, Hook | None] = {}
 
-    async def handle_call(self, upstream: Connection, name: str, stream: Stream[Any, Any]) -> None:
-        request = await stream.recv_message()
-        self.call_counts[name] += 1
+    def block_submissions(self) -> list[Request]:
+        """Ends each stream that carries a request. The result gains each distinct one."""
+        requests = list[Request]()
+
+        async def refuse_message(message: updates_pb2.SubmitStreamRequest) -> None:
+            decoded = [Request.decode(item.bytes) for item in message.requests]
+            requests.extend(request for request in decoded if request not in requests)
+            if decoded:
+                await refuse_call(message)
+
+        self.request_hooks["SubmitStream"] = refuse_message
+        return requests
+
+    async def handle_call(self, upstream: Channel, path: str, stream: Stream[Any, Any]) -> None:
+        method = METHODS[path]
+        self.call_counts[method.name] += 1
         if self.answer_call:
             return await self.answer_call(stream)
-        async with getattr(upstream, name).open_stream(request) as replies:
-            async for reply in replies:
-                if hook := self.reply_hooks.get(name):
-                    await hook(reply)
-                await stream.send_message(reply)
+
+        async def forward_messages(source: Any, sink: Any, hooks: dict[str, Hook | None]) -> None:
+            async for message in source:
+                if hook := hooks.get(method.name):
+                    await hook(message)
+                await sink.send_message(message)
+
+        async def forward_requests() -> None:
+            await forward_messages(stream, call, self.request_hooks)
+            await call.end()
+
+        types = GetMessageClass(method.input_type), GetMessageClass(method.output_type)
+        try:
+            async with upstream.request(path, Cardinality.STREAM_STREAM, *types) as call:
+                await call.send_request()
+                async with asyncio.TaskGroup() as tasks:
+                    requests = tasks.create_task(forward_requests())
+                    await forward_messages(call, stream, self.reply_hooks)
+                    await call.recv_trailing_metadata()
+                    requests.cancel()
+        except ExceptionGroup as errors:
+            if isinstance(errors.exceptions[0], GRPCError):
+                raise errors.exceptions[0] from None
+            raise GRPCError(Status.UNAVAILABLE, repr(errors)) from None
+        except (OSError, StreamTerminatedError) as error:
+            raise GRPCError(Status.UNAVAILABLE, repr(error)) from None
+
+
+class ProxyService:
+    def __init__(self, proxy: FaultyProxy, upstream: Channel) -> None:
+        self._handle_call = partial(proxy.handle_call, upstream)
+
+    def __mapping__(self) -> dict[str, Handler]:
+        return {
+            path: Handler(
+                partial(self._handle_call, path),
+                Cardinality.STREAM_STREAM,
+                GetMessageClass(method.input_type),
+                object,
+            )
+            for path, method in METHODS.items()
+        }
 
 
 @asynccontextmanager
-async def run_proxy(config: ClientConfig, key_path: Path) -> AsyncIterator[FaultyProxy]:
-    listener, node = socket.create_server(("127.0.0.1", 0)), config.cluster.nodes[0]
-    addresses = [f"127.0.0.1:{listener.getsockname()[1]}", *config.node_addresses[1:]]
-    proxy = FaultyProxy(replace(config, region=node.region, node_addresses=addresses))
-    upstream = Connection(config.node_addresses[0], node.identity_key, config.credential_file)
-
-    class Service:
-        def __mapping__(self) -> dict[str, Handler]:
-            return {
-                f"/curlew.v1.{path}": Handler(
-                    partial(proxy.handle_call, upstream, name),
-                    Cardinality.UNARY_STREAM,
-                    request_type,
-                    object,
-                )
-                for name, (path, request_type) in METHODS.items()
-            }
-
-    with closing(upstream), closing(Server([Service()])) as server:
-        await server.start(sock=listener, ssl=build_server_context(key_path))
+async def run_proxy(
+    deployment: Deployment, config: ClientConfig, nodes: Iterable[int]
+) -> AsyncIterator[FaultyProxy]:
+    addresses = list(config.node_addresses or ())
+    region = deployment.cluster.nodes[0].region
+    proxy = FaultyProxy(replace(config, region=region, node_addresses=addresses))
+    with ExitStack() as stack:
+        for node in nodes:
+            upstream = stack.enter_context(closing(deployment.connect_node(node))).channel
+            server = stack.enter_context(closing(Server([ProxyService(proxy, upstream)])))
+            listener = socket.create_server(("127.0.0.1", 0))
+            addresses[node] = f"127.0.0.1:{listener.getsockname()[1]}"
+            context = build_server_context(deployment.directory / f"nodes/{node}/keys.toml")
+            await server.start(sock=listener, ssl=context)
         yield proxy
 
 
 async def wait_forever(_: object) -> None:
     await asyncio.Event().wait()
+
+
+async def refuse_call(_: object) -> None:
+    raise GRPCError(Status.UNAVAILABLE, "refused by the proxy")

@@ -3,8 +3,8 @@
 import time
 from dataclasses import dataclass, field
 
-from curlew.cluster import Cluster
-from curlew.table import Route
+from audit.formats.cluster import Cluster
+from audit.formats.table import Route
 
 Record = tuple[bytes, bytes]
 # By table key. None means that the prefix has no route.

@@ -8,9 +8,12 @@ from contextlib import asynccontextmanager
 from itertools import takewhile
 from pathlib import Path
 
+from audit.connection import CALL_ERRORS
 from audit.deployment import Deployment
+from audit.formats.certificate import HEADER
 from audit.history import Call, Fault, HealthyPeriod, get_time_us
 from audit.processes import run_curlew, wait_until
+from audit.rpc.monitor_pb2 import GetStatusRequest, NodeStatus
 from audit.sessions import Sessions
 from audit.settings import (
     ALL_NODES,
@@ -23,9 +26,6 @@ from audit.settings import (
     SEED,
 )
 from audit.workload import Workload
-from curlew.certificate import HEADER
-from curlew.connection import CALL_ERRORS
-from curlew.v1.monitor_pb2 import GetStatusRequest, NodeStatus
 
 # The calls that each node must complete in each step.
 CALL_COUNT = 3

@@ -7,14 +7,18 @@ import json
 import random
 import re
 import sys
-from collections.abc import Callable, Coroutine
+from collections.abc import Coroutine
 from contextlib import closing, suppress
+from dataclasses import asdict
 from functools import cache, partial
 from ipaddress import IPv4Network, ip_address, ip_network
 from pathlib import Path
 from typing import Any
 
 from audit.deployment import Deployment, Relay
+from audit.formats.certificate import HEADER, encode_json_certificate
+from audit.formats.receipt import Receipt
+from audit.formats.table import Address, Prefix, Route, encode_key
 from audit.history import (
     Call,
     Command,
@@ -33,17 +37,16 @@ from audit.processes import (
     wait_until,
 )
 from audit.settings import ALL_NODES, ALL_REGIONS, NODE_COUNT, SEED
-from audit.timed_writer import TIMED_PREFIXES, TIMED_ROUTE
 from audit.workload import (
     COMMAND_PREFIXES,
     CONTENDED_PREFIXES,
     COVERING_PREFIX,
     RETRY_INTERVAL_S,
+    TIMED_PREFIXES,
+    TIMED_ROUTE,
     Workload,
 )
-from curlew import Client, ClientConfig, Receipt, RequestError, Route
-from curlew.certificate import HEADER, encode_json_certificate
-from curlew.table import Address, Prefix, encode_key
+from curlew import Client, ClientConfig, RequestError
 
 # Writes and reads alternate.
 COMMAND_NAMES = ("add", "get", "import", "export", "withdraw", "lookup")
@@ -119,7 +122,7 @@ class Sessions:
             self._run_command_line_session(),
             self._run_watch_session(),
             self._run_python_client_session(),
-            self._run_in_each_epoch(self._run_timed_writer),
+            self._run_timed_writer(),
         ]
 
     def _record_output(self, session: str, start_us: int, output: Output, routes: Routes) -> None:
@@ -268,17 +271,6 @@ class Sessions:
                 self._record_output(relay.name, call.start_us, output, routes)
             await asyncio.sleep(RETRY_INTERVAL_S)
 
-    async def _run_in_each_epoch(
-        self, run_client: Callable[[], Coroutine[None, None, None]]
-    ) -> None:
-        """Restarts `run_client` after each epoch change, which may expire its signed requests."""
-        async with asyncio.TaskGroup() as task_group:
-            while True:
-                cluster, task = self._deployment.cluster, task_group.create_task(run_client())
-                while self._deployment.cluster is cluster:
-                    await asyncio.sleep(RETRY_INTERVAL_S)
-                task.cancel()
-
     async def _run_python_client_session(self) -> None:
         config = ClientConfig.load(self._deployment.config_path)
         async with Client(config) as client:
@@ -287,7 +279,8 @@ class Sessions:
                 with suppress(RequestError):
                     result = await client.lookup_address(prefix[1])
                     age_ms, match = result.certificate.get_age_ms(), result.value
-                    routes = {encode_key(match[0]): match[1].route} if match else {}
+                    route = Route(**asdict(match[1].route)) if match and match[1].route else None
+                    routes = {encode_key(match[0]): route} if match else {}
                     read = SessionRead(
                         start_us=start_us,
                         end_us=get_time_us(),
@@ -302,7 +295,7 @@ class Sessions:
     async def _run_timed_writer(self) -> None:
         self._history.command_routes |= {(encode_key(item), TIMED_ROUTE) for item in TIMED_PREFIXES}
         process = await start_process(
-            *(sys.executable, "-m", "audit.timed_writer", self._deployment.cluster_path),
+            *(sys.executable, "-m", "audit.timed_writer"),
             *(self._deployment.get_config_path("timed", region) for region in ALL_REGIONS),
             cwd=Path(__file__).parents[1],
         )

@@ -9,9 +9,9 @@ from audit.checker import CATCH_UP_TIMEOUT_US
 from audit.deployment import Deployment
 from audit.history import Fault, History, get_time_us
 from audit.processes import run_curlew, wait_until
+from audit.rpc.monitor_pb2 import GetStatusRequest
 from audit.settings import ALL_NODES, NODE_COUNT, SEED
 from audit.workload import Workload
-from curlew.v1.monitor_pb2 import GetStatusRequest
 
 # 1.3 MB of random next hops, which 7 such links carry in over 7 s.
 ROUTE_COUNT = 10_000

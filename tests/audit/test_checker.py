@@ -9,6 +9,10 @@ import pytest
 from py_arkworks_bls12381 import G1Point, G2Point
 
 from audit.checker import PROMISES, Checker
+from audit.formats.certificate import HEADER, VOTE_TAG
+from audit.formats.cluster import Cluster, Node
+from audit.formats.encoding import compute_hash, encode_bytes, encode_integer
+from audit.formats.table import Entry, Route, encode_key
 from audit.history import (
     Call,
     Command,
@@ -21,11 +25,6 @@ from audit.history import (
     Write,
 )
 from audit.sessions import classify_output
-from curlew import Entry, Route
-from curlew.certificate import HEADER, VOTE_TAG
-from curlew.cluster import Cluster, Node
-from curlew.encoding import compute_hash, encode_bytes, encode_integer
-from curlew.table import encode_key
 
 # Every node's secret key is 1.
 CLUSTER = Cluster(bytes(32), bytes(32), 1, 1, [Node("", "", b"", G2Point())] * 4, {})

@@ -11,9 +11,11 @@ import pytest
 import zstandard
 
 from audit.deployment import Deployment
+from audit.formats.certificate import CERTIFICATE
 from audit.processes import kill_process, start_curlew
 from audit.settings import BINARY_DIRECTORY
-from curlew.certificate import CERTIFICATE
+
+pytestmark = pytest.mark.xdist_group("crafted_files")
 
 FILE_HEADER_BYTES, FRAME_HEADER_BYTES, CLUSTER_ID_BYTES = 16, 24, 32
 BACKUP_HEADER = b"CURLEWBK" + struct.pack("<I", 1)

@@ -7,12 +7,12 @@ from statistics import median
 import pytest
 
 from audit.checker import PROMISES, Checker, list_latencies_us
+from audit.formats.table import encode_key
 from audit.scenario import FOLLOWER_SESSIONS, start_scenario
 from audit.settings import ALL_NODES, CHECKS_LATENCY
 from audit.slow_catch_up import record_slow_catch_up
 from audit.timed_writer import WRITE_TIMEOUT_S
 from audit.workload import FORBIDDEN_PREFIXES, RESTRICTED_PREFIX
-from curlew.table import encode_key
 
 
 def print_summary(history, checker):
@@ -83,7 +83,6 @@ def check_promises(directory, inject_faults):
     return checker
 
 
-@pytest.mark.xdist_group("first_worker")
 def test_promises_hold_under_crashes_partitions_and_disk_faults(tmp_path):
     async def inject_faults(scenario):
         await scenario.stop_proposers("kill", "restart")
@@ -103,7 +102,6 @@ def test_promises_hold_under_crashes_partitions_and_disk_faults(tmp_path):
     assert [promise for promise in PROMISES if not checker.check_counts[promise]] == []
 
 
-@pytest.mark.xdist_group("second_worker")
 def test_promises_hold_with_byzantine_nodes(tmp_path):
     async def inject_faults(scenario):
         await scenario.prepare_attacks()
@@ -119,7 +117,6 @@ def test_promises_hold_with_byzantine_nodes(tmp_path):
     assert check_promises(tmp_path, inject_faults).check_counts["rejected_answers"] > 0
 
 
-@pytest.mark.xdist_group("second_worker")
 def test_old_disk_serves_no_view_during_slow_catch_up(tmp_path):
     """Has no writers, whose load would not fit the links that keep the transfer slow."""
     checker = Checker(asyncio.run(record_slow_catch_up(tmp_path / "testnet")))
@@ -138,12 +135,12 @@ def rollback_violations(tmp_path_factory):
     return checker.violations
 
 
-@pytest.mark.xdist_group("first_worker")
+@pytest.mark.xdist_group("rollback")
 def test_checker_detects_real_data_loss_beyond_the_fault_bound(rollback_violations):
     assert {"saved", "comparable"} <= rollback_violations.keys()
 
 
-@pytest.mark.xdist_group("first_worker")
+@pytest.mark.xdist_group("rollback")
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="old disks vote through a cold start")
 def test_saved_updates_survive_rollback_of_all_disks(rollback_violations):
     assert "saved" not in rollback_violations

@@ -17,15 +17,11 @@ from contextlib import suppress
 from ipaddress import ip_address, ip_network
 from pathlib import Path
 
-import pytest
-
+from audit.client_calls import retry_call
 from audit.deployment import Deployment
 from audit.processes import TIMEOUT_S, kill_process, run_curlew, start_curlew, wait_until
 from audit.settings import SEED
-from audit.test_api import retry_write
 from curlew import Client, ClientConfig, RequestError, Route
-
-pytestmark = pytest.mark.xdist_group("second_worker")
 
 PREFIXES = list(ip_network("10.0.0.0/20").subnets(new_prefix=24))
 BACKUP_NEXT_HOP = ip_address("192.0.2.1")
@@ -224,7 +220,7 @@ async def run_round(writers, index):
             change_route, result = await method()
             writes.append((method.__name__, change_route, tasks.create_task(result)))
 
-    read = await retry_write(lambda: writers.client.get_entries(PREFIXES, fresh=True))
+    read = await retry_call(lambda: writers.client.get_entries(PREFIXES, fresh=True))
     routes = {}
     for prefix, entry in zip(PREFIXES, read.value, strict=True):
         expected = writers.possible_routes[prefix]
@@ -244,7 +240,7 @@ async def run_rounds(deployment, generator):
         await deployment.start()
         options = ("--config", deployment.config_path)
         async with Client(ClientConfig.load(deployment.config_path)) as client:
-            await retry_write(client.read_fresh_certificate)
+            await retry_call(lambda: client.get_entries(PREFIXES, fresh=True))
             archive = deployment.directory / "archive"
             processes.append(await start_curlew("archive", "--data-directory", archive, *options))
             assert (await processes[0].stdout.readline()).startswith(b"archiving")

@@ -12,18 +12,17 @@ from pathlib import Path
 from cryptography import x509
 from grpclib.exceptions import GRPCError
 
+from audit.config import AuditConfig
+from audit.connection import CALL_ERRORS, Connection
 from audit.deployment import Deployment, Relay
+from audit.formats.request import OperatorKey, Request, Update
+from audit.formats.table import Address, Route, encode_key
 from audit.history import Call, TableRead, Write, get_time_us
 from audit.processes import TIMEOUT_S
+from audit.rpc.monitor_pb2 import GetStatusRequest
+from audit.rpc.updates_pb2 import SubmitRequest, SubmitResponse
+from audit.rpc.views_pb2 import GetEntriesRequest, ProofResponse
 from audit.settings import ALL_NODES, NODE_COUNT, SEED, UPDATES_PER_SECOND
-from audit.timed_writer import TIMED_PREFIXES
-from curlew import ClientConfig, Route
-from curlew.connection import CALL_ERRORS, Connection
-from curlew.request import OperatorKey, Request, Update
-from curlew.table import Address, encode_key
-from curlew.v1.monitor_pb2 import GetStatusRequest
-from curlew.v1.updates_pb2 import SubmitRequest, SubmitResponse
-from curlew.v1.views_pb2 import GetEntriesRequest, ProofResponse
 
 # Each request sets the next pair. So no later update hides its loss, until the pairs are reused.
 PREFIX_PAIRS = [
@@ -33,6 +32,9 @@ PREFIX_PAIRS = [
 COVERING_PREFIX = IPv4Network("172.16.0.0/16")
 CONTENDED_PREFIXES = list(COVERING_PREFIX.subnets(new_prefix=24))
 COMMAND_PREFIXES = list(IPv4Network("203.0.113.0/24").subnets(new_prefix=29))
+# The timed writes use these in turn, so that no concurrent write supersedes another.
+TIMED_PREFIXES = list(IPv4Network("100.64.0.0/25").subnets(new_prefix=32))
+TIMED_ROUTE = Route((IPv4Address("192.0.2.1"),))
 # The scope of the testnet's restricted operator.
 RESTRICTED_PREFIX = IPv4Network("198.51.100.0/24")
 # Only unauthorized requests set these, inside and outside that scope. So no update can hide them.
@@ -53,8 +55,7 @@ RETRY_INTERVAL_S = 0.05
 
 class Workload:
     def __init__(self, deployment: Deployment) -> None:
-        config = ClientConfig.load(deployment.config_path)
-        assert config.operator_key
+        config = AuditConfig.load(deployment.config_path)
         # A node's `api_address` is inside its region, so it stays reachable during a partition.
         self.connections = {
             index: Connection(node.api_address, node.identity_key, config.credential_file)

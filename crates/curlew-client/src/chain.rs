@@ -343,7 +343,7 @@ fn read_toml(path: &Path) -> Option<(ClusterFile, String)> {
     Some((ClusterFile::from_toml(&text).ok()?, text))
 }
 
-/// The Python client shares `directory`, and stores the canonical bytes.
+/// The Python client of release 0.4.0 and earlier stored the canonical bytes.
 fn read_file(directory: &Path, cluster_id: Hash, epoch: u64) -> Option<ClusterFile> {
     let paths = get_file_paths(directory, cluster_id, epoch);
     let read_borsh =

@@ -1,7 +1,7 @@
 //! Verifies each header's certificate once, off the async runtime.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::thread::available_parallelism;
 
 use curlew_types::{Certificate, Cluster, Header, WireCertificate, verify_certificate};
@@ -60,9 +60,7 @@ impl CertificateCache {
 
 /// Runs `compute` on a blocking thread. At most one computation per core runs at a time.
 pub async fn run_computation<T: Send + 'static>(compute: impl FnOnce() -> T + Send + 'static) -> T {
-    static CORES: LazyLock<Semaphore> =
-        LazyLock::new(|| Semaphore::new(available_parallelism().map_or(1, usize::from)));
-    let permit = CORES.acquire().await;
+    let permit = get_core_permits().acquire_owned().await;
     let task = tokio::task::spawn_blocking(move || {
         let _permit = permit;
         compute()
@@ -73,4 +71,16 @@ pub async fn run_computation<T: Send + 'static>(compute: impl FnOnce() -> T + Se
         // The runtime is shutting down, and drops this task next.
         Err(Err(_)) => std::future::pending().await,
     }
+}
+
+/// A forked process gets its own permits, since its parent's tasks would never return theirs.
+fn get_core_permits() -> Arc<Semaphore> {
+    static PERMITS: Mutex<Option<(u32, Arc<Semaphore>)>> = Mutex::new(None);
+    let (mut permits, process_id) = (PERMITS.lock(), std::process::id());
+    permits.take_if(|(owner_id, _)| *owner_id != process_id);
+    let (_, semaphore) = permits.get_or_insert_with(|| {
+        let core_count = available_parallelism().map_or(1, usize::from);
+        (process_id, Arc::new(Semaphore::new(core_count)))
+    });
+    Arc::clone(semaphore)
 }

@@ -1,12 +1,16 @@
-//! Gathers one operator's concurrent changes under one signature.
+//! Gathers one operator's concurrent changes under one signature, and queues excess requests.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use curlew_scheduling::{Backoff, add_jitter};
 use curlew_types::{DELTA, MAX_REQUEST_UPDATE_COUNT, OperatorKey};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
+use tokio_util::task::TaskTracker;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
+use super::batch_window::BatchWindow;
 use super::change::{BatchResult, PlannedChange, VersionPolicy};
 use super::write::Write;
 use super::{QueueLock, Writer};
@@ -16,94 +20,274 @@ use crate::{Client, Error, RouteChange, SUBMIT_TIMEOUT};
 const BATCH_INTERVAL: Duration = DELTA.checked_div(20).unwrap();
 /// Calls share a request up to this many updates. A larger request would have longer timeouts.
 const MAX_BATCH_UPDATE_COUNT: usize = 1000;
+/// Calls share a request, and with it a deadline, only if they were issued within this time.
+const MAX_BATCH_PERIOD: Duration = DELTA;
+/// The pause between a batch's attempts while the nodes are unavailable or overloaded.
+const RETRY_BACKOFF: Backoff = Backoff::new(DELTA, DELTA.saturating_mul(10));
 
-type Call = (
-    Vec<PlannedChange>,
-    (oneshot::Sender<BatchResult>, QueueLock),
-);
+struct Call {
+    changes: Vec<RouteChange>,
+    issued_at: Instant,
+    is_shareable: bool,
+    caller: Caller,
+}
+
+struct Caller {
+    result: oneshot::Sender<BatchResult>,
+    _queue_lock: QueueLock,
+    _token: TaskTrackerToken,
+}
+
+struct Submitter {
+    writer: Writer,
+    window: BatchWindow,
+}
 
 /// Signs and submits the changes of one operator. Clones share their requests.
 #[derive(Clone)]
-pub struct BatchWriter(Result<(Arc<Writer>, mpsc::Sender<Call>), Arc<Error>>);
+pub struct BatchWriter {
+    submitter: Result<Arc<Submitter>, Arc<Error>>,
+    sender: mpsc::UnboundedSender<Call>,
+    unfinished_calls: TaskTracker,
+}
 
 impl Client {
-    /// Starts a task on the current runtime. It ends when the last clone of the writer is dropped.
-    /// If [`Writer::open`] fails, each call returns its error.
+    /// Like [`BatchWriter::start`] with [`SUBMIT_TIMEOUT`]. If [`Writer::open`] fails, each call
+    /// returns its error.
     pub fn open_batch_writer(&self, key: OperatorKey) -> BatchWriter {
-        let writer = Writer::open(self.clone(), key).map_err(Arc::new);
-        BatchWriter(writer.map(Arc::new).map(|writer| {
-            let (sender, calls) = mpsc::channel(MAX_BATCH_UPDATE_COUNT);
-            tokio::spawn(gather_calls(Arc::clone(&writer), calls));
-            (writer, sender)
-        }))
+        match Writer::open(self.clone(), key) {
+            Ok(writer) => BatchWriter::start(writer, SUBMIT_TIMEOUT),
+            Err(error) => BatchWriter {
+                submitter: Err(Arc::new(error)),
+                sender: mpsc::unbounded_channel().0,
+                unfinished_calls: TaskTracker::new(),
+            },
+        }
     }
 }
 
 impl BatchWriter {
+    /// Starts a task on the current runtime. It ends when the last clone of the result is dropped.
+    ///
+    /// A call fails after `timeout` without a receipt, plus Δ per 1,000 updates in flight.
+    pub fn start(writer: Writer, timeout: Duration) -> Self {
+        let rate_limit = (writer.get_client().get_cluster())
+            .get_operator(writer.get_key().get_operator_id())
+            .map_or(0, |operator| operator.max_updates_per_second as usize);
+        let window = BatchWindow::new(timeout, rate_limit);
+        let submitter = Arc::new(Submitter { writer, window });
+        let (sender, calls) = mpsc::unbounded_channel();
+        tokio::spawn(Arc::clone(&submitter).gather_calls(calls));
+        Self {
+            submitter: Ok(submitter),
+            sender,
+            unfinished_calls: TaskTracker::new(),
+        }
+    }
+
     /// Commits `changes` in one request, together with those of concurrent calls. Of two changes to
-    /// one prefix, the one that was submitted later wins. A refused call fails alone.
-    pub async fn submit_changes(&self, changes: Vec<RouteChange>) -> BatchResult {
+    /// one prefix, that of the later call wins. A refused call fails alone.
+    ///
+    /// The changes are issued before the result is first polled. If it is dropped, a request that
+    /// has been sent or that another call needs goes on, and any other is never signed.
+    pub fn submit_changes(
+        &self,
+        changes: Vec<RouteChange>,
+    ) -> impl Future<Output = BatchResult> + use<> {
+        self.submit_call(changes, true)
+    }
+
+    /// Like [`Self::submit_changes`], in a request that holds no other call's changes.
+    pub fn submit_changes_alone(
+        &self,
+        changes: Vec<RouteChange>,
+    ) -> impl Future<Output = BatchResult> + use<> {
+        self.submit_call(changes, false)
+    }
+
+    /// Checks a change against the operator's policy in the newest known epoch.
+    pub fn check_change(&self, (prefix, route): &RouteChange) -> Result<(), Arc<Error>> {
+        let writer = &self.submitter.as_ref().map_err(Arc::clone)?.writer;
+        Ok(writer.build_policy_check()?(*prefix, route.as_ref())?)
+    }
+
+    /// Refuses later calls of all clones, and waits until each earlier one has its result.
+    pub fn close(&self) -> impl Future<Output = ()> + use<> {
+        let unfinished_calls = self.unfinished_calls.clone();
+        unfinished_calls.close();
+        async move { unfinished_calls.wait().await }
+    }
+
+    fn submit_call(
+        &self,
+        changes: Vec<RouteChange>,
+        is_shareable: bool,
+    ) -> impl Future<Output = BatchResult> + use<> {
+        let result = self.enqueue_call(changes, is_shareable);
+        async {
+            (result?.await).map_err(|_| {
+                Error::Unavailable("the runtime of this BatchWriter has ended".into())
+            })?
+        }
+    }
+
+    fn enqueue_call(
+        &self,
+        changes: Vec<RouteChange>,
+        is_shareable: bool,
+    ) -> Result<oneshot::Receiver<BatchResult>, Arc<Error>> {
         if !(1..=MAX_REQUEST_UPDATE_COUNT).contains(&changes.len()) {
             return Err(Arc::new(Error::InvalidRequest(format!(
                 "changes has {} items, expected 1 to {MAX_REQUEST_UPDATE_COUNT}",
                 changes.len()
             ))));
         }
-        let issued_at = Instant::now();
-        let changes = changes.into_iter().map(|(prefix, route)| PlannedChange {
-            prefix,
-            route,
-            current: None,
-            read_at: issued_at,
+        let (issued_at, token) = (Instant::now(), self.unfinished_calls.token());
+        if self.unfinished_calls.is_closed() {
+            return Err(Error::InvalidRequest("this BatchWriter is closed".into()).into());
+        }
+        let writer = &self.submitter.as_ref().map_err(Arc::clone)?.writer;
+        let (result, receiver) = oneshot::channel();
+        let call = Call {
+            changes,
             issued_at,
-            latest_issued_at: None,
-            version_tag: None,
-        });
-        let (caller, result) = oneshot::channel();
-        let (writer, sender) = self.0.as_ref().map_err(Arc::clone)?;
-        let caller = (caller, writer.lock_queue());
-        sender.send((changes.collect(), caller)).await.ok();
-        result
-            .await
-            .map_err(|_| Error::Unavailable("the runtime of this BatchWriter has ended".into()))?
-    }
-}
-
-async fn gather_calls(writer: Arc<Writer>, mut receiver: mpsc::Receiver<Call>) {
-    let mut calls = Vec::new();
-    while receiver.recv_many(&mut calls, MAX_BATCH_UPDATE_COUNT).await > 0 {
-        let is_full = calls.len() == MAX_BATCH_UPDATE_COUNT;
-        while !calls.is_empty() {
-            let mut update_count = 0;
-            let fitting_calls = calls.iter().take_while(|(changes, _)| {
-                update_count += changes.len();
-                update_count <= MAX_BATCH_UPDATE_COUNT
-            });
-            let call_count = fitting_calls.count().max(1);
-            start_batch(Arc::clone(&writer), calls.drain(..call_count).collect()).await;
-        }
-        if !is_full {
-            tokio::time::sleep(BATCH_INTERVAL).await;
-        }
-    }
-}
-
-/// Returns once the changes of `calls` are ranked, which keeps versions in the order of the calls.
-async fn start_batch(writer: Arc<Writer>, calls: Vec<Call>) {
-    let (changes, callers): (Vec<_>, Vec<_>) = calls.into_iter().unzip();
-    let change_counts = Vec::from_iter(changes.iter().map(Vec::len));
-    let changes = Vec::from_iter(changes.into_iter().flatten());
-    let deadline = (changes.last()).map(|change| change.issued_at + SUBMIT_TIMEOUT);
-    let mut write = Write::new(changes, VersionPolicy::Timestamp);
-    let ranking = writer.rank_write(&mut write, deadline).await;
-    tokio::spawn(async move {
-        let result = match ranking {
-            Ok(_) => writer.submit_write(&mut write, None).await,
-            Err(error) => Err(error),
+            is_shareable,
+            caller: Caller {
+                result,
+                _queue_lock: writer.lock_queue(),
+                _token: token,
+            },
         };
-        let results = writer.split_result(write, result, change_counts).await;
-        for ((caller, _queue_lock), result) in callers.into_iter().zip(results) {
-            caller.send(result).ok();
+        self.sender.send(call).ok();
+        Ok(receiver)
+    }
+}
+
+impl Submitter {
+    async fn gather_calls(self: Arc<Self>, mut receiver: mpsc::UnboundedReceiver<Call>) {
+        let mut calls = Vec::new();
+        while receiver.recv_many(&mut calls, MAX_BATCH_UPDATE_COUNT).await > 0 {
+            let needs_pause = calls.len() < MAX_BATCH_UPDATE_COUNT
+                && calls.last().is_some_and(|call| call.is_shareable);
+            calls.retain(|call| !call.caller.result.is_closed());
+            while !calls.is_empty() {
+                let batch = calls.drain(..count_sharing_calls(&calls)).collect();
+                Arc::clone(&self).start_batch(batch).await;
+            }
+            if needs_pause {
+                sleep(BATCH_INTERVAL).await;
+            }
         }
+    }
+
+    /// Returns once the changes of `calls` are ranked, which keeps versions in the order of the calls.
+    async fn start_batch(self: Arc<Self>, calls: Vec<Call>) {
+        let change_counts = Vec::from_iter(calls.iter().map(|call| call.changes.len()));
+        let issued_at = calls[calls.len() - 1].issued_at;
+        let (mut changes, mut callers) = (Vec::new(), Vec::new());
+        for call in calls {
+            changes.extend(
+                call.changes
+                    .into_iter()
+                    .map(|(prefix, route)| PlannedChange {
+                        read_at: call.issued_at,
+                        issued_at: call.issued_at,
+                        ..PlannedChange::new(prefix, route, None)
+                    }),
+            );
+            callers.push(call.caller);
+        }
+        let mut write = Write::new(changes, VersionPolicy::Timestamp);
+        let mut retries = Retries::new(self.window.compute_deadline(issued_at));
+        let ranking = loop {
+            let result = (self.writer.rank_write(&mut write, Some(retries.deadline))).await;
+            if !retries.wait_for_retry(result.as_ref().err()).await {
+                break result.map(drop);
+            }
+        };
+        tokio::spawn(async move {
+            let result = match ranking {
+                Ok(()) => {
+                    let update_count = write.changes.len();
+                    let (_permit, deadline) =
+                        self.window.acquire_permit(update_count, issued_at).await;
+                    if callers.iter().all(|caller| caller.result.is_closed()) {
+                        return;
+                    }
+                    self.submit_write(&mut write, deadline).await
+                }
+                Err(error) => Err(error),
+            };
+            let results = self.writer.split_result(write, result, change_counts).await;
+            for (caller, result) in callers.into_iter().zip(results) {
+                caller.result.send(result).ok();
+            }
+        });
+    }
+
+    async fn submit_write(
+        &self,
+        write: &mut Write,
+        deadline: Instant,
+    ) -> crate::Result<super::WriteCommit> {
+        if Instant::now() >= deadline {
+            let reason = "nothing was signed: the earlier requests got no receipt in time";
+            return Err(Error::Unavailable(reason.into()));
+        }
+        let mut retries = Retries::new(deadline);
+        loop {
+            let result = self.writer.submit_write(write, Some(deadline)).await;
+            if !result.as_ref().is_err_and(is_transient) {
+                self.window.record_progress();
+            }
+            if !retries.wait_for_retry(result.as_ref().err()).await {
+                return result;
+            }
+        }
+    }
+}
+
+/// Returns the number of leading `calls` that form one request: at least 1.
+fn count_sharing_calls(calls: &[Call]) -> usize {
+    let mut update_count = 0;
+    let sharing_calls = calls.iter().take_while(|call| {
+        update_count += call.changes.len();
+        call.is_shareable
+            && update_count <= MAX_BATCH_UPDATE_COUNT
+            && call.issued_at <= calls[0].issued_at + MAX_BATCH_PERIOD
     });
+    sharing_calls.count().max(1)
+}
+
+/// A retry does not make room in a table that some nodes have called full.
+fn is_transient(error: &Error) -> bool {
+    matches!(error, Error::Unavailable(_) | Error::Overloaded(_)) && !error.is_partial_refusal()
+}
+
+struct Retries {
+    deadline: Instant,
+    backoff: Backoff,
+}
+
+impl Retries {
+    fn new(deadline: Instant) -> Self {
+        Self {
+            deadline,
+            backoff: RETRY_BACKOFF,
+        }
+    }
+
+    /// Returns `false` at once if the attempt that ended with `error` is the last. A later one
+    /// needs time for an answer, or its error would name no cause.
+    async fn wait_for_retry(&mut self, error: Option<&Error>) -> bool {
+        if !error.is_some_and(is_transient) {
+            return false;
+        }
+        let delay = add_jitter(self.backoff.record_failure(), &mut rand::rng());
+        if Instant::now() + delay + 5 * DELTA > self.deadline {
+            return false;
+        }
+        sleep(delay).await;
+        true
+    }
 }

@@ -4,6 +4,7 @@
 //! at which it was issued, records its request in `state_directory`, submits it, and signs it again
 //! if the receipt shows that its rank was too low.
 
+mod batch_window;
 mod batch_writer;
 mod change;
 mod isolation;

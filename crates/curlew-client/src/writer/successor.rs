@@ -1,5 +1,5 @@
 //! The versions above one that is ahead of the clock. They are no times, so their last five digits
-//! hold the second of their issue. The Python client's `successor.py` has the same rules.
+//! hold the second of their issue.
 
 /// The number of values of those digits. They repeat after about 28 hours.
 const PERIOD: u64 = 100_000;

@@ -1,0 +1,139 @@
+"""Verified writes and monotonic reads."""
+
+import asyncio
+import logging
+from collections.abc import AsyncGenerator, Iterable, Mapping
+from dataclasses import dataclass, replace
+from typing import Generic, Self, TypeVar
+
+from curlew import _native
+from curlew._calls import run_call
+from curlew._fork import register_fork_handlers
+from curlew.certificate import Certificate, build_certificate
+from curlew.config import ClientConfig
+from curlew.receipt import Commit, Outcome
+from curlew.route import Address, Entry, Prefix, Route
+from curlew.table import Table
+
+Value = TypeVar("Value")
+# A mapping's key type is invariant, and callers have mappings of one address family.
+PrefixKey = TypeVar("PrefixKey", bound=Prefix)
+
+follower_logger = logging.getLogger("curlew.follower")
+register_fork_handlers()
+
+
+@dataclass(frozen=True)
+class Read(Generic[Value]):
+    value: Value
+    certificate: Certificate
+
+
+@dataclass(frozen=True)
+class ChangeResult:
+    """`commit` also covers the other changes of the same request."""
+
+    outcome: Outcome
+    commit: Commit
+
+
+@dataclass(frozen=True)
+class TableUpdate:
+    """`changes` has the new route of each prefix whose route differs from the previous update's."""
+
+    table: Table
+    changes: dict[Prefix, Route | None]
+    certificate: Certificate
+
+
+class Client:
+    """With `fresh`, a read includes every receipt that existed at its start, and needs a quorum.
+
+    A call is repeated for `timeout_s` while the nodes are unavailable, and a write for at least
+    3.3 s. Any thread, event loop or forked child may use a client.
+    """
+
+    def __init__(self, config: ClientConfig, timeout_s: float | None = None) -> None:
+        if timeout_s is not None and not timeout_s > 0:
+            raise ValueError(f"timeout_s is {timeout_s}, expected a positive number or None")
+        self._config = config
+        self._timeout_s = timeout_s or 0.0
+        self._session = _native.Session(config, self._timeout_s)
+        self._is_closed = False
+
+    @property
+    def config(self) -> ClientConfig:
+        """Its `cluster` is the newest verified epoch, which also verifies earlier receipts."""
+        return replace(self._config, cluster=self._session.cluster)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        """Ends the reads and watches, and waits until each write has its result."""
+        self._is_closed = True
+        if not self._session.is_inherited:
+            await run_call(self._session.close)
+
+    async def submit_changes(self, changes: Mapping[PrefixKey, Route | None]) -> Commit:
+        """Commits `changes` atomically, above earlier writes and below later ones."""
+        return await run_call(self._get_session().submit_changes, changes.items())
+
+    async def submit_change(self, prefix: Prefix, route: Route | None) -> ChangeResult:
+        """Commits one change, in one signed request with those of concurrent calls.
+
+        Of two concurrent changes of a prefix, that of the later call wins. An invalid or refused
+        change fails alone.
+        """
+        commit, index = await run_call(self._get_session().submit_change, prefix, route)
+        return ChangeResult(commit.outcomes[index], commit)
+
+    async def get_entries(
+        self, prefixes: Iterable[Prefix], *, fresh: bool = False
+    ) -> Read[list[Entry | None]]:
+        entries, certificate = await run_call(self._get_session().get_entries, prefixes, fresh)
+        return Read(entries, build_certificate(certificate))
+
+    async def lookup_address(
+        self, address: Address, *, fresh: bool = False
+    ) -> Read[tuple[Prefix, Entry] | None]:
+        match, certificate = await run_call(self._get_session().lookup_address, address, fresh)
+        return Read(match, build_certificate(certificate))
+
+    async def read_table(self, *, fresh: bool = False) -> Read[Table]:
+        """Downloads the whole table of one certified view."""
+        table, certificate = await run_call(self._get_session().read_table, fresh)
+        return Read(Table(table), build_certificate(certificate))
+
+    async def watch_table(self, *, fresh: bool = False) -> AsyncGenerator[TableUpdate, None]:
+        """Yields the current view, without `changes`, and then later views.
+
+        A slow consumer gets merged changes. After a second without a new view, the last one is
+        repeated, so that the consumer sees its age. Only the first update can raise `RequestError`.
+        """
+        watch, table = await run_call(self._get_session().open_watch, fresh), None
+        try:
+            while True:
+                changes: dict[Prefix, Route | None] = {}
+                if view := await run_call(watch.receive_view, table):
+                    table, cursor, certificate_data = view
+                    certificate = build_certificate(certificate_data)
+                    while cursor.read_changes(changes):
+                        await asyncio.sleep(0)
+                else:
+                    follower_logger.warning("%s", watch.describe_stall())
+                assert table is not None
+                yield TableUpdate(Table(table), changes, certificate)
+        finally:
+            watch.close()
+
+    def _get_session(self) -> _native.Session:
+        """A forked child opens its own connections at its first call."""
+        if self._is_closed:
+            raise RuntimeError("the client is closed")
+        if self._session.is_inherited:
+            self._session = _native.Session(self._config, self._timeout_s)
+        return self._session

@@ -1,1 +1,0 @@
-"""Message classes of the gRPC API, which `setup.py` generates."""

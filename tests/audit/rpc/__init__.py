@@ -1,0 +1,1 @@
+"""The message classes that scripts/test-python generates from the .proto files."""

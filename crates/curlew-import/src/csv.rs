@@ -3,8 +3,9 @@
 use std::io::BufRead;
 
 use anyhow::{Context, Result, bail, ensure};
-use csv_core::{ReadFieldResult, Reader, ReaderBuilder};
+use csv_core::{ReadRecordResult, Reader, ReaderBuilder};
 use curlew_table::{Prefix, Route};
+use foldhash::HashMap;
 
 use super::export::{EXPORT_HEADER, FILTER_COLUMN_START, LAST_PREFIX_COLUMN_START, Omissions};
 use super::lines::{Line, Lines, has_next_hop_value};
@@ -16,6 +17,9 @@ const DELIMITERS: [char; 3] = [',', ';', '\t'];
 const MAX_CONTINUATION_LINE_COUNT: usize = 32;
 /// The search for a header ends after this many bytes of title lines.
 const MAX_TITLE_BYTES: usize = 64 << 10;
+/// Distinct `next_hop` fields that are remembered, and the longest one.
+const MAX_CACHED_ROUTE_COUNT: usize = 1 << 16;
+const MAX_CACHED_FIELD_BYTES: usize = 512;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Column {
@@ -49,7 +53,7 @@ impl Column {
 }
 
 struct Layout {
-    parser: Reader,
+    delimiter: char,
     columns: Vec<Column>,
     /// Concatenated files repeat this line.
     header: Option<String>,
@@ -58,9 +62,27 @@ struct Layout {
 impl Layout {
     fn new(delimiter: char, columns: Vec<Column>, header: Option<String>) -> Self {
         Self {
-            parser: ReaderBuilder::new().delimiter(delimiter as u8).build(),
+            delimiter,
             columns,
             header,
+        }
+    }
+}
+
+/// Splits rows into fields, in buffers that it reuses.
+struct FieldReader {
+    parser: Reader,
+    bytes: Vec<u8>,
+    /// Where each field of the last row ends in `bytes`.
+    ends: Vec<usize>,
+}
+
+impl FieldReader {
+    fn new(delimiter: char) -> Self {
+        Self {
+            parser: ReaderBuilder::new().delimiter(delimiter as u8).build(),
+            bytes: Vec::new(),
+            ends: Vec::new(),
         }
     }
 
@@ -70,37 +92,37 @@ impl Layout {
         &mut self,
         line: &Line,
         later_lines: impl Iterator<Item = Result<Line>>,
-    ) -> Result<Vec<String>> {
+    ) -> Result<Vec<&str>> {
         let mut later_lines = later_lines.take(MAX_CONTINUATION_LINE_COUNT);
-        let mut text = line.text.clone();
-        loop {
-            if let Some(fields) = self.split_fields(&text) {
-                return Ok(fields);
-            }
+        self.bytes.clear();
+        self.ends.clear();
+        let mut has_ended = self.parse_line(&line.text);
+        while !has_ended {
             let next_line = (later_lines.next().transpose()?)
                 .filter(|next_line| !has_prefix_value(&next_line.text))
                 .context("a quoted field does not end before the next row")?;
-            text = format!("{text}\n{}", next_line.text);
+            has_ended = self.parse_line(&next_line.text);
         }
+        let (text, mut start) = (str::from_utf8(&self.bytes)?, 0);
+        let get_field = |&end: &usize| &text[std::mem::replace(&mut start, end)..end];
+        Ok(self.ends.iter().map(get_field).collect())
     }
 
-    /// Returns `None` if `line` ends inside a quoted field.
-    fn split_fields(&mut self, line: &str) -> Option<Vec<String>> {
-        self.parser.reset();
-        let line = format!("{line}\n");
-        let (mut input, mut output) = (line.as_bytes(), vec![0; line.len()]);
-        let mut fields = Vec::new();
-        loop {
-            let (result, read_count, written_count) = self.parser.read_field(input, &mut output);
-            let ReadFieldResult::Field { record_end } = result else {
-                return None;
-            };
-            fields.push(String::from_utf8_lossy(&output[..written_count]).into_owned());
-            if record_end {
-                return Some(fields);
-            }
-            input = &input[read_count..];
-        }
+    /// Adds `line` to the row. Returns `false` if it ends inside a quoted field.
+    fn parse_line(&mut self, line: &str) -> bool {
+        let (mut byte_count, mut end_count) = (self.bytes.len(), self.ends.len());
+        self.bytes.resize(byte_count + line.len() + 2, 0);
+        self.ends.resize(end_count + line.len() + 2, 0);
+        let results = [line, "\n"].map(|input| {
+            let (bytes, ends) = (&mut self.bytes[byte_count..], &mut self.ends[end_count..]);
+            let (result, _, new_byte_count, new_end_count) =
+                self.parser.read_record(input.as_bytes(), bytes, ends);
+            (byte_count, end_count) = (byte_count + new_byte_count, end_count + new_end_count);
+            result
+        });
+        self.bytes.truncate(byte_count);
+        self.ends.truncate(end_count);
+        results[1] == ReadRecordResult::Record
     }
 }
 
@@ -117,7 +139,7 @@ fn find_delimiter(line: &str) -> char {
 
 /// Returns the text before a trailing comment. A `#` without a space is left to fail as a value.
 fn strip_trailing_comment(text: &str) -> Option<&str> {
-    let text = text.trim_start();
+    let text = text.contains('#').then(|| text.trim_start())?;
     let start = text.starts_with("# ").then_some(0);
     let start = start
         .or_else(|| text.find(" #"))
@@ -257,17 +279,19 @@ fn extract_omissions(mut line: Line, omissions: &mut Omissions) -> Result<Line> 
 pub(super) fn read_rows(input: impl BufRead, default_route: Option<&Route>) -> Result<RouteFile> {
     let (mut omissions, mut unterminated_prefix) = (Omissions::default(), None);
     let mut lines = Lines::new(input).map(|line| extract_omissions(line?, &mut omissions));
-    let (mut layout, first_rows) = detect_layout(&mut lines)?;
-    let (mut routes, mut previous_field_count) = (RouteList::default(), 0);
+    let (layout, first_rows) = detect_layout(&mut lines)?;
+    let (mut routes, mut previous_field_count) = (RouteList::new("line"), 0);
+    let (mut reader, mut cache) = (FieldReader::new(layout.delimiter), RouteCache::default());
     let mut lines = first_rows.into_iter().map(Ok).chain(lines);
     let mut read_row = |line: &Line, later_lines: &mut dyn Iterator<Item = Result<Line>>| {
         if is_comment(line, Some(&layout)) || layout.header.as_ref() == Some(&line.text) {
-            return Ok(());
+            return Ok(None);
         }
-        let mut fields = layout.read_fields(line, later_lines)?;
+        let mut fields = reader.read_fields(line, later_lines)?;
         remove_comment_fields(&mut fields, &layout.columns);
-        let Some((prefix, route)) = parse_row(&fields, &layout.columns, default_route)? else {
-            return Ok(());
+        let Some((prefix, route)) = parse_row(&fields, &layout.columns, default_route, &mut cache)?
+        else {
+            return Ok(None);
         };
         // A cut inside the last field of a shortened row can leave another valid address.
         ensure!(
@@ -280,20 +304,25 @@ pub(super) fn read_rows(input: impl BufRead, default_route: Option<&Route>) -> R
         if !line.has_line_ending && layout.header.as_deref() == Some(EXPORT_HEADER) {
             unterminated_prefix = Some(prefix);
         }
-        routes.add_route(prefix, route, "line", line.number)
+        route.check_next_hops()?;
+        Ok(Some((prefix, route)))
     };
     while let Some(line) = lines.next().transpose()? {
-        read_row(&line, &mut lines).with_context(|| line.format_position())?;
+        if let Some((prefix, route)) =
+            read_row(&line, &mut lines).with_context(|| line.format_position())?
+        {
+            routes.add_route(prefix, route, line.number)?;
+        }
     }
     omissions.unterminated_prefix = unterminated_prefix;
-    Ok(routes.into_route_file(FileFormat::Csv, omissions))
+    routes.into_route_file(FileFormat::Csv, omissions)
 }
 
 /// Removes a trailing comment. A `#` is left to fail as a value if a later value column may hold one.
-fn remove_comment_fields(fields: &mut Vec<String>, columns: &[Column]) {
+fn remove_comment_fields(fields: &mut Vec<&str>, columns: &[Column]) {
     let is_value = |column: &Column| !matches!(column, Column::Comment | Column::Unnamed);
     let last_value_index = columns.iter().rposition(is_value).unwrap_or(0);
-    let may_be_value = |field: &String| {
+    let may_be_value = |field: &&str| {
         let text = trim_field(field);
         text.starts_with(char::is_numeric)
             || text.contains(':')
@@ -301,8 +330,8 @@ fn remove_comment_fields(fields: &mut Vec<String>, columns: &[Column]) {
     };
     let last_field_index = fields.iter().rposition(may_be_value).unwrap_or(0);
     for index in last_value_index.min(last_field_index)..fields.len() {
-        if let Some(value) = strip_trailing_comment(&fields[index]) {
-            fields[index] = value.to_owned();
+        if let Some(value) = strip_trailing_comment(fields[index]) {
+            fields[index] = value;
             return fields.truncate(index + 1);
         }
     }
@@ -310,9 +339,10 @@ fn remove_comment_fields(fields: &mut Vec<String>, columns: &[Column]) {
 
 /// Returns `None` for a row without values.
 fn parse_row(
-    fields: &[String],
+    fields: &[&str],
     columns: &[Column],
     default_route: Option<&Route>,
+    cache: &mut RouteCache,
 ) -> Result<Option<(Prefix, Route)>> {
     let (mut prefix, mut next_hops, mut metric) = ("", "", "");
     for (index, field) in fields.iter().map(|field| trim_field(field)).enumerate() {
@@ -346,15 +376,36 @@ fn parse_row(
             format!("prefix {prefix} has no next_hop: add that column, or pass --next-hop IP for the rows without one")
         })?;
         route.with_metric(metric.unwrap_or(route.get_metric()))
-    } else if next_hops.eq_ignore_ascii_case("discard") {
-        Route::new_discard(metric.unwrap_or(0))
     } else {
-        let expected =
-            "an IPv4 or IPv6 address, optionally with @WEIGHT from 1 to 255, or only discard";
-        let next_hops = next_hops
-            .split(['|', ','])
-            .map(|text| parse_field("next_hop", text.trim(), expected));
-        Route::from_next_hops(&next_hops.collect::<Result<Vec<_>>>()?, metric.unwrap_or(0))?
+        cache
+            .parse_next_hops(next_hops)?
+            .with_metric(metric.unwrap_or(0))
     };
     Ok(Some((prefix, route)))
+}
+
+/// The routes of recent `next_hop` fields. Rows with equal fields share one list of next hops.
+#[derive(Default)]
+struct RouteCache(HashMap<Box<str>, Route>);
+
+impl RouteCache {
+    /// Returns a route with metric 0.
+    fn parse_next_hops(&mut self, field: &str) -> Result<Route> {
+        if let Some(route) = self.0.get(field) {
+            return Ok(route.clone());
+        }
+        let route = if field.eq_ignore_ascii_case("discard") {
+            Route::new_discard(0)
+        } else {
+            let expected =
+                "an IPv4 or IPv6 address, optionally with @WEIGHT from 1 to 255, or only discard";
+            let next_hops = (field.split(['|', ',']))
+                .map(|text| parse_field("next_hop", text.trim(), expected));
+            Route::from_next_hops(&next_hops.collect::<Result<Vec<_>>>()?, 0)?
+        };
+        if self.0.len() < MAX_CACHED_ROUTE_COUNT && field.len() <= MAX_CACHED_FIELD_BYTES {
+            self.0.insert(field.into(), route.clone());
+        }
+        Ok(route)
+    }
 }

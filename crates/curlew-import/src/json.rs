@@ -56,6 +56,9 @@ struct RowFields {
 /// Accepts what a CSV file may hold, as a number or a string.
 fn deserialize_metric<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u32, D::Error> {
     let text = match Value::deserialize(deserializer)? {
+        Value::Number(number) if let Some(Ok(metric)) = number.as_u64().map(u32::try_from) => {
+            return Ok(metric);
+        }
         Value::String(text) => text,
         value => value.to_string(),
     };
@@ -123,14 +126,14 @@ pub(super) fn read_document(head: &[u8], input: impl Read) -> Result<RouteFile> 
         Err(error) if error.is_eof() => bail!("the JSON document is truncated: {error}"),
         export => export.context("the JSON document is invalid")?,
     };
-    let mut routes = RouteList::default();
+    let mut routes = RouteList::new("route");
     for (Row(prefix, route), number) in export.routes.into_iter().zip(1..) {
-        (routes.add_route(prefix, route, "route", number))
-            .with_context(|| format!("route {number} ({prefix})"))?;
+        (route.check_next_hops()).with_context(|| format!("route {number} ({prefix})"))?;
+        routes.add_route(prefix, route, number)?;
     }
     let omissions = Omissions {
         filters: Vec::from_iter(export.filter),
         ..Omissions::default()
     };
-    Ok(routes.into_route_file(FileFormat::Json, omissions))
+    routes.into_route_file(FileFormat::Json, omissions)
 }

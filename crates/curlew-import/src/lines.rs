@@ -78,7 +78,7 @@ impl<R: BufRead> Lines<R> {
             if buffer.is_empty() {
                 return Ok(false);
             }
-            let end = buffer.iter().position(|byte| matches!(byte, b'\r' | b'\n'));
+            let end = memchr::memchr2(b'\r', b'\n', buffer);
             let length = end.unwrap_or(buffer.len());
             let terminator = buffer.get(length).copied();
             bytes.extend_from_slice(&buffer[..length]);
@@ -102,13 +102,14 @@ impl<R: BufRead> Lines<R> {
             self.line_count += 1;
             let mut bytes = Vec::new();
             let has_line_ending = self.read_bytes(&mut bytes)?;
-            let text = String::from_utf8_lossy(&bytes);
+            let mut text = String::from_utf8(bytes)
+                .unwrap_or_else(|error| String::from_utf8_lossy(error.as_bytes()).into_owned());
             // Concatenated files have a byte order mark each.
-            let text = text.trim_start_matches('\u{feff}');
+            text.drain(..text.len() - text.trim_start_matches('\u{feff}').len());
             if !text.trim().is_empty() {
                 return Ok(Some(Line {
                     number: self.line_count,
-                    text: text.to_owned(),
+                    text,
                     has_line_ending,
                 }));
             }

@@ -5,6 +5,7 @@ use curlew_client::{Pipeline, PlannedChange, VersionPolicy, WriteCommit, Writer}
 use curlew_table::{Prefix, Record, Table};
 use curlew_types::{Certificate, Outcome, WireRequest};
 
+use super::plan::Row;
 use crate::output;
 
 #[derive(Default)]
@@ -51,26 +52,28 @@ impl Progress {
     }
 }
 
-/// Returns once every change has a verified receipt. No withdrawal is sent before every
+/// Returns once every row has a verified receipt. No withdrawal is sent before every
 /// announcement has one, so traffic has a route throughout, also if the submission fails.
 pub async fn submit_changes(
     writer: Writer,
-    changes: &mut [PlannedChange],
+    rows: &[Row],
+    build_change: impl Fn(&Row) -> PlannedChange,
     policy: VersionPolicy,
 ) -> anyhow::Result<Progress> {
     let progress_bar = output::start_progress_bar(
         "certifying {wide_bar} {human_pos}/{human_len} updates, {eta} left",
     );
-    progress_bar.set_length(changes.len() as u64);
-    changes.sort_by_key(|change| change.route.is_none());
+    progress_bar.set_length(rows.len() as u64);
     let (mut pipeline, mut progress) = (Pipeline::new(writer), Progress::default());
-    for phase in changes.chunk_by(|first, second| first.route.is_none() == second.route.is_none()) {
-        let mut batches = phase.chunks(pipeline.get_max_batch_size());
+    for is_withdrawal in [false, true] {
+        let phase = rows
+            .iter()
+            .filter(|row| row.route.is_none() == is_withdrawal);
+        let mut changes = phase.map(&build_change).peekable();
         loop {
-            while pipeline.has_capacity()
-                && let Some(batch) = batches.next()
-            {
-                pipeline.push_batch(batch, policy, ());
+            while pipeline.has_capacity() && changes.peek().is_some() {
+                let batch = Vec::from_iter(changes.by_ref().take(pipeline.get_max_batch_size()));
+                pipeline.push_batch(&batch, policy, ());
             }
             let Some(((), result)) = pipeline.receive_result().await else {
                 break;
@@ -79,7 +82,7 @@ pub async fn submit_changes(
                 format!(
                     "stopped with {} of {} updates certified (it is safe to run again)",
                     progress.certified_count,
-                    changes.len()
+                    rows.len()
                 )
             })?;
             if policy != VersionPolicy::Timestamp {

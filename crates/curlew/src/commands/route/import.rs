@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::bulk::submit_changes;
 use super::late_writes::{REQUEST_DRAIN_DELAY, list_late_prefixes, refresh_view_at};
-use super::plan::{FileArguments, Plan};
+use super::plan::{Difference, FileArguments, Plan};
 use super::{ReadArguments, format_prefixes, open_writer};
 use crate::exit::Failure;
 use crate::{GlobalOptions, output};
@@ -132,7 +132,13 @@ pub async fn import_routes(
         return Ok(plan.print_differences((summary, fields), options.json)?);
     }
 
-    let progress = submit_changes(writer, &mut plan.changes, VersionPolicy::Timestamp).await?;
+    let progress = submit_changes(
+        writer,
+        &plan.rows,
+        |row| plan.build_change(row),
+        VersionPolicy::Timestamp,
+    )
+    .await?;
     drop(queue_lock);
     let (certified_count, superseded_count) = (progress.certified_count, progress.superseded_count);
     let duration = started_at.elapsed();
@@ -198,7 +204,7 @@ struct Replacement {
 impl Replacement {
     fn remove_unchanged_rows(&mut self, plan: &mut Plan) {
         self.unchanged_prefixes = plan.remove_changes(|change| {
-            !change.is_difference()
+            change.difference == Difference::Unchanged
                 && self
                     .undecided_prefixes
                     .binary_search(&change.prefix)
@@ -221,7 +227,7 @@ impl Replacement {
         .await?;
         let table = self.watch.get_view().get_table();
         let mut prefixes = BTreeSet::from_iter(list_late_prefixes(table, &before, self.issued_us));
-        for change in &plan.changes {
+        for change in &plan.rows {
             prefixes.remove(&change.prefix);
         }
         prefixes.retain(|prefix| {
@@ -256,8 +262,8 @@ async fn plan_replacement(
     let plan = Plan::build_replacement(view, file, replaced_prefixes, issued_at);
     check_completeness(&omissions, &plan)?;
 
-    let withdrawn_count = (plan.changes.iter())
-        .filter(|change| change.route.is_none() && change.is_difference())
+    let withdrawn_count = (plan.rows.iter())
+        .filter(|row| row.difference == Difference::Withdrawn)
         .count();
     let default_limit = (route_count >= LARGE_TABLE_ROUTE_COUNT).then_some(route_count / 10);
     if let Some(limit) = max_withdrawals.or(default_limit)
@@ -305,10 +311,9 @@ fn check_completeness(omissions: &Omissions, plan: &Plan) -> anyhow::Result<()> 
              import it without --replace"
         )
     } else if let Some(last_prefix) = omissions.unterminated_prefix
-        && (plan.changes.iter()).any(|change| {
-            change.prefix >= last_prefix
-                && change.get_current_route().is_some()
-                && change.is_difference()
+        && (plan.rows.iter()).any(|row| {
+            row.prefix >= last_prefix
+                && matches!(row.difference, Difference::Changed | Difference::Withdrawn)
         })
     {
         format!(

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use clap::Args;
 use curlew_client::{PlannedChange, Writer};
-use curlew_table::{NextHop, Prefix, Route};
+use curlew_table::{NextHop, Prefix, Record, Route, Table};
 use curlew_types::{Certificate, TABLE_FULL_REMEDY, View};
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -74,13 +74,60 @@ pub struct Refusal {
     pub reason: anyhow::Error,
 }
 
+/// How a planned route differs from the table's.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Difference {
+    Added,
+    Changed,
+    Withdrawn,
+    Unchanged,
+}
+
+/// A third of the size of its [`PlannedChange`], which is built only for a request.
+pub struct Row {
+    pub prefix: Prefix,
+    /// `None` withdraws the prefix.
+    pub route: Option<Route>,
+    pub difference: Difference,
+    /// Whether the table has a route or a tombstone for `prefix`.
+    has_entry: bool,
+}
+
+impl Row {
+    fn new(prefix: Prefix, route: Option<Route>, table: &Table) -> Self {
+        let entry = table.get_entry(&prefix);
+        let has_entry = entry.is_some();
+        let difference = match (entry.and_then(|entry| entry.route), &route) {
+            (current, _) if current == route => Difference::Unchanged,
+            (None, _) => Difference::Added,
+            (_, None) => Difference::Withdrawn,
+            _ => Difference::Changed,
+        };
+        Self {
+            prefix,
+            route,
+            difference,
+            has_entry,
+        }
+    }
+}
+
 pub struct Plan {
     /// Sorted by prefix.
-    pub changes: Vec<PlannedChange>,
-    /// The newest view that `changes` were compared with.
+    pub rows: Vec<Row>,
+    /// Holds at least the entries of the prefixes of `rows`.
+    table: Table,
+    /// When each read ended, with the first prefix that it covers. Sorted.
+    read_times: Vec<(Option<Prefix>, Instant)>,
+    issued_at: Instant,
+    /// The newest view that `rows` were compared with.
     pub certificate: Certificate,
     /// The entry count of that view, if it was downloaded.
     entry_count: Option<usize>,
+}
+
+fn build_rows(routes: Vec<(Prefix, Option<Route>)>, table: &Table) -> Vec<Row> {
+    Vec::from_iter((routes.into_iter()).map(|(prefix, route)| Row::new(prefix, route, table)))
 }
 
 impl Plan {
@@ -105,26 +152,22 @@ impl Plan {
         let mut read = client
             .read_prefixes(batches.next().unwrap_or_default())
             .await?;
-        let mut read_times = vec![Instant::now(); read.value.len()];
+        let mut read_times = vec![(None, Instant::now())];
         for batch in batches {
             let next = client.read_prefixes(batch).await?;
             read.value.extend(next.value);
-            read_times.resize(read.value.len(), Instant::now());
+            read_times.push((Some(batch[0]), Instant::now()));
             read.certificate = next.certificate;
         }
-        let changes = (file.routes.into_iter().zip(read.value).zip(read_times)).map(
-            |(((prefix, route), current), read_at)| PlannedChange {
-                prefix,
-                route,
-                current,
-                read_at,
-                issued_at,
-                latest_issued_at: None,
-                version_tag: None,
-            },
+        let entries = prefixes.into_iter().zip(read.value);
+        let table = Table::default().join_records(
+            entries.filter_map(|(prefix, entry)| Some(Record::Route(prefix, entry?))),
         );
         Ok(Self {
-            changes: changes.collect(),
+            rows: build_rows(file.routes, &table),
+            table,
+            read_times,
+            issued_at,
             certificate: read.certificate,
             entry_count: None,
         })
@@ -159,20 +202,29 @@ impl Plan {
         routes: Vec<(Prefix, Option<Route>)>,
         issued_at: Instant,
     ) -> Self {
-        let read_at = Instant::now();
-        let changes = routes.into_iter().map(|(prefix, route)| PlannedChange {
-            prefix,
-            route,
-            current: view.get_table().get_entry(&prefix),
-            read_at,
-            issued_at,
-            latest_issued_at: None,
-            version_tag: None,
-        });
         Self {
-            changes: changes.collect(),
+            read_times: vec![(None, Instant::now())],
+            rows: build_rows(routes, view.get_table()),
+            table: view.get_table().clone(),
+            issued_at,
             certificate: view.get_certificate().clone(),
             entry_count: Some(view.get_table().get_entry_count()),
+        }
+    }
+
+    pub fn build_change(&self, row: &Row) -> PlannedChange {
+        let read_count = (self.read_times).partition_point(|(first, _)| *first <= Some(row.prefix));
+        PlannedChange {
+            prefix: row.prefix,
+            route: row.route.clone(),
+            current: row
+                .has_entry
+                .then(|| self.table.get_entry(&row.prefix))
+                .flatten(),
+            read_at: self.read_times[read_count - 1].1,
+            issued_at: self.issued_at,
+            latest_issued_at: None,
+            version_tag: None,
         }
     }
 
@@ -180,7 +232,7 @@ impl Plan {
     pub fn remove_refused_changes(&mut self, writer: &Writer) -> anyhow::Result<Option<Refusal>> {
         let check_change = writer.build_policy_check()?;
         let (mut prefixes, mut reason) = (Vec::new(), None);
-        self.changes.retain(|change| {
+        self.rows.retain(|change| {
             // A stored route may have a next hop that no writer signs.
             let result = (change.route.iter().try_for_each(Route::check_next_hops))
                 .map_err(anyhow::Error::from)
@@ -194,17 +246,13 @@ impl Plan {
         });
         let max_entry_count = writer.get_client().get_cluster().get_file().max_entry_count;
         let held_count = self.entry_count.unwrap_or(0);
-        let count_excess_entries = |changes: &[PlannedChange]| {
-            let new_count = changes
-                .iter()
-                .filter(|change| change.current.is_none())
-                .count();
+        let count_excess_entries = |rows: &[Row]| {
+            let new_count = rows.iter().filter(|row| !row.has_entry).count();
             (new_count > 0 && (held_count + new_count) as u64 > max_entry_count)
                 .then_some(new_count)
         };
-        if count_excess_entries(&self.changes).is_some() {
-            let absent_prefixes =
-                self.remove_changes(|change| change.current.is_none() && change.route.is_none());
+        if count_excess_entries(&self.rows).is_some() {
+            let absent_prefixes = self.remove_changes(|row| !row.has_entry && row.route.is_none());
             if !absent_prefixes.is_empty() {
                 output::print_notice(format!(
                     "warning: the table has no route for {}, and no room for a tombstone, so an \
@@ -213,8 +261,8 @@ impl Plan {
                 ));
             }
         }
-        if let Some(new_count) = count_excess_entries(&self.changes) {
-            prefixes.extend(self.remove_changes(|change| change.current.is_none()));
+        if let Some(new_count) = count_excess_entries(&self.rows) {
+            prefixes.extend(self.remove_changes(|row| !row.has_entry));
             reason.get_or_insert(anyhow::anyhow!(
                 "{new_count} new prefixes would raise the table's entry_count to at least {}, above \
                  max_entry_count {max_entry_count}; {TABLE_FULL_REMEDY}",
@@ -225,22 +273,18 @@ impl Plan {
     }
 
     /// Returns the prefixes of the removed changes.
-    pub fn remove_changes(&mut self, is_removed: impl Fn(&PlannedChange) -> bool) -> Vec<Prefix> {
-        let changes = self.changes.extract_if(.., |change| is_removed(change));
-        changes.map(|change| change.prefix).collect()
+    pub fn remove_changes(&mut self, is_removed: impl Fn(&Row) -> bool) -> Vec<Prefix> {
+        let rows = self.rows.extract_if(.., |row| is_removed(row));
+        rows.map(|row| row.prefix).collect()
     }
 
     /// Returns the numbers of added, changed, withdrawn and unchanged prefixes, as text and as JSON.
     pub fn summarize_changes(&self) -> (String, Value) {
-        let (mut added, mut changed, mut withdrawn, mut unchanged) = (0, 0, 0, 0);
-        for change in &self.changes {
-            match (change.get_current_route(), &change.route) {
-                _ if !change.is_difference() => unchanged += 1,
-                (None, _) => added += 1,
-                (_, None) => withdrawn += 1,
-                _ => changed += 1,
-            }
+        let mut counts = [0_usize; 4];
+        for row in &self.rows {
+            counts[row.difference as usize] += 1;
         }
+        let [added, changed, withdrawn, unchanged] = counts;
         (
             format!(
                 "{added} added, {changed} changed, {withdrawn} withdrawn, {unchanged} unchanged"
@@ -256,7 +300,9 @@ impl Plan {
         (summary, fields): (String, Value),
         json: bool,
     ) -> io::Result<()> {
-        let differences = self.changes.iter().filter(|change| change.is_difference());
+        let differences = (self.rows.iter())
+            .filter(|row| row.difference != Difference::Unchanged)
+            .map(|row| self.build_change(row));
         if json {
             let items = differences.map(|change| {
                 let mut item = describe_route(Some(change.prefix), change.route.as_ref());

@@ -15,13 +15,39 @@ use tokio::time::Instant;
 
 use super::bulk::submit_changes;
 use super::late_writes::{REQUEST_DRAIN_DELAY, refresh_view_at};
-use super::plan::{Plan, Refusal};
+use super::plan::{Plan, Refusal, Row};
 use super::{format_prefixes, has_next_hop, open_writer};
 use crate::exit::Failure;
 use crate::{GlobalOptions, output};
 
 /// Time in which a running gateway whose route was overridden sees a withdrawal and writes that route.
 const RESTORATION_DELAY: Duration = Duration::from_secs(2);
+
+struct EarlierEntries {
+    /// The updates of earlier commands that may still enter the table, in the order of their ranks.
+    undecided_entries: BTreeMap<Prefix, Vec<Entry>>,
+    /// The highest of `undecided_entries` that the command replaces.
+    selected_entries: BTreeMap<Prefix, Entry>,
+}
+
+impl EarlierEntries {
+    /// Returns the entry that `change` must outrank. That includes the undecided update of an
+    /// earlier run, which derives from the same entry and would tie with it.
+    fn select_base_entry(&self, change: &PlannedChange) -> Option<Entry> {
+        let mut base = (self.selected_entries.get(&change.prefix)).or(change.current.as_ref());
+        for entry in self
+            .undecided_entries
+            .get(&change.prefix)
+            .into_iter()
+            .flatten()
+        {
+            if Some(entry) > base && entry.version <= change.compute_derived_version(base) {
+                base = Some(entry);
+            }
+        }
+        base.cloned()
+    }
+}
 
 pub struct Rewrite {
     client: Client,
@@ -30,10 +56,7 @@ pub struct Rewrite {
     started_at: Instant,
     read_at: Instant,
     read_time_us: u64,
-    /// The updates of earlier commands that may still enter the table, in the order of their ranks.
-    undecided_entries: BTreeMap<Prefix, Vec<Entry>>,
-    /// The highest of `undecided_entries` that the command replaces.
-    selected_entries: BTreeMap<Prefix, Entry>,
+    earlier_entries: EarlierEntries,
     /// Whether an earlier command of the `state_directory` was still writing at the read.
     has_earlier_writes: bool,
     queue_lock: Option<QueueLock>,
@@ -63,8 +86,10 @@ impl Rewrite {
             undecided_entries.entry(prefix).or_default().push(entry);
         }
         Ok(Self {
-            undecided_entries,
-            selected_entries: BTreeMap::new(),
+            earlier_entries: EarlierEntries {
+                undecided_entries,
+                selected_entries: BTreeMap::new(),
+            },
             has_earlier_writes,
             queue_lock,
             drained_next_hop: None,
@@ -89,7 +114,7 @@ impl Rewrite {
         derive_route: impl Fn(&Route) -> anyhow::Result<Option<Route>>,
     ) -> anyhow::Result<()> {
         let table = self.watch.get_view().get_table();
-        for (prefix, entries) in &self.undecided_entries {
+        for (prefix, entries) in &self.earlier_entries.undecided_entries {
             let Some(last_index) = entries.iter().rposition(&is_selected) else {
                 continue;
             };
@@ -110,26 +135,9 @@ impl Rewrite {
                     route.clone_from(&entry.route);
                 }
             }
-            (self.selected_entries).insert(*prefix, entries[last_index].clone());
+            (self.earlier_entries.selected_entries).insert(*prefix, entries[last_index].clone());
         }
         Ok(())
-    }
-
-    /// Returns the entry that `change` must outrank. That includes the undecided update of an
-    /// earlier run, which derives from the same entry and would tie with it.
-    fn select_base_entry(&self, change: &PlannedChange) -> Option<Entry> {
-        let mut base = (self.selected_entries.get(&change.prefix)).or(change.current.as_ref());
-        for entry in self
-            .undecided_entries
-            .get(&change.prefix)
-            .into_iter()
-            .flatten()
-        {
-            if Some(entry) > base && entry.version <= change.compute_derived_version(base) {
-                base = Some(entry);
-            }
-        }
-        base.cloned()
     }
 
     /// The time of the fresh read. During a stall, the view's own timestamp is much earlier.
@@ -171,8 +179,10 @@ impl Rewrite {
             ));
         }
         let max_rank = (self.get_cluster().get_epoch(), u64::MAX);
-        let mut blocked_prefixes = plan.remove_changes(|change| {
-            (change.current.as_ref()).is_some_and(|entry| (entry.epoch, entry.version) == max_rank)
+        let table = self.get_view().get_table();
+        let mut blocked_prefixes = plan.remove_changes(|row| {
+            (table.get_entry(&row.prefix))
+                .is_some_and(|entry| (entry.epoch, entry.version) == max_rank)
         });
         let max_version_count = blocked_prefixes.len();
         if max_version_count > 0 {
@@ -188,20 +198,17 @@ impl Rewrite {
                 Err(reason.context(format!("cannot change {}", format_prefixes(&prefixes))))
             }
         };
-        if plan.changes.is_empty() && admission.is_err() {
+        if plan.rows.is_empty() && admission.is_err() {
             return admission;
         }
-        for change in &mut plan.changes {
-            change.version_tag = restored_imports
-                .contains(&change.prefix)
-                .then_some(VersionTag::Restored);
-        }
+        let build_change = |row: &Row| PlannedChange {
+            version_tag: (restored_imports.contains(&row.prefix)).then_some(VersionTag::Restored),
+            ..plan.build_change(row)
+        };
         let imported_prefixes = Vec::from_iter(
-            (plan
-                .changes
-                .iter()
-                .filter(|change| is_undone_by_gateway(change)))
-            .map(|change| change.prefix),
+            (plan.rows.iter())
+                .filter(|row| is_undone_by_gateway(&build_change(row)))
+                .map(|row| row.prefix),
         );
         let imported_count = imported_prefixes.len();
         if imported_count > 0 {
@@ -216,7 +223,7 @@ impl Rewrite {
         let (summary, counts) = plan.summarize_changes();
         output::merge_fields(&mut fields, counts);
         if is_dry_run {
-            let routes = (plan.changes.iter()).map(|change| (change.prefix, change.route.clone()));
+            let routes = (plan.rows.iter()).map(|change| (change.prefix, change.route.clone()));
             let count = count_returning_routes(
                 &self.client,
                 self.drained_next_hop,
@@ -228,18 +235,23 @@ impl Rewrite {
             return admission;
         }
 
-        for change in &mut plan.changes {
-            change.current = self.select_base_entry(change);
-        }
+        let build_derived_change = |row: &Row| {
+            let change = build_change(row);
+            PlannedChange {
+                current: self.earlier_entries.select_base_entry(&change),
+                ..change
+            }
+        };
         let epoch = self.get_view().get_height().epoch;
         let progress = submit_changes(
             self.writer,
-            &mut plan.changes,
+            &plan.rows,
+            build_derived_change,
             VersionPolicy::Lowest { epoch },
         )
         .await?;
         drop(self.queue_lock);
-        let withdrawals = plan.changes.iter().filter(|change| change.route.is_none());
+        let withdrawals = plan.rows.iter().filter(|change| change.route.is_none());
         let mut check_at = self.started_at + REQUEST_DRAIN_DELAY;
         if withdrawals.clone().next().is_some() {
             check_at = check_at.max(Instant::now() + RESTORATION_DELAY);
@@ -252,7 +264,7 @@ impl Rewrite {
             .filter(is_in_scope)
             .collect();
         remaining.extend(blocked_prefixes);
-        for change in &plan.changes {
+        for change in &plan.rows {
             if table
                 .get_entry(&change.prefix)
                 .and_then(|entry| entry.route)
@@ -267,7 +279,7 @@ impl Rewrite {
                 table.get_entry(&prefix).and_then(|entry| entry.route),
             )
         };
-        let routes = plan.changes.iter().map(|change| get_route(change.prefix));
+        let routes = plan.rows.iter().map(|change| get_route(change.prefix));
         let imported_count = imported_count
             + count_returning_routes(
                 &self.client,

@@ -1,371 +1,361 @@
 # Journal
 
-Each entry records one design decision or bug: the problem, the options with their numbers, and what failed. An entry describes the code of its time, and a later one
-may replace it. The [manual](../README.md#manual) describes the present.
+Each entry records one design decision or bug: the problem, the options with their numbers, and what failed. An entry describes the code of its time.
+The [manual](../README.md#manual) describes the present, and the status says what became of a decision. A *measurement* or *review* decides nothing by itself.
 
 ## Goals and design reviews
 
-- [001](001-main-job-and-target.md) Main job and target
-- [002](002-one-active-proposer.md) One active proposer
-- [150](150-leaderless-fast-path.md) The leaderless fast path
-- [220](220-platform-assumptions.md) Assumptions about files, transports, netlink and MRT
-- [230](230-design-review.md) Review of the design
-- [390](390-crates-by-job.md) Crates by job, and files of the release as a fixture
+| Entry | Subject | Status |
+| --- | --- | --- |
+| [001](001-main-job-and-target.md) | Main job and target | In use |
+| [002](002-one-active-proposer.md) | One active proposer | In use |
+| [150](150-leaderless-fast-path.md) | The leaderless fast path | Rejected |
+| [220](220-platform-assumptions.md) | Assumptions about files, transports, netlink and MRT | Review |
+| [230](230-design-review.md) | Review of the design | Review |
+| [390](390-crates-by-job.md) | Crates by job, and files of the release as a fixture | In use |
 
 ## Safety and restarts
 
-- [003](003-restart-fence.md) Acceptor rule and restart fence
-- [006](006-stream-on-the-decided-table.md) An acceptor builds on its own decided table
-- [070](070-model-check.md) A model check that fits in CI
+| Entry | Subject | Status |
+| --- | --- | --- |
+| [003](003-restart-fence.md) | Acceptor rule and restart fence | In use |
+| [006](006-stream-on-the-decided-table.md) | An acceptor builds on its own decided table | In use |
+| [070](070-model-check.md) | A model check that fits in CI | In use |
 
 ## Proposers, timeouts and attacks
 
-- [004](004-proposer-change.md) Changing the proposer
-- [007](007-term-beacon-and-placement.md) An unpredictable proposer in a chosen region
-- [094](094-bans-between-honest-nodes.md) Forwarded requests made honest nodes ban each other
-- [097](097-liars-on-real-processes.md) 39 liars on real processes
-- [100](100-invalid-signatures-and-aggregators.md) Invalid signatures, and faulty aggregators
-- [101](101-floods.md) Floods
-- [102](102-deadline-ticks.md) Spending the tick on the requests that set p99
-- [104](104-tick-per-host.md) A tick that depends on how many nodes share a host
-- [160](160-liveness-review.md) Defects found by a review of the liveness rules
-- [161](161-timeouts-on-long-links.md) Timeouts for round trips above 180 ms
-- [231](231-faked-load.md) A proposer can fake load
-- [260](260-progress-design.md) Progress from batches, announcements and one delay bound
-- [261](261-peak-on-one-machine.md) What Peak load on real processes found
-- [262](262-peak-on-separate-machines.md) The new protocol collapsed on 24 machines
-- [411](411-own-complaints-and-overload.md) Own complaints, a decaying deadline, and overload
-- [412](412-peak-under-attack-at-120-nodes.md) The new progress rules at 120 nodes
-- [413](413-runs-at-16-nodes.md) Every run of the new progress rules at 16 nodes
-- [472](472-slow-links-and-overload.md) Slow links in the simulator (withdrawn)
-- [483](483-backoff-and-slow-links.md) When to back off, and why slow links still collapse
-- [484](484-a-flood-that-was-banned.md) A flood that was banned at once
-- [485](485-runs-with-the-backlog-window.md) Runs at 16 nodes with the backlog window
-- [441](441-placement-and-nodes-that-cannot-propose.md) Placement and nodes that cannot propose
+| Entry | Subject | Status |
+| --- | --- | --- |
+| [004](004-proposer-change.md) | Changing the proposer | In use |
+| [007](007-term-beacon-and-placement.md) | An unpredictable proposer in a chosen region | In use |
+| [094](094-bans-between-honest-nodes.md) | Forwarded requests made honest nodes ban each other | Replaced by [260](260-progress-design.md) |
+| [097](097-liars-on-real-processes.md) | 39 liars on real processes | Measurement |
+| [100](100-invalid-signatures-and-aggregators.md) | Invalid signatures, and faulty aggregators | In use |
+| [101](101-floods.md) | Floods | Partly replaced by [260](260-progress-design.md) |
+| [102](102-deadline-ticks.md) | Spending the tick on the requests that set p99 | In use |
+| [104](104-tick-per-host.md) | A tick that depends on how many nodes share a host | In use |
+| [160](160-liveness-review.md) | Defects found by a review of the liveness rules | Review |
+| [161](161-timeouts-on-long-links.md) | Timeouts for round trips above 180 ms | In use |
+| [231](231-faked-load.md) | A proposer can fake load | Partly replaced by [260](260-progress-design.md) |
+| [260](260-progress-design.md) | Progress from batches, announcements and one delay bound | In use |
+| [261](261-peak-on-one-machine.md) | What Peak load on real processes found | Measurement |
+| [262](262-peak-on-separate-machines.md) | The new protocol collapsed on 24 machines | Measurement |
+| [411](411-own-complaints-and-overload.md) | Own complaints, a decaying deadline, and overload | In use |
+| [412](412-peak-under-attack-at-120-nodes.md) | The new progress rules at 120 nodes | Measurement |
+| [413](413-runs-at-16-nodes.md) | Every run of the new progress rules at 16 nodes | Measurement |
+| [472](472-slow-links-and-overload.md) | Slow links in the simulator | Withdrawn |
+| [483](483-backoff-and-slow-links.md) | When to back off, and why slow links still collapse | In use |
+| [484](484-a-flood-that-was-banned.md) | A flood that was banned at once | Measurement |
+| [485](485-runs-with-the-backlog-window.md) | Runs at 16 nodes with the backlog window | Measurement |
+| [441](441-placement-and-nodes-that-cannot-propose.md) | Placement and nodes that cannot propose | In use |
 
 ## Overload and admission
 
-- [103](103-overload-on-separate-machines.md) Overload on separate machines
-- [105](105-retry-storms.md) 20,000 signatures per second on separate machines
-- [330](330-fair-server-limits.md) Fair limits instead of fixed ones
-- [350](350-admission-window.md) One admission window, and credit that reserves nothing
-- [410](410-fixed-streams-and-hedges.md) Fixed streams and hedged requests
-- [482](482-a-backlog-that-yields.md) A backlog that yields to new requests
-- [440](440-rate-limits-across-restarts.md) Rate limits across restarts
+| Entry | Subject | Status |
+| --- | --- | --- |
+| [103](103-overload-on-separate-machines.md) | Overload on separate machines | Replaced by [350](350-admission-window.md) |
+| [105](105-retry-storms.md) | 20,000 signatures per second on separate machines | Replaced by [410](410-fixed-streams-and-hedges.md) |
+| [330](330-fair-server-limits.md) | Fair limits instead of fixed ones | In use |
+| [350](350-admission-window.md) | One admission window, and credit that reserves nothing | In use |
+| [410](410-fixed-streams-and-hedges.md) | Fixed streams and hedged requests | In use |
+| [482](482-a-backlog-that-yields.md) | A backlog that yields to new requests | Withdrawn |
+| [440](440-rate-limits-across-restarts.md) | Rate limits across restarts | In use |
 
 ## The table
 
-- [010](010-trie-layout.md) Trie layout
-- [011](011-join-speed.md) Join speed
-- [012](012-chunks-and-deltas.md) Chunks and deltas
-- [013](013-longest-match.md) Longest match and proof speed
-- [110](110-version-tree.md) A version tree instead of reference counts
-- [111](111-node-hash.md) BLAKE3 for trie nodes, and leaves of 16
-- [112](112-node-memory.md) Slabs on huge pages
-- [115](115-direct-lookup.md) Arrays for IPv4 lookups
-- [116](116-parallel-join.md) Two threads for large joins
-- [170](170-memory-hash-and-log-review.md) Review of the trie's memory, its hashes and the log
-- [186](186-ipv6-lookups.md) IPv6 lookups, and the cost of a call
-- [191](191-batched-node-hashes.md) Hashing trie nodes in batches
+| Entry | Subject | Status |
+| --- | --- | --- |
+| [010](010-trie-layout.md) | Trie layout | In use |
+| [011](011-join-speed.md) | Join speed | In use |
+| [012](012-chunks-and-deltas.md) | Chunks and deltas | In use |
+| [013](013-longest-match.md) | Longest match and proof speed | In use |
+| [110](110-version-tree.md) | A version tree instead of reference counts | In use |
+| [111](111-node-hash.md) | BLAKE3 for trie nodes, and leaves of 16 | In use |
+| [112](112-node-memory.md) | Slabs on huge pages | In use |
+| [115](115-direct-lookup.md) | Arrays for IPv4 lookups | In use |
+| [116](116-parallel-join.md) | Two threads for large joins | In use |
+| [170](170-memory-hash-and-log-review.md) | Review of the trie's memory, its hashes and the log | Review |
+| [186](186-ipv6-lookups.md) | IPv6 lookups, and the cost of a call | In use |
+| [191](191-batched-node-hashes.md) | Hashing trie nodes in batches | Partly replaced by [212](212-two-optimizations-removed.md) |
 
 ## Cryptography and credentials
 
-- [020](020-certificate-verification.md) Certificate verification
-- [021](021-term-beacon-library.md) The library for the term beacon
-- [022](022-cluster-file-checks.md) Who checks proofs of possession
-- [023](023-request-encoding.md) Request encoding
-- [032](032-credentials.md) TLS identities and revocation
-- [114](114-operator-signatures.md) The cost of one signature per update
-- [210](210-cryptography-review.md) Review of the cryptographic assumptions
-- [371](371-prepared-keys.md) Decompress operators' keys once (withdrawn)
-- [480](480-node-cpu-at-peak.md) A node's processor time at Peak
-- [481](481-cost-of-the-load.md) What the load costs at Peak
-- [395](395-route-types-and-policy-encoding.md) Route types and policy without changing existing bytes
+| Entry | Subject | Status |
+| --- | --- | --- |
+| [020](020-certificate-verification.md) | Certificate verification | In use |
+| [021](021-term-beacon-library.md) | The library for the term beacon | In use |
+| [022](022-cluster-file-checks.md) | Who checks proofs of possession | In use |
+| [023](023-request-encoding.md) | Request encoding | In use |
+| [032](032-credentials.md) | TLS identities and revocation | In use |
+| [114](114-operator-signatures.md) | The cost of one signature per update | In use |
+| [210](210-cryptography-review.md) | Review of the cryptographic assumptions | Review |
+| [371](371-prepared-keys.md) | Decompress operators' keys once | Withdrawn |
+| [480](480-node-cpu-at-peak.md) | A node's processor time at Peak | Measurement |
+| [481](481-cost-of-the-load.md) | What the load costs at Peak | Measurement |
+| [395](395-route-types-and-policy-encoding.md) | Route types and policy without changing existing bytes | In use |
 
 ## Transport between nodes
 
-- [005](005-transport.md) QUIC through a UDP proxy
-- [045](045-connections-through-cuts.md) Keep QUIC connections through a cut
-- [046](046-peer-memory-bounds.md) Bound real memory, and overcommit flow-control windows
-- [047](047-event-scheduling.md) Scheduling peers on the protocol thread
-- [048](048-mesh-wake-ups.md) Packets and wake-ups per small message
-- [372](372-congestion-control.md) Congestion control without slow start
+| Entry | Subject | Status |
+| --- | --- | --- |
+| [005](005-transport.md) | QUIC through a UDP proxy | In use |
+| [045](045-connections-through-cuts.md) | Keep QUIC connections through a cut | In use |
+| [046](046-peer-memory-bounds.md) | Bound real memory, and overcommit flow-control windows | In use |
+| [047](047-event-scheduling.md) | Scheduling peers on the protocol thread | In use |
+| [048](048-mesh-wake-ups.md) | Packets and wake-ups per small message | In use |
+| [372](372-congestion-control.md) | Congestion control without slow start | In use |
 
 ## Storage
 
-- [053](053-log-format.md) The log: one frame per sync, in two reused files
-- [054](054-fuzzy-snapshots.md) Fuzzy snapshots and the log limit
-- [113](113-snapshot-and-log-cost.md) The CPU cost of snapshots and the log
+| Entry | Subject | Status |
+| --- | --- | --- |
+| [053](053-log-format.md) | The log: one frame per sync, in two reused files | In use |
+| [054](054-fuzzy-snapshots.md) | Fuzzy snapshots and the log limit | In use |
+| [113](113-snapshot-and-log-cost.md) | The CPU cost of snapshots and the log | In use |
 
 ## Catch-up
 
-- [024](024-sharing-catch-up.md) One copy per returning region
-- [025](025-catch-up-timeouts.md) Telling a silent source from a slow link
-- [041](041-resuming-after-a-crash.md) Resuming a transfer after a crash
-- [042](042-slow-chunk-sources.md) Sources that are slow on purpose
-- [098](098-rejoin-on-real-processes.md) A rejoin on real processes
-- [120](120-small-differences.md) Sending only the records that differ
-- [121](121-cost-of-a-full-rejoin.md) What a full rejoin costs the other regions
-- [123](123-bandwidth-probes.md) Measuring a link before hedging on it
-- [125](125-serving-allowances.md) A long-run limit on catch-up work
+| Entry | Subject | Status |
+| --- | --- | --- |
+| [024](024-sharing-catch-up.md) | One copy per returning region | In use |
+| [025](025-catch-up-timeouts.md) | Telling a silent source from a slow link | In use |
+| [041](041-resuming-after-a-crash.md) | Resuming a transfer after a crash | In use |
+| [042](042-slow-chunk-sources.md) | Sources that are slow on purpose | In use |
+| [098](098-rejoin-on-real-processes.md) | A rejoin on real processes | Measurement |
+| [120](120-small-differences.md) | Sending only the records that differ | In use |
+| [121](121-cost-of-a-full-rejoin.md) | What a full rejoin costs the other regions | Measurement |
+| [123](123-bandwidth-probes.md) | Measuring a link before hedging on it | In use |
+| [125](125-serving-allowances.md) | A long-run limit on catch-up work | In use |
 
 ## Epoch changes
 
-- [080](080-beacon-shares-in-the-cluster-file.md) Beacon shares travel inside the cluster file
-- [081](081-epoch-handover.md) An epoch change moves a delta, not a table
-- [082](082-following-the-chain.md) How clients, relays and nodes learn of an epoch
-- [083](083-tombstone-collection.md) Readers discard their table at a tombstone collection
-- [084](084-seal-checks.md) Testing the seal rules
-- [095](095-one-cluster-file-per-epoch.md) One cluster file per epoch
-- [130](130-fetching-the-starting-table.md) Every honest member can start a new epoch
-- [131](131-epoch-change-under-replay.md) The commit gap of an epoch change, over the wide area
-- [132](132-epochs-in-the-model-and-simulator.md) Epoch changes in the model check and the simulator
-- [211](211-proving-the-starting-root.md) Signers verify the starting root
+| Entry | Subject | Status |
+| --- | --- | --- |
+| [080](080-beacon-shares-in-the-cluster-file.md) | Beacon shares travel inside the cluster file | In use |
+| [081](081-epoch-handover.md) | An epoch change moves a delta, not a table | In use |
+| [082](082-following-the-chain.md) | How clients, relays and nodes learn of an epoch | In use |
+| [083](083-tombstone-collection.md) | Readers discard their table at a tombstone collection | In use |
+| [084](084-seal-checks.md) | Testing the seal rules | In use |
+| [095](095-one-cluster-file-per-epoch.md) | One cluster file per epoch | In use |
+| [130](130-fetching-the-starting-table.md) | Every honest member can start a new epoch | In use |
+| [131](131-epoch-change-under-replay.md) | The commit gap of an epoch change, over the wide area | Measurement |
+| [132](132-epochs-in-the-model-and-simulator.md) | Epoch changes in the model check and the simulator | In use |
+| [211](211-proving-the-starting-root.md) | Signers verify the starting root | In use |
 
 ## Clients
 
-- [030](030-client-failover.md) Client failover without a retry storm
-- [031](031-client-height-floor.md) The height that a client must not go below
-- [086](086-python-client.md) A second client, from the documents alone
-- [310](310-fresh-reads.md) Fresh reads
-- [311](311-undecided-writes.md) Cancelling an undecided write
-- [430](430-the-time-of-a-write.md) Where a writer takes the time from
-- [431](431-rank-at-issue.md) Ranking a change by the instant of its issue
-- [432](432-writes-on-a-full-disk-or-table.md) Writes with a full disk, a full table or a blocked pipe
-- [321](321-python-client-follows-the-table.md) The Python client: hostile replies, epochs and the whole table
-- [351](351-stream-failover.md) Failover of a stream
+| Entry | Subject | Status |
+| --- | --- | --- |
+| [030](030-client-failover.md) | Client failover without a retry storm | Replaced by [410](410-fixed-streams-and-hedges.md) |
+| [031](031-client-height-floor.md) | The height that a client must not go below | In use |
+| [086](086-python-client.md) | A second client, from the documents alone | In use |
+| [310](310-fresh-reads.md) | Fresh reads | In use |
+| [311](311-undecided-writes.md) | Cancelling an undecided write | In use |
+| [430](430-the-time-of-a-write.md) | Where a writer takes the time from | In use |
+| [431](431-rank-at-issue.md) | Ranking a change by the instant of its issue | In use |
+| [432](432-writes-on-a-full-disk-or-table.md) | Writes with a full disk, a full table or a blocked pipe | In use |
+| [321](321-python-client-follows-the-table.md) | The Python client: hostile replies, epochs and the whole table | In use |
+| [351](351-stream-failover.md) | Failover of a stream | Replaced by [410](410-fixed-streams-and-hedges.md) |
 
 ## Import, export, BGP and history
 
-- [033](033-import-and-export.md) Bulk import and router exports
-- [065](065-strict-mrt-decoder.md) An own MRT decoder, and what an import refuses
-- [066](066-real-files-on-16-nodes.md) Real routing files on 16 nodes
-- [312](312-exports.md) Exports that cannot destroy routes
-- [320](320-ambiguous-route-files.md) Route files with two readings
-- [380](380-bgp-library.md) Which part of a BGP library to use
-- [381](381-bgp-ownership.md) Which routes a gateway may withdraw
-- [420](420-bgp-exports-lose.md) An exported route must lose to its source
-- [421](421-bgp-ownership-by-route.md) A gateway owns a route, not a signature
-- [422](422-bgp-path-to-nodes.md) Keeping a gateway's path to the nodes
-- [423](423-bgp-error-handling.md) Decoding UPDATE messages, and when stale routes go
-- [460](460-version-tags-for-imported-routes.md) Showing in the table that a route is imported
-- [385](385-archive-and-revert.md) The archive, and what a revert restores
-- [433](433-commands-that-destroyed-routes.md) Commands that took missing data for absent routes
+| Entry | Subject | Status |
+| --- | --- | --- |
+| [033](033-import-and-export.md) | Bulk import and router exports | In use |
+| [065](065-strict-mrt-decoder.md) | An own MRT decoder, and what an import refuses | In use |
+| [066](066-real-files-on-16-nodes.md) | Real routing files on 16 nodes | Measurement |
+| [312](312-exports.md) | Exports that cannot destroy routes | In use |
+| [320](320-ambiguous-route-files.md) | Route files with two readings | In use |
+| [380](380-bgp-library.md) | Which part of a BGP library to use | In use |
+| [381](381-bgp-ownership.md) | Which routes a gateway may withdraw | Partly replaced by [421](421-bgp-ownership-by-route.md) |
+| [420](420-bgp-exports-lose.md) | An exported route must lose to its source | In use |
+| [421](421-bgp-ownership-by-route.md) | A gateway owns a route, not a signature | In use |
+| [422](422-bgp-path-to-nodes.md) | Keeping a gateway's path to the nodes | In use |
+| [423](423-bgp-error-handling.md) | Decoding UPDATE messages, and when stale routes go | In use |
+| [460](460-version-tags-for-imported-routes.md) | Showing in the table that a route is imported | In use |
+| [385](385-archive-and-revert.md) | The archive, and what a revert restores | In use |
+| [433](433-commands-that-destroyed-routes.md) | Commands that took missing data for absent routes | In use |
 
 ## Relays and subscriptions
 
-- [035](035-delta-fan-out.md) Fan-out without queues
-- [036](036-follower-failover.md) When a relay leaves its source, and how it loads a table
-- [037](037-relay-storage.md) The relay syncs before it serves
-- [039](039-reconnect-storms.md) A reconnect storm did not converge
-- [043](043-followers-under-overload.md) Followers left working connections under overload
-- [122](122-relay-latency.md) From a certificate to a relay
-- [171](171-review-of-readers.md) Review of catch-up, followers, kernel routes and the handover
-- [303](303-relay-rollback-and-age.md) A relay's rollback and age
-- [332](332-releasing-every-view.md) Releasing every view
-- [370](370-decoded-delta-size.md) Limit what a delta decodes to
+| Entry | Subject | Status |
+| --- | --- | --- |
+| [035](035-delta-fan-out.md) | Fan-out without queues | In use |
+| [036](036-follower-failover.md) | When a relay leaves its source, and how it loads a table | In use |
+| [037](037-relay-storage.md) | The relay syncs before it serves | In use |
+| [039](039-reconnect-storms.md) | A reconnect storm did not converge | In use |
+| [043](043-followers-under-overload.md) | Followers left working connections under overload | In use |
+| [122](122-relay-latency.md) | From a certificate to a relay | In use |
+| [171](171-review-of-readers.md) | Review of catch-up, followers, kernel routes and the handover | Review |
+| [303](303-relay-rollback-and-age.md) | A relay's rollback and age | In use |
+| [332](332-releasing-every-view.md) | Releasing every view | In use |
+| [370](370-decoded-delta-size.md) | Limit what a delta decodes to | In use |
 
 ## Kernel routes
 
-- [038](038-kernel-routes.md) Kernel routes and local failover
-- [040](040-nexthop-objects.md) Kernel failover through nexthop objects
-- [124](124-kernel-failover-by-deletion.md) Kernel failover by deleting a group member
-- [300](300-next-hop-resolver.md) One next-hop resolver
-- [301](301-failback-by-redirection.md) Kernel failback by redirecting a member
-- [302](302-pins.md) The path to the sources
-- [396](396-weights-and-backups-in-the-kernel.md) Weights and backups in the kernel
-- [442](442-failed-gateways.md) Gateways that answer no neighbor request
-- [443](443-sharing-the-kernel.md) Sharing the kernel with daemons and policy rules
+| Entry | Subject | Status |
+| --- | --- | --- |
+| [038](038-kernel-routes.md) | Kernel routes and local failover | Partly replaced by [040](040-nexthop-objects.md) |
+| [040](040-nexthop-objects.md) | Kernel failover through nexthop objects | Partly replaced by [124](124-kernel-failover-by-deletion.md), [301](301-failback-by-redirection.md) |
+| [124](124-kernel-failover-by-deletion.md) | Kernel failover by deleting a group member | Partly replaced by [301](301-failback-by-redirection.md) |
+| [300](300-next-hop-resolver.md) | One next-hop resolver | In use |
+| [301](301-failback-by-redirection.md) | Kernel failback by redirecting a member | In use |
+| [302](302-pins.md) | The path to the sources | In use |
+| [396](396-weights-and-backups-in-the-kernel.md) | Weights and backups in the kernel | In use |
+| [442](442-failed-gateways.md) | Gateways that answer no neighbor request | In use |
+| [443](443-sharing-the-kernel.md) | Sharing the kernel with daemons and policy rules | In use |
 
 ## Operation
 
-- [091](091-debian-package.md) The Debian package
-- [133](133-following-the-manual.md) Following the manual with real tools
-- [240](240-runbooks-in-sequence.md) Following the runbooks in sequence
-- [331](331-counting-voters.md) Counting voters, not reachable nodes
-- [444](444-readiness-that-predicts-writes.md) Readiness that predicts writes
+| Entry | Subject | Status |
+| --- | --- | --- |
+| [091](091-debian-package.md) | The Debian package | In use |
+| [133](133-following-the-manual.md) | Following the manual with real tools | Review |
+| [240](240-runbooks-in-sequence.md) | Following the runbooks in sequence | Review |
+| [331](331-counting-voters.md) | Counting voters, not reachable nodes | In use |
+| [444](444-readiness-that-predicts-writes.md) | Readiness that predicts writes | In use |
 
 ## Performance
 
-- [008](008-baseline.md) The baseline
-- [009](009-full-load-on-32-cores.md) Full load on 32 shared cores
-- [106](106-baseline-and-final.md) The baseline against the final code
-- [142](142-benchmark-commands.md) One command per performance table
-- [143](143-read-path.md) Reads with proof per core
-- [180](180-signature-load.md) 20,000 signatures per second
-- [185](185-calls-in-the-connection-task.md) Calls in the connection's task
-- [190](190-highest-rate.md) 400,000 updates per second
-- [212](212-two-optimizations-removed.md) Two optimizations removed
+| Entry | Subject | Status |
+| --- | --- | --- |
+| [008](008-baseline.md) | The baseline | Measurement |
+| [009](009-full-load-on-32-cores.md) | Full load on 32 shared cores | Measurement |
+| [106](106-baseline-and-final.md) | The baseline against the final code | Measurement |
+| [142](142-benchmark-commands.md) | One command per performance table | In use |
+| [143](143-read-path.md) | Reads with proof per core | In use |
+| [180](180-signature-load.md) | 20,000 signatures per second | Measurement |
+| [185](185-calls-in-the-connection-task.md) | Calls in the connection's task | In use |
+| [190](190-highest-rate.md) | 400,000 updates per second | In use |
+| [212](212-two-optimizations-removed.md) | Two optimizations removed | In use |
+| [1060](1060-signatures-with-ifma.md) | Signatures with AVX-512 IFMA | In use |
 
 ## Simulator, testnet and replay
 
-- [055](055-simulator-oracle.md) What the simulator checks, and whether it can fail
-- [056](056-holes-found-by-the-simulator.md) Holes found by the simulator
-- [063](063-proxy-timing.md) The proxy's timing and CPU cost
-- [064](064-testnet-supervisor.md) Testnet addressing and process ownership
-- [090](090-fuzz-targets.md) Fuzz targets that get past checksums and signatures
-- [140](140-harness-cost.md) What the harness costs
-- [141](141-replay-on-several-machines.md) Replay on several machines
-- [340](340-scenario-matrix.md) Scenarios as one matrix
-- [341](341-views-behind-a-one-way-cut.md) New views behind a one-way cut
-- [360](360-costs-in-the-simulator.md) Costs in the simulator
-- [362](362-what-the-simulator-found.md) What the simulator found in the new protocol
-- [450](450-the-real-dispatcher-in-the-simulator.md) The real dispatcher in the simulator
-- [451](451-faulty-successors-and-new-attackers.md) Faulty successors, and attackers for hedges and deadlines
+| Entry | Subject | Status |
+| --- | --- | --- |
+| [055](055-simulator-oracle.md) | What the simulator checks, and whether it can fail | In use |
+| [056](056-holes-found-by-the-simulator.md) | Holes found by the simulator | Measurement |
+| [063](063-proxy-timing.md) | The proxy's timing and CPU cost | In use |
+| [064](064-testnet-supervisor.md) | Testnet addressing and process ownership | In use |
+| [090](090-fuzz-targets.md) | Fuzz targets that get past checksums and signatures | In use |
+| [140](140-harness-cost.md) | What the harness costs | Measurement |
+| [141](141-replay-on-several-machines.md) | Replay on several machines | In use |
+| [340](340-scenario-matrix.md) | Scenarios as one matrix | In use |
+| [341](341-views-behind-a-one-way-cut.md) | New views behind a one-way cut | In use |
+| [360](360-costs-in-the-simulator.md) | Costs in the simulator | In use |
+| [362](362-what-the-simulator-found.md) | What the simulator found in the new protocol | Measurement |
+| [450](450-the-real-dispatcher-in-the-simulator.md) | The real dispatcher in the simulator | In use |
+| [451](451-faulty-successors-and-new-attackers.md) | Faulty successors, and attackers for hedges and deadlines | In use |
 
 ## Audits and reviews of tests
 
-- [071](071-history-checker-review.md) Can the history checker fail?
-- [087](087-independent-audit.md) An audit that shares no code with the system
-- [096](096-overload-retry-test.md) The overload retry test depended on machine speed
-- [162](162-mutations-and-changed-tests.md) Whether the tests still fail when they should
-- [200](200-second-audit-of-the-promises.md) The second audit of the promises
-- [241](241-second-reading-of-replay.md) Second reading of replay
-- [250](250-second-reading-of-review-fixes.md) A second reading of the review fixes
-- [251](251-tests-that-the-reviews-weakened.md) Tests that the reviews had weakened
-- [361](361-porting-the-fault-tests.md) Porting the fault tests to batches and announcements
-- [400](400-second-reading-of-changed-fault-tests.md) Second reading of the changed fault tests
-- [401](401-known-faults-as-a-user.md) The known faults, repeated as a user
-- [402](402-restoring-the-weakened-tests.md) Restoring the weakened tests
-- [403](403-resubmitting-after-an-ingress-restart.md) Resubmitting after an ingress restart
-- [461](461-second-reading-of-the-gateway.md) A second reading of the gateway and the writers
-- [470](470-elections-while-nodes-restart.md) Elections while nodes restart
+| Entry | Subject | Status |
+| --- | --- | --- |
+| [071](071-history-checker-review.md) | Can the history checker fail? | Review |
+| [087](087-independent-audit.md) | An audit that shares no code with the system | In use |
+| [096](096-overload-retry-test.md) | The overload retry test depended on machine speed | In use |
+| [162](162-mutations-and-changed-tests.md) | Whether the tests still fail when they should | Review |
+| [200](200-second-audit-of-the-promises.md) | The second audit of the promises | Review |
+| [241](241-second-reading-of-replay.md) | Second reading of replay | Review |
+| [250](250-second-reading-of-review-fixes.md) | A second reading of the review fixes | Review |
+| [251](251-tests-that-the-reviews-weakened.md) | Tests that the reviews had weakened | Review |
+| [361](361-porting-the-fault-tests.md) | Porting the fault tests to batches and announcements | Review |
+| [400](400-second-reading-of-changed-fault-tests.md) | Second reading of the changed fault tests | Review |
+| [401](401-known-faults-as-a-user.md) | The known faults, repeated as a user | Review |
+| [402](402-restoring-the-weakened-tests.md) | Restoring the weakened tests | Review |
+| [403](403-resubmitting-after-an-ingress-restart.md) | Resubmitting after an ingress restart | In use |
+| [461](461-second-reading-of-the-gateway.md) | A second reading of the gateway and the writers | Review |
+| [470](470-elections-while-nodes-restart.md) | Elections while nodes restart | In use |
 
 ## Bugs
 
-- [499](499-suspected-bugs-of-the-relay.md) Suspected bugs of the relay
-- [501](501-derived-writes-outrank-applied-ones.md) Derived writes outranked applied ones (K1)
-- [502](502-a-slow-read-outranks-a-later-write.md) A slow read outranked a later write (K2)
-- [503](503-malformed-status-details.md) One response header stopped honest nodes
-- [504](504-reused-group-ids.md) Reused ids of deleted nexthop groups
+The [known issues](../docs/known-issues.md) list those that are still open.
+
+### Agreement and latency
+
 - [505](505-stalls-on-narrow-links.md) Stalls on narrow links (K5)
-- [506](506-forced-recovery-discards-data.md) K6: A forced recovery discarded data that reachable nodes held
-- [507](507-rerun-of-forced-change.md) K7: The rerun of a forced change rolled a live cluster back
-- [508](508-versions-that-restart-in-an-epoch.md) Versions that restarted in an epoch (K8)
-- [509](509-a-gateway-undoes-a-drain.md) A gateway's delayed change undid a drain (K9)
-- [510](510-claims-that-outlive-their-routes.md) Claims that outlived their routes (K10)
-- [511](511-replace-beside-an-earlier-import.md) `--replace` beside an earlier import (K11)
-- [512](512-clock-errors-below-500-ms.md) Clock errors below 500 ms (K12)
-- [513](513-removed-node-never-learns.md) K13: A removed or rotated node never learned the change
 - [514](514-hung-disk-during-a-cut.md) A hung disk during a long cut (K14)
 - [515](515-elections-across-a-cut-link.md) Elections and cold starts across a cut link (K15)
-- [516](516-memory-outside-the-budgets.md) Memory outside the server's budgets
-- [517](517-transfers-over-time.md) Four credentials held all table transfers
-- [518](518-stored-view-of-earlier-epoch.md) A stored view of an earlier epoch
-- [519](519-incomplete-chain.md) K19: A replaced or damaged cluster file made intact data unreadable
-- [520](520-epoch-without-certificate.md) K20: An epoch without a certificate could not end
-- [521](521-rotation-of-all-keys.md) K21: Rotating all node keys stranded relays and clients
-- [522](522-newer-log-record-as-damage.md) A newer release's log record counted as damage (K22)
-- [523](523-the-times-of-archived-views.md) `revert` trusted forged and future timestamps
-- [524](524-lost-host-routes.md) Host routes that the resolver lost
-- [525](525-next-hops-that-cannot-work.md) Next hops that cannot work
-- [526](526-penalty-at-epoch-change.md) A penalty for an honest source at an epoch change
-- [527](527-a-moved-open-segment.md) The archiver appended to a moved segment
-- [528](528-rollbacks-have-no-author.md) `revert` took a forced recovery for an operator's change
-- [529](529-a-collection-before-the-archive.md) `revert` ignored collected withdrawals before the archive
-- [530](530-a-repeated-revert.md) A repeated `revert` restored the mistake
-- [531](531-routes-that-a-gateway-forgets.md) Routes that a gateway forgot (K31)
-- [532](532-groups-of-stopped-relay.md) The groups of a stopped relay
-- [533](533-start-time-and-wrong-clocks.md) The start time under a wrong clock
-- [534](534-lost-paths-to-sources.md) Six ways to lose the path to the sources
-- [535](535-probe-through-certified-route.md) A probe that followed a certified route
-- [536](536-divided-keys.md) K36: Two runs bound the keys to different files
-- [537](537-hung-signer.md) K37: A hung signer kept all nodes sealed
-- [538](538-a-full-log-pipe.md) A full log pipe stopped services
-- [539](539-checkpoint-loop.md) Checkpoints in a loop (K39)
 - [540](540-expired-deficit.md) An expired deficit returned (K40)
-- [541](541-decided-writes-reported-as-refused.md) Decided writes that were reported as refused (K41)
-- [542](542-an-export-cut-between-rows.md) An export that is cut between rows (K42)
 - [543](543-receipt-below-a-read.md) Old disks, and a receipt below a read (K43)
 - [544](544-high-boot-record.md) K44: A high boot record kept a reinstalled node lost
-- [545](545-a-flood-of-handshakes.md) Stalled handshakes from a writer's address
-- [546](546-fresh-reads-on-long-round-trips.md) Fresh reads failed at round trips of 1 s
-- [547](547-an-expired-segment-on-a-full-disk.md) An expired segment blocked a full disk
 - [548](548-import-beyond-the-entry-limit.md) An import exceeded `max_entry_count` (K48)
-- [549](549-proposer-clock-as-latency.md) The proposer's clock counted as latency (K49)
-- [550](550-green-status-without-writes.md) A green status while writes fail (K50)
-- [551](551-two-wrong-alerts.md) A missed gap alert, and a false one for standbys
-- [552](552-check-accepts-revoked-credential.md) K52: `admin check` accepted a revoked credential
-- [552](552-restart-after-sighup.md) systemd would not restart after SIGHUP
-- [553](553-wrong-statements-in-the-manual.md) Wrong statements in the manual (K53)
 - [554](554-lagging-quorum.md) Terms failed while a quorum caught up (K54)
 - [555](555-latency-after-an-outage.md) Slow writes after an outage (K55)
 - [556](556-collusion-at-capacity.md) A colluding operator slows honest writes (K56): not fixed
 - [557](557-faulty-proposers-in-a-row.md) Several faulty proposers in a row (K57): not fixed
 - [558](558-starved-protocol-thread.md) A shortage of processor time ended honest terms (K58)
 - [559](559-exemptions-from-the-latency-promise.md) Exemptions from the latency promise (K59)
-- [560](560-an-expiry-that-one-node-reports.md) An expiry that one node reports (K60)
-- [561](561-python-refuses-writes-after-a-collection.md) Python refused writes after a collection (K61)
-- [562](562-a-refused-write-is-decided.md) A refused write was decided (K62)
-- [563](563-no-view-after-restart-in-new-epoch.md) No view after a restart in a new epoch (K63)
-- [564](564-full-disk-ignores-revocation.md) K64: A node with a full disk ignored a revocation
-- [565](565-python-keeps-silent-connections.md) Python keeps silent connections (K65)
-- [566](566-a-delayed-answer-confirms-a-wrong-clock.md) A delayed answer confirmed a wrong clock (K66)
-- [567](567-refusals-that-wait-for-each-other.md) Refusals that waited for each other (K67)
-- [568](568-survivor-one-epoch-behind.md) K68: A survivor that had missed an epoch could not be recovered from
-- [569](569-since-at-the-end-of-a-gap.md) `--since` at a gap's end undid the gap
-- [570](570-a-wider-revert.md) A wider `revert` kept the wrong route
-- [571](571-a-gap-in-a-failover.md) A change of source left no gap
-- [572](572-interrupted-upgrade.md) K72: An interrupted format upgrade could not be run again
-- [573](573-a-removed-last-change.md) `history` missed a removed change
-- [574](574-retention-after-a-clock-jump.md) A clock jump deleted the archive
-- [575](575-a-removed-region.md) A relay of a removed region did not restart
-- [576](576-crashed-standby-never-joins.md) K76: A new member that missed the cluster file never joined
-- [577](577-a-backup-that-lacks-saved-updates.md) A backup that lacks saved updates (K77)
-- [578](578-a-backup-that-expands.md) A backup that expands (K78, S45)
-- [579](579-gateway-cut-off-by-its-export.md) Six ways for an export to cut its gateway off
-- [580](580-bgpdump-output-cut-inside-a-line.md) `bgpdump -m` output that is cut inside a line (K80)
-- [581](581-a-drain-announces-a-cancelled-route.md) A drain announced a cancelled route (K81)
-- [582](582-cluster-file-not-stored-again.md) K82: A gateway never stored a cluster file after a full disk
-- [583](583-suspended-holder-of-height-lock.md) A suspended process that holds the height file's lock
-- [584](584-refusals-after-an-outage.md) Refusals after an outage (K84)
-- [585](585-gateway-and-unwritable-height-file.md) A gateway that ended at one failed write
-- [586](586-rows-before-a-repeated-header.md) Rows before a repeated header (K86)
-- [587](587-unknown-fields-of-a-json-document.md) Unknown fields of a JSON document (K87)
-- [588](588-refused-prefixes-stay-pending.md) Refused prefixes stayed pending (K88)
-- [589](589-a-withdrawal-ignores-a-new-record.md) A withdrawal ignored a new record (K89)
-- [590](590-an-unreadable-record-stops-writes.md) An unreadable record stopped all writes (K90)
-- [591](591-two-forms-of-stored-cluster-files.md) Two forms of stored cluster files (K91)
-- [592](592-python-verifies-a-changed-receipt.md) Python verifies a changed receipt (K92)
-- [593](593-routes-of-a-session-without-an-end.md) Routes of a session without a recorded end (K93)
-- [594](594-formula-errors-in-other-languages.md) Formula errors in other languages (K94)
-- [595](595-a-slow-period-stalls-catch-up.md) A slow period stalls catch-up (K95)
-- [596](596-a-delta-that-is-downloaded-many-times.md) A delta that is downloaded many times (K96)
-- [597](597-a-working-node-that-is-not-tried.md) A working node that is not tried (K97)
 - [600](600-clock-skew-stopped-elections.md) Clock skew stopped elections (K100)
-- [630](630-gateway-keeps-a-removed-route.md) A gateway kept a removed route of the router
-- [631](631-trial-pin-keeps-a-withdrawn-route.md) A trial pin kept a withdrawn route
-- [632](632-lost-subnet-hides-a-connected-one.md) A lost subnet hid a connected one
-- [633](633-unresolved-name-keeps-obsolete-pins.md) An unresolved name kept obsolete pins
-- [634](634-locked-height-file-ends-a-watch.md) A locked height file ended a watch
-- [635](635-locked-height-file-loses-a-receipt.md) A locked height file lost a receipt
-- [636](636-ready-with-a-single-view.md) Ready with a single view
-- [640](640-no-view-after-a-missed-epoch.md) No view after a missed epoch
 - [641](641-sealed-requests-were-free.md) A request that the seal decided was not charged
 - [642](642-long-wait-for-a-restarted-proposer.md) A long wait for a restarted proposer
 - [643](643-suspects-in-the-core.md) Suspects in the core
-- [644](644-tests-without-their-fixes.md) Tests that had never failed
-- [660](660-a-node-shares-the-writers-clock-error.md) A node that shares the writer's clock error
-- [661](661-a-wrong-clock-after-delayed-answers.md) A wrong clock after delayed answers
-- [662](662-a-change-takes-a-later-epoch.md) A change took an epoch that began after its issue
-- [663](663-python-above-future-versions.md) Python's writes above a version from the future
-- [664](664-a-cancelled-call-releases-its-lock.md) A cancelled Python call released its lock too early
-- [665](665-a-receipts-height-was-not-synced.md) A receipt's height was not fsynced
-- [666](666-a-recovery-restores-a-forgotten-route.md) A recovery restored a route that the gateway had forgotten
-- [667](667-a-resumed-claim-takes-a-manual-route.md) A resumed claim took a manual route
-- [668](668-a-manual-route-during-a-router-outage.md) A gateway withdrew a manual route from a router's outage
-- [669](669-a-full-disk-blocks-a-gateways-start.md) A full disk blocked a gateway's first start
-- [670](670-more-rows-skipped-as-comments.md) More rows that were skipped as comments
-- [671](671-two-bgp-peers-with-one-address.md) Two BGP peers with one address
-- [672](672-batches-compete-for-the-last-entry.md) A stream's batches compete for the last entry
-- [673](673-suspected-bugs-of-the-writers.md) Suspected bugs of the writers that no writer can fix
-- [674](674-a-dry-run-held-the-queue-lock.md) A dry run held the queue lock
-- [675](675-a-route-that-returns-under-an-override.md) A route that returned under an override
-- [676](676-an-unanswered-handshake-counted-as-reached.md) An unanswered handshake counted as a reached node
-- [677](677-a-confirmed-expiry-ended-as-unavailable.md) A confirmed expiry ended as `unavailable`
-- [678](678-a-line-expires-after-a-collection.md) A line expired after a collection had ended
-- [679](679-a-python-retry-outranks-a-later-write.md) A Python retry outranked a later write
-- [680](680-python-stays-on-a-stale-node.md) The Python client stayed on a stale node
+- [744](744-a-sealed-withdrawal-is-not-charged.md) A sealed withdrawal was not charged
+- [800](800-a-large-request-and-a-cut-link.md) A large request and a cut link
+- [801](801-a-restarted-node-stayed-stopping.md) A restarted node stayed "stopping"
+- [803](803-a-proposer-that-backdates-most-views.md) A proposer that backdates most views
+- [804](804-timeouts-outlast-degraded-links.md) Timeouts outlast degraded links (partly fixed)
+- [805](805-a-faulty-node-displaced-the-only-forwarder.md) A faulty node displaced the only forwarder
+- [806](806-selective-proposers.md) Selective proposers (S9 to S11): not fixed
+- [841](841-bans-outlasted-a-reinstallation.md) K44: Bans outlasted a reinstallation
+- [910](910-an-offer-got-only-one-conflict.md) An offer was answered with only one conflict
+- [911](911-slots-are-forgotten-at-a-restart.md) Slots are forgotten at a restart (S35): not fixed
+- [912](912-votes-of-an-earlier-term-pass-the-rate-limit.md) Votes of an earlier term pass the rate limit: not fixed
+- [913](913-three-attempts-at-latency-bugs.md) Three attempts at open latency bugs: none kept
+
+### Storage and restarts
+
+- [522](522-newer-log-record-as-damage.md) A newer release's log record counted as damage (K22)
+- [539](539-checkpoint-loop.md) Checkpoints in a loop (K39)
+- [563](563-no-view-after-restart-in-new-epoch.md) No view after a restart in a new epoch (K63)
+- [572](572-interrupted-upgrade.md) K72: An interrupted format upgrade could not be run again
+- [577](577-a-backup-that-lacks-saved-updates.md) A backup that lacks saved updates (K77)
+- [578](578-a-backup-that-expands.md) A backup that expands (K78, S45)
+- [640](640-no-view-after-a-missed-epoch.md) No view after a missed epoch
+
+### Catch-up and transport
+
+- [595](595-a-slow-period-stalls-catch-up.md) A slow period stalls catch-up (K95)
+- [596](596-a-delta-that-is-downloaded-many-times.md) A delta that is downloaded many times (K96)
+- [706](706-reordering-counted-as-loss.md) Reordering counted as loss (S55)
+- [723](723-liar-that-appears-fast.md) A liar that appears fast stalled a transfer (F26)
+- [724](724-catch-up-limits-in-an-outage.md) No limit on catch-up during an outage (F20)
+- [745](745-catching-up-to-an-unreachable-view.md) Catching up to an unreachable view
+- [900](900-a-transfer-after-a-restart-of-all-nodes.md) A chunk transfer after a restart of all nodes (part of K55)
+- [942](942-a-descheduled-node-downloads-a-delta-again.md) A descheduled node downloads a delta again (open)
+
+### Servers and monitoring
+
+- [503](503-malformed-status-details.md) One response header stopped honest nodes
+- [516](516-memory-outside-the-budgets.md) Memory outside the server's budgets
+- [517](517-transfers-over-time.md) Four credentials held all table transfers
+- [533](533-start-time-and-wrong-clocks.md) The start time under a wrong clock
+- [538](538-a-full-log-pipe.md) A full log pipe stopped services
+- [545](545-a-flood-of-handshakes.md) Stalled handshakes from a writer's address
+- [549](549-proposer-clock-as-latency.md) The proposer's clock counted as latency (K49)
+- [550](550-green-status-without-writes.md) A green status while writes fail (K50)
+- [551](551-two-wrong-alerts.md) A missed gap alert, and a false one for standbys
+- [707](707-a-yielded-transfer-was-aborted.md) Starting relays aborted a running read
+- [719](719-suspected-bugs-of-the-services.md) Suspected bugs of the services that did not show
+- [903](903-a-slow-clock-hid-a-nodes-age.md) A slow clock hid the age of a node's view
+- [946](946-low-priority-handshakes-exhaust-descriptors.md) Low-priority handshakes exhaust the descriptors
+
+### Epoch changes and recovery
+
+- [506](506-forced-recovery-discards-data.md) K6: A forced recovery discarded data that reachable nodes held
+- [507](507-rerun-of-forced-change.md) K7: The rerun of a forced change rolled a live cluster back
+- [513](513-removed-node-never-learns.md) K13: A removed or rotated node never learned the change
+- [519](519-incomplete-chain.md) K19: A replaced or damaged cluster file made intact data unreadable
+- [520](520-epoch-without-certificate.md) K20: An epoch without a certificate could not end
+- [521](521-rotation-of-all-keys.md) K21: Rotating all node keys stranded relays and clients
+- [536](536-divided-keys.md) K36: Two runs bound the keys to different files
+- [537](537-hung-signer.md) K37: A hung signer kept all nodes sealed
+- [552](552-check-accepts-revoked-credential.md) K52: `admin check` accepted a revoked credential
+- [552](552-restart-after-sighup.md) systemd would not restart after SIGHUP
+- [564](564-full-disk-ignores-revocation.md) K64: A node with a full disk ignored a revocation
+- [568](568-survivor-one-epoch-behind.md) K68: A survivor that had missed an epoch could not be recovered from
+- [576](576-crashed-standby-never-joins.md) K76: A new member that missed the cluster file never joined
 - [681](681-votes-of-a-survivor-that-missed-an-epoch.md) A forced recovery dropped the votes of a survivor that had missed an epoch
 - [682](682-runs-that-share-only-remote-signers.md) Two runs that share only remote signers divided the keys
 - [683](683-a-survivor-that-returns-during-a-recovery.md) A forced recovery discarded a survivor that returned during the run
@@ -380,54 +370,9 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [692](692-recovery-in-the-model.md) The changed sealing rules in the model
 - [693](693-latency-of-an-epoch-change.md) The latency of an epoch change (partly open)
 - [694](694-suspects-in-administration.md) Suspects in administration
-- [700](700-a-retry-limit-on-the-wall-clock.md) A retry limit that was tested on the wall clock (F41)
-- [701](701-a-revert-across-a-gap.md) `revert` across a gap restored an older route with exit code 0 (S28)
-- [702](702-a-newer-record-in-an-archive.md) A newer release's record counted as damage in an archive
-- [703](703-a-recovery-returns-to-a-withdrawal.md) `revert` missed a withdrawal to which a recovery had returned
-- [704](704-an-undo-after-a-collection.md) A wider `revert` kept a wrong route after a collection
-- [705](705-overloaded-with-a-slow-clock.md) `overloaded` without a quorum, with a slow clock (S12)
-- [706](706-reordering-counted-as-loss.md) Reordering counted as loss (S55)
-- [707](707-a-yielded-transfer-was-aborted.md) Starting relays aborted a running read
-- [708](708-a-failed-revert-widened-the-next.md) A failed `revert` widened the next one
-- [709](709-a-revert-undid-a-drain.md) `revert` undid another operator's `drain`
 - [710](710-a-misspelled-region.md) A misspelled region passed `admin check`
-- [719](719-suspected-bugs-of-the-services.md) Suspected bugs of the services that did not show
-- [720](720-age-with-slow-clock.md) A low age after a start with a slow clock (S26)
-- [721](721-newer-and-foreign-relay-files.md) A relay replaced files that were not damaged
-- [722](722-second-transfer-after-the-first.md) A transfer that started again after its end (F46)
-- [723](723-liar-that-appears-fast.md) A liar that appears fast stalled a transfer (F26)
-- [724](724-catch-up-limits-in-an-outage.md) No limit on catch-up during an outage (F20)
-- [740](740-a-test-that-raced-a-proposal.md) A test that raced a proposal
-- [741](741-weak-tests.md) Weak tests
-- [742](742-two-lines-in-two-batches.md) Two lines in two batches
-- [743](743-an-admission-checked-too-early.md) An admission that the oracle checked too early
-- [744](744-a-sealed-withdrawal-is-not-charged.md) A sealed withdrawal was not charged
-- [745](745-catching-up-to-an-unreachable-view.md) Catching up to an unreachable view
-- [760](760-an-outage-undoes-a-clock-correction.md) An outage undid the correction of a clock
-- [761](761-an-export-with-an-appended-column.md) An export with an appended column was refused
-- [762](762-a-false-age-expires-a-write.md) A false age expired a write, or restored a collected route
-- [763](763-python-fails-late-on-silent-nodes.md) A Python write failed late on silent nodes
-- [764](764-an-appended-metric-was-ignored.md) An appended metric was ignored
-- [765](765-a-renewed-change-kept-a-future-version.md) A renewed change kept a future version
-- [766](766-python-carries-a-future-version.md) Python carried a future version into the next epoch
-- [800](800-a-large-request-and-a-cut-link.md) A large request and a cut link
-- [801](801-a-restarted-node-stayed-stopping.md) A restarted node stayed "stopping"
 - [802](802-an-unsynced-rename-in-a-forced-recovery.md) An unsynced rename in a forced recovery
-- [803](803-a-proposer-that-backdates-most-views.md) A proposer that backdates most views
-- [804](804-timeouts-outlast-degraded-links.md) Timeouts outlast degraded links (partly fixed)
-- [805](805-a-faulty-node-displaced-the-only-forwarder.md) A faulty node displaced the only forwarder
-- [806](806-selective-proposers.md) Selective proposers (S9 to S11): not fixed
 - [807](807-suspended-nodes-after-a-forced-recovery.md) Suspended nodes after a forced recovery
-- [820](820-a-line-that-is-read-late.md) A stream's line outranked a later command (S22)
-- [821](821-another-hosts-undecided-write.md) Another host's undecided write undid a replacement (S14, partly open)
-- [822](822-python-signs-again-in-a-later-epoch.md) Python signed a write again in too late an epoch
-- [823](823-an-impossible-next-hop-stops-a-drain.md) One stored route stopped a whole drain
-- [824](824-a-write-does-not-follow-removed-nodes.md) A write did not follow removed nodes
-- [825](825-a-drain-installs-a-refused-route.md) A drain installed a route that a full table had refused
-- [826](826-refused-records-accumulate.md) Each retry on a full table left more records
-- [827](827-leads-of-the-writers-without-a-fix.md) Leads of the writers without a fix
-- [840](840-writes-after-a-collection-expired.md) Writes that were issued after a collection failed as expired
-- [841](841-bans-outlasted-a-reinstallation.md) K44: Bans outlasted a reinstallation
 - [842](842-one-key-evicted-starting-tables.md) F17: One administrator key evicted the starting table
 - [843](843-forged-cluster-files-delayed-the-true-one.md) Forged cluster files delayed the true one
 - [844](844-a-large-cluster-file-left-nodes-sealed.md) A cluster file above 2 MiB left the nodes sealed
@@ -437,70 +382,205 @@ may replace it. The [manual](../README.md#manual) describes the present.
 - [848](848-a-relay-refused-its-upstreams-new-authority.md) A downstream relay never learned its upstream's new authority
 - [849](849-skipped-cluster-files-offline.md) Skipped cluster files without a node
 - [850](850-a-rerun-waited-for-the-sealed-quorum.md) A rerun waited for the quorum that it had sealed
-- [860](860-changes-after-the-archivers-stop.md) A `revert` within 3 s of the archiver's stop saw no gap
-- [861](861-an-undo-with-another-version.md) A wider `revert` missed an interrupted one
-- [862](862-corrected-clocks-of-the-nodes.md) Relays stayed unready after the nodes' clocks were set back
-- [880](880-routes-that-a-full-disk-did-not-record.md) Routes that a full disk did not record (S20)
-- [881](881-a-drain-and-a-stopped-gateway.md) A drain and a stopped gateway (S21)
-- [882](882-an-old-copy-of-a-relays-directory.md) An old copy of a relay's directory (S26)
-- [883](883-a-pin-narrows-a-multipath-route.md) A pin narrowed a multipath route (CN1)
-- [884](884-a-route-covers-a-tunnel-endpoint.md) A route covered a tunnel's endpoint (CN2)
-- [885](885-a-recursive-next-hop-to-the-nodes.md) An export covers a recursive next hop (CN3): open
-- [886](886-preference-of-ipv6-routers.md) The preference of IPv6 routers (CN4)
-- [887](887-a-discard-route-hides-a-backup.md) An exported discard route hid the router's backup (CN5)
-- [888](888-ipv6-routes-that-vanish-silently.md) IPv6 routes that vanished silently (CN6)
-- [889](889-an-earlier-export-as-own-route.md) A restarted gateway took its export for the router's route (CN7)
-- [890](890-next-hops-of-a-nexthop-object.md) A gateway missed the next hops of a nexthop object (CN8)
-- [891](891-a-route-covers-an-ipv6-gateway.md) A route covered the host's IPv6 gateway (CN9)
-- [892](892-a-next-hop-that-is-the-router.md) A next hop that is the router itself (CN10)
-- [893](893-a-forgotten-next-hop.md) A gateway forgot a next hop during a carrier loss (CN11)
 - [894](894-an-address-that-one-epoch-lacks.md) A configured address that one epoch lacks
-- [900](900-a-transfer-after-a-restart-of-all-nodes.md) A chunk transfer after a restart of all nodes (part of K55)
-- [901](901-requests-stayed-in-an-ended-epoch.md) Requests stayed on the streams of an ended epoch
-- [902](902-peak-latency-without-a-fault.md) Did the fixes slow the peak load? (not shown)
-- [903](903-a-slow-clock-hid-a-nodes-age.md) A slow clock hid the age of a node's view
-- [904](904-a-former-source-keeps-its-pin.md) A former IPv6 source kept its pin
-- [905](905-a-discard-route-captured-an-absent-next-hop.md) A discard route captured the absent next hop to the nodes
-- [906](906-connection-errors-at-the-proxy.md) Connection errors at the proxy (F25), and runs at `90eeb3d`
-- [907](907-a-queued-calls-error-names-no-node.md) A queued Python call's error named no node
-- [910](910-an-offer-got-only-one-conflict.md) An offer was answered with only one conflict
-- [911](911-slots-are-forgotten-at-a-restart.md) Slots are forgotten at a restart (S35): not fixed
-- [912](912-votes-of-an-earlier-term-pass-the-rate-limit.md) Votes of an earlier term pass the rate limit: not fixed
-- [913](913-three-attempts-at-latency-bugs.md) Three attempts at open latency bugs: none kept
-- [920](920-a-request-admitted-after-its-writer-ended.md) A node admitted a request long after its writer had ended (S14)
-- [921](921-a-step-of-all-clocks.md) A step of all nodes' clocks reorders two writes (open)
-- [922](922-python-writes-beside-a-full-table.md) A full table delayed a Python client's other changes (partly open)
-- [923](923-a-poll-restarted-slow-handshakes.md) A Python client with slow handshakes never found the next epoch
-- [924](924-a-swallowed-cancellation.md) A Python watch stopped for ever after nodes restarted
-- [925](925-python-bulk-calls-starve-each-other.md) Concurrent Python bulk calls failed on a healthy cluster (partly open)
 - [930](930-a-survivor-with-another-authority.md) A forced recovery left out a survivor with an earlier authority
 - [931](931-a-recovery-that-lost-the-callers.md) A second forced recovery ended the calls to removed nodes
 - [932](932-an-epoch-change-through-node-addresses.md) An epoch change ignored `node_addresses`
 - [933](933-removed-nodes-after-a-healed-cut.md) Removed nodes issued a receipt after a healed cut
-- [934](934-python-waits-for-a-hung-node.md) A Python call waited for a hung node in an epoch change
 - [935](935-leads-of-the-epochs-without-a-fix.md) Leads on epoch changes without a fix
 - [936](936-quorum-needs-a-node-that-missed-the-plan.md) An epoch's quorum needs a node that missed the plan (open)
 - [937](937-calls-to-nodes-with-rotated-keys.md) A forced recovery called nodes whose keys an ordinary change had rotated
 - [938](938-the-remedy-for-a-tls-mismatch.md) The remedy for a TLS mismatch left out a step
-- [940](940-a-fixed-start-delay-in-a-test.md) A fixed start delay in the distributed replay's test
+- [960](960-a-node-of-an-earlier-epoch.md) A node of an earlier epoch counted as a liar (H3)
+
+### The order of writes
+
+- [501](501-derived-writes-outrank-applied-ones.md) Derived writes outranked applied ones (K1)
+- [502](502-a-slow-read-outranks-a-later-write.md) A slow read outranked a later write (K2)
+- [508](508-versions-that-restart-in-an-epoch.md) Versions that restarted in an epoch (K8)
+- [511](511-replace-beside-an-earlier-import.md) `--replace` beside an earlier import (K11)
+- [512](512-clock-errors-below-500-ms.md) Clock errors below 500 ms (K12)
+- [541](541-decided-writes-reported-as-refused.md) Decided writes that were reported as refused (K41)
+- [560](560-an-expiry-that-one-node-reports.md) An expiry that one node reports (K60)
+- [562](562-a-refused-write-is-decided.md) A refused write was decided (K62)
+- [566](566-a-delayed-answer-confirms-a-wrong-clock.md) A delayed answer confirmed a wrong clock (K66)
+- [567](567-refusals-that-wait-for-each-other.md) Refusals that waited for each other (K67)
+- [581](581-a-drain-announces-a-cancelled-route.md) A drain announced a cancelled route (K81)
+- [588](588-refused-prefixes-stay-pending.md) Refused prefixes stayed pending (K88)
+- [589](589-a-withdrawal-ignores-a-new-record.md) A withdrawal ignored a new record (K89)
+- [590](590-an-unreadable-record-stops-writes.md) An unreadable record stopped all writes (K90)
+- [660](660-a-node-shares-the-writers-clock-error.md) A node that shares the writer's clock error
+- [661](661-a-wrong-clock-after-delayed-answers.md) A wrong clock after delayed answers
+- [662](662-a-change-takes-a-later-epoch.md) A change took an epoch that began after its issue
+- [664](664-a-cancelled-call-releases-its-lock.md) A cancelled Python call released its lock too early
+- [672](672-batches-compete-for-the-last-entry.md) A stream's batches compete for the last entry
+- [673](673-suspected-bugs-of-the-writers.md) Suspected bugs of the writers that no writer can fix
+- [674](674-a-dry-run-held-the-queue-lock.md) A dry run held the queue lock
+- [677](677-a-confirmed-expiry-ended-as-unavailable.md) A confirmed expiry ended as `unavailable`
+- [678](678-a-line-expires-after-a-collection.md) A line expired after a collection had ended
+- [742](742-two-lines-in-two-batches.md) Two lines in two batches
+- [760](760-an-outage-undoes-a-clock-correction.md) An outage undid the correction of a clock
+- [762](762-a-false-age-expires-a-write.md) A false age expired a write, or restored a collected route
+- [765](765-a-renewed-change-kept-a-future-version.md) A renewed change kept a future version
+- [820](820-a-line-that-is-read-late.md) A stream's line outranked a later command (S22)
+- [821](821-another-hosts-undecided-write.md) Another host's undecided write undid a replacement (S14, partly open)
+- [823](823-an-impossible-next-hop-stops-a-drain.md) One stored route stopped a whole drain
+- [825](825-a-drain-installs-a-refused-route.md) A drain installed a route that a full table had refused
+- [826](826-refused-records-accumulate.md) Each retry on a full table left more records
+- [827](827-leads-of-the-writers-without-a-fix.md) Leads of the writers without a fix
+- [840](840-writes-after-a-collection-expired.md) Writes that were issued after a collection failed as expired
+- [920](920-a-request-admitted-after-its-writer-ended.md) A node admitted a request long after its writer had ended (S14)
+- [921](921-a-step-of-all-clocks.md) A step of all nodes' clocks reorders two writes (open)
+
+### The Rust client
+
+- [546](546-fresh-reads-on-long-round-trips.md) Fresh reads failed at round trips of 1 s
+- [583](583-suspended-holder-of-height-lock.md) A suspended process that holds the height file's lock
+- [584](584-refusals-after-an-outage.md) Refusals after an outage (K84)
+- [591](591-two-forms-of-stored-cluster-files.md) Two forms of stored cluster files (K91)
+- [597](597-a-working-node-that-is-not-tried.md) A working node that is not tried (K97)
+- [634](634-locked-height-file-ends-a-watch.md) A locked height file ended a watch
+- [635](635-locked-height-file-loses-a-receipt.md) A locked height file lost a receipt
+- [665](665-a-receipts-height-was-not-synced.md) A receipt's height was not fsynced
+- [676](676-an-unanswered-handshake-counted-as-reached.md) An unanswered handshake counted as a reached node
+- [705](705-overloaded-with-a-slow-clock.md) `overloaded` without a quorum, with a slow clock (S12)
+- [722](722-second-transfer-after-the-first.md) A transfer that started again after its end (F46)
+- [824](824-a-write-does-not-follow-removed-nodes.md) A write did not follow removed nodes
+- [901](901-requests-stayed-in-an-ended-epoch.md) Requests stayed on the streams of an ended epoch
 - [941](941-an-export-over-a-slow-link.md) An export over a slow link exits with 4
-- [942](942-a-descheduled-node-downloads-a-delta-again.md) A descheduled node downloads a delta again (open)
-- [943](943-a-revert-test-that-could-excuse-every-batch.md) A revert test that could excuse every batch
+
+### The Python client
+
+- [561](561-python-refuses-writes-after-a-collection.md) Python refused writes after a collection (K61)
+- [565](565-python-keeps-silent-connections.md) Python keeps silent connections (K65)
+- [592](592-python-verifies-a-changed-receipt.md) Python verifies a changed receipt (K92)
+- [663](663-python-above-future-versions.md) Python's writes above a version from the future
+- [679](679-a-python-retry-outranks-a-later-write.md) A Python retry outranked a later write
+- [680](680-python-stays-on-a-stale-node.md) The Python client stayed on a stale node
+- [763](763-python-fails-late-on-silent-nodes.md) A Python write failed late on silent nodes
+- [766](766-python-carries-a-future-version.md) Python carried a future version into the next epoch
+- [822](822-python-signs-again-in-a-later-epoch.md) Python signed a write again in too late an epoch
+- [907](907-a-queued-calls-error-names-no-node.md) A queued Python call's error named no node
+- [922](922-python-writes-beside-a-full-table.md) A full table delayed a Python client's other changes (partly open)
+- [923](923-a-poll-restarted-slow-handshakes.md) A Python client with slow handshakes never found the next epoch
+- [924](924-a-swallowed-cancellation.md) A Python watch stopped for ever after nodes restarted
+- [925](925-python-bulk-calls-starve-each-other.md) Concurrent Python bulk calls failed on a healthy cluster (partly open)
+- [934](934-python-waits-for-a-hung-node.md) A Python call waited for a hung node in an epoch change
 - [944](944-python-ignores-unknown-configuration-fields.md) Python ignores unknown configuration fields
+
+### Import and export
+
+- [542](542-an-export-cut-between-rows.md) An export that is cut between rows (K42)
+- [580](580-bgpdump-output-cut-inside-a-line.md) `bgpdump -m` output that is cut inside a line (K80)
+- [586](586-rows-before-a-repeated-header.md) Rows before a repeated header (K86)
+- [587](587-unknown-fields-of-a-json-document.md) Unknown fields of a JSON document (K87)
+- [593](593-routes-of-a-session-without-an-end.md) Routes of a session without a recorded end (K93)
+- [594](594-formula-errors-in-other-languages.md) Formula errors in other languages (K94)
+- [670](670-more-rows-skipped-as-comments.md) More rows that were skipped as comments
+- [671](671-two-bgp-peers-with-one-address.md) Two BGP peers with one address
+- [761](761-an-export-with-an-appended-column.md) An export with an appended column was refused
+- [764](764-an-appended-metric-was-ignored.md) An appended metric was ignored
+
+### The archive and `revert`
+
+- [523](523-the-times-of-archived-views.md) `revert` trusted forged and future timestamps
+- [527](527-a-moved-open-segment.md) The archiver appended to a moved segment
+- [528](528-rollbacks-have-no-author.md) `revert` took a forced recovery for an operator's change
+- [529](529-a-collection-before-the-archive.md) `revert` ignored collected withdrawals before the archive
+- [530](530-a-repeated-revert.md) A repeated `revert` restored the mistake
+- [547](547-an-expired-segment-on-a-full-disk.md) An expired segment blocked a full disk
+- [569](569-since-at-the-end-of-a-gap.md) `--since` at a gap's end undid the gap
+- [570](570-a-wider-revert.md) A wider `revert` kept the wrong route
+- [571](571-a-gap-in-a-failover.md) A change of source left no gap
+- [573](573-a-removed-last-change.md) `history` missed a removed change
+- [574](574-retention-after-a-clock-jump.md) A clock jump deleted the archive
+- [701](701-a-revert-across-a-gap.md) `revert` across a gap restored an older route with exit code 0 (S28)
+- [702](702-a-newer-record-in-an-archive.md) A newer release's record counted as damage in an archive
+- [703](703-a-recovery-returns-to-a-withdrawal.md) `revert` missed a withdrawal to which a recovery had returned
+- [704](704-an-undo-after-a-collection.md) A wider `revert` kept a wrong route after a collection
+- [708](708-a-failed-revert-widened-the-next.md) A failed `revert` widened the next one
+- [709](709-a-revert-undid-a-drain.md) `revert` undid another operator's `drain`
+- [860](860-changes-after-the-archivers-stop.md) A `revert` within 3 s of the archiver's stop saw no gap
+- [861](861-an-undo-with-another-version.md) A wider `revert` missed an interrupted one
 - [945](945-revert-forgets-a-reinstated-route.md) `revert` forgets a reinstated route, and exits with 0
-- [946](946-low-priority-handshakes-exhaust-descriptors.md) Low-priority handshakes exhaust the descriptors
+
+### Relays
+
+- [499](499-suspected-bugs-of-the-relay.md) Suspected bugs of the relay
+- [518](518-stored-view-of-earlier-epoch.md) A stored view of an earlier epoch
+- [526](526-penalty-at-epoch-change.md) A penalty for an honest source at an epoch change
+- [575](575-a-removed-region.md) A relay of a removed region did not restart
+- [636](636-ready-with-a-single-view.md) Ready with a single view
+- [720](720-age-with-slow-clock.md) A low age after a start with a slow clock (S26)
+- [721](721-newer-and-foreign-relay-files.md) A relay replaced files that were not damaged
+- [862](862-corrected-clocks-of-the-nodes.md) Relays stayed unready after the nodes' clocks were set back
+- [882](882-an-old-copy-of-a-relays-directory.md) An old copy of a relay's directory (S26)
+
+### Kernel routes
+
+- [504](504-reused-group-ids.md) Reused ids of deleted nexthop groups
+- [524](524-lost-host-routes.md) Host routes that the resolver lost
+- [525](525-next-hops-that-cannot-work.md) Next hops that cannot work
+- [532](532-groups-of-stopped-relay.md) The groups of a stopped relay
+- [534](534-lost-paths-to-sources.md) Six ways to lose the path to the sources
+- [535](535-probe-through-certified-route.md) A probe that followed a certified route
+- [631](631-trial-pin-keeps-a-withdrawn-route.md) A trial pin kept a withdrawn route
+- [632](632-lost-subnet-hides-a-connected-one.md) A lost subnet hid a connected one
+- [633](633-unresolved-name-keeps-obsolete-pins.md) An unresolved name kept obsolete pins
+- [883](883-a-pin-narrows-a-multipath-route.md) A pin narrowed a multipath route (CN1)
+- [884](884-a-route-covers-a-tunnel-endpoint.md) A route covered a tunnel's endpoint (CN2)
+- [886](886-preference-of-ipv6-routers.md) The preference of IPv6 routers (CN4)
+- [888](888-ipv6-routes-that-vanish-silently.md) IPv6 routes that vanished silently (CN6)
+- [891](891-a-route-covers-an-ipv6-gateway.md) A route covered the host's IPv6 gateway (CN9)
+- [904](904-a-former-source-keeps-its-pin.md) A former IPv6 source kept its pin
 - [950](950-a-tunnel-below-a-bridge-or-in-a-route.md) A route covered the endpoint of a bridge's port or of an encapsulating route
+- [953](953-a-link-restart-outruns-the-pin.md) A link restart outruns the pin of an IPv6 gateway (open)
+- [955](955-an-ipv6-gateway-has-left-its-link.md) A recursive next hop kept an IPv6 gateway that had left its link
+- [957](957-a-route-covers-a-standby-gateway.md) A route covers the gateway of a standby route (open)
+- [959](959-an-unrelated-bridge-port-overrides-a-route.md) An unrelated port of a bridge overrode a certified route
+
+### The BGP gateway
+
+- [509](509-a-gateway-undoes-a-drain.md) A gateway's delayed change undid a drain (K9)
+- [510](510-claims-that-outlive-their-routes.md) Claims that outlived their routes (K10)
+- [531](531-routes-that-a-gateway-forgets.md) Routes that a gateway forgot (K31)
+- [579](579-gateway-cut-off-by-its-export.md) Six ways for an export to cut its gateway off
+- [582](582-cluster-file-not-stored-again.md) K82: A gateway never stored a cluster file after a full disk
+- [585](585-gateway-and-unwritable-height-file.md) A gateway that ended at one failed write
+- [630](630-gateway-keeps-a-removed-route.md) A gateway kept a removed route of the router
+- [666](666-a-recovery-restores-a-forgotten-route.md) A recovery restored a route that the gateway had forgotten
+- [667](667-a-resumed-claim-takes-a-manual-route.md) A resumed claim took a manual route
+- [668](668-a-manual-route-during-a-router-outage.md) A gateway withdrew a manual route from a router's outage
+- [669](669-a-full-disk-blocks-a-gateways-start.md) A full disk blocked a gateway's first start
+- [675](675-a-route-that-returns-under-an-override.md) A route that returned under an override
+- [880](880-routes-that-a-full-disk-did-not-record.md) Routes that a full disk did not record (S20)
+- [881](881-a-drain-and-a-stopped-gateway.md) A drain and a stopped gateway (S21)
+- [885](885-a-recursive-next-hop-to-the-nodes.md) An export covers a recursive next hop (CN3): open
+- [887](887-a-discard-route-hides-a-backup.md) An exported discard route hid the router's backup (CN5)
+- [889](889-an-earlier-export-as-own-route.md) A restarted gateway took its export for the router's route (CN7)
+- [890](890-next-hops-of-a-nexthop-object.md) A gateway missed the next hops of a nexthop object (CN8)
+- [892](892-a-next-hop-that-is-the-router.md) A next hop that is the router itself (CN10)
+- [893](893-a-forgotten-next-hop.md) A gateway forgot a next hop during a carrier loss (CN11)
+- [905](905-a-discard-route-captured-an-absent-next-hop.md) A discard route captured the absent next hop to the nodes
 - [951](951-an-unresolved-export-hides-a-route.md) An export with an unresolved next hop hid the default route
 - [952](952-a-failed-import-suppresses-an-export.md) A failed import suppressed the export of another gateway's route
-- [953](953-a-link-restart-outruns-the-pin.md) A link restart outruns the pin of an IPv6 gateway (open)
 - [954](954-fragments-keep-an-old-next-hop.md) The fragments of a split route kept its old next hop
-- [955](955-an-ipv6-gateway-has-left-its-link.md) A recursive next hop kept an IPv6 gateway that had left its link
 - [956](956-a-new-node-withholds-the-only-path.md) A new node's address made a gateway withhold its only path
-- [957](957-a-route-covers-a-standby-gateway.md) A route covers the gateway of a standby route (open)
 - [958](958-a-working-export-counts-as-unresolved.md) A working export counted as unresolved
-- [959](959-an-unrelated-bridge-port-overrides-a-route.md) An unrelated port of a bridge overrode a certified route
-- [960](960-a-node-of-an-earlier-epoch.md) A node of an earlier epoch counted as a liar (H3)
-- [961](961-the-matrix-at-peak.md) The matrix at Peak
 - [970](970-a-new-node-under-a-more-specific-export.md) A new node under a more specific export made a gateway withhold its only path
 - [971](971-an-export-displaces-the-kernel-default-route.md) An exported default route displaces the router's own
 - [972](972-regressions-of-withheld-exports.md) Three regressions of the gateway's protection (open)
+
+### Tests and the manual
+
+- [553](553-wrong-statements-in-the-manual.md) Wrong statements in the manual (K53)
+- [644](644-tests-without-their-fixes.md) Tests that had never failed
+- [700](700-a-retry-limit-on-the-wall-clock.md) A retry limit that was tested on the wall clock (F41)
+- [740](740-a-test-that-raced-a-proposal.md) A test that raced a proposal
+- [741](741-weak-tests.md) Weak tests
+- [743](743-an-admission-checked-too-early.md) An admission that the oracle checked too early
+- [902](902-peak-latency-without-a-fault.md) Did the fixes slow the peak load? (not shown)
+- [906](906-connection-errors-at-the-proxy.md) Connection errors at the proxy (F25), and runs at `90eeb3d`
+- [940](940-a-fixed-start-delay-in-a-test.md) A fixed start delay in the distributed replay's test
+- [943](943-a-revert-test-that-could-excuse-every-batch.md) A revert test that could excuse every batch
+- [961](961-the-matrix-at-peak.md) The matrix at Peak

@@ -8,8 +8,8 @@ use curlew_storage::files;
 use curlew_table::{Prefix, Table};
 use curlew_types::genesis::{DEFAULT_MAX_ENTRY_COUNT, DEFAULT_MAX_UPDATES_PER_SECOND};
 use curlew_types::{
-    CLUSTER_FORMAT_VERSION, Cluster, ClusterFile, Hash, NodeInfo, NodePublicKeys, OperatorInfo,
-    PrefixLengths, deal_beacon, parse_toml,
+    Cluster, ClusterFile, DEFAULT_CLUSTER_FORMAT_VERSION, Hash, NodeInfo, NodePublicKeys,
+    OperatorInfo, PrefixLengths, deal_beacon, parse_toml,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -124,7 +124,7 @@ fn build_first_epoch(
     let (beacon, shares) = deal_beacon(specification.nodes.len(), rng)?;
     let majority = specification.administrators.len() as u32 / 2 + 1;
     let mut file = ClusterFile {
-        format_version: CLUSTER_FORMAT_VERSION,
+        format_version: DEFAULT_CLUSTER_FORMAT_VERSION,
         cluster_id: Hash(rand::random()),
         epoch: 1,
         previous_hash: None,
@@ -141,6 +141,9 @@ fn build_first_epoch(
         beacon,
         nodes: Vec::new(),
         operators: Vec::new(),
+        starting_lease_clock_ms: 0,
+        max_origin_id: 0,
+        origins: Vec::new(),
         encrypted_beacon_shares: Vec::new(),
         signatures: Vec::new(),
     };
@@ -207,6 +210,7 @@ fn build_first_epoch(
             ipv4_prefix_lengths: operator.ipv4_prefix_lengths,
             ipv6_prefix_lengths: operator.ipv6_prefix_lengths,
             next_hop_scopes: operator.next_hop_scopes,
+            may_drain_next_hops: false,
         });
     }
     Ok(file)

@@ -20,8 +20,8 @@ pub mod dispatch {
 
 pub use client::failure::sanitize_message;
 pub use client::{
-    Client, Commit, MAX_SUBMISSION_COUNT, Read, RouteChange, SUBMIT_TIMEOUT, SubmitCounts,
-    ViewWatch, get_unix_time_us,
+    Client, Commit, MAX_SUBMISSION_COUNT, ProvenCandidates, Read, RouteChange, SUBMIT_TIMEOUT,
+    SubmitCounts, ViewWatch, get_unix_time_us,
 };
 pub use config::ClientConfig;
 pub use connection::Connector;

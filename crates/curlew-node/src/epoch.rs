@@ -336,6 +336,7 @@ impl Host {
             metrics: self.metrics.clone(),
         })?;
         let jobs = JobThreads::start(&inbox, &chunk_file.into())?;
+        self.publisher.set_cluster(Arc::clone(&cluster));
         let shared = Arc::new(Shared {
             cluster,
             node,

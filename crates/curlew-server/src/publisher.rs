@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwapOption;
-use curlew_types::{Adoption, Change, Height, View};
+use curlew_types::{Adoption, Change, Cluster, Height, View};
 use tokio::sync::mpsc;
 
 use crate::ServerMetrics;
@@ -22,6 +22,7 @@ pub struct ViewPublisher(Arc<State>);
 #[derive(Default)]
 struct State {
     view: ArcSwapOption<View>,
+    cluster: ArcSwapOption<Cluster>,
     published_at: ArcSwapOption<Instant>,
     signed_height: ArcSwapOption<Height>,
     server_queue: ArcSwapOption<mpsc::Sender<Adoption>>,
@@ -54,6 +55,16 @@ impl ViewPublisher {
         if self.0.is_every_view_requested.load(Ordering::Relaxed) {
             self.request_view();
         }
+    }
+
+    /// Selection among origins needs `cluster`. Call this before publishing a view of its epoch.
+    pub fn set_cluster(&self, cluster: Arc<Cluster>) {
+        self.0.cluster.store(Some(cluster));
+    }
+
+    /// The epoch of the current view, or a later one that was built from it.
+    pub fn get_cluster(&self) -> Option<Arc<Cluster>> {
+        self.0.cluster.load_full()
     }
 
     /// Serves nothing until the next [`Self::publish`], whose view must be above all earlier ones.

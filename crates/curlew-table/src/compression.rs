@@ -4,8 +4,11 @@ use std::io::{self, BufRead, Read, Write};
 
 use foldhash::HashMap;
 
-use crate::encoding::{MAX_RECORD_BYTES, Reader, check_limit, write_integer};
-use crate::key::{BOOT_KIND, KEY_SIZES, Key, count_common_bytes};
+use crate::encoding::{MAX_RECORD_BYTES, Reader, check_encoding, check_limit, write_integer};
+use crate::key::{
+    IPV4_CANDIDATE_KIND, IPV6_CANDIDATE_KIND, KEY_SIZES, Key, MAX_KIND, count_common_bytes,
+    is_entry_kind,
+};
 use crate::{Delta, Error, Result};
 
 const FORMAT_VERSION: u8 = 1;
@@ -14,8 +17,11 @@ const COMPRESSION_LEVEL: i32 = 1;
 const MAX_WINDOW_LOG: u32 = 20;
 /// Bounds the column bytes of one record: its fields with their sizes and dictionary indexes.
 const MAX_COLUMN_BYTES_PER_RECORD: usize = MAX_RECORD_BYTES + 32;
-/// Bounds what [`build_columns`] adds to a record: two dictionary indexes and two field sizes.
-pub(crate) const MAX_COLUMN_OVERHEAD_BYTES: usize = 12;
+/// Bounds what [`build_columns`] adds to a record: two dictionary indexes, two field sizes and a kind.
+pub(crate) const MAX_COLUMN_OVERHEAD_BYTES: usize = 13;
+/// A key header has two bits for the kind. This value stands for itself and all greater ones, and
+/// the kind then precedes the key's trailer.
+const ESCAPE_KIND: u8 = 3;
 /// A column of at least this size ends its zstd block, so the next one gets its own entropy code.
 const MIN_BLOCK_BYTES: usize = 64;
 pub(crate) const COLUMN_COUNT: usize = 9;
@@ -108,14 +114,22 @@ impl Dictionary for DictionaryReader<'_, '_> {
     }
 }
 
-/// Returns how many leading bytes of a key of `kind` with `last_byte` are stored in the key column.
-/// The last byte of a route's key is its prefix length, which implies the trailing zeros.
-fn get_significant_size(kind: u8, last_byte: u8) -> usize {
-    let max_size = KEY_SIZES[usize::from(kind)] - 1;
-    if kind == BOOT_KIND {
-        max_size
+/// Returns the offset of a key's *trailer*: a candidate's prefix length and origin, or else the last byte.
+#[inline(always)]
+fn get_trailer_offset(kind: u8) -> usize {
+    let is_candidate = matches!(kind, IPV4_CANDIDATE_KIND | IPV6_CANDIDATE_KIND);
+    KEY_SIZES[usize::from(kind)] - if is_candidate { 3 } else { 1 }
+}
+
+/// Returns how many leading bytes of a key of `kind` are stored in the key column. The trailer of an
+/// entry's key starts with its prefix length, which implies the trailing zeros.
+#[inline(always)]
+fn get_significant_size(kind: u8, first_trailer_byte: u8) -> usize {
+    let max_size = get_trailer_offset(kind);
+    if is_entry_kind(kind) {
+        max_size.min(1 + usize::from(first_trailer_byte).div_ceil(8))
     } else {
-        max_size.min(1 + usize::from(last_byte).div_ceil(8))
+        max_size
     }
 }
 
@@ -128,7 +142,7 @@ fn push_bytes(column: &mut Vec<u8>, bytes: &[u8]) {
 fn build_columns(delta: &Delta) -> [Vec<u8>; COLUMN_COUNT] {
     let [
         mut key_headers,
-        mut last_key_bytes,
+        mut key_trailers,
         mut keys,
         mut suffix_sizes,
         mut suffixes,
@@ -142,11 +156,15 @@ fn build_columns(delta: &Delta) -> [Vec<u8>; COLUMN_COUNT] {
             padded_key = Key::from_bytes(previous_key);
             previous_key = &padded_key.0;
         }
-        let last_byte = key[key.len() - 1];
-        let significant = &key[1..get_significant_size(record.get_kind(), last_byte)];
+        let kind = record.get_kind();
+        let trailer = &key[get_trailer_offset(kind)..];
+        let significant = &key[1..get_significant_size(kind, trailer[0])];
         let common_size = count_common_bytes(significant, &previous_key[1..]);
-        key_headers.push(record.get_kind() << 6 | common_size as u8);
-        last_key_bytes.push(last_byte);
+        key_headers.push(kind.min(ESCAPE_KIND) << 6 | common_size as u8);
+        if kind >= ESCAPE_KIND {
+            key_trailers.push(kind);
+        }
+        push_bytes(&mut key_trailers, trailer);
         if let Some((first, rest)) = significant[common_size..].split_first() {
             keys.push(first.wrapping_sub(previous_key[1 + common_size]));
             push_bytes(&mut keys, rest);
@@ -161,7 +179,7 @@ fn build_columns(delta: &Delta) -> [Vec<u8>; COLUMN_COUNT] {
     }
     [
         key_headers,
-        last_key_bytes,
+        key_trailers,
         keys,
         integers.index_column,
         integers.field_column,
@@ -183,7 +201,7 @@ impl<C: Column, D: Dictionary> RecordDecoder<C, D> {
     pub fn new(columns: [C; COLUMN_COUNT], open_dictionary: impl Fn(C, C) -> D) -> Self {
         let [
             key_headers,
-            last_key_bytes,
+            key_trailers,
             keys,
             integer_indexes,
             integer_fields,
@@ -193,7 +211,7 @@ impl<C: Column, D: Dictionary> RecordDecoder<C, D> {
             suffixes,
         ] = columns;
         Self {
-            columns: [key_headers, last_key_bytes, keys, suffix_sizes, suffixes],
+            columns: [key_headers, key_trailers, keys, suffix_sizes, suffixes],
             dictionaries: [
                 open_dictionary(integer_indexes, integer_fields),
                 open_dictionary(next_hop_indexes, next_hop_fields),
@@ -209,26 +227,36 @@ impl<C: Column, D: Dictionary> RecordDecoder<C, D> {
         record_count: usize,
         max_bytes: usize,
     ) -> Result<Vec<u8>> {
-        let [key_headers, last_key_bytes, keys, suffix_sizes, suffixes] = &mut self.columns;
+        let [key_headers, key_trailers, keys, suffix_sizes, suffixes] = &mut self.columns;
         let [integers, next_hops] = &mut self.dictionaries;
         for _ in 0..record_count {
-            let (key_header, last_byte) = (key_headers.read_byte()?, last_key_bytes.read_byte()?);
-            let kind = check_limit("key kind", (key_header >> 6).into(), BOOT_KIND.into())?;
-            let significant_size = get_significant_size(kind as u8, last_byte);
+            let key_header = key_headers.read_byte()?;
+            let mut kind = key_header >> 6;
+            if kind == ESCAPE_KIND {
+                kind = key_trailers.read_byte()?;
+                let is_valid = (ESCAPE_KIND..=MAX_KIND).contains(&kind);
+                check_encoding(is_valid, "escaped key kind", kind.into(), "3 to 8")?;
+            }
+            let trailer_range = get_trailer_offset(kind)..KEY_SIZES[usize::from(kind)];
+            let trailer = key_trailers.read_bytes(trailer_range.len())?;
+            let significant_size = get_significant_size(kind, trailer[0]);
             let common_size = check_limit(
                 "common key size",
                 (key_header & 63).into(),
                 significant_size - 1,
             )?;
             let mut key = self.previous_key;
-            key.0[0] = kind as u8;
+            key.0[0] = kind;
             if let Some((first, rest)) = key.0[1 + common_size..significant_size].split_first_mut()
             {
                 *first = first.wrapping_add(keys.read_byte()?);
                 rest.copy_from_slice(keys.read_bytes(rest.len())?);
             }
             key.0[significant_size..].fill(0);
-            key.0[KEY_SIZES[kind] - 1] = last_byte;
+            match *trailer {
+                [last_byte] => key.0[trailer_range.start] = last_byte,
+                _ => key.0[trailer_range].copy_from_slice(trailer),
+            }
             self.previous_key = key;
 
             let suffix = suffixes.read_bytes(suffix_sizes.read_byte()?.into())?;

@@ -5,12 +5,19 @@
 use std::cmp::Ordering;
 use std::net::{IpAddr, Ipv4Addr};
 
-use crate::key::{BOOT_KIND, IPV4_KIND, IPV6_KIND, KEY_SIZES, Key, KeyRange};
+use crate::key::{
+    BOOT_KIND, IPV4_CANDIDATE_KIND, IPV4_KIND, IPV6_CANDIDATE_KIND, IPV6_KIND, KEY_SIZES, Key,
+    KeyRange, LEASE_KIND, MAX_KIND, NEXT_HOP_DRAIN_KIND, ORIGIN_DRAIN_KIND, TICK_KIND,
+    is_entry_kind,
+};
 use crate::route::EXTENDED_FLAG;
-use crate::{BootRecord, Entry, Error, Height, MAX_NEXT_HOP_COUNT, Prefix, Record, Result, Route};
+use crate::{
+    BootRecord, CanonicalAddress, DEFAULT_ORIGIN_ID, Drain, DrainState, DrainTarget, Entry, Error,
+    Height, Lease, MAX_NEXT_HOP_COUNT, OriginId, Prefix, Record, Result, Route, Tick,
+};
 
-/// The size of a record with an IPv6 key, the largest integers and 8 weighted IPv6 next hops.
-pub(crate) const MAX_RECORD_BYTES: usize = 1 + 18 + 9 + 9 + 5 + 3 + 128 + 8 + 5;
+/// The size of an IPv6 candidate with the largest integers and 8 weighted IPv6 next hops.
+pub(crate) const MAX_RECORD_BYTES: usize = 1 + 20 + 9 + 9 + 5 + 3 + 128 + 8 + 5;
 /// The size of a tombstone with one-byte integers.
 const MIN_VALUE_BYTES: usize = 4;
 /// The largest integer that is encoded as one byte.
@@ -38,26 +45,47 @@ pub(crate) fn get_integer_size(first_byte: u8) -> usize {
 pub(crate) fn write_record(output: &mut Vec<u8>, record: &Record) {
     let start = output.len();
     output.push(0);
+    output.extend_from_slice(Key::from_record_key(&record.get_key()).get_bytes());
     match record {
-        Record::Route(prefix, entry) => {
-            output.extend_from_slice(Key::from_prefix(prefix).get_bytes());
-            for value in [entry.epoch, entry.version, entry.operator_id.into()] {
-                write_integer(output, value);
-            }
+        Record::Route(_, entry) | Record::Candidate(_, _, entry) => {
+            write_integers(
+                output,
+                [entry.epoch, entry.version, entry.operator_id.into()],
+            );
             match &entry.route {
                 Some(route) => write_route(output, route),
                 None => output.push(TOMBSTONE_FAMILY_BITS),
             }
         }
-        Record::Boot(node_key, boot_record) => {
-            output.extend_from_slice(Key::from_node_key(node_key).get_bytes());
-            for value in <[u64; 3]>::from(boot_record.height) {
-                write_integer(output, value);
-            }
+        Record::Boot(_, boot_record) => {
+            write_integers(output, <[u64; 3]>::from(boot_record.height));
             output.extend_from_slice(&boot_record.nonce);
+        }
+        Record::Lease(_, lease) => write_integers(
+            output,
+            [lease.epoch, lease.clock_ms, lease.operator_id.into()],
+        ),
+        Record::Tick(_, tick) => write_integers(output, [tick.epoch, tick.clock_ms]),
+        Record::Drain(_, drain) => {
+            write_integers(
+                output,
+                [drain.epoch, drain.version, drain.operator_id.into()],
+            );
+            match drain.state {
+                DrainState::Undrained => output.push(0),
+                DrainState::Drained => output.push(1),
+                DrainState::Replaced(address) => output.extend([2].iter().chain(&address.0)),
+            }
         }
     }
     output[start] = (output.len() - start) as u8;
+}
+
+#[inline(always)]
+fn write_integers<const COUNT: usize>(output: &mut Vec<u8>, values: [u64; COUNT]) {
+    for value in values {
+        write_integer(output, value);
+    }
 }
 
 fn write_route(output: &mut Vec<u8>, route: &Route) {
@@ -199,46 +227,107 @@ impl<'a> Reader<'a> {
         Route::new(&next_hops[..next_hop_count], metric).map(Some)
     }
 
-    /// Skips one record, and checks only that its size has room for its key and a value.
+    #[inline(always)]
+    fn read_operator_id(&mut self) -> Result<u32> {
+        Ok(self.read_limited_integer("operator_id", u32::MAX as usize)? as u32)
+    }
+
+    fn read_id(&mut self) -> Result<u16> {
+        self.read_array().map(u16::from_be_bytes)
+    }
+
+    /// Skips one record, and checks only that its size has room for its key, and for the 8 bytes
+    /// that [`EncodedRecord::get_key_head`] reads.
     pub fn skip_record(&mut self) -> Result<()> {
         let size = usize::from(self.read_byte()?);
         let mut body = Reader(self.read_bytes(size.saturating_sub(1))?);
-        let kind = body.read_limited_integer("key kind", BOOT_KIND.into())?;
-        body.read_bytes(KEY_SIZES[kind] - 1 + MIN_VALUE_BYTES)
-            .map(drop)
+        let kind = body.read_limited_integer("key kind", MAX_KIND.into())?;
+        let value_size = MIN_VALUE_BYTES * usize::from(kind < LEASE_KIND.into());
+        body.read_bytes(KEY_SIZES[kind] - 1 + value_size).map(drop)
     }
 
     /// Reads one record, and refuses every encoding but the canonical one.
     pub fn read_record(&mut self) -> Result<Record> {
         let size = usize::from(self.read_byte()?);
         let mut body = Reader(self.read_bytes(size.saturating_sub(1))?);
-        let kind = body.read_limited_integer("key kind", BOOT_KIND.into())? as u8;
-        let record = if kind == BOOT_KIND {
-            let node_key = body.read_array()?;
-            let height = Height::new(
-                body.read_integer()?,
-                body.read_integer()?,
-                body.read_integer()?,
-            );
-            Record::Boot(
-                node_key,
-                BootRecord {
-                    height,
-                    nonce: body.read_array()?,
-                },
-            )
+        let kind = body.read_limited_integer("key kind", MAX_KIND.into())? as u8;
+        let record = if is_entry_kind(kind) {
+            body.read_entry_record(kind)?
         } else {
-            let prefix = Prefix::new(body.read_address(kind == IPV6_KIND)?, body.read_byte()?)?;
-            let entry = Entry {
-                epoch: body.read_integer()?,
-                version: body.read_integer()?,
-                operator_id: body.read_limited_integer("operator_id", u32::MAX as usize)? as u32,
-                route: body.read_route()?,
-            };
-            Record::Route(prefix, entry)
+            body.read_other_record(kind)?
         };
         body.check_end()?;
         Ok(record)
+    }
+
+    #[inline(always)]
+    fn read_entry_record(&mut self, kind: u8) -> Result<Record> {
+        let is_ipv6 = matches!(kind, IPV6_KIND | IPV6_CANDIDATE_KIND);
+        let prefix = Prefix::new(self.read_address(is_ipv6)?, self.read_byte()?)?;
+        let mut origin_id = DEFAULT_ORIGIN_ID;
+        if kind >= IPV4_CANDIDATE_KIND {
+            origin_id = self.read_id()?;
+            check_encoding(origin_id != 0, "candidate origin_id", 0, "1 to 65535")?;
+        }
+        let entry = Entry {
+            epoch: self.read_integer()?,
+            version: self.read_integer()?,
+            operator_id: self.read_operator_id()?,
+            route: self.read_route()?,
+        };
+        Ok(Record::from_entry(prefix, origin_id, entry))
+    }
+
+    #[cold]
+    fn read_other_record(&mut self, kind: u8) -> Result<Record> {
+        Ok(match kind {
+            BOOT_KIND => Record::Boot(
+                self.read_array()?,
+                BootRecord {
+                    height: Height::new(
+                        self.read_integer()?,
+                        self.read_integer()?,
+                        self.read_integer()?,
+                    ),
+                    nonce: self.read_array()?,
+                },
+            ),
+            LEASE_KIND => Record::Lease(
+                self.read_id()?,
+                Lease {
+                    epoch: self.read_integer()?,
+                    clock_ms: self.read_integer()?,
+                    operator_id: self.read_operator_id()?,
+                },
+            ),
+            TICK_KIND => Record::Tick(
+                self.read_id()?,
+                Tick {
+                    epoch: self.read_integer()?,
+                    clock_ms: self.read_integer()?,
+                },
+            ),
+            ORIGIN_DRAIN_KIND => {
+                Record::Drain(DrainTarget::Origin(self.read_id()?), self.read_drain()?)
+            }
+            _ => Record::Drain(
+                DrainTarget::NextHop(CanonicalAddress(self.read_array()?)),
+                self.read_drain()?,
+            ),
+        })
+    }
+
+    fn read_drain(&mut self) -> Result<Drain> {
+        Ok(Drain {
+            epoch: self.read_integer()?,
+            version: self.read_integer()?,
+            operator_id: self.read_operator_id()?,
+            state: match self.read_limited_integer("drain state", 2)? {
+                0 => DrainState::Undrained,
+                1 => DrainState::Drained,
+                _ => DrainState::Replaced(CanonicalAddress(self.read_array()?)),
+            },
+        })
     }
 }
 
@@ -281,19 +370,32 @@ impl<'a> EncodedRecord<'a> {
         &self.0[1..][..KEY_SIZES[usize::from(self.get_kind())]]
     }
 
-    /// Returns `None` for a boot record.
+    /// Returns `None` unless this is an entry.
     #[inline(always)]
     pub fn get_prefix(self) -> Option<Prefix> {
-        let (&length, address) = self.get_key()[1..].split_last()?;
-        let bits = match self.get_kind() {
-            IPV4_KIND => u128::from(u32::from_be_bytes(address.try_into().ok()?)) << 96,
-            _ => u128::from_be_bytes(address.try_into().ok()?),
-        };
-        Some(Prefix::from_bits(
-            self.get_kind() == IPV6_KIND,
-            bits,
-            length,
-        ))
+        let bytes = &self.0[2..];
+        Some(match self.get_kind() {
+            IPV4_KIND | IPV4_CANDIDATE_KIND => {
+                let bits = u128::from(u32::from_be_bytes(*bytes.first_chunk()?)) << 96;
+                Prefix::from_bits(false, bits, *bytes.get(4)?)
+            }
+            IPV6_KIND | IPV6_CANDIDATE_KIND => {
+                let bits = u128::from_be_bytes(*bytes.first_chunk()?);
+                Prefix::from_bits(true, bits, *bytes.get(16)?)
+            }
+            _ => return None,
+        })
+    }
+
+    /// Returns the origin of an entry.
+    #[inline(always)]
+    pub fn get_origin_id(self) -> OriginId {
+        match self.get_key() {
+            &[IPV4_CANDIDATE_KIND | IPV6_CANDIDATE_KIND, .., high, low] => {
+                OriginId::from_be_bytes([high, low])
+            }
+            _ => DEFAULT_ORIGIN_ID,
+        }
     }
 
     pub fn to_key(self) -> Key {
@@ -301,17 +403,27 @@ impl<'a> EncodedRecord<'a> {
     }
 
     /// Returns the first 8 bytes of the padded key, which decide most comparisons.
+    #[inline(always)]
     pub fn get_key_head(self) -> u64 {
+        if self.get_kind() >= LEASE_KIND {
+            return self.get_control_key_head();
+        }
         let head = u64::from_be_bytes(
             *self.0[1..]
                 .first_chunk()
-                .expect("a record has at least 11 bytes"),
+                .expect("the record has at least 11 bytes"),
         );
         if self.get_kind() == IPV4_KIND {
             head & !0xffff
         } else {
             head
         }
+    }
+
+    /// A control record can have fewer than 8 bytes.
+    #[cold]
+    fn get_control_key_head(self) -> u64 {
+        self.to_key().get_head()
     }
 
     #[inline(always)]
@@ -341,8 +453,12 @@ impl<'a> EncodedRecord<'a> {
     }
 
     /// Splits the value into its three leading integers, its next hops with their weights, and its metric or nonce.
+    /// The whole value of a control record is the first part.
     #[inline(always)]
     pub fn split_value(self) -> [&'a [u8]; 3] {
+        if self.get_kind() >= LEASE_KIND {
+            return [self.get_value(), &[], &[]];
+        }
         let (integers, rest) = self.split_integers();
         if self.get_kind() == BOOT_KIND {
             return [integers, &[], rest];
@@ -359,13 +475,16 @@ impl<'a> EncodedRecord<'a> {
     }
 
     pub fn is_live_route(self) -> bool {
-        self.get_kind() != BOOT_KIND && self.split_integers().1[0] != TOMBSTONE_FAMILY_BITS
+        is_entry_kind(self.get_kind()) && self.split_integers().1[0] != TOMBSTONE_FAMILY_BITS
     }
 
     pub fn is_expired_tombstone(self, minimum_epoch: u64) -> bool {
-        let [integers, next_hops, _] = self.split_value();
-        next_hops == [TOMBSTONE_FAMILY_BITS]
-            && Reader(integers)
+        let is_tombstone = match self.get_kind() {
+            ORIGIN_DRAIN_KIND | NEXT_HOP_DRAIN_KIND => self.split_integers().1 == [0],
+            kind => is_entry_kind(kind) && !self.is_live_route(),
+        };
+        is_tombstone
+            && Reader(self.get_value())
                 .read_integer()
                 .is_ok_and(|epoch| epoch < minimum_epoch)
     }
@@ -374,12 +493,10 @@ impl<'a> EncodedRecord<'a> {
         Reader(self.0).read_record().expect("the record is valid")
     }
 
-    /// Returns `None` for a boot record.
+    /// Returns `None` unless this is an entry of any origin.
     pub fn decode_entry(self) -> Option<(Prefix, Entry)> {
-        match self.decode() {
-            Record::Route(prefix, entry) => Some((prefix, entry)),
-            Record::Boot(..) => None,
-        }
+        let (prefix, _, entry) = self.decode().into_entry()?;
+        Some((prefix, entry))
     }
 }
 

@@ -6,16 +6,31 @@ use std::{cmp::Ordering, fmt, io, net::IpAddr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Error, NodeKey, Prefix, Record};
+use crate::{DEFAULT_ORIGIN_ID, DrainTarget, Error, OriginId, Prefix, Record, RecordKey};
 
 pub(crate) const IPV4_KIND: u8 = 0;
 pub(crate) const IPV6_KIND: u8 = 1;
 pub(crate) const BOOT_KIND: u8 = 2;
+pub(crate) const IPV4_CANDIDATE_KIND: u8 = 3;
+pub(crate) const IPV6_CANDIDATE_KIND: u8 = 4;
+/// This kind and all later ones are the *control records*.
+pub(crate) const LEASE_KIND: u8 = 5;
+pub(crate) const TICK_KIND: u8 = 6;
+pub(crate) const ORIGIN_DRAIN_KIND: u8 = 7;
+pub(crate) const NEXT_HOP_DRAIN_KIND: u8 = 8;
+pub(crate) const MAX_KIND: u8 = NEXT_HOP_DRAIN_KIND;
 /// The size of a key, indexed by its first byte.
-pub(crate) const KEY_SIZES: [usize; 3] = [6, 18, MAX_KEY_BYTES];
+pub(crate) const KEY_SIZES: [usize; MAX_KIND as usize + 1] =
+    [6, 18, MAX_KEY_BYTES, 8, 20, 3, 3, 3, 17];
 pub(crate) const MAX_KEY_BYTES: usize = 33;
 pub(crate) const DIGIT_BITS: usize = 2;
 pub(crate) const FAN_OUT: usize = 1 << DIGIT_BITS;
+
+/// Whether the records of `kind` are routes and tombstones.
+#[inline(always)]
+pub(crate) fn is_entry_kind(kind: u8) -> bool {
+    kind < LEASE_KIND && kind != BOOT_KIND
+}
 
 /// A position in the key space: a key or its leading digits, padded with zeros.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -49,10 +64,43 @@ impl Key {
         key
     }
 
-    pub fn from_node_key(node_key: &NodeKey) -> Self {
-        let mut key = Self([BOOT_KIND; MAX_KEY_BYTES]);
-        key.0[1..].copy_from_slice(node_key);
+    /// Returns a key among the candidates, also for [`DEFAULT_ORIGIN_ID`], which precedes those of `prefix`.
+    pub fn from_candidate(prefix: &Prefix, origin_id: OriginId) -> Self {
+        let mut key = Self::from_prefix(prefix);
+        let size = key.get_bytes().len();
+        key.0[size..][..2].copy_from_slice(&origin_id.to_be_bytes());
+        key.0[0] += IPV4_CANDIDATE_KIND;
         key
+    }
+
+    fn from_parts(kind: u8, bytes: &[u8]) -> Self {
+        let mut key = Self::MIN;
+        key.0[0] = kind;
+        key.0[1..][..bytes.len()].copy_from_slice(bytes);
+        key
+    }
+
+    #[inline]
+    pub fn from_record_key(key: &RecordKey) -> Self {
+        match key {
+            RecordKey::Entry(prefix, DEFAULT_ORIGIN_ID) => Self::from_prefix(prefix),
+            RecordKey::Entry(prefix, origin_id) => Self::from_candidate(prefix, *origin_id),
+            RecordKey::Boot(node_key) => Self::from_parts(BOOT_KIND, node_key),
+            RecordKey::Lease(id) => Self::from_parts(LEASE_KIND, &id.to_be_bytes()),
+            RecordKey::Tick(node) => Self::from_parts(TICK_KIND, &node.to_be_bytes()),
+            RecordKey::Drain(DrainTarget::Origin(id)) => {
+                Self::from_parts(ORIGIN_DRAIN_KIND, &id.to_be_bytes())
+            }
+            RecordKey::Drain(DrainTarget::NextHop(address)) => {
+                Self::from_parts(NEXT_HOP_DRAIN_KIND, &address.0)
+            }
+        }
+    }
+
+    /// Returns a position between this key and the next one. It must not be that of a boot record.
+    fn to_upper_bound(mut self) -> Self {
+        self.0[MAX_KEY_BYTES - 1] = 1;
+        self
     }
 
     /// Returns the bytes of a record's key without the padding.
@@ -129,7 +177,7 @@ pub(crate) fn count_common_digits(left: &[u8], right: &[u8]) -> usize {
     (byte_count * 8 + bit_count) / DIGIT_BITS
 }
 
-/// A non-empty, half-open range of the key space: IPv4 prefixes, IPv6 prefixes, boot records.
+/// A non-empty, half-open range of the key space.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize)]
 pub struct KeyRange {
     pub(crate) start: Key,
@@ -146,15 +194,45 @@ impl KeyRange {
         (start < end).then_some(Self { start, end })
     }
 
+    /// Returns the keys whose first byte is from `first_kind` to `last_kind`.
+    pub(crate) fn from_kinds(first_kind: u8, last_kind: u8) -> Self {
+        Self {
+            start: Key::from_bytes(&[first_kind]),
+            end: Key::from_bytes(&[last_kind]).pad_digits(8 / DIGIT_BITS, u8::MAX),
+        }
+    }
+
+    /// `key` must not be that of a boot record.
+    pub(crate) fn from_key(key: &RecordKey) -> Self {
+        let start = Key::from_record_key(key);
+        Self {
+            start,
+            end: start.to_upper_bound(),
+        }
+    }
+
+    /// Returns the keys of the origin `default` from `first` to `last`.
+    pub(crate) fn from_prefixes(first: &Prefix, last: &Prefix) -> Self {
+        Self {
+            start: Key::from_prefix(first),
+            end: Key::from_prefix(last).to_upper_bound(),
+        }
+    }
+
+    /// Returns the keys of all other origins from `first` to `last`.
+    pub(crate) fn from_candidates(first: &Prefix, last: &Prefix) -> Self {
+        Self {
+            start: Key::from_candidate(first, OriginId::MIN),
+            end: Key::from_candidate(last, OriginId::MAX).to_upper_bound(),
+        }
+    }
+
     pub(crate) fn contains_key(&self, key: &Key) -> bool {
         (self.start..self.end).contains(key)
     }
 
     pub fn contains_record(&self, record: &Record) -> bool {
-        self.contains_key(&match record {
-            Record::Route(prefix, _) => Key::from_prefix(prefix),
-            Record::Boot(node_key, _) => Key::from_node_key(node_key),
-        })
+        self.contains_key(&Key::from_record_key(&record.get_key()))
     }
 
     /// Returns whether `parts`, in the given order, cover this range with no gap or overlap.

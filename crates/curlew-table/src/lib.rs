@@ -18,6 +18,7 @@ mod key;
 mod lookup;
 mod next_hop;
 mod node;
+mod origins;
 mod pool;
 mod prefetch;
 mod prefix;
@@ -36,9 +37,13 @@ pub use height::Height;
 pub use key::KeyRange;
 pub use lookup::LookupIndex;
 pub use next_hop::{NextHop, check_next_hop};
+pub use origins::{Candidate, OriginTable, SelectionInputs};
 pub use pool::{release_idle_memory, release_unused_memory};
-pub use prefix::Prefix;
+pub use prefix::{Prefix, iter_covering_prefixes};
 pub use proof::{Proof, VerifiedProof};
-pub use record::{BootRecord, Entry, NodeKey, Record, Update};
+pub use record::{
+    BootRecord, CanonicalAddress, DEFAULT_ORIGIN_ID, Drain, DrainState, DrainTarget, Entry, Lease,
+    NodeKey, OriginId, Record, RecordKey, Tick, Update,
+};
 pub use route::{MAX_NEXT_HOP_COUNT, Route};
 pub use table::{MAX_KEY_RANGE_COUNT, Table};

@@ -9,7 +9,7 @@ use crate::Hash;
 use crate::block::Block;
 use crate::encoding::{EncodedRecord, EncodedRecords};
 use crate::key::{
-    BOOT_KIND, DIGIT_BITS, FAN_OUT, Key, KeyRange, MAX_KEY_BYTES, count_common_digits, get_digit,
+    DIGIT_BITS, FAN_OUT, Key, KeyRange, MAX_KEY_BYTES, count_common_digits, get_digit,
 };
 
 pub(crate) const MAX_LEAF_RECORD_COUNT: usize = 16;
@@ -219,21 +219,21 @@ impl Node {
         }
     }
 
-    /// Boot records have the greatest keys, so this follows one path.
-    pub fn count_boot_records(&self) -> usize {
-        let Some(branch) = self.block.get_branch() else {
-            return self
-                .iter_leaf_records()
-                .filter(|record| record.get_kind() == BOOT_KIND)
-                .count();
-        };
-        if branch.path.get_digit_count() * DIGIT_BITS < 8 {
-            branch.children[branch.path.get_next_digit(&[BOOT_KIND])].count_boot_records()
-        } else if branch.path.digits.0[0] == BOOT_KIND {
-            self.get_record_count()
-        } else {
-            0
+    /// Counts the records whose first byte passes `is_counted`. Only the top of the trie mixes those bytes.
+    pub fn count_by_kind(&self, is_counted: fn(u8) -> bool) -> Counts {
+        let mut counts = Counts::default();
+        match self.block.get_branch() {
+            Some(branch) if branch.path.get_digit_count() * DIGIT_BITS < 8 => {
+                for child in &branch.children {
+                    counts += child.count_by_kind(is_counted);
+                }
+            }
+            Some(branch) if is_counted(branch.path.digits.0[0]) => counts = branch.counts,
+            _ => (self.iter_leaf_records())
+                .filter(|record| is_counted(record.get_kind()))
+                .for_each(|record| counts += Counts::from_record(record)),
         }
+        counts
     }
 
     /// Returns the records of a leaf, and none for any other node.
@@ -250,6 +250,17 @@ impl Node {
             node.block.prefetch_contents();
         }
         (node, digit_count)
+    }
+
+    /// Returns a subtree that holds all records of the narrow `range`.
+    pub fn find_enclosing_subtree(&self, range: &KeyRange) -> &Node {
+        let (mut node, digit_count) = (self, count_common_digits(&range.start.0, &range.end.0));
+        while let Some(branch) = node.block.get_branch()
+            && branch.path.get_digit_count() < digit_count
+        {
+            node = &branch.children[branch.path.get_next_digit(&range.start.0)];
+        }
+        node
     }
 
     pub fn find_record(&self, key: &Key) -> Option<EncodedRecord<'_>> {

@@ -1,6 +1,6 @@
 //! IPv4 and IPv6 prefixes.
 
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::{fmt, io, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -16,6 +16,17 @@ pub struct Prefix {
 }
 
 impl Prefix {
+    /// The first prefix in the order of prefixes: `0.0.0.0/0`.
+    pub const MIN: Self = Self {
+        address: IpAddr::V4(Ipv4Addr::UNSPECIFIED),
+        length: 0,
+    };
+    /// The last prefix in the order of prefixes.
+    pub const MAX: Self = Self {
+        address: IpAddr::V6(Ipv6Addr::from_bits(u128::MAX)),
+        length: 128,
+    };
+
     /// Fails if `length` exceeds the width of `address`, or `address` has bits set after `length`.
     #[inline]
     pub fn new(address: IpAddr, length: u8) -> Result<Self> {
@@ -73,6 +84,13 @@ impl Prefix {
         self.length <= other.length && self.contains_address(other.address)
     }
 
+    /// Returns the last prefix that this one contains. It contains all prefixes between the two.
+    pub fn get_last_subprefix(&self) -> Self {
+        let bits = get_address_bits(self.address) | !build_mask(self.length);
+        let max_length = Self::from(self.address).length;
+        Self::from_bits(self.address.is_ipv6(), bits, max_length)
+    }
+
     pub fn contains_address(&self, address: IpAddr) -> bool {
         self.address.is_ipv6() == address.is_ipv6()
             && get_address_bits(address) & build_mask(self.length) == get_address_bits(self.address)
@@ -80,7 +98,7 @@ impl Prefix {
 }
 
 /// Returns every prefix that contains `address`, longest first.
-pub(crate) fn iter_covering_prefixes(address: IpAddr) -> impl Iterator<Item = Prefix> {
+pub fn iter_covering_prefixes(address: IpAddr) -> impl Iterator<Item = Prefix> {
     let bits = get_address_bits(address);
     (0..=Prefix::from(address).length)
         .rev()

@@ -7,11 +7,13 @@ use std::{fmt, net::IpAddr};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::{EncodedRecord, MAX_RECORD_BYTES, Reader, check_encoding, write_integer};
-use crate::key::{DIGIT_BITS, FAN_OUT, Key, MAX_KEY_BYTES};
+use crate::key::{DIGIT_BITS, FAN_OUT, Key, KeyRange, MAX_KEY_BYTES};
 use crate::node::{BRANCH_TAG, MAX_BRANCH_MESSAGE_BYTES, MAX_LEAF_RECORD_COUNT, Node, Path};
 use crate::prefetch::{MAX_PREFETCH_KEY_COUNT, prefetch_paths};
 use crate::prefix::iter_covering_prefixes;
-use crate::{Entry, Error, Hash, Prefix, Record, Result, Table};
+use crate::{
+    DEFAULT_ORIGIN_ID, Entry, Error, Hash, OriginId, Prefix, Record, RecordKey, Result, Table,
+};
 
 const FORMAT_VERSION: u8 = 1;
 const LEAF_TAG: u8 = 1;
@@ -25,18 +27,25 @@ const MAX_DIGIT_COUNT: usize = MAX_KEY_BYTES * 8 / DIGIT_BITS;
 pub struct Proof(Vec<u8>);
 
 impl Table {
-    /// Proves the entry, or the absence, of each of `prefixes`.
-    pub fn prove_prefixes(&self, prefixes: impl IntoIterator<Item = Prefix>) -> Proof {
-        let mut keys: Vec<_> = prefixes
-            .into_iter()
-            .map(|prefix| Key::from_prefix(&prefix))
-            .collect();
+    /// Proves the record, or the absence, of each of `keys`.
+    pub fn prove_records(&self, keys: impl IntoIterator<Item = RecordKey>) -> Proof {
+        let mut keys = Vec::from_iter(keys.into_iter().map(|key| Key::from_record_key(&key)));
         keys.sort_unstable();
         self.prove_keys(&keys)
     }
 
+    /// Proves the entry, or the absence, of each of `prefixes` in the origin `default`.
+    pub fn prove_prefixes(&self, prefixes: impl IntoIterator<Item = Prefix>) -> Proof {
+        let build_key = |prefix| RecordKey::Entry(prefix, DEFAULT_ORIGIN_ID);
+        self.prove_records(prefixes.into_iter().map(build_key))
+    }
+
     /// Proves the longest match of `address`, and that no longer prefix of it has a route.
+    /// With origins or drains the match depends on the reader, so this proves every covering prefix.
     pub fn prove_longest_match(&self, address: IpAddr) -> Proof {
+        if self.has_origin_records() {
+            return self.prove_selection(iter_covering_prefixes(address));
+        }
         let length = self
             .find_longest_match(address)
             .map_or(0, |(prefix, _)| prefix.get_length());
@@ -180,39 +189,67 @@ impl VerifiedProof {
         Ok(Hash::compute(&message[..size]))
     }
 
-    /// Returns `None` if `prefix` is proven absent, and an error if the proof does not cover it.
-    pub fn get_entry(&self, prefix: &Prefix) -> Result<Option<Entry>> {
-        let key = Key::from_prefix(prefix);
-        let preceding_count = self
-            .pruned_subtrees
-            .partition_point(|(path, _)| *path.get_first_key() <= key);
-        if self.pruned_subtrees[..preceding_count]
-            .last()
-            .is_some_and(|(path, _)| path.contains_key(&key.0))
-        {
-            return Err(Error::IncompleteProof {
-                subject: format!("prefix {prefix}"),
-            });
-        }
-        let get_record = |offset: usize| EncodedRecord::from_start(&self.records[offset..]);
-        let index = self.record_offsets.binary_search_by_key(
-            &(key.get_head(), key.get_bytes()),
-            |&offset| {
-                let record = get_record(offset);
-                (record.get_key_head(), record.get_key())
-            },
-        );
-        let Ok(index) = index else {
-            return Ok(None);
-        };
-        match Reader(get_record(self.record_offsets[index]).0).read_record()? {
-            Record::Route(_, entry) => Ok(Some(entry)),
-            Record::Boot(..) => Ok(None),
-        }
+    /// Whether a pruned subtree could hold a key from `first` to `last`.
+    fn is_pruned(&self, first: &Key, last: &Key) -> bool {
+        let preceding_count =
+            (self.pruned_subtrees).partition_point(|(path, _)| path.get_first_key() <= last);
+        (self.pruned_subtrees[..preceding_count].last())
+            .is_some_and(|(path, _)| path.get_first_key() >= first || path.contains_key(&first.0))
     }
 
-    /// Returns `None` if it is proven that no route contains `address`, and an error if the proof
-    /// does not cover a prefix that could change the answer.
+    /// Returns the revealed records from `key` on.
+    fn iter_from(&self, key: &Key) -> impl Iterator<Item = EncodedRecord<'_>> {
+        let get_record = |offset: &usize| EncodedRecord::from_start(&self.records[*offset..]);
+        let start = self.record_offsets.partition_point(|offset| {
+            let record = get_record(offset);
+            (record.get_key_head(), record.get_key()) < (key.get_head(), key.get_bytes())
+        });
+        self.record_offsets[start..].iter().map(get_record)
+    }
+
+    /// Returns `None` if `key` is proven absent, and an error if the proof does not cover it.
+    pub fn get_record(&self, key: &RecordKey) -> Result<Option<Record>> {
+        let position = Key::from_record_key(key);
+        if self.is_pruned(&position, &position) {
+            return Err(Error::IncompleteProof {
+                subject: key.to_string(),
+            });
+        }
+        (self.iter_from(&position).next())
+            .filter(|record| record.get_key() == position.get_bytes())
+            .map(|record| Reader(record.0).read_record())
+            .transpose()
+    }
+
+    /// Returns all records of `range`, or an error that names `subject` if the proof could omit one.
+    pub(crate) fn list_records(
+        &self,
+        range: KeyRange,
+        subject: fmt::Arguments,
+    ) -> Result<Vec<Record>> {
+        if self.is_pruned(&range.start, &range.end) {
+            return Err(Error::IncompleteProof {
+                subject: subject.to_string(),
+            });
+        }
+        (self.iter_from(&range.start))
+            .take_while(|record| record.is_in_range(&range))
+            .map(|record| Reader(record.0).read_record())
+            .collect()
+    }
+
+    /// Like [`Self::get_record`], for the entry of `prefix` in the origin `default`.
+    pub fn get_entry(&self, prefix: &Prefix) -> Result<Option<Entry>> {
+        self.get_origin_entry(prefix, DEFAULT_ORIGIN_ID)
+    }
+
+    pub fn get_origin_entry(&self, prefix: &Prefix, origin_id: OriginId) -> Result<Option<Entry>> {
+        let record = self.get_record(&RecordKey::Entry(*prefix, origin_id))?;
+        Ok(record.and_then(|record| Some(record.into_entry()?.2)))
+    }
+
+    /// Returns `None` if it is proven that no route of the origin `default` contains `address`, and an
+    /// error if the proof does not cover a prefix that could change the answer.
     pub fn find_longest_match(&self, address: IpAddr) -> Result<Option<(Prefix, Entry)>> {
         for prefix in iter_covering_prefixes(address) {
             if let Some(entry) = self

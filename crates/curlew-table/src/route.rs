@@ -109,6 +109,59 @@ impl Route {
         }
     }
 
+    /// Replaces each next hop by the result of `replace`, or removes it. A repeated next hop gets the
+    /// sum of its weights. Returns `None` if no next hop remains.
+    pub fn replace_next_hops(&self, replace: impl Fn(IpAddr) -> Option<IpAddr>) -> Option<Self> {
+        let (mut addresses, mut sums) = (Vec::<IpAddr>::new(), Vec::new());
+        for (&address, weight) in self.next_hops.iter().zip(self.weights.map(u32::from)) {
+            let Some(address) = replace(address) else {
+                continue;
+            };
+            match (addresses.iter())
+                .position(|other| other.to_canonical() == address.to_canonical())
+            {
+                Some(index) => sums[index] += weight,
+                None => {
+                    addresses.push(address);
+                    sums.push(weight);
+                }
+            }
+        }
+        let divisor = sums.iter().max()?.div_ceil(u8::MAX.into()).max(1);
+        let mut weights = [0; MAX_NEXT_HOP_COUNT];
+        for (weight, sum) in weights.iter_mut().zip(sums) {
+            *weight = sum.div_ceil(divisor) as u8;
+        }
+        Some(Self {
+            next_hops: addresses.into(),
+            weights,
+            metric: self.metric,
+        })
+    }
+
+    /// Appends those of `backups` that this route lacks, up to [`MAX_NEXT_HOP_COUNT`] next hops in
+    /// all. A discard route stays unchanged.
+    #[must_use]
+    pub fn with_backups(mut self, backups: impl IntoIterator<Item = IpAddr>) -> Self {
+        if self.is_discard() {
+            return self;
+        }
+        let mut addresses = [self.next_hops[0]; MAX_NEXT_HOP_COUNT];
+        let mut count = self.next_hops.len();
+        addresses[..count].copy_from_slice(&self.next_hops);
+        for backup in backups {
+            let is_same = |address: &IpAddr| address.to_canonical() == backup.to_canonical();
+            if count < MAX_NEXT_HOP_COUNT && !addresses[..count].iter().any(is_same) {
+                addresses[count] = backup;
+                count += 1;
+            }
+        }
+        if count > self.next_hops.len() {
+            self.next_hops = addresses[..count].into();
+        }
+        self
+    }
+
     /// Empty exactly for a discard route.
     pub fn get_next_hops(&self) -> &[IpAddr] {
         &self.next_hops

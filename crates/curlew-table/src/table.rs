@@ -1,17 +1,20 @@
 //! The immutable table and its lattice operations (`docs/protocol.md` section 2).
 
-use std::{fmt, net::IpAddr, sync::Arc};
+use std::{fmt, net::IpAddr, ops::RangeInclusive, sync::Arc};
 
 use crate::delta::{encode_records, sort_records};
 use crate::diff::iter_undominated;
 use crate::encoding::EncodedRecord;
 use crate::join::{MAX_PASS_RECORD_COUNT, join_sorted, join_with_pool};
-use crate::key::{DIGIT_BITS, Key};
+use crate::key::{DIGIT_BITS, IPV4_KIND, IPV6_KIND, Key, is_entry_kind};
 use crate::node::Node;
 use crate::pool::LocalPool;
 use crate::prefix::{build_mask, get_address_bits};
 use crate::version::Version;
-use crate::{BootRecord, Delta, Entry, Hash, KeyRange, NodeKey, Prefix, Record, Route};
+use crate::{
+    BootRecord, DEFAULT_ORIGIN_ID, Delta, Entry, Hash, KeyRange, NodeKey, Prefix, Record,
+    RecordKey, Route,
+};
 
 /// A longer input is joined in batches of this many records, which bounds temporary memory.
 const MAX_BATCH_RECORD_COUNT: usize = 1 << 19;
@@ -20,6 +23,8 @@ pub const MAX_KEY_RANGE_COUNT: usize = 4096;
 
 /// A map from each key to its highest-ranked record. Clones share all memory, and the root
 /// depends on the contents alone.
+///
+/// The methods that name no origin, such as [`Self::get_entry`], read the origin `default`.
 #[derive(Clone, Default)]
 pub struct Table {
     /// `None` for the default table.
@@ -37,47 +42,69 @@ impl Table {
         self.get_root_node().get_hash()
     }
 
-    /// Returns the number of prefixes that have a route.
+    /// Returns the number of routes of all origins.
     pub fn get_route_count(&self) -> usize {
         self.get_root_node().get_counts().get_route_count()
     }
 
-    /// Returns the number of prefixes that have a route or a tombstone.
+    /// Returns the number of routes and tombstones of all origins.
     pub fn get_entry_count(&self) -> usize {
-        self.get_record_count() - self.get_root_node().count_boot_records()
+        (self.get_root_node().count_by_kind(is_entry_kind)).get_record_count()
     }
 
-    /// Returns the number of routes, tombstones and boot records.
+    /// Returns the number of records of all kinds.
     pub fn get_record_count(&self) -> usize {
         self.get_root_node().get_record_count()
     }
 
+    pub fn get_record(&self, key: &RecordKey) -> Option<Record> {
+        let record = self.get_root_node().find_record(&Key::from_record_key(key));
+        record.map(EncodedRecord::decode)
+    }
+
+    pub fn contains_key(&self, key: &RecordKey) -> bool {
+        (self.get_root_node().find_record(&Key::from_record_key(key))).is_some()
+    }
+
     pub fn get_entry(&self, prefix: &Prefix) -> Option<Entry> {
-        Some(
-            self.get_root_node()
-                .find_record(&Key::from_prefix(prefix))?
-                .decode_entry()?
-                .1,
-        )
+        self.get_origin_entry(prefix, DEFAULT_ORIGIN_ID)
     }
 
     pub fn get_boot_record(&self, node_key: &NodeKey) -> Option<BootRecord> {
-        match self
-            .get_root_node()
-            .find_record(&Key::from_node_key(node_key))?
-            .decode()
-        {
+        match self.get_record(&RecordKey::Boot(*node_key))? {
             Record::Boot(_, boot_record) => Some(boot_record),
-            Record::Route(..) => None,
+            _ => None,
         }
     }
 
     /// Returns the most specific prefix that contains `address` and has a route.
     pub fn find_longest_match(&self, address: IpAddr) -> Option<(Prefix, Entry)> {
-        let mut max_length = Prefix::from(address).get_length();
-        loop {
-            let bits = get_address_bits(address);
-            let key = Key::from_prefix(&Prefix::from_bits(address.is_ipv6(), bits, max_length));
+        let mut leaves = self.iter_covering_leaves(address.into(), Key::from_prefix);
+        leaves.find_map(|(leaf, lengths)| {
+            let matches = leaf.iter_leaf_records().filter(|record| {
+                record.get_kind() <= IPV6_KIND
+                    && record.get_prefix().is_some_and(|prefix| {
+                        prefix.contains_address(address) && lengths.contains(&prefix.get_length())
+                    })
+                    && record.is_live_route()
+            });
+            matches.last()?.decode_entry()
+        })
+    }
+
+    /// Returns the leaves to which `build_key` maps `prefix` and the prefixes that contain it, longest
+    /// first, each with the lengths of those prefixes.
+    #[inline(always)]
+    pub(crate) fn iter_covering_leaves(
+        &self,
+        prefix: Prefix,
+        build_key: impl Fn(&Prefix) -> Key,
+    ) -> impl Iterator<Item = (&Node, RangeInclusive<u8>)> {
+        let address = prefix.get_address();
+        let (bits, mut next_length) = (get_address_bits(address), Some(prefix.get_length()));
+        std::iter::from_fn(move || {
+            let max_length = next_length?;
+            let key = build_key(&Prefix::from_bits(address.is_ipv6(), bits, max_length));
             let (leaf, digit_count) = self.get_root_node().find_leaf(&key);
             // A shorter prefix is in the same leaf if it keeps all set bits that selected the leaf.
             let bit_count = (digit_count * DIGIT_BITS).saturating_sub(8);
@@ -86,16 +113,9 @@ impl Table {
             } else {
                 max_length
             };
-            let matches = leaf.iter_leaf_records().filter(|record| {
-                record.get_prefix().is_some_and(|prefix| {
-                    prefix.contains_address(address) && prefix.get_length() >= min_length
-                }) && record.is_live_route()
-            });
-            if let Some(record) = matches.last() {
-                return record.decode_entry();
-            }
-            max_length = min_length.checked_sub(1)?;
-        }
+            next_length = min_length.checked_sub(1);
+            Some((leaf, min_length..=max_length))
+        })
     }
 
     /// Returns all records in key order.
@@ -108,7 +128,7 @@ impl Table {
     /// Returns the prefixes that have a route, in key order.
     pub fn iter_routes(&self) -> impl Iterator<Item = (Prefix, Route)> + '_ {
         self.get_root_node()
-            .iter_records(KeyRange::FULL)
+            .iter_records(KeyRange::from_kinds(IPV4_KIND, IPV6_KIND))
             .filter_map(EncodedRecord::decode_entry)
             .filter_map(|(prefix, entry)| Some((prefix, entry.route?)))
     }
@@ -162,12 +182,7 @@ impl Table {
 
     /// Returns whether this table holds `record` or a higher-ranked record of its key.
     pub fn dominates_record(&self, record: &Record) -> bool {
-        match record {
-            Record::Route(prefix, entry) => self.get_entry(prefix).as_ref() >= Some(entry),
-            Record::Boot(node_key, boot_record) => {
-                self.get_boot_record(node_key) >= Some(*boot_record)
-            }
-        }
+        self.get_record(&record.get_key()).as_ref() >= Some(record)
     }
 
     /// Returns the records of this table that `older` does not dominate.
@@ -191,12 +206,7 @@ impl Table {
 
     /// Returns the prefixes whose entry differs from `other`'s, or exists in only one table.
     pub fn list_changed_prefixes(&self, other: &Table) -> Vec<Prefix> {
-        let changes = self.diff(other).merge(&other.diff(self));
-        let prefixes = changes.iter().filter_map(|record| match record {
-            Record::Route(prefix, _) => Some(prefix),
-            Record::Boot(..) => None,
-        });
-        prefixes.collect()
+        self.list_changed_origin_prefixes(other, |origin_id| origin_id == DEFAULT_ORIGIN_ID)
     }
 
     /// Omits the tombstones of epochs below `minimum_epoch` (`docs/protocol.md` section 10). If there
@@ -205,7 +215,7 @@ impl Table {
     pub fn remove_tombstones(&self, minimum_epoch: u64) -> Table {
         let iter_records = || self.get_root_node().iter_records(KeyRange::FULL);
         let is_kept = |record: &EncodedRecord| !record.is_expired_tombstone(minimum_epoch);
-        if self.get_route_count() == self.get_entry_count()
+        if self.get_route_count() == self.get_entry_count() && !self.has_origin_records()
             || iter_records().all(|record| is_kept(&record))
         {
             return self.clone();

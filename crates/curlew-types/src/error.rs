@@ -1,6 +1,6 @@
 use std::net::IpAddr;
 
-use curlew_table::Prefix;
+use curlew_table::{OriginId, Prefix, RecordKey};
 
 use crate::{Author, Hash, NodeIndex, OperatorId, PrefixLengths};
 
@@ -68,6 +68,26 @@ pub enum Error {
         "prefix {0} has a discard or weighted route, which needs a cluster file with format_version 2"
     )]
     UnsupportedRouteType(Prefix),
+    #[error("origin is {name:?}, expected one of the cluster file's: {known_names}")]
+    UnknownOriginName { name: String, known_names: String },
+    #[error("origin_id {0} is not among the cluster file's origins")]
+    UnknownOrigin(OriginId),
+    #[error("operator_id {operator_id} is not among the operators of origin {name:?}")]
+    ForbiddenOrigin {
+        operator_id: OperatorId,
+        name: String,
+    },
+    #[error(
+        "operator_id {0} lacks may_drain_next_hops, which needs a cluster file with format_version 3"
+    )]
+    ForbiddenDrain(OperatorId),
+    #[error("replacement {next_hop} is outside the next_hop_scopes of operator_id {operator_id}")]
+    ForbiddenReplacement {
+        operator_id: OperatorId,
+        next_hop: IpAddr,
+    },
+    #[error("a tick needs a cluster file with format_version 3")]
+    UnsupportedTick,
     #[error("request signature does not match the cluster file's key for {0}")]
     InvalidRequestSignature(Author),
     #[error("{0} signature is invalid")]
@@ -80,8 +100,8 @@ pub enum Error {
     NoConflict(String),
     #[error("table root is {actual}, expected the certified root {expected}")]
     RootMismatch { actual: Hash, expected: Hash },
-    #[error("the certified table does not dominate the update of prefix {0}")]
-    NotDominated(Prefix),
+    #[error("the certified table does not dominate the update of {0}")]
+    NotDominated(RecordKey),
     #[error(transparent)]
     Table(#[from] curlew_table::Error),
 }
@@ -96,6 +116,10 @@ impl Error {
                 | Self::ForbiddenPrefixLength { .. }
                 | Self::ForbiddenNextHop { .. }
                 | Self::UnsupportedRouteType(_)
+                | Self::UnknownOrigin(_)
+                | Self::ForbiddenOrigin { .. }
+                | Self::ForbiddenDrain(_)
+                | Self::ForbiddenReplacement { .. }
                 | Self::InvalidRequestSignature(_)
         )
     }

@@ -135,6 +135,7 @@ pub fn generate_cluster(spec: &Spec, rng: &mut impl CryptoRng) -> Result<Generat
         ipv4_prefix_lengths: None,
         ipv6_prefix_lengths: None,
         next_hop_scopes: None,
+        may_drain_next_hops: false,
     });
     let file = ClusterFile {
         format_version: spec.format_version,
@@ -155,6 +156,9 @@ pub fn generate_cluster(spec: &Spec, rng: &mut impl CryptoRng) -> Result<Generat
         beacon,
         nodes: nodes.collect(),
         operators: operators.collect(),
+        starting_lease_clock_ms: 0,
+        max_origin_id: 0,
+        origins: Vec::new(),
         encrypted_beacon_shares: Vec::new(),
         signatures: Vec::new(),
     };

@@ -15,11 +15,13 @@ pub mod frame;
 pub mod genesis;
 mod history;
 mod keys;
+mod lease_clock;
 mod node_public_keys;
 mod node_set;
 mod proposal;
 mod receipt;
 mod request;
+mod selection;
 mod starting_root;
 mod term;
 mod text;
@@ -29,9 +31,10 @@ pub use certificate::{
     Certificate, Header, PartialCertificate, Vote, WireCertificate, verify_certificate,
 };
 pub use cluster::{
-    AdministratorSignature, Beacon, CLUSTER_FORMAT_VERSION, Cluster, ClusterFile, DerCertificate,
-    EncryptedShare, FileChange, NodeInfo, OperatorInfo, Policy, PrefixLengths,
-    compute_max_faulty_count, compute_quorum,
+    AdministratorSignature, Beacon, CLUSTER_FORMAT_VERSION, Cluster, ClusterFile,
+    DEFAULT_CLUSTER_FORMAT_VERSION, DEFAULT_LEASE_S, DEFAULT_ORIGIN_NAME, DerCertificate,
+    EncryptedShare, FileChange, Labels, MIN_LEASE_S, NodeInfo, OperatorInfo, OriginInfo, Policy,
+    PrefixLengths, compute_max_faulty_count, compute_quorum,
 };
 pub use crypto::{
     BlsPublicKey, BlsSignature, Domain, OperatorSignature, PublicKey, Signature, Signer,
@@ -44,14 +47,20 @@ pub use error::{Error, Result};
 pub use evidence::Evidence;
 pub use history::ViewHistory;
 pub use keys::{AdministratorKey, BeaconShare, NodeKeys, OperatorKey, deal_beacon};
+pub use lease_clock::{LeaseTicker, TICK_INTERVAL};
 pub use node_public_keys::NodePublicKeys;
 pub use node_set::NodeSet;
 pub use proposal::{SignedProposal, compute_batch_hash};
 pub use receipt::{Outcome, ProvenUpdates, Receipt, VerifiedReceipt};
 pub use request::{
-    Author, MAX_REQUEST_BYTES, MAX_REQUEST_UPDATE_COUNT, Request, WireRequest,
-    remove_redundant_requests, sign_boot_request, sign_request, sign_request_with,
+    Author, ControlUpdate, MAX_REQUEST_BYTES, MAX_REQUEST_UPDATE_COUNT, Request, WireRequest,
+    remove_redundant_requests, sign_boot_request, sign_control_request, sign_control_request_with,
+    sign_origin_request, sign_request, sign_request_with, sign_tick_request,
     verify_pending_requests, verify_request, verify_requests,
+};
+pub use selection::{
+    Availability, CandidateSet, CandidateState, Explanation, OriginState, OriginStates,
+    ReaderProfile, Selected, SelectedTable, Selector,
 };
 pub use starting_root::{
     SignedSealReply, decode_proof_height, encode_starting_root_proof, verify_starting_root,

@@ -4,13 +4,15 @@ use std::fmt;
 use std::net::IpAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use curlew_table::{Entry, Prefix, Proof, Record, Route, Update};
+use curlew_table::{
+    DEFAULT_ORIGIN_ID, DrainState, DrainTarget, Entry, OriginId, Prefix, Proof, Route, Update,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::text::{format_json, parse_json};
 use crate::{
-    Author, Certificate, Cluster, Error, FORMAT_VERSION, OperatorId, Result, Signature, View,
-    WireCertificate, WireRequest, encode_borsh, verify_certificate, verify_request,
+    Certificate, Cluster, ControlUpdate, Error, FORMAT_VERSION, OperatorId, Result, Signature,
+    View, WireCertificate, WireRequest, encode_borsh, verify_certificate, verify_request,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,7 +20,7 @@ use crate::{
 pub enum Outcome {
     /// The view holds the update.
     Applied,
-    /// The view holds a higher-ranked entry for the update's prefix.
+    /// The view holds a higher-ranked record for the update's key.
     Superseded,
 }
 
@@ -60,7 +62,7 @@ impl Receipt {
         Self {
             request: request.clone(),
             certificate: view.get_certificate().to_wire(),
-            proof: view.get_table().prove_prefixes(request.iter_prefixes()),
+            proof: request.build_proof(view.get_table()),
         }
     }
 
@@ -78,19 +80,18 @@ impl Receipt {
     /// Checks only the proof. For a caller that signed the request itself, and that verifies the
     /// certificate before it uses the result.
     pub fn verify_proof(&self) -> Result<ProvenUpdates> {
+        self.get_operator_id()?;
         let proof = self.proof.verify(&self.certificate.header.root)?;
         let mut superseding_entries = Vec::new();
         let outcomes = self.request.iter_records().map(|record| {
-            let Record::Route(prefix, entry) = record else {
-                return Err(self.build_author_error());
-            };
-            match proof.get_entry(&prefix)? {
-                Some(decided) if decided == entry => Ok(Outcome::Applied),
-                Some(decided) if decided > entry => {
-                    superseding_entries.push((prefix, decided));
+            match proof.get_record(&record.get_key())? {
+                Some(decided) if decided == record => Ok(Outcome::Applied),
+                Some(decided) if decided > record => {
+                    let entry = decided.into_entry();
+                    superseding_entries.extend(entry.map(|(prefix, _, entry)| (prefix, entry)));
                     Ok(Outcome::Superseded)
                 }
-                _ => Err(Error::NotDominated(prefix)),
+                _ => Err(Error::NotDominated(record.get_key())),
             }
         });
         Ok(ProvenUpdates {
@@ -99,26 +100,28 @@ impl Receipt {
         })
     }
 
-    fn build_author_error(&self) -> Error {
-        Error::new_malformed(
-            "receipt",
-            format!(
-                "author is {}, expected an operator",
-                self.request.get_author()
-            ),
-        )
+    fn get_operator_id(&self) -> Result<OperatorId> {
+        self.request.get_operator_id().ok_or_else(|| {
+            let author = self.request.get_author();
+            Error::new_malformed(
+                "receipt",
+                format!("author is {author}, expected an operator"),
+            )
+        })
     }
 
-    /// Fails for a boot request. The file holds no redundant field, so [`Self::verify`] covers all that it shows.
+    /// Fails for a node's request. The file holds no redundant field, so [`Self::verify`] covers all that it shows.
     pub fn to_json(&self) -> Result<String> {
-        let Author::Operator(operator_id) = self.request.get_author() else {
-            return Err(self.build_author_error());
-        };
         Ok(format_json(&ReceiptFile {
             format_version: FORMAT_VERSION,
             request: RequestFields {
                 epoch: self.request.get_epoch(),
-                operator_id,
+                operator_id: self.get_operator_id()?,
+                origin_id: Some(self.request.get_origin_id()).filter(|id| *id != DEFAULT_ORIGIN_ID),
+                control: self
+                    .request
+                    .get_control_update()
+                    .map(ControlFields::from_update),
                 updates: self
                     .request
                     .iter_updates()
@@ -143,13 +146,23 @@ impl Receipt {
             .iter()
             .map(UpdateFields::to_update)
             .collect::<Result<Vec<_>>>()?;
+        let (epoch, operator_id) = (request.epoch, request.operator_id);
+        let sign = |_| request.signature;
+        let request = match (request.control, request.origin_id) {
+            (None, origin_id) => {
+                let origin_id = origin_id.unwrap_or(DEFAULT_ORIGIN_ID);
+                WireRequest::from_updates(epoch, operator_id, origin_id, &updates, sign)
+            }
+            (Some(control), None) if updates.is_empty() => {
+                WireRequest::from_control(epoch, operator_id, control.to_update()?, sign)
+            }
+            _ => {
+                let reason = "request has control, expected no origin_id and no updates";
+                Err(Error::new_malformed("receipt", reason))
+            }
+        }?;
         Ok(Self {
-            request: WireRequest::from_updates(
-                request.epoch,
-                request.operator_id,
-                &updates,
-                |_| request.signature,
-            )?,
+            request,
             certificate,
             proof: borsh::from_slice(&proof)
                 .map_err(|error| Error::new_malformed("receipt proof", error))?,
@@ -172,8 +185,105 @@ struct ReceiptFile {
 struct RequestFields {
     epoch: u64,
     operator_id: OperatorId,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    origin_id: Option<OriginId>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    control: Option<ControlFields>,
     updates: Vec<UpdateFields>,
     signature: Signature,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "snake_case")]
+enum ControlFields {
+    Renewal {
+        origin_id: OriginId,
+        clock_ms: u64,
+    },
+    OriginDrain {
+        origin_id: OriginId,
+        version: u64,
+        drained: bool,
+    },
+    NextHopDrain {
+        next_hop: IpAddr,
+        version: u64,
+        drained: bool,
+        to: Option<IpAddr>,
+    },
+}
+
+impl ControlFields {
+    fn from_update(update: ControlUpdate) -> Self {
+        match update {
+            ControlUpdate::Renewal {
+                origin_id,
+                clock_ms,
+            } => Self::Renewal {
+                origin_id,
+                clock_ms,
+            },
+            ControlUpdate::Drain {
+                target,
+                version,
+                state,
+            } => {
+                let drained = state != DrainState::Undrained;
+                match target {
+                    DrainTarget::Origin(origin_id) => Self::OriginDrain {
+                        origin_id,
+                        version,
+                        drained,
+                    },
+                    DrainTarget::NextHop(address) => Self::NextHopDrain {
+                        next_hop: address.get_address(),
+                        version,
+                        drained,
+                        to: state.get_replacement(),
+                    },
+                }
+            }
+        }
+    }
+
+    fn to_update(&self) -> Result<ControlUpdate> {
+        let (target, version, drained, to) = match *self {
+            Self::Renewal {
+                origin_id,
+                clock_ms,
+            } => {
+                return Ok(ControlUpdate::Renewal {
+                    origin_id,
+                    clock_ms,
+                });
+            }
+            Self::OriginDrain {
+                origin_id,
+                version,
+                drained,
+            } => (DrainTarget::Origin(origin_id), version, drained, None),
+            Self::NextHopDrain {
+                next_hop,
+                version,
+                drained,
+                to,
+            } => (DrainTarget::NextHop(next_hop.into()), version, drained, to),
+        };
+        let state = match (drained, to) {
+            (false, None) => DrainState::Undrained,
+            (true, None) => DrainState::Drained,
+            (true, Some(address)) => DrainState::Replaced(address.into()),
+            (false, Some(address)) => {
+                let reason = format!("to is {address}, expected null unless drained is true");
+                return Err(Error::new_malformed("receipt", reason));
+            }
+        };
+        Ok(ControlUpdate::Drain {
+            target,
+            version,
+            state,
+        })
+    }
 }
 
 /// A withdrawal has no `next_hops` and a null `metric`.

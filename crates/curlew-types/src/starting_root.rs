@@ -71,12 +71,14 @@ pub fn decode_proof_height(proof: &[u8], cluster: &Cluster) -> Result<Height> {
 /// Checks that the starting table of `file` holds every update that the previous epoch can ever
 /// certify, and only authorized ones. Epoch 1 starts with the empty table, and needs no `proof`.
 pub fn verify_starting_root(file: &ClusterFile, proof: &[u8]) -> Result<()> {
-    let table = match file.previous_hash {
+    let (table, clock_ms) = match file.previous_hash {
         Some(previous_hash) => rebuild_table(previous_hash, proof)?,
-        None => Table::default(),
+        None => (Table::default(), 0),
     };
     let root = file.compute_starting_root(&table);
-    check_range("starting_root", file.starting_root, root, root)
+    check_range("starting_root", file.starting_root, root, root)?;
+    let field = "starting_lease_clock_ms";
+    check_range(field, file.starting_lease_clock_ms, clock_ms, clock_ms)
 }
 
 type IndexedReplies = Vec<(NodeIndex, SignedSealReply)>;
@@ -98,7 +100,8 @@ fn decode_proof(previous_hash: Hash, proof: &[u8]) -> Result<(Cluster, Decided, 
     Ok((cluster, decided, replies))
 }
 
-fn rebuild_table(previous_hash: Hash, proof: &[u8]) -> Result<Table> {
+/// Also returns the table's lease clock.
+fn rebuild_table(previous_hash: Hash, proof: &[u8]) -> Result<(Table, u64)> {
     let (cluster, view, signed_replies) = decode_proof(previous_hash, proof)?;
     // A request that the table omits can still displace another, so all of them are verified.
     let requests: BTreeMap<_, _> = (signed_replies.iter())
@@ -120,7 +123,8 @@ fn rebuild_table(previous_hash: Hash, proof: &[u8]) -> Result<Table> {
             replies.get_count()
         )));
     };
-    Ok(starting_table.table)
+    let clock_ms = cluster.read_lease_clock_ms(&starting_table.table);
+    Ok((starting_table.table, clock_ms))
 }
 
 fn build_error(cause: impl std::fmt::Display) -> Error {

@@ -84,6 +84,7 @@ define_tests! {
     mutate_link_probes: "link_probe", 5_000;
     mutate_messages: "message", 20_000;
     mutate_node_files: "node_storage", 3_000;
+    mutate_origin_inputs: "origins", 3_000;
     mutate_proofs: "proof", 10_000;
     mutate_receipts: "receipt", 1_000;
     mutate_relay_files: "relay_storage", 500;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use curlew_protocol::tuning::PROGRESS_TIMEOUT;
 use curlew_protocol::{Event, Refusal};
-use curlew_types::{Author, Request, RequestId, View};
+use curlew_types::{Request, RequestId, View};
 
 use super::engine::Task;
 use super::resources::{Pool, costs};
@@ -91,8 +91,7 @@ impl Simulator {
             return Ok(());
         };
         let is_excess = |request: &mut Request| {
-            let (id, Author::Operator(operator_id)) = (request.get_id(), request.get_author())
-            else {
+            let (id, Some(operator_id)) = (request.get_id(), request.get_operator_id()) else {
                 return true;
             };
             is_honest

@@ -57,6 +57,7 @@ impl Simulator {
         }
         let starting_table = joined.remove_tombstones(file.minimum_request_epoch);
         file.starting_root = starting_table.get_root();
+        file.starting_lease_clock_ms = cluster.read_lease_clock_ms(&joined);
 
         for index in self.get_all_processes().iter() {
             let published = self.get_published_view(index);

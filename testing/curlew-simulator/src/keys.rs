@@ -8,8 +8,9 @@ use anyhow::Result;
 use curlew_table::{Table, Update};
 use curlew_types::genesis::{DEFAULT_MAX_UPDATES_PER_SECOND, Generated, Spec, generate_cluster};
 use curlew_types::{
-    BlsSignature, Cluster, ClusterFile, Domain, Header, Height, NodeIndex, NodeSet, OperatorId,
-    OperatorSignature, PartialCertificate, Signature, Signer, Verifier, View, Vote, WireRequest,
+    BlsSignature, Cluster, ClusterFile, ControlUpdate, DEFAULT_LEASE_S, Domain, Header, Height,
+    NodeIndex, NodeSet, OperatorId, OperatorSignature, OriginInfo, PartialCertificate, Signature,
+    Signer, Verifier, View, Vote, WireRequest, sign_control_request, sign_control_request_with,
     sign_request, sign_request_with, verify_certificate,
 };
 use parking_lot::Mutex;
@@ -29,6 +30,8 @@ pub struct Operators {
     pub max_updates_per_second: u32,
     /// The limit on all operators' entries together.
     pub max_entry_count: u64,
+    /// The origins have the ids from 1 and the default lease, and all operators may write them.
+    pub origin_count: u16,
 }
 
 impl Default for Operators {
@@ -37,6 +40,7 @@ impl Default for Operators {
             count: 4,
             max_updates_per_second: DEFAULT_MAX_UPDATES_PER_SECOND,
             max_entry_count: curlew_types::genesis::DEFAULT_MAX_ENTRY_COUNT,
+            origin_count: 0,
         }
     }
 }
@@ -116,6 +120,23 @@ impl Keys {
         }?)
     }
 
+    pub fn sign_control_request(
+        &self,
+        operator_id: OperatorId,
+        update: ControlUpdate,
+    ) -> Result<WireRequest> {
+        let author = FIRST_OPERATOR_AUTHOR + operator_id;
+        let key = &self.generated.operator_keys[operator_id as usize];
+        Ok(match self.scheme {
+            Some(scheme) => {
+                sign_control_request_with(&self.cluster, operator_id, update, |message| {
+                    scheme.sign_message(author, Domain::OperatorRequest, message)
+                })
+            }
+            None => sign_control_request(&self.cluster, key, update),
+        }?)
+    }
+
     /// Returns the last operator, whose key the faulty nodes hold. All lower ones are honest.
     pub(super) fn get_colluding_operator(&self) -> OperatorId {
         self.generated.operator_keys.len() as OperatorId - 1
@@ -172,10 +193,23 @@ fn generate_cached_cluster(node_count: usize, operators: Operators) -> Result<Ar
         operator_scopes: vec!["0.0.0.0/0".parse()?],
         ..Spec::new(node_count)
     };
-    let generated = Arc::new(generate_cluster(
-        &spec,
-        &mut ChaCha8Rng::seed_from_u64(node_count as u64),
-    )?);
+    let mut generated = generate_cluster(&spec, &mut ChaCha8Rng::seed_from_u64(node_count as u64))?;
+    if operators.origin_count > 0 {
+        generated.edit_cluster(|file| {
+            let build_origin = |id| OriginInfo {
+                id,
+                name: format!("origin-{id}"),
+                distance: id.into(),
+                lease_s: DEFAULT_LEASE_S,
+                operators: (0..=operators.count).collect(),
+                region: None,
+                relay_selector: BTreeMap::new(),
+            };
+            file.origins = (1..=operators.origin_count).map(build_origin).collect();
+            (file.format_version, file.max_origin_id) = (3, operators.origin_count);
+        })?;
+    }
+    let generated = Arc::new(generated);
     clusters.insert((node_count, operators), generated.clone());
     Ok(generated)
 }

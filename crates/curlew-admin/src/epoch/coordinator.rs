@@ -517,6 +517,7 @@ impl Coordinator {
         .await?;
         let mut file = ClusterFile {
             starting_root,
+            starting_lease_clock_ms: self.cluster.read_lease_clock_ms(table),
             ..self.plan.to_plan()
         };
         // Every new member is named, so none needs a fence, which would take a quorum of the others.

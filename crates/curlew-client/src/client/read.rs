@@ -7,8 +7,14 @@ use std::time::Duration;
 use curlew_rpc::proto::views_client::ViewsClient;
 use curlew_rpc::proto::{self, MAX_RESPONSE_BYTES};
 use curlew_rpc::transport::Channel;
-use curlew_table::{Entry, Prefix, Proof, VerifiedProof};
-use curlew_types::{Certificate, Height, NodeIndex, NodeSet, WireCertificate};
+use curlew_table::{
+    Candidate, DEFAULT_ORIGIN_ID, Entry, OriginId, Prefix, Proof, Record, SelectionInputs,
+    VerifiedProof,
+};
+use curlew_types::{
+    Certificate, Cluster, Height, Labels, NodeIndex, NodeSet, OriginStates, ReaderProfile,
+    Selector, WireCertificate,
+};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tonic::{Response, Status};
@@ -44,6 +50,24 @@ pub struct Read<T> {
     pub node: NodeIndex,
 }
 
+impl<T> Read<T> {
+    pub fn map_value<U>(self, map: impl FnOnce(T) -> U) -> Read<U> {
+        Read {
+            value: map(self.value),
+            certificate: self.certificate,
+            node: self.node,
+        }
+    }
+}
+
+/// All candidates of some prefixes, and the function that selects among them.
+#[derive(Clone, Debug)]
+pub struct ProvenCandidates {
+    /// It knows only the leases and drains that affect `candidates`.
+    pub selector: Selector,
+    pub candidates: Vec<(Prefix, Vec<Candidate>)>,
+}
+
 /// What all reads of one client share.
 pub struct ReadState {
     selector: Mutex<NodeSelector>,
@@ -68,50 +92,60 @@ impl ReadState {
 }
 
 impl Client {
-    /// Reads the entry of exactly `prefix`. A withdrawn prefix has an entry without a route.
+    /// Returns this client's region with `labels`.
+    pub fn build_reader_profile(&self, labels: Labels) -> ReaderProfile {
+        let connector = self.get_connector();
+        let regions = &connector.get_cluster().get_file().regions;
+        ReaderProfile {
+            region: regions.get(connector.get_region()).cloned(),
+            labels,
+        }
+    }
+
+    /// Reads the selected entry of exactly `prefix`. A withdrawn prefix has an entry without a route.
     pub async fn read_prefix(&self, prefix: Prefix) -> Result<Read<Option<Entry>>> {
-        let Read {
-            mut value,
-            certificate,
-            node,
-        } = self.read_prefixes(&[prefix]).await?;
-        Ok(Read {
-            value: value.pop().flatten(),
-            certificate,
-            node,
-        })
+        let read = self.read_prefixes(&[prefix]).await?;
+        Ok(read.map_value(|mut entries| entries.pop().flatten()))
     }
 
-    /// Reads the entries of `prefixes`, in their order, from one view.
+    /// Reads the selected entries of `prefixes`, in their order, from one view.
     pub async fn read_prefixes(&self, prefixes: &[Prefix]) -> Result<Read<Vec<Option<Entry>>>> {
-        let request = proto::GetEntriesRequest {
-            prefixes: prefixes.iter().map(Prefix::to_string).collect(),
-            ..Default::default()
-        };
-        let call = move |mut views: ViewsClient<Channel>, minimum_height| async move {
-            let request = proto::GetEntriesRequest {
-                minimum_height,
-                ..request
-            };
-            views.get_entries(request).await
-        };
-        let shared_prefixes: Arc<[Prefix]> = prefixes.into();
-        let get_entries = move |proof: VerifiedProof| {
-            let entries = shared_prefixes.iter().map(|prefix| proof.get_entry(prefix));
-            entries.collect::<Result<Vec<_>, _>>()
-        };
-        let read = self.read_with_proof(call, get_entries).await?;
-        self.observe_entries(
-            prefixes
-                .iter()
-                .zip(&read.value)
-                .filter_map(|(prefix, entry)| Some((*prefix, entry.as_ref()?))),
-        );
-        Ok(read)
+        let read = self.read_candidates(prefixes, Labels::new()).await?;
+        Ok(read.map_value(|proven| {
+            (proven.candidates.iter())
+                .map(|(_, candidates)| Some(proven.selector.select_entry(candidates)?.entry))
+                .collect()
+        }))
     }
 
-    /// Reads the longest prefix that contains `address` and has a route.
+    /// Reads the longest prefix that contains `address` and has a route, with its selected entry.
     pub async fn lookup_address(&self, address: IpAddr) -> Result<Read<Option<(Prefix, Entry)>>> {
+        let read = self.lookup_candidates(address, Labels::new()).await?;
+        Ok(read.map_value(|proven| {
+            let (prefix, selected) = proven.selector.find_longest_match(proven.candidates)?;
+            Some((prefix, selected.entry))
+        }))
+    }
+
+    /// Reads the candidates of `prefixes`, in their order, for a reader with `labels`.
+    pub async fn read_candidates(
+        &self,
+        prefixes: &[Prefix],
+        labels: Labels,
+    ) -> Result<Read<ProvenCandidates>> {
+        let shared_prefixes: Arc<[Prefix]> = prefixes.into();
+        let read_inputs =
+            move |proof: VerifiedProof| proof.read_selection(shared_prefixes.iter().copied());
+        let read = self.get_entries(build_entries_request(prefixes), read_inputs);
+        Ok(self.build_selector(read.await?, labels))
+    }
+
+    /// Reads the candidates that [`Selector::find_longest_match`] needs for `address`.
+    pub async fn lookup_candidates(
+        &self,
+        address: IpAddr,
+        labels: Labels,
+    ) -> Result<Read<ProvenCandidates>> {
         let call = move |mut views: ViewsClient<Channel>, minimum_height| async move {
             let request = proto::LookupAddressRequest {
                 address: address.to_string(),
@@ -120,10 +154,102 @@ impl Client {
             };
             views.lookup_address(request).await
         };
-        let find_match = move |proof: VerifiedProof| proof.find_longest_match(address);
-        let read = self.read_with_proof(call, find_match).await?;
-        self.observe_entries(read.value.iter().map(|(prefix, entry)| (*prefix, entry)));
+        let read_inputs = move |proof: VerifiedProof| proof.read_lookup(address);
+        Ok(self.build_selector(self.read_with_proof(call, read_inputs).await?, labels))
+    }
+
+    /// Reads the unselected entries that one origin has for `prefixes`, in their order.
+    pub async fn read_origin_entries(
+        &self,
+        origin_id: OriginId,
+        prefixes: &[Prefix],
+    ) -> Result<Read<Vec<Option<Entry>>>> {
+        let request = proto::GetEntriesRequest {
+            origin_id: Some(origin_id.into()),
+            ..build_entries_request(prefixes)
+        };
+        let shared_prefixes: Arc<[Prefix]> = prefixes.into();
+        let read_entries = move |proof: VerifiedProof| {
+            (shared_prefixes.iter())
+                .map(|prefix| proof.get_origin_entry(prefix, origin_id))
+                .collect::<Result<Vec<_>, _>>()
+        };
+        let read = self.get_entries(request, read_entries).await?;
+        if origin_id == DEFAULT_ORIGIN_ID {
+            let pairs = prefixes.iter().zip(&read.value);
+            self.observe_entries(
+                pairs.filter_map(|(prefix, entry)| Some((*prefix, entry.as_ref()?))),
+            );
+        }
         Ok(read)
+    }
+
+    /// Reads the lease clock, each origin's lease and drain, and the drained next hops.
+    pub async fn read_origin_states(&self) -> Result<Read<OriginStates>> {
+        let read = self.read_controls().await?;
+        let cluster = self.get_cluster_of(&read.certificate);
+        Ok(read.map_value(|controls| OriginStates::new(cluster, &controls)))
+    }
+
+    pub(crate) async fn read_controls(&self) -> Result<Read<Vec<Record>>> {
+        let request = proto::GetEntriesRequest {
+            prove_controls: true,
+            ..Default::default()
+        };
+        // The nodes of release 0.4.0 ignore that field, but only run the earlier formats.
+        if !self.get_cluster().get_file().supports_origins() {
+            let read = self.read_certificate().await?;
+            if !self.get_cluster().get_file().supports_origins() {
+                return Ok(read.map_value(|()| Vec::new()));
+            }
+        }
+        (self.get_entries(request, |proof| proof.list_controls())).await
+    }
+
+    /// Returns the epoch of a `certificate` that this client has verified.
+    pub fn get_cluster_of(&self, certificate: &Certificate) -> &Cluster {
+        (self.get_cluster()).select_epoch(certificate.get_header().cluster_hash)
+    }
+
+    fn build_selector(
+        &self,
+        read: Read<SelectionInputs>,
+        labels: Labels,
+    ) -> Read<ProvenCandidates> {
+        self.observe_entries(
+            read.value
+                .candidates
+                .iter()
+                .filter_map(|(prefix, candidates)| {
+                    let (_, entry) = candidates
+                        .first()
+                        .filter(|(id, _)| *id == DEFAULT_ORIGIN_ID)?;
+                    Some((*prefix, entry))
+                }),
+        );
+        let (cluster, reader) = (
+            self.get_cluster_of(&read.certificate),
+            self.build_reader_profile(labels),
+        );
+        read.map_value(|inputs| ProvenCandidates {
+            selector: Selector::new(cluster, &reader, &inputs.controls),
+            candidates: inputs.candidates,
+        })
+    }
+
+    async fn get_entries<T: Send + 'static>(
+        &self,
+        request: proto::GetEntriesRequest,
+        extract_value: impl FnOnce(VerifiedProof) -> curlew_table::Result<T> + Clone + Send + 'static,
+    ) -> Result<Read<T>> {
+        let call = move |mut views: ViewsClient<Channel>, minimum_height| async move {
+            let request = proto::GetEntriesRequest {
+                minimum_height,
+                ..request
+            };
+            views.get_entries(request).await
+        };
+        self.read_with_proof(call, extract_value).await
     }
 
     /// `call` asks one node for a certificate and a proof. Once both are verified,
@@ -231,6 +357,13 @@ impl Client {
                 return result;
             }
         }
+    }
+}
+
+fn build_entries_request(prefixes: &[Prefix]) -> proto::GetEntriesRequest {
+    proto::GetEntriesRequest {
+        prefixes: prefixes.iter().map(Prefix::to_string).collect(),
+        ..Default::default()
     }
 }
 

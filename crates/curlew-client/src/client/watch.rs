@@ -1,6 +1,6 @@
 //! Whole tables: a [`Follower`] that obeys and raises the client's minimum height.
 
-use curlew_types::{Adoption, View};
+use curlew_types::{Adoption, Labels, SelectedTable, View};
 use tokio::sync::watch;
 
 use super::Client;
@@ -23,6 +23,11 @@ impl Connector {
 }
 
 impl Client {
+    /// Returns the routes of `view` that a reader of this client's region with `labels` selects.
+    pub fn select_routes(&self, view: &View, labels: Labels) -> SelectedTable {
+        SelectedTable::from_view(view, self.get_cluster(), &self.build_reader_profile(labels))
+    }
+
     /// Downloads and verifies a recent view.
     pub async fn read_view(&self) -> Result<View> {
         Ok(self.watch_views().await?.view)

@@ -60,7 +60,7 @@ impl Writer {
     ) -> Option<()> {
         // This read also learns an epoch that has changed the operator's policy.
         let prefixes = Vec::from_iter(write.changes.iter().map(|change| change.prefix));
-        let read = self.client.read_prefixes(&prefixes).await.ok()?;
+        let read = self.read_entries(&prefixes).await.ok()?;
         let check_policy = self.build_policy_check().ok()?;
         let (mut replacing_calls, mut inserting_calls) = (Vec::new(), Vec::new());
         for call in calls.iter_mut().filter(|call| !call.indexes.is_empty()) {
@@ -123,7 +123,7 @@ impl Writer {
         let announced_prefixes = self.find_undecided_announcements(write)?;
         self.client.read_fresh_certificate().await.ok()?;
         let prefixes = Vec::from_iter(write.changes.iter().map(|change| change.prefix));
-        let read = self.client.read_prefixes(&prefixes).await.ok()?;
+        let read = self.read_entries(&prefixes).await.ok()?;
         let needs_tombstone = |index: &usize| {
             read.value[*index].is_some() || announced_prefixes.contains(&prefixes[*index])
         };

@@ -7,6 +7,7 @@
 mod batch_window;
 mod batch_writer;
 mod change;
+mod control;
 mod isolation;
 mod pipeline;
 mod queue_lock;
@@ -20,8 +21,10 @@ mod write;
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
-use curlew_table::{Entry, Prefix, Route, Table};
-use curlew_types::{MAX_REQUEST_UPDATE_COUNT, OperatorKey, Outcome, WireRequest, sign_request};
+use curlew_table::{DEFAULT_ORIGIN_ID, Entry, OriginId, Prefix, Route, Table};
+use curlew_types::{
+    MAX_REQUEST_UPDATE_COUNT, OperatorKey, Outcome, WireRequest, sign_origin_request,
+};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
@@ -35,12 +38,13 @@ use self::undecided::{RecordDirectory, UndecidedRequests, iter_entries};
 pub use self::write::Write;
 use crate::client::clock::Clock;
 use crate::client::epoch_starts::EpochStarts;
-use crate::{Client, Error, Result, SUBMIT_TIMEOUT};
+use crate::{Client, Error, Read, Result, SUBMIT_TIMEOUT};
 
-/// Signs and submits for one operator key.
+/// Signs and submits for one operator key and one origin.
 pub struct Writer {
     client: Client,
     key: OperatorKey,
+    origin_id: OriginId,
     /// The newest epoch that the client knew in [`Self::open`].
     initial_epoch: u64,
     epoch_starts: EpochStarts,
@@ -56,13 +60,24 @@ pub struct Writer {
 impl Writer {
     /// Loads the undecided requests of the client's `state_directory`. It uses no network.
     pub fn open(client: Client, key: OperatorKey) -> Result<Self> {
-        let records = RecordDirectory::new(client.get_state_directory(), client.get_cluster());
+        Self::open_for_origin(client, key, DEFAULT_ORIGIN_ID)
+    }
+
+    /// Like [`Self::open`]. All its reads, writes and records concern the candidates of `origin_id`.
+    pub fn open_for_origin(client: Client, key: OperatorKey, origin_id: OriginId) -> Result<Self> {
+        let cluster_id = client.get_cluster().get_file().cluster_id;
+        let name = match origin_id {
+            DEFAULT_ORIGIN_ID => cluster_id.to_string(),
+            _ => format!("{cluster_id}.origin-{origin_id}"),
+        };
+        let records = RecordDirectory::new(client.get_state_directory(), &name);
         let writer = Self {
             initial_epoch: client.get_cluster().get_epoch(),
             epoch_starts: EpochStarts::default(),
-            locks: LockDirectory::new(client.get_state_directory(), client.get_cluster()),
+            locks: LockDirectory::new(client.get_state_directory(), &name),
             client,
             key,
+            origin_id,
             records,
             undecided: Mutex::default(),
             assigner: OnceLock::new(),
@@ -97,8 +112,28 @@ impl Writer {
         &self.key
     }
 
+    pub fn get_origin_id(&self) -> OriginId {
+        self.origin_id
+    }
+
+    /// Reads the entries that this writer's origin has for `prefixes`, in their order.
+    pub async fn read_entries(&self, prefixes: &[Prefix]) -> Result<Read<Vec<Option<Entry>>>> {
+        (self.client.read_origin_entries(self.origin_id, prefixes)).await
+    }
+
+    fn check_key(&self) -> Result<()> {
+        let operator_id = self.key.get_operator_id();
+        let operator = self.client.get_cluster().get_operator(operator_id);
+        if operator.is_none_or(|operator| operator.public_key != self.key.get_public_key()) {
+            let message =
+                format!("the cluster file has no operator_id {operator_id} with this key");
+            return Err(Error::Unauthorized(message));
+        }
+        Ok(())
+    }
+
     /// Returns a test of whether the operator may update a prefix in the newest known epoch.
-    /// Fails for an unknown key.
+    /// Fails for an unknown key, and for an origin that the operator may not write.
     pub fn build_scope_filter(&self) -> Result<impl Fn(&Prefix) -> bool + use<>> {
         let check_change = self.build_policy_check()?;
         Ok(move |prefix: &Prefix| check_change(*prefix, None).is_ok())
@@ -108,13 +143,11 @@ impl Writer {
     pub fn build_policy_check(
         &self,
     ) -> Result<impl Fn(Prefix, Option<&Route>) -> Result<()> + use<>> {
+        self.check_key()?;
         let (client, operator_id) = (self.client.clone(), self.key.get_operator_id());
-        let operator = client.get_cluster().get_operator(operator_id);
-        if operator.is_none_or(|operator| operator.public_key != self.key.get_public_key()) {
-            let message =
-                format!("the cluster file has no operator_id {operator_id} with this key");
-            return Err(Error::Unauthorized(message));
-        }
+        (client.get_cluster().get_policy(operator_id))
+            .and_then(|policy| policy.check_origin(self.origin_id))
+            .map_err(Error::from_invalid_request)?;
         Ok(move |prefix, route: Option<&Route>| {
             (client.get_cluster().get_policy(operator_id))
                 .and_then(|policy| policy.check_change(prefix, route))
@@ -158,7 +191,10 @@ impl Writer {
     /// Returns the updates of earlier commands that can still change the certified `table`, sorted
     /// by prefix and rank. Removes the records of all other requests.
     pub fn find_undecided_entries(&self, table: &Table) -> Vec<(Prefix, Entry)> {
-        let mut entries = self.undecided.lock().list_entries();
+        let (table, mut entries) = (
+            table.to_origin_table(self.origin_id),
+            self.undecided.lock().list_entries(),
+        );
         let get_certified = |(prefix, _): &(Prefix, _)| Some((*prefix, table.get_entry(prefix)?));
         self.remove_dominated(entries.iter().filter_map(get_certified));
         let minimum_epoch = self.client.get_cluster().get_file().minimum_request_epoch;
@@ -186,7 +222,7 @@ impl Writer {
     pub async fn remove_decided_records(&self) -> Result<()> {
         let prefixes = Vec::from_iter(self.undecided.lock().get_highest_entries().keys().copied());
         for prefixes in prefixes.chunks(MAX_REQUEST_UPDATE_COUNT) {
-            let entries = self.client.read_prefixes(prefixes).await?.value;
+            let entries = self.read_entries(prefixes).await?.value;
             let pairs = prefixes.iter().zip(entries);
             self.remove_dominated(pairs.filter_map(|(prefix, entry)| Some((*prefix, entry?))));
         }
@@ -392,7 +428,8 @@ impl Writer {
             write.ranks[index].epoch = cluster.get_epoch();
         }
         let updates = Vec::from_iter(indexes.map(|index| write.build_update(index)));
-        sign_request(cluster, &self.key, &updates).map_err(Error::from_invalid_request)
+        sign_origin_request(cluster, &self.key, self.origin_id, &updates)
+            .map_err(Error::from_invalid_request)
     }
 
     async fn submit_pending_changes(

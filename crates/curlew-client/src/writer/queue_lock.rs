@@ -11,7 +11,6 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use curlew_storage::files;
-use curlew_types::Cluster;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -36,9 +35,9 @@ pub struct LockDirectory {
 }
 
 impl LockDirectory {
-    pub fn new(state_directory: &Path, cluster: &Cluster) -> Self {
+    pub fn new(state_directory: &Path, name: &str) -> Self {
         Self {
-            path: state_directory.join(format!("{}.queued", cluster.get_file().cluster_id)),
+            path: state_directory.join(format!("{name}.queued")),
             newest: Mutex::new((Weak::new(), Instant::now())),
             warning: StorageWarning::default(),
         }

@@ -34,7 +34,7 @@ impl Writer {
         }
         self.client.read_fresh_certificate().await?;
         let prefixes = Vec::from_iter(request.iter_prefixes());
-        let read = self.client.read_prefixes(&prefixes).await?;
+        let read = self.read_entries(&prefixes).await?;
         let minimum_epoch = self.client.get_cluster().get_file().minimum_request_epoch;
         let has_expired = request.get_epoch() < minimum_epoch;
         let iter_pairs = || {

@@ -10,7 +10,7 @@ use std::{fs, io};
 
 use curlew_storage::files;
 use curlew_table::{Entry, Prefix, Record};
-use curlew_types::{Cluster, RequestId, WireRequest};
+use curlew_types::{RequestId, WireRequest};
 use parking_lot::Mutex;
 
 use super::refused::RefusedRequests;
@@ -28,9 +28,9 @@ pub struct RecordDirectory {
 }
 
 impl RecordDirectory {
-    pub fn new(state_directory: &Path, cluster: &Cluster) -> Self {
+    pub fn new(state_directory: &Path, name: &str) -> Self {
         Self {
-            path: state_directory.join(format!("{}.undecided", cluster.get_file().cluster_id)),
+            path: state_directory.join(format!("{name}.undecided")),
             known_paths: Mutex::default(),
             warning: StorageWarning::default(),
         }
@@ -192,10 +192,8 @@ impl UndecidedRequests {
 }
 
 pub fn iter_entries(request: &WireRequest) -> impl Iterator<Item = (Prefix, Entry)> {
-    request.iter_records().filter_map(|record| match record {
-        Record::Route(prefix, entry) => Some((prefix, entry)),
-        Record::Boot(..) => None,
-    })
+    (request.iter_records().filter_map(Record::into_entry))
+        .map(|(prefix, _, entry)| (prefix, entry))
 }
 
 fn read_request(path: &Path) -> io::Result<WireRequest> {

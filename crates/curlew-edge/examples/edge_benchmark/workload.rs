@@ -114,6 +114,6 @@ pub fn format_delays(mut delays_us: Vec<u64>) -> String {
 pub fn list_delays_us(delta: &Delta, now_us: u64) -> impl Iterator<Item = u64> {
     delta.iter().filter_map(move |record| match record {
         Record::Route(_, entry) => Some(now_us.saturating_sub(entry.version)),
-        Record::Boot(..) => None,
+        _ => None,
     })
 }

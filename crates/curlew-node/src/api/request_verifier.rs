@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use curlew_types::{Author, Cluster, Request, WireRequest, verify_request, verify_requests};
+use curlew_types::{Cluster, Request, WireRequest, verify_request, verify_requests};
 use tonic::{Code, Status};
 
 use super::admitted_requests::Candidate;
@@ -37,14 +37,16 @@ pub(super) fn decode_submission(submission: Submission, refusals: &mut Refusals)
             tag: tagged.tag,
             received_at,
         };
-        match WireRequest::decode(&tagged.bytes).map(|request| (request.get_author(), request)) {
-            Ok((Author::Operator(operator), request)) => candidates.push(Candidate {
+        match WireRequest::decode(&tagged.bytes).map(|request| (request.get_operator_id(), request))
+        {
+            Ok((Some(operator), request)) => candidates.push(Candidate {
                 waiter,
                 operator,
                 request,
                 deadline_unix_us: tagged.deadline_unix_us,
             }),
-            Ok((author, _)) => {
+            Ok((None, request)) => {
+                let author = request.get_author();
                 let message = format!("request author is {author}, expected an operator");
                 refusals.push((waiter, Arc::new(Status::permission_denied(message))));
             }

@@ -104,7 +104,7 @@ pub(super) fn send_receipts(
 ) {
     let certificate = encode_field(view.get_certificate().as_wire());
     let build_proof = |(waiter, request): &(Waiter, WireRequest)| {
-        let proof = view.get_table().prove_prefixes(request.iter_prefixes());
+        let proof = request.build_proof(view.get_table());
         TaggedBytes {
             tag: waiter.tag,
             bytes: encode_field(&proof),

@@ -1,16 +1,30 @@
-//! Boot requests travel outside batches, with one slot and one timer per author, since a faulty node
-//! can sign any number of them.
+//! Boot requests and ticks travel outside batches, with one slot and one timer per author and kind,
+//! since a faulty node can sign any number of them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use curlew_safety::ProposalChain;
-use curlew_types::{Author, Height, NodeIndex, NodeSet, Request, WireRequest, verify_request};
+use curlew_types::{
+    Author, Height, LeaseTicker, NodeIndex, NodeSet, Request, TICK_INTERVAL, WireRequest,
+    sign_tick_request, verify_request,
+};
 
 use crate::context::Context;
 use crate::message::Message;
 use crate::misbehavior::{Misbehavior, check_format};
 use crate::tuning::{KEEP_ALIVE_INTERVAL, LATE_TIMEOUT, OVERDUE_TIMEOUT, RETRY_TIMEOUT};
+
+/// A late tick goes to all nodes, which costs each a signature check. Ticks are frequent and not
+/// urgent, so that waits until ordinary latency cannot be the cause.
+const LATE_TICK_TIMEOUT: Duration = TICK_INTERVAL.saturating_mul(3);
+
+/// The author, and whether the request is a tick.
+type Slot = (Author, bool);
+
+fn get_slot(request: &WireRequest) -> Slot {
+    (request.get_author(), request.get_boot_record().is_none())
+}
 
 /// Returns a height that the proposer's next proposal is sure to reach, and so the highest boot
 /// record that it can be asked to propose.
@@ -32,13 +46,65 @@ struct Watched {
     next_offer_at: Duration,
 }
 
+/// This node's ticks for the lease clock.
+#[derive(Default)]
+struct OwnTicks {
+    ticker: LeaseTicker,
+    decided_height: Height,
+    /// The undecided tick whose timer runs, and when it was last sent. A later tick does not restart
+    /// the timer, or a proposer could hold the clock back by small steps.
+    timed: Option<(Request, Duration)>,
+    /// The newest undecided tick, if it is another.
+    newest: Option<Request>,
+}
+
+impl OwnTicks {
+    fn send_newest(&self, context: &mut Context, to: NodeSet) {
+        if let Some(request) = (self.newest.as_ref()).or(self.timed.as_ref().map(|timed| &timed.0))
+        {
+            (context.outbox).multicast(to, Message::BootRequests(vec![request.to_wire()]));
+        }
+    }
+
+    fn poll(&mut self, context: &mut Context, chain: &ProposalChain) {
+        let (now, decided) = (context.now, chain.get_base_table());
+        if std::mem::replace(&mut self.decided_height, chain.get_base_height())
+            < self.decided_height
+        {
+            self.ticker.handle_view(now);
+            self.timed
+                .take_if(|(request, _)| request.is_dominated_by(decided));
+            self.newest
+                .take_if(|request| request.is_dominated_by(decided));
+        }
+        let cluster = &context.cluster;
+        if let Some(clock_ms) = self
+            .ticker
+            .poll_tick(now, || cluster.read_lease_clock_ms(decided))
+        {
+            let request = sign_tick_request(cluster, context.node, &*context.signer, clock_ms);
+            self.newest = Some(request);
+            self.send_newest(context, context.get_proposer().into_iter().collect());
+        }
+        match &mut self.timed {
+            None => self.timed = self.newest.take().map(|request| (request, now)),
+            Some((_, sent_at)) if context.has_expired(*sent_at, LATE_TICK_TIMEOUT) => {
+                *sent_at = now;
+                self.send_newest(context, context.cluster.get_all_nodes());
+            }
+            Some(_) => {}
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct BootRequests {
+    own_ticks: OwnTicks,
     /// This node's undecided request, and when it was last sent.
     own: Option<(Request, Duration)>,
-    watched: BTreeMap<Author, Watched>,
-    /// At the proposer: each node's highest request that is not yet proposed.
-    queued: BTreeMap<Author, Request>,
+    watched: BTreeMap<Slot, Watched>,
+    /// At the proposer: each slot's highest request that is not yet proposed.
+    queued: BTreeMap<Slot, Request>,
     next_proposal_at: Duration,
 }
 
@@ -60,7 +126,9 @@ impl BootRequests {
         for watched in self.watched.values_mut() {
             (watched.since, watched.next_offer_at) = (context.now, context.now);
         }
-        self.send_own_request(context, context.get_proposer().into_iter().collect());
+        let proposer = context.get_proposer().into_iter().collect();
+        self.send_own_request(context, proposer);
+        self.own_ticks.send_newest(context, proposer);
     }
 
     pub fn handle_requests(
@@ -71,12 +139,12 @@ impl BootRequests {
         requests: Vec<WireRequest>,
     ) -> Result<(), Misbehavior> {
         check_format(
-            requests.is_sorted_by(|left, right| left.get_author() < right.get_author())
-                && (requests.iter()).all(|request| request.get_boot_record().is_some()),
-            "expected boot requests of distinct authors in ascending order",
+            requests.is_sorted_by(|left, right| get_slot(left) < get_slot(right))
+                && (requests.iter()).all(|request| request.get_node_record().is_some()),
+            "expected boot requests and ticks of distinct slots in ascending order",
         )?;
         for request in requests {
-            let author = request.get_author();
+            let slot = get_slot(&request);
             if request.is_dominated_by(chain.get_base_table())
                 || !request.is_allowed_at(get_max_boot_height(context, chain))
             {
@@ -84,19 +152,19 @@ impl BootRequests {
             }
             if context.get_proposer() == Some(context.node) {
                 let queued_record =
-                    (self.queued.get(&author)).and_then(|queued| queued.get_boot_record());
-                if request.get_boot_record() > queued_record
+                    (self.queued.get(&slot)).and_then(|queued| queued.get_node_record());
+                if request.get_node_record() > queued_record
                     && !request.is_dominated_by(chain.get_tip_table())
                 {
-                    (self.queued).insert(author, verify_request(request, &context.cluster)?);
+                    (self.queued).insert(slot, verify_request(request, &context.cluster)?);
                 }
-            } else if author == Author::Node(sender) && !self.watched.contains_key(&author) {
+            } else if slot.0 == Author::Node(sender) && !self.watched.contains_key(&slot) {
                 let watched = Watched {
                     request: verify_request(request, &context.cluster)?,
                     since: context.now,
                     next_offer_at: context.now,
                 };
-                self.watched.insert(author, watched);
+                self.watched.insert(slot, watched);
             }
         }
         Ok(())
@@ -104,6 +172,9 @@ impl BootRequests {
 
     /// Returns the requests that this node, as the proposer, should propose now.
     pub fn poll(&mut self, context: &mut Context, chain: &ProposalChain) -> Vec<Request> {
+        if context.cluster.has_leases() {
+            self.own_ticks.poll(context, chain);
+        }
         let (now, decided) = (context.now, chain.get_base_table());
         self.own
             .take_if(|(request, _)| request.is_dominated_by(decided));

@@ -1,6 +1,6 @@
 //! Keeps the table within `max_entry_count`. A request's validity never depends on this.
 
-use curlew_table::{Prefix, Record, Table};
+use curlew_table::{RecordKey, Table};
 use curlew_types::Request;
 use foldhash::HashSet;
 
@@ -12,7 +12,7 @@ pub(super) struct Capacity<'a> {
     table: &'a Table,
     max_entry_count: u64,
     /// The new prefixes of the unproposed requests, once the table is nearly full.
-    reserved: Option<HashSet<Prefix>>,
+    reserved: Option<HashSet<RecordKey>>,
 }
 
 impl<'a> Capacity<'a> {
@@ -28,7 +28,7 @@ impl<'a> Capacity<'a> {
     pub fn check_request(&self, request: &Request) -> Result<(), Refusal> {
         let (table, max_entry_count) = (self.table, self.max_entry_count);
         if (table.get_entry_count() + request.get_update_count()) as u64 > max_entry_count {
-            let new_count = iter_new_prefixes(table, request).count();
+            let new_count = request.iter_missing_entries(table).count();
             let entry_count = (table.get_entry_count() + new_count) as u64;
             if new_count > 0 && entry_count > max_entry_count {
                 return Err(Refusal::TableFull {
@@ -48,13 +48,13 @@ impl<'a> Capacity<'a> {
         if has_room(tracker.get_cost() + request.get_update_count()) {
             return true;
         }
-        let mut prefixes: HashSet<_> = iter_new_prefixes(table, request).collect();
+        let mut prefixes: HashSet<_> = request.iter_missing_entries(table).collect();
         if prefixes.is_empty() {
             return true;
         }
         let reserved = self.reserved.get_or_insert_with(|| {
             (tracker.iter().filter(|entry| !entry.is_proposed()))
-                .flat_map(|entry| iter_new_prefixes(table, &entry.request))
+                .flat_map(|entry| entry.request.iter_missing_entries(table))
                 .collect()
         });
         prefixes.retain(|prefix| !reserved.contains(prefix));
@@ -64,11 +64,4 @@ impl<'a> Capacity<'a> {
         }
         is_reserved
     }
-}
-
-fn iter_new_prefixes(table: &Table, request: &Request) -> impl Iterator<Item = Prefix> {
-    request.iter_records().filter_map(|record| match record {
-        Record::Route(prefix, _) if table.get_entry(&prefix).is_none() => Some(prefix),
-        _ => None,
-    })
 }

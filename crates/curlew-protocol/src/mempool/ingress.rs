@@ -275,11 +275,7 @@ fn list_requests(entries: Vec<Tracked<()>>) -> impl Iterator<Item = Request> {
 
 fn build_rate_refusal(context: &Context, request: &Request) -> Refusal {
     let author = request.get_author();
-    let rate = match author {
-        Author::Operator(id) => context.cluster.get_operator(id),
-        Author::Node(_) => None,
-    }
-    .map_or(0, |operator| operator.max_updates_per_second);
+    let rate = context.cluster.get_rate_limit(author).unwrap_or(0);
     Refusal::Overloaded(format!("{author} exceeds max_updates_per_second {rate}"))
 }
 

@@ -1,4 +1,4 @@
-//! The operators' rate limits, for the whole cluster.
+//! The operators' rate limits, for the whole cluster. The renewals of each origin have their own.
 //!
 //! Every node charges each decided request to its operator, so all have about the same balances. An
 //! ingress admits while the balance covers its own undecided requests. Several may do so at once, so
@@ -42,9 +42,15 @@ pub(crate) struct RateLimits {
 
 impl RateLimits {
     pub fn new(cluster: &Cluster) -> Self {
-        let buckets = cluster.get_file().operators.iter().map(|operator| {
-            let rate = operator.max_updates_per_second as usize;
-            (Author::Operator(operator.id), TokenBucket::new(rate, rate))
+        let file = cluster.get_file();
+        let authors = (file
+            .operators
+            .iter()
+            .map(|operator| Author::Operator(operator.id)))
+        .chain(file.origins.iter().map(|origin| Author::Origin(origin.id)));
+        let buckets = authors.filter_map(|author| {
+            let rate = cluster.get_rate_limit(author)? as usize;
+            Some((author, TokenBucket::new(rate, rate)))
         });
         Self {
             buckets: buckets.collect(),
@@ -98,13 +104,14 @@ impl RateLimits {
     ) {
         let (mut charged_ids, mut has_new_deficit, now) = (HashSet::default(), false, context.now);
         for request in requests {
-            if let author @ Author::Operator(operator_id) = request.get_author()
-                && let Some(bucket) = self.buckets.get_mut(&author)
+            if let Some(bucket) = self.buckets.get_mut(&request.get_author())
                 && (bucket.get_balance_s(request.get_update_count(), now) > 0.5
                     || (!request.is_dominated_by(previous) && charged_ids.insert(request.get_id())))
             {
                 bucket.take_tokens(request.get_update_count(), now);
-                if bucket.get_balance_s(0, now) <= MIN_PROPOSAL_BALANCE_S {
+                if let Author::Operator(operator_id) = request.get_author()
+                    && bucket.get_balance_s(0, now) <= MIN_PROPOSAL_BALANCE_S
+                {
                     self.deficit_operator_ids.insert(operator_id);
                     has_new_deficit = true;
                 }

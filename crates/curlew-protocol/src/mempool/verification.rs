@@ -122,10 +122,10 @@ impl VerificationJob {
         let is_decided = |request: &WireRequest| request.is_dominated_by(&self.decided);
         let has_boot_request = requests
             .iter()
-            .any(|request| request.get_boot_record().is_some());
+            .any(|request| request.get_node_record().is_some());
         check_format(
             !has_boot_request || matches!(origin, Origin::Proposed | Origin::Nacked(_)),
-            "an ingress's batch holds a boot request",
+            "an ingress's batch holds a boot request or a tick",
         )?;
         let is_dropped =
             |request: &WireRequest| self.dropped_operators.contains(&request.get_author());

@@ -12,8 +12,11 @@ use curlew_rpc::proto::{
     GetChunkRequest, GetChunkResponse, GetEntriesRequest, LookupAddressRequest, ProofResponse,
     SplitKeySpaceRequest, SplitKeySpaceResponse, SubscribeRequest, UnverifiedRoute, ViewUpdate,
 };
-use curlew_table::{ChunkQuery, Entry, Prefix, Proof};
-use curlew_types::{MAX_REQUEST_UPDATE_COUNT, encode_borsh};
+use curlew_table::{ChunkQuery, OriginId, Prefix, Proof, RecordKey};
+use curlew_types::{
+    Availability, MAX_REQUEST_UPDATE_COUNT, ReaderProfile, Selected, SelectedTable, View,
+    encode_borsh,
+};
 use futures::stream::{self, BoxStream};
 use tonic::{Request, Response, Status};
 
@@ -37,6 +40,19 @@ pub(super) struct ViewService {
 impl ViewService {
     pub fn build_server(feed: Arc<Feed>) -> ViewsServer<Self> {
         ViewsServer::new(Self { feed }).max_decoding_message_size(MAX_REQUEST_BYTES)
+    }
+
+    /// Returns the routes of `view` for a reader without a region and labels.
+    fn select_routes(&self, view: &View) -> Result<SelectedTable, Status> {
+        match self.feed.publisher.get_cluster() {
+            _ if !view.get_table().has_origin_records() => Ok(view.get_table().clone().into()),
+            Some(cluster) => Ok(SelectedTable::from_view(
+                view,
+                &cluster,
+                &ReaderProfile::default(),
+            )),
+            None => Err(Status::unavailable("include_routes needs the cluster file")),
+        }
     }
 }
 
@@ -73,21 +89,52 @@ impl Views for ViewService {
             .into_iter()
             .map(|text| parse_field("prefixes", &text))
             .collect::<Result<_, _>>()?;
+        let origin_id = (request.origin_id.map(OriginId::try_from).transpose())
+            .map_err(|_| Status::invalid_argument("origin_id exceeds 65535"))?;
+        if request.prove_controls && prefix_count > 0 {
+            let message = "prove_controls is true, expected empty prefixes";
+            return Err(Status::invalid_argument(message));
+        }
         let ServedView { view, certificate } =
             self.feed.wait_for_view(request.minimum_height).await?;
+        let selected_table = (request.include_routes)
+            .then(|| self.select_routes(&view))
+            .transpose()?;
+        // The size of these proofs also depends on the number of origins.
+        let is_small = prefix_count <= MAX_INLINE_PREFIX_COUNT
+            && !request.prove_controls
+            && (prefix_count <= 1 || origin_id.is_some() || !view.get_table().has_origin_records());
         let build_response = move || {
             let table = view.get_table();
+            let describe_prefix = |prefix: &Prefix| {
+                let selected = match origin_id {
+                    None => (selected_table.as_ref()?.get_selector())
+                        .select_entry(&table.list_candidates(prefix))?,
+                    Some(origin_id) => Selected {
+                        origin_id,
+                        entry: table.get_origin_entry(prefix, origin_id)?,
+                        availability: Availability::default(),
+                    },
+                };
+                describe_route((*prefix, selected))
+            };
             let listed_prefixes = prefixes.iter().take_while(|_| request.include_routes);
+            let routes = listed_prefixes.filter_map(describe_prefix).collect();
+            let proof = match origin_id {
+                _ if request.prove_controls => table.prove_controls(),
+                Some(id) => {
+                    table.prove_records(prefixes.iter().map(|prefix| RecordKey::Entry(*prefix, id)))
+                }
+                None => table.prove_selection(prefixes),
+            };
             Response::new(ProofResponse {
                 certificate,
-                routes: listed_prefixes
-                    .filter_map(|prefix| describe_route((*prefix, table.get_entry(prefix)?)))
-                    .collect(),
-                proof: encode_proof(&table.prove_prefixes(prefixes)),
+                routes,
+                proof: encode_proof(&proof),
             })
         };
         self.feed.metrics.reads.inc();
-        if prefix_count <= MAX_INLINE_PREFIX_COUNT {
+        if is_small {
             Ok(build_response())
         } else {
             self.feed.run_bulk_work(&peer, build_response).await
@@ -100,14 +147,15 @@ impl Views for ViewService {
         let ServedView { view, certificate } =
             self.feed.wait_for_view(request.minimum_height).await?;
         let table = view.get_table();
-        let route = request
-            .include_routes
-            .then(|| describe_route(table.find_longest_match(address)?));
+        let found = match request.include_routes {
+            true => self.select_routes(&view)?.find_selected_match(address),
+            false => None,
+        };
         self.feed.metrics.reads.inc();
         Ok(Response::new(ProofResponse {
             certificate,
             proof: encode_proof(&table.prove_longest_match(address)),
-            routes: route.flatten().into_iter().collect(),
+            routes: Vec::from_iter(found.and_then(describe_route)),
         }))
     }
 
@@ -196,8 +244,8 @@ fn parse_field<T: FromStr<Err: ToString>>(name: &str, text: &str) -> Result<T, S
     })
 }
 
-fn describe_route((prefix, entry): (Prefix, Entry)) -> Option<UnverifiedRoute> {
-    let route = entry.route?;
+fn describe_route((prefix, selected): (Prefix, Selected)) -> Option<UnverifiedRoute> {
+    let route = selected.entry.route?;
     Some(UnverifiedRoute {
         prefix: prefix.to_string(),
         next_hops: route
@@ -208,5 +256,6 @@ fn describe_route((prefix, entry): (Prefix, Entry)) -> Option<UnverifiedRoute> {
         metric: route.get_metric(),
         discard: route.is_discard(),
         weights: route.get_weights().iter().copied().map(u32::from).collect(),
+        origin_id: selected.origin_id.into(),
     })
 }

@@ -12,6 +12,7 @@ use hashed::HashedIndex;
 
 use crate::diff::iter_undominated;
 use crate::encoding::EncodedRecord;
+use crate::key::IPV6_KIND;
 use crate::prefetch::prefetch_value;
 use crate::prefix::get_address_bits;
 use crate::{Entry, Prefix, Table};
@@ -71,35 +72,52 @@ impl LookupIndex {
     /// if `table` dominates the previous one, and to the size of `table` otherwise or whenever that
     /// size has doubled.
     pub fn set_table(&mut self, table: &Table) {
-        // A new index for a doubled table has arrays of the right size.
-        if table.get_entry_count() > 2 * self.expected_entry_count || !table.dominates(&self.table)
-        {
-            *self = Self::default();
-            self.expected_entry_count = table.get_entry_count();
-            self.direct = DirectIndex::new(self.expected_entry_count);
+        if self.is_undersized(table.get_entry_count()) || !table.dominates(&self.table) {
+            *self = Self::with_capacity(table.get_entry_count());
         }
         let previous = std::mem::replace(&mut self.table, table.clone());
-        for (prefix, mut entry) in iter_undominated(table.get_root_node(), previous.get_root_node())
+        for (prefix, entry) in iter_undominated(table.get_root_node(), previous.get_root_node())
+            .take_while(|record| record.get_kind() <= IPV6_KIND)
             .filter_map(EncodedRecord::decode_entry)
         {
-            if let Some(route) = &mut entry.route {
-                self.intern_next_hops(&mut route.next_hops);
-            }
-            let address = prefix.get_address();
-            if let IpAddr::V4(address) = address {
-                if prefix.get_length() <= MAX_DIRECT_LENGTH {
-                    (self.direct).insert_entry(address.to_bits(), prefix.get_length(), entry);
-                    continue;
-                }
-                let (index, mask) = get_bitmap_position(address.to_bits());
-                self.long_prefix_bitmap[index] |= mask;
-            }
-            self.hashed[usize::from(address.is_ipv6())].insert_entry(
-                get_address_bits(address),
-                prefix.get_length(),
-                entry,
-            );
+            self.insert_entry(prefix, entry);
         }
+    }
+
+    /// Returns an empty index with room for `entry_count` entries, for [`Self::insert_entry`].
+    pub fn with_capacity(entry_count: usize) -> Self {
+        Self {
+            direct: DirectIndex::new(entry_count),
+            expected_entry_count: entry_count,
+            ..Self::default()
+        }
+    }
+
+    /// Whether a new index for `entry_count` entries is better: it has arrays of the right size.
+    pub fn is_undersized(&self, entry_count: usize) -> bool {
+        entry_count > 2 * self.expected_entry_count
+    }
+
+    /// Sets the entry of `prefix`, whatever its rank. A tombstone removes the route. An index is
+    /// filled either by this method or by [`Self::set_table`].
+    #[inline]
+    pub fn insert_entry(&mut self, prefix: Prefix, mut entry: Entry) {
+        if let Some(route) = &mut entry.route {
+            self.intern_next_hops(&mut route.next_hops);
+        }
+        let address = prefix.get_address();
+        if let IpAddr::V4(address) = address {
+            if prefix.get_length() <= MAX_DIRECT_LENGTH {
+                return (self.direct).insert_entry(address.to_bits(), prefix.get_length(), entry);
+            }
+            let (index, mask) = get_bitmap_position(address.to_bits());
+            self.long_prefix_bitmap[index] |= mask;
+        }
+        self.hashed[usize::from(address.is_ipv6())].insert_entry(
+            get_address_bits(address),
+            prefix.get_length(),
+            entry,
+        );
     }
 
     fn intern_next_hops(&mut self, next_hops: &mut Arc<[IpAddr]>) {

@@ -13,9 +13,11 @@ proptest! {
         let routes: Vec<_> = (model.entries.iter())
             .filter_map(|(prefix, entry)| Some((*prefix, entry.route.clone()?)))
             .collect();
-        prop_assert_eq!(table.get_route_count(), routes.len());
+        let entries = model.list_entries();
+        let route_count = entries.iter().filter(|(.., entry)| entry.route.is_some()).count();
+        prop_assert_eq!(table.get_route_count(), route_count);
         prop_assert_eq!(table.iter_routes().collect::<Vec<_>>(), routes);
-        prop_assert_eq!(table.get_entry_count(), model.entries.len());
+        prop_assert_eq!(table.get_entry_count(), entries.len());
         for probe in probes.iter().chain(&records) {
             prop_assert_eq!(table.dominates_record(probe), model.dominates_record(probe));
             match probe {
@@ -25,6 +27,10 @@ proptest! {
                 Record::Boot(key, _) => {
                     let expected = model.boot_records.get(key).copied();
                     prop_assert_eq!(table.get_boot_record(key), expected);
+                }
+                _ => {
+                    let key = probe.get_key();
+                    prop_assert_eq!(table.get_record(&key), model.origin_records.get(&key).cloned());
                 }
             }
         }
@@ -120,10 +126,7 @@ proptest! {
             }
         }
         let mut expected = Model::new(&records).to_records();
-        expected.retain(|record| match record {
-            Record::Route(_, entry) => entry.route.is_some() || entry.epoch >= minimum_epoch,
-            Record::Boot(..) => true,
-        });
+        expected.retain(|record| is_kept(record, minimum_epoch));
         prop_assert_eq!(build_table(&records).remove_tombstones(minimum_epoch), build_table(&expected));
         let delta = Delta::from_iter(records).remove_tombstones(minimum_epoch);
         prop_assert_eq!(delta, Delta::from_iter(expected));
@@ -166,7 +169,9 @@ fn parallel_join_of_several_passes_equals_small_joins() {
     });
     let actual = base.join_delta(&records.into_iter().collect());
     assert_eq!(actual, expected);
-    assert_eq!(actual.get_route_count(), expected.iter_routes().count());
+    let entries = expected.iter().filter_map(Record::into_entry);
+    let route_count = entries.filter(|(.., entry)| entry.route.is_some()).count();
+    assert_eq!(actual.get_route_count(), route_count);
     assert_eq!(actual.get_record_count(), expected.iter().count());
     assert!(actual.iter().eq(expected.iter()));
 }

@@ -4,5 +4,6 @@ mod chunks;
 mod encodings;
 mod lattice;
 mod model;
+mod origins;
 mod proofs;
 mod threads;

@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use curlew_table::{BootRecord, Entry, Height, NodeKey, Prefix, Record, Route, Table};
+use curlew_table::{
+    BootRecord, Drain, DrainState, DrainTarget, Entry, Height, Lease, NodeKey, Prefix, Record,
+    RecordKey, Route, Table, Tick,
+};
 use proptest::prelude::{Strategy, any};
 use proptest::{collection::vec, prop_oneof};
 use rand::prelude::*;
@@ -12,6 +15,8 @@ use rand::prelude::*;
 pub struct Model {
     pub entries: BTreeMap<Prefix, Entry>,
     pub boot_records: BTreeMap<NodeKey, BootRecord>,
+    /// The records of format 3.
+    pub origin_records: BTreeMap<RecordKey, Record>,
 }
 
 impl Model {
@@ -22,6 +27,7 @@ impl Model {
                 _ if model.dominates_record(record) => {}
                 Record::Route(prefix, entry) => _ = model.entries.insert(*prefix, entry.clone()),
                 Record::Boot(key, boot_record) => _ = model.boot_records.insert(*key, *boot_record),
+                _ => _ = (model.origin_records).insert(record.get_key(), record.clone()),
             }
         }
         model
@@ -31,6 +37,7 @@ impl Model {
         match record {
             Record::Route(prefix, entry) => self.entries.get(prefix) >= Some(entry),
             Record::Boot(key, boot_record) => self.boot_records.get(key) >= Some(boot_record),
+            _ => self.origin_records.get(&record.get_key()) >= Some(record),
         }
     }
 
@@ -45,7 +52,16 @@ impl Model {
                     .iter()
                     .map(|(key, record)| Record::Boot(*key, *record)),
             )
+            .chain(self.origin_records.values().cloned())
             .collect()
+    }
+
+    /// Returns the entries of all origins, by prefix and origin.
+    pub fn list_entries(&self) -> Vec<(Prefix, u16, Entry)> {
+        let mut entries =
+            Vec::from_iter(self.to_records().into_iter().filter_map(Record::into_entry));
+        entries.sort();
+        entries
     }
 
     pub fn find_longest_match(&self, address: IpAddr) -> Option<(Prefix, Entry)> {
@@ -107,6 +123,48 @@ fn generate_integer(rng: &mut SmallRng) -> u64 {
     }
 }
 
+fn generate_id(rng: &mut SmallRng) -> u16 {
+    *[0, 1, 1, 2, 255, 256, u16::MAX].choose(rng).unwrap()
+}
+
+fn generate_control_record(rng: &mut SmallRng) -> Record {
+    let [epoch, version, operator_id] = std::array::from_fn(|_| generate_integer(rng));
+    let (clock_ms, operator_id) = (version, operator_id as u32);
+    let id = generate_id(rng) ^ rng.random_range(0..20);
+    let replaced = DrainState::Replaced(generate_address(rng).into());
+    let states = [DrainState::Undrained, DrainState::Drained, replaced];
+    let drain = Drain {
+        epoch,
+        version,
+        operator_id,
+        state: *states.choose(rng).unwrap(),
+    };
+    let lease = Lease {
+        epoch,
+        clock_ms,
+        operator_id,
+    };
+    match rng.random_range(0..4) {
+        0 => Record::Lease(id, lease),
+        1 => Record::Tick(id, Tick { epoch, clock_ms }),
+        2 => Record::Drain(DrainTarget::Origin(id), drain),
+        _ => Record::Drain(DrainTarget::NextHop(generate_address(rng).into()), drain),
+    }
+}
+
+/// Whether a collection of the epochs below `minimum_epoch` keeps `record`.
+pub fn is_kept(record: &Record, minimum_epoch: u64) -> bool {
+    match record {
+        Record::Route(_, entry) | Record::Candidate(_, _, entry) => {
+            entry.route.is_some() || entry.epoch >= minimum_epoch
+        }
+        Record::Drain(_, drain) => {
+            drain.state != DrainState::Undrained || drain.epoch >= minimum_epoch
+        }
+        Record::Boot(..) | Record::Lease(..) | Record::Tick(..) => true,
+    }
+}
+
 pub fn generate_record(rng: &mut SmallRng) -> Record {
     let [epoch, version, operator_id, metric] = std::array::from_fn(|_| generate_integer(rng));
     if rng.random_bool(0.1) {
@@ -121,6 +179,9 @@ pub fn generate_record(rng: &mut SmallRng) -> Record {
             },
         );
     }
+    if rng.random_bool(0.1) {
+        return generate_control_record(rng);
+    }
     let next_hop_count = *[0, 0, 0, 1, 1, 2, 3, 7, 8].choose(rng).unwrap();
     let next_hops: Vec<_> = (0..next_hop_count).map(|_| generate_address(rng)).collect();
     let weight_count = rng.random_range(0..=next_hop_count) * usize::from(rng.random_bool(0.4));
@@ -129,8 +190,15 @@ pub fn generate_record(rng: &mut SmallRng) -> Record {
     let route = Route::from_fields(&next_hops, &weights, discard, metric as u32)
         .or_else(|_| Route::new(&next_hops, metric as u32))
         .ok();
-    Record::Route(
-        generate_prefix(rng),
+    let (prefix, origin_id) = match rng.random_range(0..10) {
+        0..6 => (generate_prefix(rng), 0),
+        // Enough candidates of one prefix to fill several leaves.
+        6 => ("0.0.0.0/8".parse().unwrap(), rng.random_range(0..60)),
+        _ => (generate_prefix(rng), generate_id(rng)),
+    };
+    Record::from_entry(
+        prefix,
+        origin_id,
         Entry {
             epoch,
             version,

@@ -7,7 +7,7 @@ use curlew_table::{Delta, Record, Table, release_idle_memory, release_unused_mem
 use parking_lot::Mutex;
 use rand::prelude::*;
 
-use crate::model::{Model, build_table, generate_record, generate_records};
+use crate::model::{Model, build_table, generate_record, generate_records, is_kept};
 
 const THREAD_COUNT: u64 = 4;
 const STEP_COUNT: usize = 400;
@@ -54,10 +54,8 @@ impl ModeledTable {
     }
 
     fn remove_tombstones(&self, minimum_epoch: u64) -> Self {
-        let kept_records = self.expected_records.iter().filter(|record| match record {
-            Record::Route(_, entry) => entry.route.is_some() || entry.epoch >= minimum_epoch,
-            Record::Boot(..) => true,
-        });
+        let kept_records =
+            (self.expected_records.iter()).filter(|record| is_kept(record, minimum_epoch));
         Self {
             table: self.table.remove_tombstones(minimum_epoch),
             expected_records: kept_records.cloned().collect(),

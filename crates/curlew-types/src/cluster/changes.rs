@@ -9,10 +9,11 @@ use serde_json::{Value, json};
 use super::ClusterFile;
 
 /// The fields that every epoch change replaces.
-const DERIVED_FIELDS: [&str; 6] = [
+const DERIVED_FIELDS: [&str; 7] = [
     "epoch",
     "previous_hash",
     "starting_root",
+    "starting_lease_clock_ms",
     "beacon",
     "encrypted_beacon_shares",
     "signatures",
@@ -39,7 +40,7 @@ impl fmt::Display for FileChange {
 
 impl ClusterFile {
     /// Compares the serialized files, so that no field can be omitted from a review. Nodes are
-    /// matched by `identity_key`, and operators by `id`.
+    /// matched by `identity_key`, and operators and origins by `id`.
     pub fn list_changes(&self, previous: &ClusterFile) -> Vec<FileChange> {
         let mut pairs = BTreeMap::<_, [Value; 2]>::new();
         for (index, file) in [previous, self].into_iter().enumerate() {
@@ -71,8 +72,13 @@ impl ClusterFile {
                 json!(operator),
             ));
         }
+        for origin in &self.origins {
+            let field = format!("origins[id {}]", origin.id);
+            items.push((field, String::new(), json!(origin)));
+        }
         for (field, value) in json!(self).as_object().into_iter().flatten() {
-            if field == "nodes" || field == "operators" || DERIVED_FIELDS.contains(&field.as_str())
+            if matches!(field.as_str(), "nodes" | "operators" | "origins")
+                || DERIVED_FIELDS.contains(&field.as_str())
             {
                 continue;
             }

@@ -31,6 +31,14 @@ impl BorshSerialize for ClusterFile {
                 operator.next_hop_scopes.serialize(writer)?;
             }
         }
+        if self.supports_origins() {
+            for operator in &self.operators {
+                operator.may_drain_next_hops.serialize(writer)?;
+            }
+            self.starting_lease_clock_ms.serialize(writer)?;
+            self.max_origin_id.serialize(writer)?;
+            self.origins.serialize(writer)?;
+        }
         self.encrypted_beacon_shares.serialize(writer)?;
         self.signatures.serialize(writer)
     }
@@ -61,6 +69,9 @@ impl BorshDeserialize for ClusterFile {
             beacon: read_field(reader)?,
             nodes: read_field(reader)?,
             operators: read_field(reader)?,
+            starting_lease_clock_ms: 0,
+            max_origin_id: 0,
+            origins: Vec::new(),
             encrypted_beacon_shares: Vec::new(),
             signatures: Vec::new(),
         };
@@ -70,6 +81,13 @@ impl BorshDeserialize for ClusterFile {
                 operator.ipv6_prefix_lengths = read_field(reader)?;
                 operator.next_hop_scopes = read_field(reader)?;
             }
+        }
+        if file.supports_origins() {
+            for operator in &mut file.operators {
+                operator.may_drain_next_hops = read_field(reader)?;
+            }
+            (file.starting_lease_clock_ms, file.max_origin_id) = read_field(reader)?;
+            file.origins = read_field(reader)?;
         }
         (file.encrypted_beacon_shares, file.signatures) = read_field(reader)?;
         Ok(file)

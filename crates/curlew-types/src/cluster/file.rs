@@ -3,10 +3,10 @@
 use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use curlew_table::{Prefix, Table};
+use curlew_table::{OriginId, Prefix, Table};
 use serde::{Deserialize, Serialize};
 
-use super::PrefixLengths;
+use super::{OriginInfo, PrefixLengths};
 use crate::crypto::ed25519;
 use crate::text::{format_toml, parse_versioned_toml};
 use crate::{
@@ -15,7 +15,9 @@ use crate::{
 };
 
 /// The newest `format_version` of a cluster file.
-pub const CLUSTER_FORMAT_VERSION: u32 = 2;
+pub const CLUSTER_FORMAT_VERSION: u32 = 3;
+/// That of a new cluster without origins, which the clients and relays of release 0.4.0 can read.
+pub const DEFAULT_CLUSTER_FORMAT_VERSION: u32 = 2;
 /// The `starting_root` of a plan.
 const UNKNOWN_ROOT: Hash = Hash([0; 32]);
 
@@ -32,6 +34,12 @@ pub struct ClusterFile {
     pub previous_hash: Option<Hash>,
     /// Root of the table at height (epoch, 0, 0).
     pub starting_root: Hash,
+    /// The lease clock at that height: that of the previous epoch's final table.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub starting_lease_clock_ms: u64,
+    /// The highest origin id of this and all earlier epochs.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub max_origin_id: OriginId,
     /// Requests of earlier epochs are expired.
     pub minimum_request_epoch: u64,
     /// Table size, tombstones included, past which admission refuses new prefixes.
@@ -47,6 +55,9 @@ pub struct ClusterFile {
     pub beacon: Beacon,
     pub nodes: Vec<NodeInfo>,
     pub operators: Vec<OperatorInfo>,
+    /// By ascending id, without `default`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub origins: Vec<OriginInfo>,
     /// By node index. Empty if the node key files hold the shares, as on a testnet.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub encrypted_beacon_shares: Vec<EncryptedShare>,
@@ -83,7 +94,7 @@ pub struct OperatorInfo {
     pub scopes: Vec<Prefix>,
     /// Applies at admission only, never to validity.
     pub max_updates_per_second: u32,
-    /// `None` is no limit, as in the next two fields. [`ClusterFile`] encodes all three.
+    /// `None` is no limit, as in the next two fields. [`ClusterFile`] encodes the fields from here on.
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ipv4_prefix_lengths: Option<PrefixLengths>,
@@ -94,6 +105,14 @@ pub struct OperatorInfo {
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub next_hop_scopes: Option<Vec<Prefix>>,
+    /// Such a drain changes the routes of all operators.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub may_drain_next_hops: bool,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 /// Public data of the threshold key that signs term certificates.
@@ -179,7 +198,7 @@ impl ClusterFile {
     /// Returns the unsigned plan from which an epoch change derives this file.
     pub fn to_plan(&self) -> Self {
         let mut plan = self.clone();
-        plan.starting_root = UNKNOWN_ROOT;
+        (plan.starting_root, plan.starting_lease_clock_ms) = (UNKNOWN_ROOT, 0);
         plan.signatures.clear();
         for node in &mut plan.nodes {
             node.boot_nonce = None;

@@ -3,6 +3,7 @@
 mod changes;
 mod encoding;
 mod file;
+mod origins;
 mod policy;
 mod validation;
 
@@ -12,9 +13,10 @@ use std::sync::Arc;
 
 pub use changes::FileChange;
 pub use file::{
-    AdministratorSignature, Beacon, CLUSTER_FORMAT_VERSION, ClusterFile, DerCertificate,
-    EncryptedShare, NodeInfo, OperatorInfo,
+    AdministratorSignature, Beacon, CLUSTER_FORMAT_VERSION, ClusterFile,
+    DEFAULT_CLUSTER_FORMAT_VERSION, DerCertificate, EncryptedShare, NodeInfo, OperatorInfo,
 };
+pub use origins::{DEFAULT_LEASE_S, DEFAULT_ORIGIN_NAME, Labels, MIN_LEASE_S, OriginInfo};
 pub use policy::{Policy, PrefixLengths};
 pub(crate) use validation::{build_field_error, check_node_count, check_range};
 
@@ -159,6 +161,7 @@ impl Cluster {
             self.hash,
         )?;
         self.check_next_format_version(file)?;
+        self.check_next_origins(file)?;
         // So a table needs replacing exactly if its epoch is below `minimum_request_epoch`.
         if file.minimum_request_epoch != self.file.minimum_request_epoch {
             check_range(

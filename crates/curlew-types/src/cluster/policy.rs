@@ -5,11 +5,11 @@ use std::fmt;
 use std::net::IpAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use curlew_table::{Prefix, Route};
+use curlew_table::{DEFAULT_ORIGIN_ID, DrainTarget, OriginId, Prefix, Route};
 use serde::{Deserialize, Serialize};
 
 use super::{Cluster, OperatorInfo};
-use crate::{Error, OperatorId, Result};
+use crate::{ControlUpdate, Error, OperatorId, Result};
 
 /// An inclusive range, written as `[min, max]`.
 #[derive(
@@ -50,7 +50,7 @@ impl fmt::Display for PrefixLengths {
 #[derive(Clone, Copy)]
 pub struct Policy<'a> {
     operator: &'a OperatorInfo,
-    has_extended_routes: bool,
+    cluster: &'a Cluster,
 }
 
 impl Cluster {
@@ -58,12 +58,60 @@ impl Cluster {
         Ok(Policy {
             operator: (self.get_operator(operator_id))
                 .ok_or(Error::UnknownOperator(operator_id))?,
-            has_extended_routes: self.file.is_extended(),
+            cluster: self,
         })
     }
 }
 
 impl Policy<'_> {
+    /// Checks that the operator may write the origin. Every operator may write `default`.
+    pub fn check_origin(self, origin_id: OriginId) -> Result<()> {
+        match origin_id {
+            DEFAULT_ORIGIN_ID => Ok(()),
+            _ => self.check_listed_origin(origin_id),
+        }
+    }
+
+    fn check_listed_origin(self, origin_id: OriginId) -> Result<()> {
+        let origin = (self.cluster.get_origin(origin_id)).ok_or(Error::UnknownOrigin(origin_id))?;
+        if !origin.operators.contains(&self.operator.id) {
+            return Err(Error::ForbiddenOrigin {
+                operator_id: self.operator.id,
+                name: origin.name.clone(),
+            });
+        }
+        Ok(())
+    }
+
+    pub fn check_control(self, update: ControlUpdate) -> Result<()> {
+        let operator_id = self.operator.id;
+        match update {
+            ControlUpdate::Renewal { origin_id, .. }
+            | ControlUpdate::Drain {
+                target: DrainTarget::Origin(origin_id),
+                ..
+            } => self.check_listed_origin(origin_id),
+            _ if !self.operator.may_drain_next_hops => Err(Error::ForbiddenDrain(operator_id)),
+            ControlUpdate::Drain { state, .. } => {
+                match self.find_forbidden_next_hop(state.get_replacement().into_iter()) {
+                    Some(next_hop) => Err(Error::ForbiddenReplacement {
+                        operator_id,
+                        next_hop,
+                    }),
+                    None => Ok(()),
+                }
+            }
+        }
+    }
+
+    /// Relays forward to an IPv4-mapped address as to its IPv4 address.
+    #[inline]
+    fn find_forbidden_next_hop(self, next_hops: impl Iterator<Item = IpAddr>) -> Option<IpAddr> {
+        let scopes = self.operator.next_hop_scopes.as_ref()?;
+        (next_hops.map(|next_hop| next_hop.to_canonical()))
+            .find(|next_hop| !scopes.iter().any(|scope| scope.contains_address(*next_hop)))
+    }
+
     /// Checks an announcement of `route`, or a withdrawal.
     pub fn check_change(self, prefix: Prefix, route: Option<&Route>) -> Result<()> {
         let next_hops = route.map(Route::get_next_hops).unwrap_or_default();
@@ -98,14 +146,10 @@ impl Policy<'_> {
                 lengths,
             });
         }
-        if is_extended && !self.has_extended_routes {
+        if is_extended && !self.cluster.file.is_extended() {
             return Err(Error::UnsupportedRouteType(prefix));
         }
-        // Relays forward to an IPv4-mapped address as to its IPv4 address.
-        if let Some(scopes) = &operator.next_hop_scopes
-            && let Some(next_hop) = (next_hops.map(|next_hop| next_hop.to_canonical()))
-                .find(|next_hop| !scopes.iter().any(|scope| scope.contains_address(*next_hop)))
-        {
+        if let Some(next_hop) = self.find_forbidden_next_hop(next_hops) {
             return Err(Error::ForbiddenNextHop {
                 operator_id,
                 prefix,

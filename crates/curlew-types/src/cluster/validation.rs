@@ -47,7 +47,7 @@ pub(crate) fn check_range<T: PartialOrd + Display>(
 }
 
 /// Checks that no two elements of the array `list` have equal `values` in their `member`.
-fn check_unique<T: std::hash::Hash + Eq + Display + Copy>(
+pub(super) fn check_unique<T: std::hash::Hash + Eq + Display + Copy>(
     list: &str,
     member: &str,
     values: impl ExactSizeIterator<Item = T>,
@@ -96,6 +96,7 @@ pub(super) fn check_fields(file: &ClusterFile) -> Result<()> {
     check_regions(file)?;
     check_operators(file)?;
     check_policies(file)?;
+    super::origins::check_origins(file)?;
     let plan_bytes = crate::encode_borsh(&file.to_plan()).len();
     check_range("the encoded size in bytes", plan_bytes, 0, MAX_PLAN_BYTES)?;
 

@@ -2,14 +2,16 @@
 //!
 //! Validity depends only on a request's bytes and the cluster file (`docs/protocol.md` section 2).
 
+mod control;
 mod redundancy;
 mod updates;
 mod wire;
 
 use std::ops::Deref;
 
+pub use self::control::ControlUpdate;
 pub use self::redundancy::remove_redundant_requests;
-use curlew_table::{BootRecord, Update};
+use curlew_table::{BootRecord, DEFAULT_ORIGIN_ID, OriginId, Update, check_next_hop};
 use wire::Kind;
 pub use wire::{Author, MAX_REQUEST_BYTES, MAX_REQUEST_UPDATE_COUNT, WireRequest};
 
@@ -50,11 +52,48 @@ pub fn sign_request(
     key: &OperatorKey,
     updates: &[Update],
 ) -> Result<WireRequest> {
+    sign_origin_request(cluster, key, DEFAULT_ORIGIN_ID, updates)
+}
+
+/// Like [`sign_request`], for the candidates of any origin.
+pub fn sign_origin_request(
+    cluster: &Cluster,
+    key: &OperatorKey,
+    origin_id: OriginId,
+    updates: &[Update],
+) -> Result<WireRequest> {
     for route in updates.iter().filter_map(|update| update.route.as_ref()) {
         route.check_next_hops()?;
     }
-    sign_request_with(cluster, key.get_operator_id(), updates, |message| {
+    let (epoch, operator_id) = (cluster.get_epoch(), key.get_operator_id());
+    WireRequest::from_updates(epoch, operator_id, origin_id, updates, |body_hash| {
+        key.sign_message(&build_message(cluster, body_hash))
+    })
+}
+
+/// Like [`sign_request`], for a renewal or a drain.
+pub fn sign_control_request(
+    cluster: &Cluster,
+    key: &OperatorKey,
+    update: ControlUpdate,
+) -> Result<WireRequest> {
+    if let ControlUpdate::Drain { state, .. } = update {
+        state.get_replacement().map(check_next_hop).transpose()?;
+    }
+    sign_control_request_with(cluster, key.get_operator_id(), update, |message| {
         key.sign_message(message)
+    })
+}
+
+/// Like [`sign_request_with`], for a renewal or a drain.
+pub fn sign_control_request_with(
+    cluster: &Cluster,
+    operator_id: OperatorId,
+    update: ControlUpdate,
+    sign: impl FnOnce(&[u8]) -> Signature,
+) -> Result<WireRequest> {
+    WireRequest::from_control(cluster.get_epoch(), operator_id, update, |body_hash| {
+        sign(&build_message(cluster, body_hash))
     })
 }
 
@@ -66,9 +105,13 @@ pub fn sign_request_with(
     updates: &[Update],
     sign: impl FnOnce(&[u8]) -> Signature,
 ) -> Result<WireRequest> {
-    WireRequest::from_updates(cluster.get_epoch(), operator_id, updates, |body_hash| {
-        sign(&build_message(cluster, body_hash))
-    })
+    WireRequest::from_updates(
+        cluster.get_epoch(),
+        operator_id,
+        DEFAULT_ORIGIN_ID,
+        updates,
+        |body_hash| sign(&build_message(cluster, body_hash)),
+    )
 }
 
 /// Signs the boot record of `node`, whose keys `signer` must hold.
@@ -83,11 +126,26 @@ pub fn sign_boot_request(
         identity_key: cluster.get_node(node).identity_key,
         record,
     };
+    sign_node_request(cluster, signer, kind)
+}
+
+/// Signs a tick of `node`, whose keys `signer` must hold. `cluster` must support origins.
+pub fn sign_tick_request(
+    cluster: &Cluster,
+    node: NodeIndex,
+    signer: &dyn Signer,
+    clock_ms: u64,
+) -> Request {
+    sign_node_request(cluster, signer, Kind::Tick { node, clock_ms })
+}
+
+/// Both kinds share a domain, since the signed body holds the kind.
+fn sign_node_request(cluster: &Cluster, signer: &dyn Signer, kind: Kind) -> Request {
     let sign =
         |body_hash| signer.sign_message(Domain::BootRequest, &build_message(cluster, body_hash));
     Request(
         WireRequest::build(cluster.get_epoch(), kind, &[], sign)
-            .expect("every boot record has an encoding"),
+            .expect("every record of a node has an encoding"),
     )
 }
 
@@ -124,24 +182,26 @@ fn check_requests(
         check_epoch(request.get_epoch(), table_cluster)?;
         let message = build_message(cluster, request.get_body_hash());
         let signature = request.get_signature();
-        match request.get_kind() {
-            Kind::Updates { operator_id, .. } => {
-                check_policy(request, operator_id, cluster)?;
-                batch.push(OperatorSignature {
-                    operator_id,
-                    message,
-                    signature,
-                });
-            }
-            Kind::Boot {
-                node, identity_key, ..
-            } => {
-                cluster.check_node(node)?;
-                if cluster.get_node(node).identity_key != identity_key
-                    || !verifier.verify_message(node, Domain::BootRequest, &message, &signature)
-                {
-                    return Err(Error::InvalidRequestSignature(Author::Node(node)));
+        if let Some(operator_id) = request.get_operator_id() {
+            check_policy(request, operator_id, cluster)?;
+            batch.push(OperatorSignature {
+                operator_id,
+                message,
+                signature,
+            });
+        } else if let Author::Node(node) = request.get_author() {
+            cluster.check_node(node)?;
+            let has_other_key = match request.get_kind() {
+                Kind::Boot { identity_key, .. } => {
+                    cluster.get_node(node).identity_key != identity_key
                 }
+                _ if !cluster.get_file().supports_origins() => return Err(Error::UnsupportedTick),
+                _ => false,
+            };
+            if has_other_key
+                || !verifier.verify_message(node, Domain::BootRequest, &message, &signature)
+            {
+                return Err(Error::InvalidRequestSignature(Author::Node(node)));
             }
         }
     }
@@ -181,6 +241,10 @@ fn check_epoch(epoch: u64, cluster: &Cluster) -> Result<()> {
 
 fn check_policy(request: &WireRequest, operator_id: OperatorId, cluster: &Cluster) -> Result<()> {
     let policy = cluster.get_policy(operator_id)?;
+    if let Some(update) = request.get_control_update() {
+        return policy.check_control(update);
+    }
+    policy.check_origin(request.get_origin_id())?;
     (request.iter_encoded()).try_for_each(|update| {
         policy.check_update(update.prefix, update.is_extended, update.iter_next_hops())
     })

@@ -1,13 +1,18 @@
 //! A well-formed request whose signature and scopes are not yet checked.
 
+use std::num::NonZeroU16;
 use std::sync::Arc;
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use curlew_table::{BootRecord, Entry, Height, Prefix, Record, Table, Update};
+use curlew_table::{
+    BootRecord, DEFAULT_ORIGIN_ID, Entry, Height, OriginId, Prefix, Proof, Record, RecordKey,
+    Table, Tick, Update,
+};
 use sha2::{Digest, Sha256};
 
+use super::ControlUpdate;
 use super::updates::{EncodedUpdate, UpdateReader, encode_updates};
 use crate::text::check_version;
 use crate::{
@@ -22,11 +27,13 @@ pub const MAX_REQUEST_BYTES: usize = 1_680_000;
 /// Verifying a request's signature costs about as much as joining this many updates.
 const SIGNATURE_COST: usize = 10;
 
-/// The owner of the key that signed a request.
+/// Whose queues and rate limit a request uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Author {
     Operator(OperatorId),
     Node(NodeIndex),
+    /// A renewal, which any operator of the origin can sign. It never waits for that operator's routes.
+    Origin(OriginId),
 }
 
 impl fmt::Display for Author {
@@ -34,6 +41,7 @@ impl fmt::Display for Author {
         match self {
             Self::Operator(operator_id) => write!(formatter, "operator_id {operator_id}"),
             Self::Node(node) => write!(formatter, "node {node}"),
+            Self::Origin(origin_id) => write!(formatter, "origin_id {origin_id}"),
         }
     }
 }
@@ -49,6 +57,20 @@ pub(super) enum Kind {
         node: NodeIndex,
         identity_key: NodeKey,
         record: BootRecord,
+    },
+    /// Like `Updates`, for an origin other than `default`.
+    Candidates {
+        operator_id: OperatorId,
+        origin_id: NonZeroU16,
+        update_count: u16,
+    },
+    Control {
+        operator_id: OperatorId,
+        update: ControlUpdate,
+    },
+    Tick {
+        node: NodeIndex,
+        clock_ms: u64,
     },
 }
 
@@ -100,10 +122,11 @@ impl WireRequest {
         let (epoch, kind) = <(u64, Kind)>::deserialize(&mut remaining)
             .map_err(|error| Error::new_malformed("request", error))?;
         let expected_count = match kind {
-            Kind::Updates { update_count, .. } => {
+            Kind::Updates { update_count, .. } | Kind::Candidates { update_count, .. } => {
                 usize::from(check_update_count(update_count.into())?)
             }
-            Kind::Boot { .. } => 0,
+            Kind::Control { update, .. } => update.check_format().map(|()| 0)?,
+            Kind::Boot { .. } | Kind::Tick { .. } => 0,
         };
         let mut updates = UpdateReader::new(remaining).take(expected_count + 1);
         if updates
@@ -147,19 +170,37 @@ impl WireRequest {
     pub(crate) fn from_updates(
         epoch: u64,
         operator_id: OperatorId,
+        origin_id: OriginId,
         updates: &[Update],
         sign: impl FnOnce(Hash) -> Signature,
     ) -> Result<Self> {
         let update_count = check_update_count(updates.len())?;
-        Self::build(
-            epoch,
-            Kind::Updates {
+        let kind = match NonZeroU16::new(origin_id) {
+            None => Kind::Updates {
                 operator_id,
                 update_count,
             },
-            updates,
-            sign,
-        )
+            Some(origin_id) => Kind::Candidates {
+                operator_id,
+                origin_id,
+                update_count,
+            },
+        };
+        Self::build(epoch, kind, updates, sign)
+    }
+
+    /// `sign` receives the hash of the body.
+    pub(crate) fn from_control(
+        epoch: u64,
+        operator_id: OperatorId,
+        update: ControlUpdate,
+        sign: impl FnOnce(Hash) -> Signature,
+    ) -> Result<Self> {
+        let kind = Kind::Control {
+            operator_id,
+            update,
+        };
+        Self::build(epoch, kind, &[], sign)
     }
 
     pub fn get_bytes(&self) -> &Bytes {
@@ -190,8 +231,39 @@ impl WireRequest {
 
     pub fn get_author(&self) -> Author {
         match self.0.kind {
-            Kind::Updates { operator_id, .. } => Author::Operator(operator_id),
-            Kind::Boot { node, .. } => Author::Node(node),
+            Kind::Control {
+                update: ControlUpdate::Renewal { origin_id, .. },
+                ..
+            } => Author::Origin(origin_id),
+            Kind::Updates { operator_id, .. }
+            | Kind::Candidates { operator_id, .. }
+            | Kind::Control { operator_id, .. } => Author::Operator(operator_id),
+            Kind::Boot { node, .. } | Kind::Tick { node, .. } => Author::Node(node),
+        }
+    }
+
+    /// The operator that has signed the request. `None` if a node has.
+    pub fn get_operator_id(&self) -> Option<OperatorId> {
+        match self.0.kind {
+            Kind::Updates { operator_id, .. }
+            | Kind::Candidates { operator_id, .. }
+            | Kind::Control { operator_id, .. } => Some(operator_id),
+            Kind::Boot { .. } | Kind::Tick { .. } => None,
+        }
+    }
+
+    /// The origin of [`Self::iter_updates`].
+    pub fn get_origin_id(&self) -> OriginId {
+        match self.0.kind {
+            Kind::Candidates { origin_id, .. } => origin_id.get(),
+            _ => DEFAULT_ORIGIN_ID,
+        }
+    }
+
+    pub fn get_control_update(&self) -> Option<ControlUpdate> {
+        match self.0.kind {
+            Kind::Control { update, .. } => Some(update),
+            _ => None,
         }
     }
 
@@ -199,11 +271,13 @@ impl WireRequest {
         self.0.epoch
     }
 
-    /// The number of records: 1 for a boot request.
+    /// The number of records: 1 for a request without updates.
     pub fn get_update_count(&self) -> usize {
         match self.0.kind {
-            Kind::Updates { update_count, .. } => update_count.into(),
-            Kind::Boot { .. } => 1,
+            Kind::Updates { update_count, .. } | Kind::Candidates { update_count, .. } => {
+                update_count.into()
+            }
+            _ => 1,
         }
     }
 
@@ -221,8 +295,34 @@ impl WireRequest {
 
     pub fn get_boot_record(&self) -> Option<BootRecord> {
         match self.0.kind {
-            Kind::Updates { .. } => None,
             Kind::Boot { record, .. } => Some(record),
+            _ => None,
+        }
+    }
+
+    /// The boot record or the tick of a node's request. A faulty node can sign any number of these,
+    /// so only the highest record of each key is worth keeping.
+    pub fn get_node_record(&self) -> Option<Record> {
+        let epoch = self.0.epoch;
+        match self.0.kind {
+            Kind::Boot {
+                identity_key,
+                record,
+                ..
+            } => Some(Record::Boot(identity_key, record)),
+            Kind::Tick { node, clock_ms } => Some(Record::Tick(node, Tick { epoch, clock_ms })),
+            _ => None,
+        }
+    }
+
+    /// The record of a request without updates.
+    fn get_single_record(&self) -> Option<Record> {
+        match self.0.kind {
+            Kind::Control {
+                operator_id,
+                update,
+            } => Some(update.to_record(self.0.epoch, operator_id)),
+            _ => self.get_node_record(),
         }
     }
 
@@ -241,41 +341,42 @@ impl WireRequest {
         self.iter_encoded().map(|update| update.prefix)
     }
 
-    /// The updates in request order; none for a boot request.
+    /// The updates in request order; none for a boot request, a tick, a renewal or a drain.
     pub fn iter_updates(&self) -> impl Iterator<Item = Update> {
         self.iter_encoded().map(|update| update.to_update())
     }
 
     /// The ranked records that this request joins into a table, in request order.
     pub fn iter_records(&self) -> impl Iterator<Item = Record> {
-        let epoch = self.0.epoch;
-        let (operator_id, boot_record) = match self.0.kind {
-            Kind::Updates { operator_id, .. } => (operator_id, None),
-            Kind::Boot {
-                identity_key,
-                record,
-                ..
-            } => (0, Some(Record::Boot(identity_key, record))),
+        let (epoch, origin_id) = (self.0.epoch, self.get_origin_id());
+        let operator_id = self.get_operator_id().unwrap_or_default();
+        let build_record = move |update: Update| {
+            let entry = Entry {
+                epoch,
+                version: update.version,
+                operator_id,
+                route: update.route,
+            };
+            Record::from_entry(update.prefix, origin_id, entry)
         };
-        self.iter_updates()
-            .map(
-                move |Update {
-                          prefix,
-                          version,
-                          route,
-                      }| {
-                    Record::Route(
-                        prefix,
-                        Entry {
-                            epoch,
-                            version,
-                            operator_id,
-                            route,
-                        },
-                    )
-                },
-            )
-            .chain(boot_record)
+        (self.iter_updates().map(build_record)).chain(self.get_single_record())
+    }
+
+    fn iter_entry_keys(&self) -> impl Iterator<Item = RecordKey> {
+        let origin_id = self.get_origin_id();
+        (self.iter_prefixes()).map(move |prefix| RecordKey::Entry(prefix, origin_id))
+    }
+
+    /// The keys by which the request would raise the `entry_count` of `table`.
+    pub fn iter_missing_entries(&self, table: &Table) -> impl Iterator<Item = RecordKey> {
+        self.iter_entry_keys()
+            .filter(|key| !table.contains_key(key))
+    }
+
+    /// Proves the record of `table` for each key of this request, as a receipt does.
+    pub fn build_proof(&self, table: &Table) -> Proof {
+        let single_key = self.get_single_record().map(|record| record.get_key());
+        table.prove_records(self.iter_entry_keys().chain(single_key))
     }
 
     pub fn is_dominated_by(&self, table: &Table) -> bool {

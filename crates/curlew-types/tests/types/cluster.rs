@@ -43,8 +43,8 @@ fn round_trip_cluster_file() {
         "signatures is valid for 0",
     );
     assert_error(
-        Cluster::from_toml("new_field = 1\nformat_version = 3"),
-        "cluster file has format_version 3",
+        Cluster::from_toml("new_field = 1\nformat_version = 4"),
+        "cluster file has format_version 4",
     );
     assert_error(
         Cluster::from_toml(&format!("\ntypo = 1\n{text}")),

@@ -2,9 +2,11 @@ mod certificates;
 mod cluster;
 mod epochs;
 mod history;
+mod origins;
 mod policy;
 mod receipts;
 mod requests;
+mod selection;
 mod vectors;
 
 use curlew_table::{Route, Table, Update};

@@ -77,7 +77,7 @@ fn read_entries(deployment: &Deployment, runtime: &Runtime) -> BTreeMap<Prefix, 
     });
     let get_entry = |record| match record {
         Record::Route(prefix, entry) => Some((prefix, entry)),
-        Record::Boot(..) => None,
+        _ => None,
     };
     view.unwrap()
         .get_table()

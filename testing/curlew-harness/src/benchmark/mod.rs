@@ -102,7 +102,7 @@ async fn measure_testnet(testnet: &Testnet, node: NodeIndex, duration: Duration)
 fn list_routed_prefixes(table: &Table) -> Vec<Prefix> {
     let get_prefix = |record| match record {
         Record::Route(prefix, entry) => entry.route.map(|_| prefix),
-        Record::Boot(..) => None,
+        _ => None,
     };
     table.iter().filter_map(get_prefix).collect()
 }

@@ -2,6 +2,7 @@
 
 mod files;
 mod import;
+mod origins;
 mod peers;
 mod probe;
 mod sealing;
@@ -49,6 +50,7 @@ pub const TARGETS: &[Target] = list_targets! {
     link_probe: probe::build_seeds, probe::check_probe;
     message: peers::build_message_seeds, peers::check_message;
     node_storage: storage::build_node_seeds, storage::check_node_files;
+    origins: origins::build_seeds, origins::check_input;
     proof: table::build_proof_seeds, table::check_proof;
     receipt: signed::build_receipt_seeds, signed::check_receipt;
     relay_storage: storage::build_relay_seeds, storage::check_relay_files;

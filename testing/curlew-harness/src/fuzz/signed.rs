@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use anyhow::Result;
-use curlew_table::{BootRecord, Route, Table, Update};
+use curlew_table::{BootRecord, DEFAULT_ORIGIN_ID, Route, Table, Update};
 use curlew_types::genesis::{Generated, Spec, generate_cluster};
 use curlew_types::{
     AdministratorKey, Author, Cluster, ClusterFile, Evidence, Hash, Header, Height, NodeKeys,
@@ -93,6 +93,7 @@ pub fn check_request(input: &[u8]) -> Result<()> {
     super::table::check_delta(&table.diff(&Table::default()).encode()).unwrap();
     if let Author::Operator(operator_id) = request.get_author()
         && request.get_epoch() == cluster.get_epoch()
+        && (request.get_origin_id(), request.get_control_update()) == (DEFAULT_ORIGIN_ID, None)
     {
         let updates: Vec<_> = request.iter_updates().collect();
         let encoded =

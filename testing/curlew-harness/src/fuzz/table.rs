@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 
 use anyhow::{Context, Result};
 use curlew_table::{
-    BootRecord, Chunk, ChunkQuery, Delta, Entry, Error, Hash, Height, KeyRange,
-    MAX_CHUNK_RECORD_COUNT, Prefix, Proof, Record, Route, Table,
+    BootRecord, Chunk, ChunkQuery, Delta, Drain, DrainState, DrainTarget, Entry, Error, Hash,
+    Height, KeyRange, Lease, MAX_CHUNK_RECORD_COUNT, Prefix, Proof, Record, Route, Table, Tick,
 };
 use curlew_types::encode_borsh;
 
@@ -47,7 +47,7 @@ fn build_prefix(index: u32) -> Prefix {
     Prefix::new_truncated(address, length as u8).unwrap()
 }
 
-/// Returns routes, tombstones and boot records of both families, with integers of every width.
+/// Returns records of every kind, and entries of both families, with integers of every width.
 fn build_record(index: u32) -> Record {
     let version = u64::MAX >> (index * 7 % 64);
     if index % 50 == 7 {
@@ -64,6 +64,29 @@ fn build_record(index: u32) -> Record {
             },
         );
     }
+    let (epoch, clock_ms, operator_id, id) = (1, version, index % 4, (index % 5) as u16);
+    let drain = Drain {
+        epoch,
+        version,
+        operator_id,
+        state: DrainState::Replaced(build_address(index).into()),
+    };
+    match index % 31 {
+        3 => return Record::Tick(index as u16, Tick { epoch, clock_ms }),
+        4 => {
+            return Record::Lease(
+                id,
+                Lease {
+                    epoch,
+                    clock_ms,
+                    operator_id,
+                },
+            );
+        }
+        5 => return Record::Drain(DrainTarget::Origin(id), drain),
+        6 => return Record::Drain(DrainTarget::NextHop(build_address(index % 3).into()), drain),
+        _ => {}
+    }
     let next_hops: Vec<_> = (0..index % 3).map(build_address).collect();
     let entry = Entry {
         epoch: 1,
@@ -71,7 +94,7 @@ fn build_record(index: u32) -> Record {
         operator_id: index % 4,
         route: Route::new(&next_hops, index).ok(),
     };
-    Record::Route(build_prefix(index), entry)
+    Record::from_entry(build_prefix(index), id / 2, entry)
 }
 
 fn build_table(indexes: std::ops::Range<u32>) -> Table {
@@ -176,6 +199,12 @@ pub fn check_proof(input: &[u8]) -> Result<()> {
             && is_authentic
         {
             assert_eq!(longest_match, TABLE.find_longest_match(address));
+        }
+        if let Ok(inputs) = proof.read_lookup(address)
+            && is_authentic
+        {
+            let complete = TABLE.prove_longest_match(address).verify(&TABLE.get_root());
+            assert_eq!(Ok(inputs), complete.unwrap().read_lookup(address));
         }
     }
     Ok(())

@@ -128,7 +128,7 @@ fn filter_route_entries(
 ) -> impl Iterator<Item = (Prefix, Entry)> {
     records.filter_map(|record| match record {
         Record::Route(prefix, entry) => Some((prefix, entry)),
-        Record::Boot(..) => None,
+        _ => None,
     })
 }
 

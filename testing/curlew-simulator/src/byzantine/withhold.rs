@@ -13,6 +13,7 @@ fn is_censored(request: &WireRequest) -> bool {
     match request.get_author() {
         Author::Operator(id) => id.is_multiple_of(4),
         Author::Node(node) => is_starved(node),
+        Author::Origin(_) => true,
     }
 }
 

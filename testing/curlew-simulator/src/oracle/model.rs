@@ -3,13 +3,15 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use curlew_table::{BootRecord, Entry, Hash, NodeKey, Prefix, Record, Table};
+use curlew_table::{BootRecord, Entry, Hash, NodeKey, Prefix, Record, RecordKey, Table};
 
 /// Cloning is cheap, and a join that changes nothing copies nothing.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct ModelTable {
     routes: Rc<BTreeMap<Prefix, Entry>>,
     boot_records: Rc<BTreeMap<NodeKey, BootRecord>>,
+    /// Candidates, leases, ticks and drains.
+    origin_records: Rc<BTreeMap<RecordKey, Record>>,
 }
 
 fn insert_maximum<K: Ord + Clone, V: Ord + Clone>(map: &mut Rc<BTreeMap<K, V>>, key: K, value: V) {
@@ -31,6 +33,7 @@ impl ModelTable {
             match record {
                 Record::Route(prefix, entry) => insert_maximum(&mut self.routes, prefix, entry),
                 Record::Boot(key, record) => insert_maximum(&mut self.boot_records, key, record),
+                _ => insert_maximum(&mut self.origin_records, record.get_key(), record),
             }
         }
     }
@@ -38,6 +41,7 @@ impl ModelTable {
     pub fn dominates(&self, other: &Self) -> bool {
         is_superset(&self.routes, &other.routes)
             && is_superset(&self.boot_records, &other.boot_records)
+            && is_superset(&self.origin_records, &other.origin_records)
     }
 
     pub fn iter_records(&self) -> impl Iterator<Item = Record> {
@@ -45,11 +49,13 @@ impl ModelTable {
             .routes
             .iter()
             .map(|(prefix, entry)| Record::Route(*prefix, entry.clone()));
-        routes.chain(
-            self.boot_records
-                .iter()
-                .map(|(key, record)| Record::Boot(*key, *record)),
-        )
+        routes
+            .chain(
+                self.boot_records
+                    .iter()
+                    .map(|(key, record)| Record::Boot(*key, *record)),
+            )
+            .chain(self.origin_records.values().cloned())
     }
 
     pub fn get_boot_record(&self, key: &NodeKey) -> Option<BootRecord> {

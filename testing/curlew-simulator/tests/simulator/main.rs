@@ -8,6 +8,7 @@ mod deficits;
 mod failures;
 mod forwarding;
 mod latency_promise;
+mod leases;
 mod load;
 mod narrow_links;
 mod peer_states;

@@ -149,12 +149,12 @@ impl Plan {
         }
         let prefixes: Vec<_> = file.routes.iter().map(|(prefix, _)| *prefix).collect();
         let mut batches = prefixes.chunks(READ_BATCH_SIZE);
-        let mut read = client
-            .read_prefixes(batches.next().unwrap_or_default())
+        let mut read = writer
+            .read_entries(batches.next().unwrap_or_default())
             .await?;
         let mut read_times = vec![(None, Instant::now())];
         for batch in batches {
-            let next = client.read_prefixes(batch).await?;
+            let next = writer.read_entries(batch).await?;
             read.value.extend(next.value);
             read_times.push((Some(batch[0]), Instant::now()));
             read.certificate = next.certificate;

@@ -25,7 +25,7 @@ pub async fn write_route(
     let _queue_lock = writer.lock_queue();
     let read = async {
         Ok((
-            writer.get_client().read_prefix(prefix).await?,
+            (writer.read_entries(&[prefix]).await?).map_value(|mut entries| entries.remove(0)),
             Instant::now(),
         ))
     };

@@ -1,0 +1,102 @@
+//! Renewals of leases, and drains (`docs/origins.md`).
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use curlew_table::{DrainState, DrainTarget, Record};
+use curlew_types::{ControlUpdate, sign_control_request};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep_until};
+
+use super::Writer;
+use crate::{Commit, Error, Result};
+
+/// A lease survives the loss of two consecutive renewals.
+const RENEWALS_PER_LEASE: u32 = 4;
+/// Bounds the interval of a long lease, which an epoch change may shorten.
+const MAX_RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
+
+impl Writer {
+    /// Checks, without a network, that the newest known epoch lets the operator sign `update`.
+    pub fn check_control(&self, update: ControlUpdate) -> Result<()> {
+        self.check_key()?;
+        (self
+            .client
+            .get_cluster()
+            .get_policy(self.key.get_operator_id()))
+        .and_then(|policy| policy.check_control(update))
+        .map_err(Error::from_invalid_request)
+    }
+
+    async fn submit_control(&self, update: ControlUpdate) -> Result<Commit> {
+        self.check_control(update)?;
+        let request = sign_control_request(self.client.get_cluster(), &self.key, update);
+        (self.client)
+            .submit_request(request.map_err(Error::from_invalid_request)?)
+            .await
+    }
+
+    /// Renews the lease of this writer's origin once. The outcome is `Superseded` if another renewal
+    /// cites a later clock.
+    pub async fn renew_lease(&self) -> Result<Commit> {
+        let read = self.client.read_origin_states().await;
+        let states = read.map_err(Error::report_lag_as_unavailable)?.value;
+        self.submit_control(ControlUpdate::Renewal {
+            origin_id: self.origin_id,
+            clock_ms: states.lease_clock_ms,
+        })
+        .await
+    }
+
+    /// Renews the lease every quarter of its duration, and passes each result to `handle_result`,
+    /// until that fails. A slow renewal does not delay the next one. While the origin has no lease,
+    /// it only waits for an epoch that gives it one.
+    pub async fn keep_lease<E>(
+        &self,
+        mut handle_result: impl FnMut(Result<Commit>) -> Result<(), E>,
+    ) -> Result<Infallible, E> {
+        let (mut renewals, mut renew_at) = (FuturesUnordered::new(), Instant::now());
+        loop {
+            tokio::select! {
+                Some(result) = renewals.next() => handle_result(result)?,
+                () = sleep_until(renew_at) => {
+                    let origin = self.client.get_cluster().get_origin(self.origin_id);
+                    let lease_s = origin.map(|origin| origin.lease_s);
+                    // The renewal of a removed origin fails, which tells the caller.
+                    if lease_s != Some(0) {
+                        renewals.push(self.renew_lease());
+                    }
+                    let lease_s = lease_s.unwrap_or(0).max(curlew_types::MIN_LEASE_S);
+                    let interval = Duration::from_secs(lease_s.into()) / RENEWALS_PER_LEASE;
+                    renew_at = Instant::now() + interval.min(MAX_RENEWAL_INTERVAL);
+                }
+            }
+        }
+    }
+
+    /// Drains or undrains `target`. The request outranks every one that was decided before the call,
+    /// and, by the nodes' clocks, every one that was issued before it.
+    pub async fn set_drain(&self, target: DrainTarget, state: DrainState) -> Result<Commit> {
+        let issued_at = Instant::now();
+        let read_controls = async {
+            self.client.read_fresh_certificate().await?;
+            self.client.read_controls().await
+        };
+        let (controls, issued_us) = tokio::try_join!(read_controls, self.read_time_us(issued_at))
+            .map_err(Error::report_lag_as_unavailable)?;
+        let epoch = self.client.get_cluster().get_epoch();
+        let successor = controls.value.iter().find_map(|record| match record {
+            Record::Drain(other, drain) if *other == target && drain.epoch >= epoch => {
+                Some(drain.version.saturating_add(1))
+            }
+            _ => None,
+        });
+        self.submit_control(ControlUpdate::Drain {
+            target,
+            version: issued_us.max(successor.unwrap_or(0)),
+            state,
+        })
+        .await
+    }
+}

@@ -93,6 +93,8 @@ impl LatencyMetric {
 pub(crate) struct Metrics {
     pub sent: TrafficMetrics,
     pub received: TrafficMetrics,
+    /// Datagrams that the kernel refused.
+    pub unsent_datagrams: Counter,
     pub handshakes: Counter,
     pub bans: Counter,
     /// Labeled by `result`.
@@ -113,6 +115,7 @@ impl Metrics {
         Self {
             sent: TrafficMetrics::default(),
             received: TrafficMetrics::default(),
+            unsent_datagrams: Counter::default(),
             handshakes: Counter::default(),
             bans: Counter::default(),
             requests: Family::default(),

@@ -113,6 +113,7 @@ fn register_measurements(registry: &mut Registry, metrics: &Metrics) {
     registry.register("requests", "Submitted requests by result", metrics.requests.clone());
     registry.register("committed_updates", "Updates in receipts issued", metrics.committed_updates.clone());
     registry.register("commit_phase_seconds", "Duration of each phase of a commit", metrics.phases.histograms.clone());
+    registry.register("peer_unsent_datagrams", "UDP datagrams that the kernel refused", metrics.unsent_datagrams.clone());
     registry.register("peer_handshakes", "QUIC handshakes started", metrics.handshakes.clone());
     registry.register("peer_bans", "Temporary bans of peers", metrics.bans.clone());
     for (name, help, histogram) in [

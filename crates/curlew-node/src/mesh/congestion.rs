@@ -12,13 +12,18 @@ use parking_lot::{Mutex, MutexGuard};
 use quinn_proto::congestion::{Controller, ControllerFactory};
 use quinn_proto::{Connection, RttEstimator};
 
+use super::quic_config::{INITIAL_ROUND_TRIP, MAX_ACK_DELAY};
+
 /// The size of a full datagram. The mesh does not discover the path MTU.
 pub(super) const DATAGRAM_BYTES: usize = 1200;
 
 /// Exceeds the largest send window. QUIC paces packets at 1.25 windows per round trip.
 const MAX_WINDOW_BYTES: f64 = (6 << 20) as f64;
 
-/// A round trip this far above the path's minimum shows a queue. It exceeds the acknowledgment delay.
+/// All node pairs of two regions may share a bottleneck, so each window can be very small.
+const MIN_WINDOW_BYTES: f64 = 3.0 * DATAGRAM_BYTES as f64;
+
+/// A round trip this far above the path's minimum shows a queue.
 const QUEUE_DELAY: Duration = Duration::from_millis(30);
 
 /// Without congestion the minimum round trip rises by this fraction of the elapsed time, so that it
@@ -28,11 +33,15 @@ const MIN_ROUND_TRIP_DRIFT: f64 = 0.01;
 /// Loss above the tolerated fraction accumulates, and signals congestion at this amount.
 const MAX_EXCESS_LOSS_BYTES: f64 = 8.0 * DATAGRAM_BYTES as f64;
 
-/// Growth of the window per round trip without a queue.
-const FAST_GROWTH_FACTOR: f64 = 1.25;
-
-/// Behind a queue, the nth round trip after a decrease adds n times this fraction of the window.
+/// The nth round trip after a decrease adds n times this fraction of the window, without a queue and
+/// behind one. A policer gives no other warning before it drops the excess.
+const FAST_GROWTH_FRACTION: f64 = 0.04;
 const SLOW_GROWTH_FRACTION: f64 = 0.002;
+const MAX_FAST_GROWTH_FRACTION: f64 = 0.5;
+const MAX_SLOW_GROWTH_FRACTION: f64 = 0.25;
+
+/// A congestion signal within this many round trips of the last one shows a lasting limit.
+const REPEATED_SIGNAL_ROUND_COUNT: f64 = 4.0;
 
 /// Slow growth treats the window as this much larger, so that competing windows converge.
 const SLOW_GROWTH_OFFSET_BYTES: f64 = 16.0 * DATAGRAM_BYTES as f64;
@@ -45,31 +54,30 @@ struct LossPolicy {
     tolerated_fraction: f64,
     /// On congestion the window becomes this fraction of what the last round trip delivered.
     decrease_factor: f64,
-    /// One signal leaves at least this fraction of the window: a short cut delivers nothing.
-    min_decrease_factor: f64,
-    min_window_bytes: f64,
+    /// A first and a repeated signal leave at least these fractions of the window, since a short cut
+    /// delivers nothing.
+    min_decrease_factors: [f64; 2],
 }
 
-/// All node pairs of two regions may share the queue, so each window can be very small.
 const POLICY_WITH_QUEUE: LossPolicy = LossPolicy {
     tolerated_fraction: 0.02,
     decrease_factor: 0.8,
-    min_decrease_factor: 0.125,
-    min_window_bytes: 3.0 * DATAGRAM_BYTES as f64,
+    min_decrease_factors: [0.125, 0.125],
 };
 
 /// Heavy loss without a queue comes from a policer, a shallow buffer, a damaged path or a cut.
 const POLICY_WITHOUT_QUEUE: LossPolicy = LossPolicy {
     tolerated_fraction: 0.1,
     decrease_factor: 0.95,
-    min_decrease_factor: 0.5,
-    min_window_bytes: 48.0 * DATAGRAM_BYTES as f64,
+    min_decrease_factors: [0.5, 0.0],
 };
 
 #[derive(Clone)]
 pub(super) struct CongestionState {
     /// While set, neither the window nor pacing delays a packet.
     pub is_bypassed: bool,
+    /// Set by the link, since QUIC does not tell the controller which sent packets are ack-eliciting.
+    pub has_packets_in_flight: bool,
     window_bytes: f64,
     round_trip: Duration,
     min_round_trip: Duration,
@@ -88,6 +96,7 @@ impl CongestionState {
     pub fn new(now: Instant) -> Self {
         Self {
             is_bypassed: false,
+            has_packets_in_flight: true,
             window_bytes: MAX_WINDOW_BYTES,
             round_trip: Duration::ZERO,
             min_round_trip: Duration::MAX,
@@ -110,6 +119,11 @@ impl CongestionState {
         self.window_bytes < MAX_WINDOW_BYTES
     }
 
+    /// `None` before the first acknowledgment.
+    pub fn get_min_round_trip(&self) -> Option<Duration> {
+        (self.min_round_trip < Duration::MAX).then_some(self.min_round_trip)
+    }
+
     fn has_queue(&self) -> bool {
         self.round_trip.saturating_sub(self.min_round_trip) > QUEUE_DELAY
     }
@@ -122,9 +136,18 @@ impl CongestionState {
         }
     }
 
-    /// The packets of one acknowledgment arrive oldest first.
-    fn record_delivery(&mut self, now: Instant, sent_at: Instant, byte_count: u64) {
-        self.round_trip = now - sent_at;
+    /// The packets of one acknowledgment arrive oldest first. QUIC's `smoothed_round_trip` excludes
+    /// the acknowledgment delay, but follows a change slowly, so the newest sample bounds it.
+    fn record_delivery(
+        &mut self,
+        now: Instant,
+        sent_at: Instant,
+        byte_count: u64,
+        smoothed_round_trip: Option<Duration>,
+    ) {
+        let sample = now - sent_at;
+        self.round_trip = (smoothed_round_trip.unwrap_or(sample))
+            .clamp(sample.saturating_sub(MAX_ACK_DELAY), sample);
         self.min_round_trip = self.min_round_trip.min(self.round_trip);
         if sent_at >= self.round_started_at {
             (self.round_started_at, self.delivered_bytes) = (now, [self.delivered_bytes[1], 0]);
@@ -134,6 +157,10 @@ impl CongestionState {
         self.excess_loss_bytes = (self.excess_loss_bytes - tolerated_bytes).max(0.0);
     }
 
+    fn count_rounds(&self, duration: Duration) -> f64 {
+        duration.div_duration_f64(self.round_trip.max(QUEUE_DELAY))
+    }
+
     fn grow_window(&mut self, now: Instant) {
         let elapsed = now - std::mem::replace(&mut self.acknowledged_at, now);
         if self.window_bytes == MAX_WINDOW_BYTES {
@@ -141,15 +168,15 @@ impl CongestionState {
             self.min_round_trip = self.min_round_trip.saturating_add(drift);
             return;
         }
-        let round_duration = self.round_trip.max(QUEUE_DELAY);
-        let round_count = elapsed.div_duration_f64(round_duration);
+        let round_count = self.count_rounds(elapsed);
+        let round_index = self.count_rounds(now - self.decreased_at);
         let window_bytes = if self.has_queue() {
-            let round_index = (now - self.decreased_at).div_duration_f64(round_duration);
-            let fraction = (SLOW_GROWTH_FRACTION * round_index).min(FAST_GROWTH_FACTOR - 1.0);
+            let fraction = (SLOW_GROWTH_FRACTION * round_index).min(MAX_SLOW_GROWTH_FRACTION);
             self.window_bytes
                 + round_count * fraction * (self.window_bytes + SLOW_GROWTH_OFFSET_BYTES)
         } else {
-            self.window_bytes * FAST_GROWTH_FACTOR.powf(round_count)
+            let fraction = (FAST_GROWTH_FRACTION * round_index).min(MAX_FAST_GROWTH_FRACTION);
+            self.window_bytes * (1.0 + fraction).powf(round_count)
         };
         self.window_bytes = window_bytes.min(MAX_WINDOW_BYTES);
     }
@@ -167,9 +194,12 @@ impl CongestionState {
         }
         let delivered_bytes = self.delivered_bytes[0].max(self.delivered_bytes[1]) as f64;
         let policy = self.get_policy();
+        let is_repeated = self.is_window_reduced()
+            && self.count_rounds(now - self.decreased_at) < REPEATED_SIGNAL_ROUND_COUNT;
+        let min_factor = policy.min_decrease_factors[usize::from(is_repeated)];
         self.window_bytes = (policy.decrease_factor * delivered_bytes.min(self.window_bytes))
-            .max(policy.min_decrease_factor * self.window_bytes)
-            .max(policy.min_window_bytes.min(self.window_bytes));
+            .max(min_factor * self.window_bytes)
+            .max(MIN_WINDOW_BYTES);
         (self.decreased_at, self.lossy_until, self.excess_loss_bytes) = (now, now, 0.0);
     }
 }
@@ -200,12 +230,15 @@ impl Congestion {
 }
 
 impl Controller for Congestion {
-    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
-        self.lock_state().record_delivery(now, sent, bytes);
+    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, rtt: &RttEstimator) {
+        let smoothed = Some(rtt.get()).filter(|&estimate| estimate != INITIAL_ROUND_TRIP);
+        (self.lock_state()).record_delivery(now, sent, bytes, smoothed);
     }
 
-    fn on_end_acks(&mut self, now: Instant, _: u64, _: bool, _: Option<u64>) {
-        self.lock_state().grow_window(now);
+    fn on_end_acks(&mut self, now: Instant, in_flight_bytes: u64, _: bool, _: Option<u64>) {
+        let mut state = self.lock_state();
+        state.has_packets_in_flight = in_flight_bytes > 0;
+        state.grow_window(now);
     }
 
     fn on_congestion_event(&mut self, now: Instant, sent: Instant, _: bool, lost_bytes: u64) {

@@ -54,18 +54,18 @@ impl Endpoint {
         let send = |transmit: &Transmit, buffer: &[u8]| self.socket.send_packets(transmit, buffer);
         link.flush_packets(
             now,
-            self.socket.get_max_segment_count(),
+            self.socket.get_max_segment_count(now),
             &mut self.buffer,
             send,
         );
-        link.quic.connection.poll_timeout()
+        link.poll_timeout()
     }
 
     /// Sends everything that the connection has ready. Returns the time of its next timer.
     pub fn flush_connection(&mut self, quic: &mut QuicConnection, now: Instant) -> Option<Instant> {
         self.exchange_events(quic);
         let connection = &mut quic.connection;
-        let max_segment_count = self.socket.get_max_segment_count();
+        let max_segment_count = self.socket.get_max_segment_count(now);
         while let Some(transmit) =
             connection.poll_transmit(now, max_segment_count, &mut self.buffer)
         {

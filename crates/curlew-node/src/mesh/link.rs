@@ -4,14 +4,17 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use prometheus_client::metrics::counter::Counter;
-use quinn_proto::{ConnectionError, Dir, Event, StreamEvent, StreamId, Transmit};
+use quinn_proto::{Connection, ConnectionError, Dir, Event, StreamEvent, StreamId, Transmit};
 
 use super::Class;
+use super::acknowledgments::AckTracker;
 use super::congestion::{Congestion, CongestionState, DATAGRAM_BYTES};
 use super::endpoint::QuicConnection;
 use super::outbox::{Outbox, reset_stream};
 use super::probe::SessionId;
+use super::quic_config::MAX_ACK_DELAY;
 use super::reassembly::{Reassembly, StreamContent, Violation};
+use super::receive_credit::ReceiveCredit;
 
 /// Once an acknowledgment is this much later than the round trip, every tick sends a ping. That
 /// overrides QUIC's exponential retransmission backoff.
@@ -24,11 +27,11 @@ const DOWN_TIMEOUT: Duration = Duration::from_millis(1000);
 /// or a one-way cut inflate it, which would slow pacing and retransmission long afterwards.
 const MAX_ROUND_TRIP_INFLATION: Duration = Duration::from_millis(250);
 
-/// Of the 25 ms acknowledgment delay, the first 5 ms are left for a reply to carry it.
+/// At least the first 5 ms of the acknowledgment delay are left for a reply to carry it.
 const ACK_TIMER_SLACK: Duration = Duration::from_millis(20);
 
-/// Datagrams per tick that may carry control messages and pings past a full congestion window.
-/// QUIC fills them up with other data, so they must be limited.
+/// Datagrams per tick that may carry control messages, pings and acknowledgments past a full
+/// congestion window. QUIC fills them up with other data, so they must be limited.
 const MAX_BYPASS_DATAGRAM_COUNT: usize = 16;
 
 /// On a lossy path, new messages that fit in this many bytes of datagrams are sent twice. The peer's
@@ -54,6 +57,8 @@ pub(super) struct Link {
     pub outbox: Outbox,
     pub reassembly: Reassembly,
     congestion: Congestion,
+    acknowledgments: AckTracker,
+    receive_credit: ReceiveCredit,
     /// The stream of the peer's newest announcement, and its flow-control window in bytes.
     peer_window: (Option<StreamId>, u32),
     /// `None` if the last announcement may have been discarded.
@@ -62,7 +67,6 @@ pub(super) struct Link {
     bypass_datagram_count: usize,
     has_unsent_ping: bool,
     is_up: bool,
-    ack_frame_count: u64,
     /// The last proof that packets travel in both directions.
     confirmed_at: Instant,
     /// When the first ping after `confirmed_at` was sent.
@@ -88,6 +92,8 @@ impl Link {
             .expect("an established TLS session exports keying material");
         Self {
             congestion: Congestion::from_connection(&quic.connection),
+            acknowledgments: AckTracker::default(),
+            receive_credit: ReceiveCredit::new(window_bytes),
             peer_window: (None, window_bytes),
             announced_window_bytes: Some(window_bytes),
             bypass_datagram_count: 0,
@@ -98,7 +104,6 @@ impl Link {
             outbox: Outbox::default(),
             reassembly: Reassembly::default(),
             is_up: true,
-            ack_frame_count: 0,
             confirmed_at: now,
             pinged_at: None,
             received_at: None,
@@ -111,20 +116,36 @@ impl Link {
         self.is_up
     }
 
+    /// Unlike QUIC's minimum, this does not become a queue's delay after `reset_round_trip`.
+    fn get_min_round_trip(&self) -> Duration {
+        let measured = self.congestion.lock_state().get_min_round_trip();
+        measured.unwrap_or_else(|| self.quic.connection.min_rtt())
+    }
+
     /// Whether the path's bandwidth delays stream messages by more than Δ.
     pub fn is_congested(&self, now: Instant) -> bool {
-        let max_age = self.quic.connection.min_rtt() + curlew_types::DELTA;
+        let max_age = self.get_min_round_trip() + MAX_ACK_DELAY + curlew_types::DELTA;
         self.is_up
             && (self.outbox).has_message_older_than(Class::Stream, max_age, now)
             && self.congestion.lock_state().is_window_reduced()
+    }
+
+    /// When [`Self::process_events`] must run next.
+    pub fn poll_timeout(&mut self) -> Option<Instant> {
+        let timer = self.quic.connection.poll_timeout();
+        timer
+            .into_iter()
+            .chain(self.acknowledgments.get_deadline())
+            .min()
     }
 
     /// How early the connection's timer may fire. With nothing in flight it can only be a delayed
     /// acknowledgment, which then shares a wake-up with other work. While messages arrive often, the
     /// last one before the timer provides that wake-up.
     pub fn get_timer_slack(&self) -> Duration {
-        let is_idle =
-            self.is_up && self.pinged_at.is_none() && self.outbox.get_oldest_time().is_none();
+        let is_idle = self.is_up
+            && self.outbox.get_oldest_time().is_none()
+            && !self.congestion.lock_state().has_packets_in_flight;
         if is_idle {
             ACK_TIMER_SLACK.min(self.receive_interval)
         } else {
@@ -150,18 +171,22 @@ impl Link {
     }
 
     /// Processes the connection's timers and events, and passes each complete message to `deliver`.
+    /// Returns the number of stream bytes that it read.
     pub fn process_events(
         &mut self,
         now: Instant,
         mut deliver: impl FnMut(Class, Bytes),
-    ) -> Result<(), LinkError> {
+    ) -> Result<usize, LinkError> {
         if self.failure_count > MAX_FAILURE_COUNT {
             return Err(LinkError::Unresponsive);
         }
         let timer_time = now + self.get_timer_slack();
-        self.quic.connection.handle_timeout(timer_time);
-        let ack_frame_count = self.quic.connection.stats().frame_rx.acks;
-        if std::mem::replace(&mut self.ack_frame_count, ack_frame_count) != ack_frame_count
+        let connection = &mut self.quic.connection;
+        let has_timer_fired = (connection.poll_timeout()).is_some_and(|time| time <= timer_time);
+        if has_timer_fired {
+            connection.handle_timeout(timer_time);
+        }
+        if (self.acknowledgments).record_input(&connection.stats(), has_timer_fired, now)
             && self.is_up
         {
             self.confirm_path(now);
@@ -202,12 +227,15 @@ impl Link {
                 _ => {}
             }
         }
-        Ok(())
+        let read_bytes = self.reassembly.take_read_bytes();
+        self.receive_credit.record_read(read_bytes);
+        Ok(read_bytes)
     }
 
     /// Sets the peer's flow-control window. A window of 0 is temporary, and is not announced.
     pub fn set_receive_window(&mut self, window_bytes: u32, now: Instant) {
-        self.quic.connection.set_receive_window(window_bytes.into());
+        let quic_window_bytes = self.receive_credit.update_window(window_bytes);
+        (self.quic.connection).set_receive_window(quic_window_bytes.into());
         if self.is_up
             && window_bytes > 0
             && self.announced_window_bytes.replace(window_bytes) != Some(window_bytes)
@@ -233,11 +261,8 @@ impl Link {
             .max(std::mem::take(&mut self.has_unsent_ping).into());
         let mut should_repeat = written_bytes.iter().any(|&byte_count| byte_count > 0)
             && self.congestion.lock_state().is_lossy(now);
-        let mut send_group = |segment_count| {
-            let transmit = self
-                .quic
-                .connection
-                .poll_transmit(now, segment_count, buffer)?;
+        let mut send_group = |connection: &mut Connection, segment_count| {
+            let transmit = connection.poll_transmit(now, segment_count, buffer)?;
             send(&transmit, buffer);
             if std::mem::take(&mut should_repeat) && transmit.size <= MAX_REPEATED_BYTES {
                 send(&transmit, buffer);
@@ -245,15 +270,30 @@ impl Link {
             buffer.clear();
             Some(transmit.size)
         };
-        let sent_bytes: usize = std::iter::from_fn(|| send_group(max_segment_count)).sum();
+        let sent_bytes: usize =
+            std::iter::from_fn(|| send_group(&mut self.quic.connection, max_segment_count)).sum();
+        self.record_output();
+        // QUIC sends no acknowledgment while other data waits for the congestion window.
+        let ack_count = (self.bypass_datagram_count < MAX_BYPASS_DATAGRAM_COUNT / 2
+            && self.acknowledgments.take_due_ack())
+        .into();
         // Urgent data goes first, so it is in the full datagrams. A shorter one may only acknowledge.
         let bypass_count = urgent_datagram_count
             .saturating_sub(sent_bytes / DATAGRAM_BYTES)
+            .max(ack_count)
             .min(MAX_BYPASS_DATAGRAM_COUNT - self.bypass_datagram_count);
         if bypass_count > 0 {
             self.congestion.lock_state().is_bypassed = true;
-            self.bypass_datagram_count += (0..bypass_count).map_while(|_| send_group(1)).count();
+            let sizes = (0..bypass_count).map_while(|_| send_group(&mut self.quic.connection, 1));
+            self.bypass_datagram_count += sizes.count();
             self.congestion.lock_state().is_bypassed = false;
+            self.record_output();
+        }
+    }
+
+    fn record_output(&mut self) {
+        if (self.acknowledgments).record_output(&self.quic.connection.stats()) {
+            self.congestion.lock_state().has_packets_in_flight = true;
         }
     }
 
@@ -266,6 +306,7 @@ impl Link {
         dropped_messages: &Counter,
     ) -> bool {
         self.bypass_datagram_count = 0;
+        let round_trip = self.get_min_round_trip();
         let connection = &mut self.quic.connection;
         let expired_count = self.outbox.expire_messages(connection, now);
         dropped_messages.inc_by(expired_count);
@@ -279,7 +320,6 @@ impl Link {
             .into_iter()
             .chain(self.pinged_at)
             .min();
-        let round_trip = connection.min_rtt();
         match sent_at {
             _ if !self.is_up => return expired_count > 0,
             Some(time) if now - time.max(self.confirmed_at) >= round_trip + DOWN_TIMEOUT => {

@@ -7,6 +7,7 @@
 //! A connection outlives a cut. While a link is down only [`probe`] datagrams are sent, and a
 //! handshake starts only if they show that the two sides no longer share a session.
 
+mod acknowledgments;
 pub(crate) mod address;
 mod congestion;
 mod endpoint;
@@ -20,6 +21,7 @@ pub(crate) mod probe;
 mod quic_config;
 mod reassembly;
 mod receive_budget;
+mod receive_credit;
 mod socket;
 #[cfg(test)]
 mod tests;
@@ -134,6 +136,9 @@ impl Mesh {
     pub fn flush_commands(&mut self) {
         if std::mem::take(&mut self.has_unflushed_commands) {
             self.waker.wake().expect("the mesh eventfd is writable");
+            self.thread
+                .iter()
+                .for_each(|thread| thread.thread().unpark());
         }
     }
 

@@ -42,12 +42,10 @@ const MAX_SEND_WINDOW_BYTES: [u64; CLASS_COUNT] = [5 << 20, 4 << 20, 1 << 20];
 /// it, so the messages of a class complete in order, and a higher class interrupts them.
 const CLASS_PRIORITY_COUNT: i32 = 1 << 29;
 
-/// The same reservation for concurrent streams.
-const STREAM_LIMITS: [usize; CLASS_COUNT] = [
-    MAX_STREAM_COUNT,
-    MAX_STREAM_COUNT * 3 / 4,
-    MAX_STREAM_COUNT / 4,
-];
+/// Concurrent streams of each class. After the eighth whose credit is pending, the lower classes
+/// leave a quarter to the control class.
+const STREAM_LIMITS: [usize; CLASS_COUNT] =
+    [MAX_STREAM_COUNT, MAX_STREAM_COUNT / 2, MAX_STREAM_COUNT / 8];
 
 struct Message {
     queued_at: Instant,
@@ -145,7 +143,7 @@ impl ClassQueue {
         connection: &mut Connection,
     ) -> Option<(StreamId, [Bytes; 2])> {
         let index = class.get_index();
-        if self.unopened.is_empty() || connection.streams().send_streams() >= STREAM_LIMITS[index] {
+        if self.unopened.is_empty() || self.opened.len() >= STREAM_LIMITS[index] {
             return None;
         }
         let id = connection.streams().open(Dir::Uni)?;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::{Buf, BytesMut};
 use prometheus_client::metrics::counter::Counter;
-use quinn_proto::{DatagramEvent, Endpoint, Transmit};
+use quinn_proto::{DatagramEvent, Dir, Endpoint, Transmit};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -14,7 +14,11 @@ use super::CLASS_COUNT;
 use super::Class::{self, Bulk, Control, Stream};
 use super::endpoint::QuicConnection;
 use super::link::Link;
-use super::quic_config::{PROPOSER_WINDOW_BYTES, QuicConfig, get_default_window_bytes};
+use super::outbox::reset_stream;
+use super::quic_config::{
+    MAX_ACK_DELAY, PROPOSER_WINDOW_BYTES, QuicConfig, get_default_window_bytes,
+};
+use super::receive_budget::THROTTLED_WINDOW_BYTES;
 use super::tests::generate_nodes;
 use super::worker::TICK_INTERVAL;
 
@@ -29,12 +33,15 @@ struct Path {
     bytes_per_ms: f64,
     loss_probability: f64,
     jitter_ms: u64,
+    /// Replaces the queue by a token bucket that holds this much time at the path's rate.
+    policer_burst_ms: Option<f64>,
 }
 
 const FAST_PATH: Path = Path {
     bytes_per_ms: f64::INFINITY,
     loss_probability: 0.0,
     jitter_ms: 0,
+    policer_burst_ms: None,
 };
 
 /// Each sender sends a message of this class and size in bytes, at this interval in milliseconds.
@@ -74,6 +81,8 @@ struct Simulation {
     /// Each even index sends to the next index.
     ends: Vec<End>,
     receive_window_bytes: u32,
+    /// What each receiver sends.
+    reverse_loads: Vec<Load>,
     started_at: Instant,
     now_ms: u64,
     queue_empty_at_ms: f64,
@@ -146,6 +155,7 @@ impl Simulation {
                 .flat_map(|_| connect_ends(&configs, started_at))
                 .collect(),
             receive_window_bytes,
+            reverse_loads: Vec::new(),
             started_at,
             now_ms: 6 * ONE_WAY_DELAY_MS,
             queue_empty_at_ms: 0.0,
@@ -175,8 +185,8 @@ impl Simulation {
             let first_index = self.rng.random_range(0..self.ends.len());
             for index in (first_index..self.ends.len()).chain(0..first_index) {
                 let (end, phase_ms) = (&mut self.ends[index], 37 * (index / 2) as u64);
-                for &(class, size, interval_ms) in loads {
-                    if index % 2 == 0 && (elapsed_ms + phase_ms).is_multiple_of(interval_ms) {
+                for &(class, size, interval_ms) in [loads, &self.reverse_loads][index % 2] {
+                    if (elapsed_ms + phase_ms).is_multiple_of(interval_ms) {
                         let mut payload = vec![0; size];
                         payload[..8].copy_from_slice(&self.now_ms.to_be_bytes());
                         let is_accepted = end.link.push_message(class, &payload.into(), now);
@@ -208,7 +218,7 @@ impl Simulation {
         let End {
             link, has_input, ..
         } = &mut self.ends[index];
-        let timer = link.quic.connection.poll_timeout();
+        let timer = link.poll_timeout();
         if !std::mem::take(has_input) && timer.is_none_or(|time| time > now) {
             return;
         }
@@ -226,13 +236,16 @@ impl Simulation {
                 }
                 let mut departure_ms = self.now_ms as f64;
                 if index.is_multiple_of(2) {
-                    if self.queue_empty_at_ms > departure_ms + MAX_QUEUE_MS as f64 {
+                    let limit_ms = (self.path.policer_burst_ms).unwrap_or(MAX_QUEUE_MS as f64);
+                    if self.queue_empty_at_ms > departure_ms + limit_ms {
                         report.overflow_count += 1;
                         continue;
                     }
-                    departure_ms = departure_ms.max(self.queue_empty_at_ms)
+                    self.queue_empty_at_ms = departure_ms.max(self.queue_empty_at_ms)
                         + datagram.len() as f64 / self.path.bytes_per_ms;
-                    self.queue_empty_at_ms = departure_ms;
+                    if self.path.policer_burst_ms.is_none() {
+                        departure_ms = self.queue_empty_at_ms;
+                    }
                 }
                 let delay_ms = ONE_WAY_DELAY_MS + self.rng.random_range(0..=self.path.jitter_ms);
                 let arrivals = self.datagrams.entry(departure_ms as u64 + delay_ms);
@@ -376,4 +389,133 @@ fn deliver_stream_message_that_needs_longer_than_send_timeout() {
     let mut simulation = Simulation::new(path, 1, get_default_window_bytes(4));
     let report = simulation.run_loads(20_000, &[(Stream, 1_500_000, 20_000)]);
     assert_eq!(report.payload_bytes, 1_500_000);
+}
+
+#[test]
+fn back_off_behind_policer() {
+    // The rate in Mbit/s, the size of the bucket in milliseconds, and the connections.
+    for (mbit_s, burst_ms, connection_count) in
+        [(2, 1000, 1), (2, 50, 1), (20, 20, 4), (20, 100, 30)]
+    {
+        let bytes_per_ms = 125 * mbit_s;
+        let path = Path {
+            bytes_per_ms: bytes_per_ms as f64,
+            policer_burst_ms: Some(burst_ms.into()),
+            ..FAST_PATH
+        };
+        let mut simulation = Simulation::new(path, connection_count, get_default_window_bytes(4));
+        let interval_ms = (40_000 * connection_count).div_ceil(3 * bytes_per_ms) as u64;
+        let loads = [(Control, 200, 100), (Stream, 40_000, interval_ms)];
+        let first = simulation.run_loads(5000, &loads);
+        let steady = simulation.run_loads(20_000, &loads);
+        let fractions = [&first, &steady].map(Report::get_overflow_fraction);
+        assert!(fractions[0] < 0.45 && fractions[1] < 0.25, "{fractions:?}");
+        assert!(steady.payload_bytes > bytes_per_ms * 20_000 * 3 / 4);
+        assert_eq!(steady.get_latency_ms(Control, 80.0), ONE_WAY_DELAY_MS);
+    }
+}
+
+#[test]
+fn grant_no_further_credit_while_earlier_credit_is_unused() {
+    let window_bytes = get_default_window_bytes(4);
+    let mut simulation = Simulation::new(FAST_PATH, 1, window_bytes);
+    for next_window_bytes in [THROTTLED_WINDOW_BYTES, window_bytes].repeat(10) {
+        simulation.receive_window_bytes = next_window_bytes;
+        simulation.run_loads(500, &[(Control, 8, 100)]);
+    }
+    let connection = &mut simulation.ends[0].link.quic.connection;
+    connection.set_send_window(u64::MAX);
+    let write_stream = || {
+        let id = connection.streams().open(Dir::Uni)?;
+        connection.send_stream(id).write(&vec![0; 1 << 20]).ok()
+    };
+    let credit_bytes: usize = std::iter::from_fn(write_stream).sum();
+    let window_bytes = window_bytes as usize;
+    assert!(
+        (window_bytes * 7 / 8..=window_bytes).contains(&credit_bytes),
+        "{credit_bytes}"
+    );
+}
+
+#[test]
+fn regain_full_rate_after_reset_streams_have_used_the_credit() {
+    let mut simulation = Simulation::new(FAST_PATH, 1, get_default_window_bytes(4));
+    simulation.receive_window_bytes = 0;
+    simulation.run_loads(500, &[(Control, 8, 100)]);
+    let connection = &mut simulation.ends[0].link.quic.connection;
+    connection.set_send_window(u64::MAX);
+    let id = connection.streams().open(Dir::Uni).unwrap();
+    let written_bytes = connection.send_stream(id).write(&vec![0; 4 << 20]).unwrap();
+    assert!(written_bytes > 3_000_000);
+    reset_stream(connection, id);
+    simulation.ends[0].has_input = true;
+    simulation.run_loads(500, &[]);
+    simulation.receive_window_bytes = PROPOSER_WINDOW_BYTES;
+    simulation.ends[1].has_input = true;
+    simulation.run_loads(2000, &[(Stream, 30_000, 10)]);
+    assert_full_rate(&mut simulation, 250);
+}
+
+#[test]
+fn acknowledge_while_congestion_window_is_full() {
+    let path = Path {
+        bytes_per_ms: 12.0,
+        ..FAST_PATH
+    };
+    let mut simulation = Simulation::new(path, 1, get_default_window_bytes(4));
+    let loads = [(Bulk, 100_000, 1000)];
+    simulation.run_loads(10_000, &loads);
+    let mut max_delay_ms = 0;
+    for _ in 0..50 {
+        simulation.reverse_loads = vec![(Stream, 200, 1)];
+        simulation.run_loads(1, &[]);
+        simulation.reverse_loads.clear();
+        let ack_count = simulation.ends[0]
+            .link
+            .quic
+            .connection
+            .stats()
+            .frame_tx
+            .acks;
+        let sent_at_ms = simulation.now_ms;
+        while simulation.ends[0]
+            .link
+            .quic
+            .connection
+            .stats()
+            .frame_tx
+            .acks
+            == ack_count
+        {
+            simulation.run_loads(1, &[]);
+        }
+        max_delay_ms = max_delay_ms.max(simulation.now_ms - sent_at_ms);
+        simulation.run_loads(777, &loads);
+    }
+    assert!(
+        max_delay_ms <= ONE_WAY_DELAY_MS + MAX_ACK_DELAY.as_millis() as u64,
+        "{max_delay_ms}"
+    );
+}
+
+#[test]
+fn carry_acknowledgments_in_periodic_messages() {
+    let mut simulation = Simulation::new(FAST_PATH, 1, get_default_window_bytes(120));
+    simulation.reverse_loads = vec![(Control, 150, 42)];
+    let report = simulation.run_loads(10_000, &[(Control, 150, 50)]);
+    let message_count = report.latencies_ms[Control.get_index()].len();
+    let datagram_count: usize = report.datagram_counts.iter().sum();
+    assert!(
+        datagram_count < message_count * 110 / 100,
+        "{datagram_count}"
+    );
+}
+
+#[test]
+fn send_bulk_message_beside_frequent_small_ones() {
+    let mut simulation = Simulation::new(FAST_PATH, 1, get_default_window_bytes(4));
+    let small_loads = [(Control, 50, 1), (Stream, 50, 1)];
+    simulation.run_loads(1000, &small_loads);
+    let report = simulation.run_loads(1000, &[&small_loads[..], &[(Bulk, 1000, 1000)]].concat());
+    assert_eq!(report.latencies_ms[Bulk.get_index()], [ONE_WAY_DELAY_MS]);
 }

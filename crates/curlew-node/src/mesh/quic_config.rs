@@ -24,18 +24,25 @@ pub(super) const MAX_STREAM_COUNT: usize = 768;
 /// Flow-control window of the proposer: 15 MB/s over a round trip of 250 ms.
 pub(super) const PROPOSER_WINDOW_BYTES: u32 = 5 << 20;
 
-/// Flow-control window of a peer with a grant.
+/// Flow-control window of a peer with a grant, and the most that a busy peer gets without one.
 pub(super) const RECEIVE_WINDOW_BYTES: u32 = 3 << 20;
 
-/// The flow-control windows of all peers without a grant together, which limits a flood's rate.
+/// The flow-control windows of all quiet peers together, which limits a flood's rate.
 const TOTAL_DEFAULT_WINDOW_BYTES: u32 = 16 << 20;
 
 pub(super) fn get_default_window_bytes(node_count: usize) -> u32 {
     RECEIVE_WINDOW_BYTES.min(TOTAL_DEFAULT_WINDOW_BYTES / node_count as u32)
 }
 
-/// Packets received in order before an acknowledgment is sent ahead of its 25 ms timer.
-const ACK_ELICITING_THRESHOLD: u32 = 32;
+/// Packets received in order before an acknowledgment is sent ahead of its timer.
+pub(super) const ACK_ELICITING_THRESHOLD: u32 = 32;
+
+/// Exceeds the interval of the protocol's periodic messages, which then carry the acknowledgments.
+/// QUIC lowers it to the round trip, down to 25 ms.
+pub(super) const MAX_ACK_DELAY: Duration = Duration::from_millis(60);
+
+/// QUIC's estimate until it has a sample.
+pub(super) const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(120);
 
 pub(super) struct QuicConfig {
     cluster: Arc<Cluster>,
@@ -48,6 +55,7 @@ fn build_transport_config(node_count: usize) -> TransportConfig {
     // A gap is reported at once, so that sparse acknowledgments do not delay retransmission.
     ack_frequency
         .ack_eliciting_threshold(ACK_ELICITING_THRESHOLD.into())
+        .max_ack_delay(Some(MAX_ACK_DELAY))
         .reordering_threshold(1_u32.into());
     let mut transport = TransportConfig::default();
     transport
@@ -55,7 +63,8 @@ fn build_transport_config(node_count: usize) -> TransportConfig {
         .max_concurrent_uni_streams((MAX_STREAM_COUNT as u32).into())
         .datagram_receive_buffer_size(None)
         .receive_window(get_default_window_bytes(node_count).into())
-        .stream_receive_window(RECEIVE_WINDOW_BYTES.into())
+        // Only the connection's window limits a message.
+        .stream_receive_window(PROPOSER_WINDOW_BYTES.into())
         // Without this, a started stream is finished before one of a higher priority.
         .send_fairness(true)
         // Only time declares a packet lost, so that reordering does not look like congestion.
@@ -63,7 +72,7 @@ fn build_transport_config(node_count: usize) -> TransportConfig {
         // `Link` detects failures itself, and keeps the connection through a cut.
         .max_idle_timeout(None)
         .mtu_discovery_config(None)
-        .initial_rtt(Duration::from_millis(120))
+        .initial_rtt(INITIAL_ROUND_TRIP)
         .ack_frequency_config(Some(ack_frequency))
         .congestion_controller_factory(Arc::new(CongestionFactory));
     transport

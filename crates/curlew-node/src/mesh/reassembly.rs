@@ -77,6 +77,7 @@ impl PartialMessage {
 pub(super) struct Reassembly {
     partial_messages: BTreeMap<StreamId, PartialMessage>,
     buffered_bytes: usize,
+    read_bytes: usize,
 }
 
 impl Reassembly {
@@ -94,7 +95,10 @@ impl Reassembly {
         };
         loop {
             match chunks.next(usize::MAX) {
-                Ok(Some(chunk)) => message.insert_chunk(chunk.offset, &chunk.bytes)?,
+                Ok(Some(chunk)) => {
+                    self.read_bytes += chunk.bytes.len();
+                    message.insert_chunk(chunk.offset, &chunk.bytes)?;
+                }
                 Ok(None) => return message.into_message().map(Some),
                 Err(ReadError::Reset(_)) => return Ok(None),
                 Err(ReadError::Blocked) => {
@@ -113,6 +117,11 @@ impl Reassembly {
             connection.recv_stream(id).stop(VarInt::from_u32(0)).ok();
         }
         discarded.len() as u64
+    }
+
+    /// Returns the stream data that was read since the last call.
+    pub fn take_read_bytes(&mut self) -> usize {
+        std::mem::take(&mut self.read_bytes)
     }
 
     pub fn get_buffered_bytes(&self) -> usize {

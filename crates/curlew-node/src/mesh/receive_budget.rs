@@ -1,15 +1,15 @@
 //! Receive memory policy.
 //!
-//! A peer whose role needs it has a flow-control window large enough for full speed. The windows are
-//! overcommitted: what is bounded is the memory that incomplete and unprocessed messages really
-//! hold. Above the bound, the peer that has recently held the most memory for the longest time
-//! loses its backlog and is throttled to a small window.
+//! A peer whose role needs it has a flow-control window large enough for full speed, and other
+//! busy peers divide [`SHARED_BYTES`] among them. The windows are overcommitted: what is bounded is the
+//! memory that incomplete and unprocessed messages really hold. Above the bound, the peer that has
+//! recently held the most memory for the longest time loses its backlog and is throttled to a small window.
 
 use std::time::{Duration, Instant};
 
 use curlew_types::NodeIndex;
 
-use super::quic_config::PROPOSER_WINDOW_BYTES;
+use super::quic_config::{PROPOSER_WINDOW_BYTES, RECEIVE_WINDOW_BYTES};
 
 /// Memory of each peer that is never evicted.
 pub(super) const RESERVED_BYTES: usize = 64 << 10;
@@ -22,7 +22,7 @@ pub(super) const SHARED_BYTES: usize = 8 << 20;
 
 /// Window of a throttled peer. A window closes when as much is queued, so that up to twice as
 /// much is held.
-const THROTTLED_WINDOW_BYTES: u32 = RESERVED_BYTES as u32 / 2;
+pub(super) const THROTTLED_WINDOW_BYTES: u32 = RESERVED_BYTES as u32 / 2;
 
 /// The first throttle is short, since an honest peer can be evicted while this node is overloaded.
 /// The duration doubles with each eviction, until none has occurred for `MAX_THROTTLE_DURATION`.
@@ -32,6 +32,15 @@ const MAX_THROTTLE_DURATION: Duration = Duration::from_secs(16);
 /// Fraction of the average usage that each sample replaces: about 8 s of history.
 const USAGE_DECAY: f64 = 1.0 / 64.0;
 
+/// A peer is busy for this long after it has sent a quarter of the default window within one tick.
+const BUSY_DURATION: Duration = Duration::from_secs(5);
+
+/// Returns the flow-control window of each of `busy_peer_count` peers. Rounding makes changes rare.
+pub(super) fn get_busy_window_bytes(busy_peer_count: usize, default_window_bytes: u32) -> u32 {
+    let share_bytes = (SHARED_BYTES / busy_peer_count.next_power_of_two()) as u32;
+    share_bytes.clamp(default_window_bytes, RECEIVE_WINDOW_BYTES)
+}
+
 /// One peer's record. It outlives connections, so that reconnecting clears nothing.
 #[derive(Default)]
 pub(super) struct ReceiveBudget {
@@ -39,12 +48,34 @@ pub(super) struct ReceiveBudget {
     throttled_until: Option<Instant>,
     throttle_duration: Duration,
     is_window_closed: bool,
+    /// Since the last sample.
+    read_bytes: usize,
+    busy_until: Option<Instant>,
 }
 
 impl ReceiveBudget {
     /// Called at a fixed interval with the memory that the peer holds.
     pub fn sample_usage(&mut self, usage_bytes: usize) {
         self.average_usage_bytes += (usage_bytes as f64 - self.average_usage_bytes) * USAGE_DECAY;
+        self.read_bytes = 0;
+    }
+
+    /// Returns whether the peer is busy, after `byte_count` more bytes have arrived.
+    pub fn record_read(
+        &mut self,
+        byte_count: usize,
+        default_window_bytes: u32,
+        now: Instant,
+    ) -> bool {
+        self.read_bytes += byte_count;
+        if self.read_bytes >= default_window_bytes as usize / 4 {
+            self.busy_until = Some(now + BUSY_DURATION);
+        }
+        self.is_busy(now)
+    }
+
+    pub fn is_busy(&self, now: Instant) -> bool {
+        self.busy_until > Some(now)
     }
 
     pub fn throttle_peer(&mut self, now: Instant) {
@@ -115,7 +146,6 @@ pub(super) fn select_eviction<'a>(
 
 #[cfg(test)]
 mod tests {
-    use super::super::quic_config::RECEIVE_WINDOW_BYTES;
     use super::*;
 
     #[test]
@@ -130,6 +160,19 @@ mod tests {
         assert_eq!(select_with_burst(0, None), None);
         assert_eq!(select_with_burst(4 << 20, None), Some(0));
         assert_eq!(select_with_burst(4 << 20, Some(100)), None);
+    }
+
+    #[test]
+    fn share_window_among_peers_that_were_recently_busy() {
+        let (default_bytes, now) = (140_000, Instant::now());
+        let windows = [1, 3, 8, 47, 119].map(|count| get_busy_window_bytes(count, default_bytes));
+        assert_eq!(windows, [3 << 20, 2 << 20, 1 << 20, 140_000, 140_000]);
+        let mut budget = ReceiveBudget::default();
+        assert!(!budget.record_read(30_000, default_bytes, now));
+        budget.sample_usage(0);
+        assert!(!budget.record_read(30_000, default_bytes, now));
+        assert!(budget.record_read(5000, default_bytes, now));
+        assert!(!budget.is_busy(now + BUSY_DURATION));
     }
 
     #[test]

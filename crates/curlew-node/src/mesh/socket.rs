@@ -1,13 +1,16 @@
 //! The mesh's non-blocking UDP socket, with segmentation and receive offload.
 
+use std::cell::Cell;
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use curlew_scheduling::TokenBucket;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
+use nix::errno::Errno;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 
 use super::address::to_canonical;
@@ -25,12 +28,27 @@ const RECEIVE_BUFFER_BYTES: usize = 64 << 10;
 /// Datagrams per `sendmsg` call, which must total less than 64 KiB.
 const MAX_SEGMENT_COUNT: usize = 40;
 
+/// An adapter without segmentation offload fails such a send, but so does a blackhole route to one
+/// peer. `quinn-udp` would then never use the offload again.
+const SEGMENTATION_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Wake-ups for received datagrams. Above this rate, datagrams wait for up to 1 ms and share one.
+const MAX_WAKE_UPS_PER_SECOND: usize = 1000;
+const MAX_WAKE_UP_BURST_COUNT: usize = 64;
+
+const ERROR_LOG_INTERVAL: Duration = Duration::from_secs(60);
+
 pub(super) struct Socket {
     socket: UdpSocket,
     is_ipv6: bool,
     state: UdpSocketState,
+    max_segment_count: usize,
+    segmentation_failed_at: Cell<Option<Instant>>,
+    error_logged_at: Cell<Option<Instant>>,
     poll: Poll,
     events: Events,
+    wake_ups: TokenBucket,
+    opened_at: Instant,
     metrics: Arc<Metrics>,
 }
 
@@ -65,7 +83,7 @@ impl ReceiveBatch {
 }
 
 impl Socket {
-    /// Returns the socket and a waker that interrupts [`Self::wait_until`].
+    /// Returns the socket and a waker. With `Thread::unpark`, that interrupts [`Self::wait_until`].
     pub fn new(socket: UdpSocket, metrics: Arc<Metrics>) -> io::Result<(Self, Waker)> {
         let state = UdpSocketState::new((&socket).into())?;
         state.set_send_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
@@ -90,9 +108,14 @@ impl Socket {
             Self {
                 is_ipv6: socket.local_addr()?.is_ipv6(),
                 socket,
+                max_segment_count: state.max_gso_segments().min(MAX_SEGMENT_COUNT),
+                segmentation_failed_at: Cell::new(None),
+                error_logged_at: Cell::new(None),
                 state,
                 poll,
                 events,
+                wake_ups: TokenBucket::new(MAX_WAKE_UPS_PER_SECOND, MAX_WAKE_UP_BURST_COUNT),
+                opened_at: Instant::now(),
                 metrics,
             },
             waker,
@@ -101,12 +124,20 @@ impl Socket {
 
     /// Blocks until `deadline`, a wake-up or a new datagram. Returns whether a datagram arrived.
     pub fn wait_until(&mut self, deadline: Instant) -> io::Result<bool> {
-        let timeout = deadline.saturating_duration_since(Instant::now());
-        match self.poll.poll(&mut self.events, Some(timeout)) {
-            Ok(()) => Ok(self.events.iter().any(|event| event.token() == Token(0))),
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => Ok(true),
-            Err(error) => Err(error),
+        let now = Instant::now();
+        let mut timeout = deadline.saturating_duration_since(now);
+        if self.wake_ups.get_balance(now - self.opened_at) < 0.0 {
+            let interval = self.wake_ups.get_refill_duration(1);
+            std::thread::park_timeout(timeout.min(interval));
+            timeout = Duration::ZERO;
         }
+        let is_readable = match self.poll.poll(&mut self.events, Some(timeout)) {
+            Ok(()) => self.events.iter().any(|event| event.token() == Token(0)),
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => true,
+            Err(error) => return Err(error),
+        };
+        (self.wake_ups).try_take(is_readable.into(), self.opened_at.elapsed());
+        Ok(is_readable)
     }
 
     pub fn receive_batch(&self, batch: &mut ReceiveBatch) -> io::Result<()> {
@@ -131,8 +162,11 @@ impl Socket {
         Ok(())
     }
 
-    pub fn get_max_segment_count(&self) -> usize {
-        self.state.max_gso_segments().min(MAX_SEGMENT_COUNT)
+    pub fn get_max_segment_count(&self, now: Instant) -> usize {
+        match self.segmentation_failed_at.get() {
+            Some(time) if now < time + SEGMENTATION_RETRY_INTERVAL => 1,
+            _ => self.max_segment_count,
+        }
     }
 
     pub fn send_datagram(&self, destination: SocketAddr, contents: &[u8]) {
@@ -163,13 +197,64 @@ impl Socket {
         {
             transmit.destination.set_ip(address.to_ipv6_mapped().into());
         }
-        if self.state.send((&self.socket).into(), &transmit).is_ok() {
-            let byte_count = transmit.contents.len();
-            let datagram_count = transmit
-                .segment_size
-                .map_or(1, |size| byte_count.div_ceil(size));
-            self.metrics.sent.datagrams.inc_by(datagram_count as u64);
-            self.metrics.sent.bytes.inc_by(byte_count as u64);
+        let byte_count = transmit.contents.len();
+        let datagram_count = (transmit.segment_size).map_or(1, |size| byte_count.div_ceil(size));
+        match self.state.try_send((&self.socket).into(), &transmit) {
+            Ok(()) => {
+                self.metrics.sent.datagrams.inc_by(datagram_count as u64);
+                self.metrics.sent.bytes.inc_by(byte_count as u64);
+            }
+            Err(error) => {
+                let errno = error.raw_os_error().map(Errno::from_raw);
+                if datagram_count > 1 && matches!(errno, Some(Errno::EIO | Errno::EINVAL)) {
+                    self.segmentation_failed_at.set(Some(Instant::now()));
+                }
+                self.metrics.unsent_datagrams.inc_by(datagram_count as u64);
+                self.log_send_error(transmit.destination, &error);
+            }
         }
+    }
+
+    fn log_send_error(&self, destination: SocketAddr, error: &io::Error) {
+        if (self.error_logged_at.get()).is_none_or(|time| time.elapsed() >= ERROR_LOG_INTERVAL) {
+            self.error_logged_at.set(Some(Instant::now()));
+            tracing::warn!(%destination, %error, "cannot send a datagram to a peer");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn count_failed_sends_and_retry_segmentation() {
+        let (socket, metrics) = (
+            UdpSocket::bind("127.0.0.1:0").unwrap(),
+            Arc::new(Metrics::new()),
+        );
+        let mut destination = socket.local_addr().unwrap();
+        let (socket, _waker) = Socket::new(socket, metrics.clone()).unwrap();
+        let max_segment_count = socket.get_max_segment_count(Instant::now());
+        // The kernel refuses port 0 with `EINVAL`, like a blackhole route.
+        destination.set_port(0);
+        socket.send_datagram(destination, b"probe");
+        assert_eq!(
+            socket.get_max_segment_count(Instant::now()),
+            max_segment_count
+        );
+        socket.send_transmit(Transmit {
+            destination,
+            ecn: None,
+            contents: &[0; 300],
+            segment_size: Some(100),
+            src_ip: None,
+        });
+        assert_eq!(metrics.unsent_datagrams.get(), 4);
+        assert_eq!(metrics.sent.datagrams.get(), 0);
+        let failed_at = socket.segmentation_failed_at.get().unwrap();
+        assert_eq!(socket.get_max_segment_count(failed_at), 1);
+        let retry_at = failed_at + SEGMENTATION_RETRY_INTERVAL;
+        assert_eq!(socket.get_max_segment_count(retry_at), max_segment_count);
     }
 }

@@ -10,7 +10,7 @@ use curlew_types::genesis::{Spec, generate_cluster};
 use quinn_proto::{DatagramEvent, Dir};
 
 use super::endpoint::{Endpoint, QuicConnection};
-use super::quic_config::QuicConfig;
+use super::quic_config::{QuicConfig, get_default_window_bytes};
 use super::receive_budget::{RESERVED_BYTES, SHARED_BYTES};
 use super::socket::{ReceiveBatch, Socket};
 use super::*;
@@ -35,14 +35,14 @@ fn wait_until(mut condition: impl FnMut() -> bool) {
 
 pub(super) fn generate_nodes(peer_addresses: Vec<SocketAddr>) -> (Arc<Cluster>, Vec<NodeKeys>) {
     let spec = Spec {
-        peer_addresses,
-        ..Spec::new(4)
+        peer_addresses: peer_addresses.clone(),
+        ..Spec::new(peer_addresses.len())
     };
     let generated = generate_cluster(&spec, &mut rand::rng()).unwrap();
     (Arc::new(generated.cluster), generated.node_keys)
 }
 
-/// Nodes 0 and 1 of a cluster of four.
+/// Nodes 0 and 1 of a cluster.
 struct Network {
     cluster: Arc<Cluster>,
     keys: Vec<NodeKeys>,
@@ -52,7 +52,7 @@ struct Network {
 
 struct Forwarder {
     /// Bound to the `peer_address` of each node.
-    sockets: [UdpSocket; 4],
+    sockets: Vec<UdpSocket>,
     /// By destination.
     loss_percent: [AtomicU32; 2],
     /// By destination. Limits the rate.
@@ -69,8 +69,12 @@ struct TestNode {
 
 impl Network {
     fn new() -> Self {
+        Self::with_node_count(4)
+    }
+
+    fn with_node_count(node_count: usize) -> Self {
         let forwarder = Arc::new(Forwarder {
-            sockets: std::array::from_fn(|_| bind_socket()),
+            sockets: (0..node_count).map(|_| bind_socket()).collect(),
             loss_percent: Default::default(),
             datagram_interval_ms: Default::default(),
             is_stopped: AtomicBool::new(false),
@@ -144,7 +148,8 @@ impl Drop for Network {
 
 impl TestNode {
     fn start(cluster: &Arc<Cluster>, node: NodeIndex, keys: &NodeKeys, socket: &UdpSocket) -> Self {
-        let (inbox, metrics) = (Arc::new(Inbox::new(4)), Arc::new(Metrics::new()));
+        let inbox = Arc::new(Inbox::new(cluster.get_node_count()));
+        let metrics = Arc::new(Metrics::new());
         let mesh = Mesh::start(MeshConfig {
             cluster: cluster.clone(),
             node,
@@ -328,6 +333,19 @@ fn bound_memory_on_both_sides_when_receiver_stops_reading() {
     assert!(max_backlog_bytes < 7 << 20, "{max_backlog_bytes}");
     assert_eq!(receiver.metrics.received.dropped_messages.get(), 0);
     exchange_messages(&mut nodes);
+}
+
+#[test]
+fn enlarge_window_of_busy_peer_without_grant() {
+    const NODE_COUNT: usize = 64;
+    let network = Network::with_node_count(NODE_COUNT);
+    let [mut sender, receiver] = network.connect_nodes();
+    // A window closes once as much is queued, so a default one holds less than half of this.
+    let expected_bytes = 5 * get_default_window_bytes(NODE_COUNT) as usize;
+    wait_until(|| {
+        sender.send_message(Priority::Stream, vec![0; 50_000]);
+        receiver.inbox.get_total_queued_bytes() > expected_bytes
+    });
 }
 
 #[test]

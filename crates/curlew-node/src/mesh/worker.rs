@@ -20,7 +20,7 @@ use super::outbox::CONGESTED_BACKLOG_BYTES;
 use super::peer::Peer;
 use super::probe::Probe;
 use super::quic_config::{QuicConfig, RECEIVE_WINDOW_BYTES, get_default_window_bytes};
-use super::receive_budget::{RESERVED_BYTES, SHARED_BYTES, select_eviction};
+use super::receive_budget::{RESERVED_BYTES, SHARED_BYTES, get_busy_window_bytes, select_eviction};
 use super::socket::{ReceiveBatch, Socket};
 use super::{Class, Command, MeshConfig};
 use crate::Error;
@@ -77,6 +77,8 @@ pub(super) struct Worker {
     buffered_bytes: Vec<usize>,
     /// Peers whose link has unprocessed input or unsent output.
     dirty_peers: NodeSet,
+    /// Peers that share a larger flow-control window.
+    busy_peers: NodeSet,
     /// As last reported to the protocol.
     congested_peers: NodeSet,
     /// Links fail together, so after one failure all have the minimum keep-alive interval until then.
@@ -128,6 +130,7 @@ impl Worker {
             deadlines: vec![None; nodes.len()],
             buffered_bytes: vec![0; nodes.len()],
             dirty_peers: NodeSet::default(),
+            busy_peers: NodeSet::default(),
             congested_peers: NodeSet::default(),
             fast_keep_alive_until: now,
             proposer: None,
@@ -174,6 +177,7 @@ impl Worker {
                 self.install_link(quic, now);
             }
             self.poll_links(now);
+            let now = Instant::now();
             if now >= next_tick_at && batch.is_full() && deferral_count < MAX_TICK_DEFERRAL_COUNT {
                 deferral_count += 1;
             } else if now >= next_tick_at {
@@ -183,7 +187,7 @@ impl Worker {
                 self.poll_links(now);
             }
             self.inbox.wake_consumer();
-            self.enforce_receive_budget(now);
+            self.enforce_receive_budget(Instant::now());
         }
     }
 
@@ -378,6 +382,8 @@ impl Worker {
             }
         }
         for index in due_peers.iter() {
+            // A broadcast takes long enough to distort the round trips of its last links.
+            let now = Instant::now();
             match self.poll_link(index, now) {
                 Ok(()) => {}
                 Err(error @ (LinkError::Lost(_) | LinkError::Unresponsive)) => {
@@ -394,11 +400,7 @@ impl Worker {
 
     fn poll_link(&mut self, index: NodeIndex, now: Instant) -> Result<(), LinkError> {
         self.report_link_state(index);
-        let open_window_bytes = if self.inbox.has_window_grant(index, now) {
-            RECEIVE_WINDOW_BYTES
-        } else {
-            get_default_window_bytes(self.peers.len())
-        };
+        let default_window_bytes = get_default_window_bytes(self.peers.len());
         let Peer {
             link: Some(link),
             budget,
@@ -407,11 +409,20 @@ impl Worker {
         else {
             return Ok(());
         };
-        link.process_events(now, |class, bytes| {
+        let read_bytes = link.process_events(now, |class, bytes| {
             self.metrics.received.messages.inc();
             self.inbox.push_message(index, class, bytes);
         })?;
         self.buffered_bytes[usize::from(index)] = link.reassembly.get_buffered_bytes();
+        let is_busy = budget.record_read(read_bytes, default_window_bytes, now);
+        let open_window_bytes = if self.inbox.has_window_grant(index, now) {
+            RECEIVE_WINDOW_BYTES
+        } else if is_busy {
+            self.busy_peers.insert(index);
+            get_busy_window_bytes(self.busy_peers.len(), default_window_bytes)
+        } else {
+            default_window_bytes
+        };
         let is_proposer = self.proposer == Some(index);
         let window_bytes = budget.update_window(
             self.inbox.get_queued_bytes(index),
@@ -447,6 +458,9 @@ impl Worker {
             total_usage_bytes += usage_bytes;
             let peer = &mut self.peers[usize::from(index)];
             peer.budget.sample_usage(usage_bytes);
+            if !peer.budget.is_busy(now) {
+                self.busy_peers.remove(index);
+            }
             if let Some(link) = &mut peer.link
                 && link.check_liveness(
                     keep_alive_interval,

@@ -84,6 +84,13 @@ pub struct Chunk {
     boundary_proof: Proof,
 }
 
+impl Chunk {
+    /// Returns the keys that are left after this reply to `query`. Nothing is verified.
+    pub fn get_remainder(&self, query: &ChunkQuery) -> Option<KeyRange> {
+        KeyRange::new(self.end, query.end)
+    }
+}
+
 /// The reader's table joined with `delta` dominates the server's table in the queried range, up to
 /// `remainder`. If the reader's table is empty, `delta` is exactly the server's part of that range.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -237,7 +244,7 @@ impl Table {
         check_range(&proof, range, &records)?;
         Ok(VerifiedChunk {
             delta,
-            remainder: KeyRange::new(chunk.end, query.end),
+            remainder: chunk.get_remainder(query),
         })
     }
 }

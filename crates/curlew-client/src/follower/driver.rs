@@ -4,18 +4,18 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use curlew_scheduling::Backoff;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
-use super::Context;
-use super::backoff::{Backoff, STABLE_PERIOD};
 use super::monitor::{Monitor, Replacement};
 use super::replica::Replica;
 use super::sources::{Candidate, Source, Sources, build_error};
 use super::subscription::Subscription;
 use super::transfer::Transfer;
+use super::{Context, STABLE_PERIOD, add_jitter};
 use crate::client::failure::{FailureKind, NodeFailure};
-use crate::{Error, Result};
+use crate::{Connector, Error, Result};
 
 /// Most sources that one search asks.
 const MAX_SEARCH_SOURCE_COUNT: usize = 16;
@@ -24,8 +24,8 @@ const MAX_SEARCH_SOURCE_COUNT: usize = 16;
 const REPORTED_FAILURE_COUNT: u32 = 6;
 /// Time for the current source to deliver a height that another has shown. It doubles after each
 /// move without a stable subscription, so that a large delta gets through a slow link.
-const INITIAL_GRACE_PERIOD: Duration = Duration::from_millis(400);
-const MAX_GRACE_PERIOD: Duration = Duration::from_secs(30);
+const GRACE_PERIOD: Backoff = Backoff::new(Duration::from_millis(400), Duration::from_secs(30));
+const SEARCH_BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(3));
 
 pub(super) struct Driver<R: Replica> {
     context: Context,
@@ -39,7 +39,7 @@ pub(super) struct Driver<R: Replica> {
     failure_count: u32,
     /// Failed searches since the last successful one.
     search_failure_count: u32,
-    grace_period: Duration,
+    grace_period: Backoff,
 }
 
 impl<R: Replica> Driver<R> {
@@ -50,21 +50,18 @@ impl<R: Replica> Driver<R> {
             context,
             replica,
             outputs,
-            backoff: Backoff::default(),
+            backoff: SEARCH_BACKOFF,
             failure_count: 0,
             search_failure_count: 0,
-            grace_period: INITIAL_GRACE_PERIOD,
+            grace_period: GRACE_PERIOD,
         }
     }
 
     /// Runs until the task is aborted.
     pub async fn follow_sources(mut self) {
         loop {
-            let config = &mut self.context.config;
-            if config.connector.is_outdated() {
-                (config.connector, config.first_node) = (config.connector.to_newest_epoch(), None);
-                (self.sources, self.backoff) = (Sources::new(&self.context), Backoff::default());
-                self.asked_sources.clear();
+            if self.context.config.connector.is_outdated() {
+                self.enter_newest_epoch();
             }
             let sources = self.select_search_sources();
             let minimum_height = self
@@ -94,8 +91,43 @@ impl<R: Replica> Driver<R> {
             if self.count_failure(has_found_source) {
                 self.outputs.try_send(Err(error)).ok();
             }
-            sleep(self.backoff.record_failure()).await;
+            sleep(add_jitter(self.backoff.record_failure())).await;
         }
+    }
+
+    fn enter_newest_epoch(&mut self) {
+        let config = &mut self.context.config;
+        (config.connector, config.first_node) = (config.connector.to_newest_epoch(), None);
+        (self.sources, self.backoff) = (Sources::new(&self.context), SEARCH_BACKOFF);
+        self.asked_sources.clear();
+    }
+
+    /// Enters the newest epoch if that has the node `source` with the same key and address, and
+    /// returns it by its index there. Other sources must pass a handshake of that epoch.
+    fn carry_source_over(&mut self, source: &Source) -> Option<Source> {
+        let Source::Node(node) = source else {
+            return None;
+        };
+        let previous = self.context.config.connector.get_cluster().clone();
+        let previous_node = previous.get_node(*node);
+        let find_node = |connector: &Connector| {
+            let cluster = connector.get_cluster();
+            let index = cluster.find_node(&previous_node.identity_key)?;
+            (cluster.get_node(index).api_address == previous_node.api_address).then_some(index)
+        };
+        // A second epoch may arrive in between.
+        find_node(&self.context.config.connector.to_newest_epoch())?;
+        self.enter_newest_epoch();
+        find_node(&self.context.config.connector).map(Source::Node)
+    }
+
+    fn create_monitor(&self, source: &Source) -> Monitor {
+        Monitor::new(
+            Arc::clone(&self.sources),
+            source.clone(),
+            self.replica.get_height(),
+            self.grace_period.get_delay(),
+        )
     }
 
     /// Counts a failed subscription if `has_found_source`, and otherwise a failed search. Returns
@@ -131,8 +163,8 @@ impl<R: Replica> Driver<R> {
     /// invalid data of a source says nothing about the others, and its penalty bounds the retries.
     async fn follow_until_failure(&mut self, mut candidate: Candidate) -> (Error, bool) {
         loop {
-            let source = candidate.source.clone();
-            let replacement = match self.follow_source(candidate).await {
+            let mut source = candidate.source.clone();
+            let replacement = match self.follow_source(&mut source, candidate).await {
                 Ok(replacement) => replacement,
                 Err(failure) => {
                     let was_penalized = self.sources.get_penalty_end(&source).is_some();
@@ -146,9 +178,8 @@ impl<R: Replica> Driver<R> {
             };
             candidate = replacement.candidate;
             if replacement.is_current_behind {
-                self.sources
-                    .record_failure(&source, FailureKind::Unavailable);
-                self.grace_period = MAX_GRACE_PERIOD.min(self.grace_period * 2);
+                self.sources.record_lag(&source);
+                self.grace_period.record_failure();
                 self.record_error(format!(
                     "{source} did not deliver height {}, which {} has",
                     candidate.height, candidate.source
@@ -157,25 +188,23 @@ impl<R: Replica> Driver<R> {
         }
     }
 
-    async fn follow_source(&mut self, candidate: Candidate) -> Result<Replacement, NodeFailure> {
-        let Candidate {
-            source, channel, ..
-        } = candidate;
-        let height = self.replica.get_height();
-        let mut monitor = Monitor::new(
-            Arc::clone(&self.sources),
-            source.clone(),
-            height,
-            self.grace_period,
-        );
+    /// `source` starts as that of `candidate`, and follows its index through epoch changes.
+    async fn follow_source(
+        &mut self,
+        source: &mut Source,
+        candidate: Candidate,
+    ) -> Result<Replacement, NodeFailure> {
+        let (channel, mut monitor) = (candidate.channel, self.create_monitor(source));
         let delta_base = self.replica.get_delta_base();
         let mut subscription = tokio::select! {
-            result = Subscription::open(channel, delta_base, !R::HAS_TABLE) => result?,
+            result = Subscription::open(channel.clone(), delta_base, !R::HAS_TABLE) => result?,
             replacement = monitor.find_replacement() => return Ok(replacement),
         };
         tracing::debug!(%source, "subscribed");
+        subscription.shown_height = candidate.height;
+        self.context.channel.send_replace(Some(channel));
         self.context.status.send_modify(|status| {
-            status.source = Some(source);
+            status.source = Some(source.clone());
             status.subscription_count += 1;
         });
         let (stable_at, mut is_first) = (Instant::now() + STABLE_PERIOD, true);
@@ -184,7 +213,11 @@ impl<R: Replica> Driver<R> {
             let update = tokio::select! {
                 biased;
                 () = self.context.config.connector.wait_until_outdated() => {
-                    return Err(NodeFailure::new(FailureKind::Unavailable, "its epoch has ended"));
+                    *source = (self.carry_source_over(source))
+                        .ok_or_else(|| NodeFailure::new(FailureKind::Unavailable, "its epoch has ended"))?;
+                    monitor = self.create_monitor(source);
+                    self.context.status.send_modify(|status| status.source = Some(source.clone()));
+                    continue;
                 }
                 result = subscription.receive_or_fail() => result?,
                 replacement = monitor.find_replacement() => return Ok(replacement),
@@ -200,7 +233,7 @@ impl<R: Replica> Driver<R> {
             monitor.record_certificate(&certificate);
             self.failure_count = 0;
             if Instant::now() >= stable_at {
-                (self.backoff, self.grace_period) = (Backoff::default(), INITIAL_GRACE_PERIOD);
+                (self.backoff, self.grace_period) = (SEARCH_BACKOFF, GRACE_PERIOD);
             }
             if certificate.get_height() >= self.context.config.minimum_height {
                 self.outputs.send(Ok(output)).await.ok();

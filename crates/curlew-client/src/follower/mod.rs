@@ -3,12 +3,12 @@
 //! A background task subscribes to one source, verifies what it sends, and moves to another source
 //! if it fails, sends invalid data or falls behind (`docs/protocol.md` section 8).
 
-mod backoff;
 mod driver;
 mod freshness;
 mod monitor;
 mod netlink;
 mod replica;
+mod snapshot;
 mod source_addresses;
 mod sources;
 mod subscription;
@@ -16,9 +16,10 @@ mod transfer;
 pub mod tunnel;
 
 use std::collections::HashSet;
+use std::hash::RandomState;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use curlew_rpc::transport::Channel;
 use curlew_types::{Adoption, Certificate, Height, NodeIndex, RegionIndex, View, WireCertificate};
@@ -41,6 +42,8 @@ use crate::{Connector, Error, Result};
 const MAX_SEARCH_COUNT: usize = 64;
 /// Most concurrent comparison probes by the followers of one configuration.
 const MAX_COMPARISON_COUNT: usize = 4;
+/// A backoff is reset only after this long without a failure or a stale view.
+const STABLE_PERIOD: Duration = Duration::from_secs(10);
 
 /// Followers whose configurations are clones of one another verify each certificate only once, and
 /// share limits on new connections, so that handshakes do not starve their subscriptions.
@@ -55,6 +58,9 @@ pub struct FollowerConfig {
     pub first_node: Option<NodeIndex>,
     /// Edge relays (`HOST:PORT`) to prefer over the connector's nodes.
     pub upstream_relays: Vec<String>,
+    /// Mean interval of comparisons with other sources while views are fresh. They find a source that
+    /// delays views by less than a second, and a preferred source that has returned.
+    pub comparison_interval: Duration,
     /// Holds a [`curlew_storage::chunk_file::ChunkFile`], which the caller removes once it has stored the view.
     pub chunk_directory: Option<PathBuf>,
 }
@@ -68,6 +74,7 @@ impl FollowerConfig {
             minimum_height: Height::default(),
             first_node: None,
             upstream_relays: Vec::new(),
+            comparison_interval: Duration::from_secs(30),
             chunk_directory: None,
         }
     }
@@ -101,19 +108,13 @@ impl FollowerConfig {
         Ok(())
     }
 
-    /// Verifies a certificate of a subscription on `channel`. One of a later epoch ends the
-    /// subscription, since that epoch's file decides whether the held table is still a valid base.
+    /// Verifies a certificate that the server at `channel` has sent, which may be of a later epoch.
     async fn verify_subscribed_certificate(
         &self,
         wire: WireCertificate,
         channel: &Channel,
     ) -> Result<Certificate, NodeFailure> {
-        let epoch = wire.header.height.epoch;
-        if epoch > self.connector.get_cluster().get_epoch() {
-            self.fetch_epoch(epoch, channel).await?;
-            let message = format!("it has entered epoch {epoch}");
-            return Err(NodeFailure::new(FailureKind::Unavailable, message));
-        }
+        self.fetch_epoch(wire.header.height.epoch, channel).await?;
         self.verify_certificate(wire).await
     }
 
@@ -154,6 +155,7 @@ pub struct FollowerStatus {
 pub struct Follower<T = Adoption> {
     outputs: mpsc::Receiver<Result<T>>,
     status: watch::Receiver<FollowerStatus>,
+    channel: watch::Receiver<Option<Channel>>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -169,7 +171,7 @@ impl Follower {
 
     /// Waits for a view above the previous one. A slow caller skips views. Cancel-safe.
     ///
-    /// After a table transfer, `base` is the view's own height and `change` is empty. An error
+    /// After a table transfer or a tombstone collection, `base` is the view's own height and `change` is empty. An error
     /// reports that several sources in a row have failed: the follower keeps trying.
     pub async fn receive_adoption(&mut self) -> Result<Adoption> {
         self.receive_output().await
@@ -193,13 +195,21 @@ impl<T: Send + 'static> Follower<T> {
         self.status.clone()
     }
 
+    /// Changes to the connection of each new subscription.
+    pub fn watch_channel(&self) -> watch::Receiver<Option<Channel>> {
+        self.channel.clone()
+    }
+
     fn spawn_driver(config: FollowerConfig, replica: impl Replica<Output = T>) -> Self {
         let (output_sender, outputs) = mpsc::channel(1);
         let (status_sender, status) = watch::channel(FollowerStatus::default());
+        let (channel_sender, channel) = watch::channel(None);
         let driver = Driver::new(
             Context {
                 config,
                 status: status_sender,
+                channel: channel_sender,
+                rank_hasher: RandomState::new(),
             },
             replica,
             output_sender,
@@ -207,6 +217,7 @@ impl<T: Send + 'static> Follower<T> {
         Self {
             outputs,
             status,
+            channel,
             _task: AbortOnDropHandle::new(tokio::spawn(driver.follow_sources())),
         }
     }
@@ -223,4 +234,12 @@ impl<T: Send + 'static> Follower<T> {
 struct Context {
     config: FollowerConfig,
     status: watch::Sender<FollowerStatus>,
+    channel: watch::Sender<Option<Channel>>,
+    /// Seeds the order in which this follower prefers the sources of a tier.
+    rank_hasher: RandomState,
+}
+
+/// Spreads the timers of many followers.
+fn add_jitter(delay: Duration) -> Duration {
+    curlew_scheduling::add_jitter(delay, &mut rand::rng())
 }

@@ -6,23 +6,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use curlew_scheduling::Backoff;
 use curlew_types::{Certificate, Height};
-use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::backoff::{STABLE_PERIOD, add_jitter};
 use super::sources::{Candidate, Source, Sources};
+use super::{STABLE_PERIOD, add_jitter};
 use crate::get_unix_time_us;
 
 /// A view of this age starts comparisons with other sources. An idle, healthy cluster stays under 600 ms.
 const STALE_AGE: Duration = Duration::from_secs(1);
-/// Mean interval of comparisons while views are fresh. They find a source that delays views by less
-/// than [`STALE_AGE`], and a preferred source that has returned.
-const COMPARISON_INTERVAL: Duration = Duration::from_secs(30);
 /// Mean delay after a comparison. It doubles until views have been fresh for [`STABLE_PERIOD`].
-const INITIAL_COMPARISON_DELAY: Duration = Duration::from_secs(1);
-const MAX_COMPARISON_DELAY: Duration = Duration::from_secs(16);
+const COMPARISON_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(16));
 /// A source that still delivers views is compared at a random time up to this long after they
 /// become stale. Under overload they become stale for all followers at once.
 const MAX_LATE_SOURCE_DELAY: Duration = Duration::from_secs(8);
@@ -40,7 +36,7 @@ enum State {
 
 pub(super) struct Replacement {
     pub candidate: Candidate,
-    /// Otherwise the candidate is only in a preferred tier.
+    /// Otherwise the candidate is only a preferred source.
     pub is_current_behind: bool,
 }
 
@@ -53,11 +49,11 @@ pub(super) struct Monitor {
     stale_at: Instant,
     routine_comparison_at: Instant,
     /// Spaces the comparisons while the view stays stale.
-    comparison_delay: Duration,
+    comparison_backoff: Backoff,
     backoff_end: Instant,
     /// When the source counts as silent, unless it delivers another view.
     silent_at: Instant,
-    /// When `comparison_delay` is reset, unless the view becomes stale.
+    /// When `comparison_backoff` is reset, unless the view becomes stale.
     stable_at: Instant,
     late_source_delay: Duration,
 }
@@ -71,14 +67,14 @@ impl Monitor {
     ) -> Self {
         let now = Instant::now();
         Self {
+            routine_comparison_at: now + add_jitter(sources.get_comparison_interval()),
             sources,
             current,
             grace_period,
             height,
             state: State::Waiting,
             stale_at: now + STALE_AGE,
-            routine_comparison_at: now + add_jitter(COMPARISON_INTERVAL),
-            comparison_delay: INITIAL_COMPARISON_DELAY,
+            comparison_backoff: COMPARISON_BACKOFF,
             silent_at: now + STALE_AGE,
             stable_at: now + STABLE_PERIOD,
             late_source_delay: MAX_LATE_SOURCE_DELAY.mul_f64(rand::random()),
@@ -93,7 +89,7 @@ impl Monitor {
         if now >= self.stale_at {
             self.stable_at = now + STABLE_PERIOD;
         } else if now >= self.stable_at {
-            self.comparison_delay = INITIAL_COMPARISON_DELAY;
+            self.comparison_backoff.reset();
             self.backoff_end = now;
         }
         if let Some(remainder) = STALE_AGE.checked_sub(certificate.get_age(get_unix_time_us())) {
@@ -113,9 +109,9 @@ impl Monitor {
                 State::Probing(task) => {
                     let candidate = task.await.ok().flatten();
                     let now = Instant::now();
-                    self.backoff_end = now + add_jitter(self.comparison_delay);
-                    self.comparison_delay = MAX_COMPARISON_DELAY.min(self.comparison_delay * 2);
-                    self.routine_comparison_at = now + add_jitter(COMPARISON_INTERVAL);
+                    self.backoff_end = now + add_jitter(self.comparison_backoff.record_failure());
+                    self.routine_comparison_at =
+                        now + add_jitter(self.sources.get_comparison_interval());
                     self.state = candidate.map_or(State::Waiting, |candidate| {
                         State::Comparing(candidate, now + self.grace_period)
                     });
@@ -146,17 +142,13 @@ impl Monitor {
 
     /// Asks the best other source for a newer view, then random ones, since a whole region may lag or lie.
     fn spawn_probe(&self) -> AbortOnDropHandle<Option<Candidate>> {
-        let mut others = self.sources.list_sources();
-        others.retain(|source| *source != self.current);
+        let mut others = self.sources.list_comparison_sources(&self.current);
         // Faulty sources that fell silent together may each be slightly ahead of the previous one.
         let (random_count, max_age) = if Instant::now() >= self.silent_at {
             (SILENCE_PROBE_COUNT, STALE_AGE)
         } else {
             (1, Duration::MAX)
         };
-        if let Some(rest) = others.get_mut(1..) {
-            rest.shuffle(&mut rand::rng());
-        }
         others.truncate(1 + random_count);
         let next_height = self.height.map(|height| Height {
             sequence: height.sequence.saturating_add(1),

@@ -77,7 +77,7 @@ pub(super) struct TableReplica {
     view: Option<View>,
     /// Kept when its source fails, so that the next source sends only the rest.
     transfer: Option<Transfer>,
-    /// Whether the deltas after `view` were too large to join without verification.
+    /// Whether the deltas after `view` were too large to join without verification, or were incomplete.
     needs_transfer: bool,
 }
 
@@ -88,6 +88,11 @@ impl TableReplica {
             transfer: None,
             needs_transfer: false,
         }
+    }
+
+    fn require_transfer(&mut self, reason: impl ToString) -> NodeFailure {
+        self.needs_transfer = true;
+        NodeFailure::new(FailureKind::Unavailable, reason.to_string())
     }
 }
 
@@ -114,16 +119,22 @@ impl Replica for TableReplica {
         context: &Context,
     ) -> Result<(Certificate, Adoption), NodeFailure> {
         let mut batch = Batch::collect_updates(update, subscription, context)?;
-        // An older table may hold routes whose tombstones have been collected.
-        let newest = context.config.connector.get_chain().get_newest();
+        let config = &context.config;
+        (config.fetch_epoch(batch.get_height().epoch, &subscription.channel)).await?;
+        let newest = config.connector.get_chain().get_newest();
         let cluster = newest.select_epoch(batch.certificate.header.cluster_hash);
         let minimum_epoch = cluster.get_file().minimum_request_epoch;
         self.transfer
             .take_if(|transfer| transfer.minimum_epoch != minimum_epoch);
-        let view = (self.view.as_ref()).filter(|view| view.get_height().epoch >= minimum_epoch);
+        // An older table may hold routes whose tombstones have been collected. Deltas have those
+        // tombstones, but chunks do not.
+        let is_before_collection = |view: &View| view.get_height().epoch < minimum_epoch;
+        let is_transfer = batch.transfer.is_some();
+        let view = (self.view.as_ref()).filter(|view| !(is_transfer && is_before_collection(view)));
+        let needs_collection = view.is_some_and(is_before_collection);
         let mut table = view.map(View::get_table).cloned().unwrap_or_default();
-        let mut base = view.map(View::get_height);
-        if batch.transfer_id.is_some() {
+        let base = view.map(View::get_height);
+        if is_transfer {
             let transfer = match &mut self.transfer {
                 Some(transfer) => transfer,
                 absent => {
@@ -144,33 +155,38 @@ impl Replica for TableReplica {
             table = transfer
                 .fetch_table(&mut batch, subscription, context)
                 .await?;
-            base = None;
         }
-        let certificate = (context.config)
-            .verify_subscribed_certificate(batch.certificate, &subscription.channel)
-            .await?;
-        let old_table = table.clone();
-        let result = run_computation(move || join_deltas(table, &batch.deltas)).await;
-        let table = result.map_err(|error| match error {
-            curlew_table::Error::DeltaTooLarge { .. } => {
-                self.needs_transfer = true;
-                NodeFailure::new(FailureKind::Unavailable, error)
+        let base = base.filter(|_| !is_transfer && !needs_collection);
+        let compute_table = move || {
+            let mut joined = join_deltas(table.clone(), &batch.deltas)?;
+            if needs_collection {
+                joined = joined.remove_tombstones(minimum_epoch);
             }
+            // A matching root says nothing about records that lost the join, so they are not passed on.
+            let delta = base.map(|_| joined.diff(&table)).unwrap_or_default();
+            Ok((joined, delta))
+        };
+        let (certificate, result) = tokio::join!(
+            config.verify_certificate(batch.certificate),
+            run_computation(compute_table)
+        );
+        let certificate = certificate?;
+        let (table, delta) = result.map_err(|error| match error {
+            curlew_table::Error::DeltaTooLarge { .. } => self.require_transfer(error),
             _ => NodeFailure::from_invalid_response(error),
         })?;
-        let view = View::new(certificate.clone(), table.clone())
-            .map_err(NodeFailure::from_invalid_response)?;
-        // A matching root says nothing about records that lost the join, so they are not passed on.
-        let (base, delta) = match base {
-            Some(base) => (base, run_computation(move || table.diff(&old_table)).await),
-            None => (view.get_height(), Delta::default()),
-        };
+        let view =
+            View::new(certificate.clone(), table).map_err(|error| match needs_collection {
+                // A source that has missed the end of the epoch lacks some tombstones.
+                true => self.require_transfer(error),
+                false => NodeFailure::from_invalid_response(error),
+            })?;
         *self = Self::new(Some(view.clone()));
         Ok((
             certificate,
             Adoption {
+                base: base.unwrap_or(view.get_height()),
                 view,
-                base,
                 change: Change::Delta(Arc::new(delta)),
             },
         ))
@@ -194,7 +210,16 @@ pub(super) struct Batch {
     deltas: Vec<Vec<u8>>,
     byte_count: usize,
     /// A transfer that must be fetched before `deltas` apply.
-    pub transfer_id: Option<u64>,
+    pub transfer: Option<TransferOffer>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct TransferOffer {
+    pub id: u64,
+    /// The epoch of the update that started the transfer.
+    pub epoch: u64,
+    /// The server's open transfers. 0 if it offers no snapshot.
+    pub transfer_count: u32,
 }
 
 impl Batch {
@@ -208,7 +233,7 @@ impl Batch {
             certificate: first.certificate.clone(),
             deltas: Vec::new(),
             byte_count: 0,
-            transfer_id: None,
+            transfer: None,
         };
         batch.add_update(first, context)?;
         while let Some(result) = subscription.receive_or_fail().now_or_never() {
@@ -238,10 +263,29 @@ impl Batch {
             ));
         }
         self.certificate = update.certificate;
-        if update.transfer_id.is_some() {
-            (self.transfer_id, self.deltas) = (update.transfer_id, Vec::new());
+        let epoch = self.get_height().epoch;
+        if let Some(id) = update.transfer_id {
+            let transfer_count = update.transfer_count;
+            self.transfer = Some(TransferOffer {
+                id,
+                epoch,
+                transfer_count,
+            });
+            self.deltas.clear();
         } else if !update.delta.is_empty() {
             self.deltas.push(update.delta);
+        }
+        self.transfer
+            .map_or(Ok(()), |offer| offer.check_epoch(epoch))
+    }
+}
+
+impl TransferOffer {
+    /// A later epoch's file decides whether the chunks so far are still valid, so a transfer ends there.
+    pub fn check_epoch(&self, epoch: u64) -> Result<(), NodeFailure> {
+        if epoch > self.epoch {
+            let message = format!("it has entered epoch {epoch} during the transfer");
+            return Err(NodeFailure::new(FailureKind::Unavailable, message));
         }
         Ok(())
     }

@@ -2,12 +2,14 @@
 
 use std::collections::HashMap;
 use std::fmt;
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_rpc::proto::GetCertificateRequest;
 use curlew_rpc::proto::views_client::ViewsClient;
 use curlew_rpc::transport::Channel;
+use curlew_scheduling::Backoff;
 use curlew_types::{Height, NodeIndex, WireCertificate};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -28,6 +30,9 @@ const SEARCH_STEP: Duration = Duration::from_millis(250);
 const FAILURE_PENALTY: Duration = Duration::from_secs(20);
 /// How long a source that sent invalid data is tried last.
 const INVALID_DATA_PENALTY: Duration = Duration::from_secs(600);
+/// How long a source that fell behind ranks last in its tier. It doubles each time, so that a faulty
+/// source cannot attract and stall its followers again and again.
+const HOLD_DOWN: Backoff = Backoff::new(Duration::from_secs(120), Duration::from_secs(7200));
 
 /// A server of views.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -59,6 +64,9 @@ pub(super) struct Sources {
     status: watch::Sender<FollowerStatus>,
     /// The end of each failed source's penalty.
     penalties: Mutex<HashMap<Source, Instant>>,
+    /// The end of the hold-down of each source that fell behind, and the length of its next one.
+    hold_downs: Mutex<HashMap<Source, (Instant, Backoff)>>,
+    rank_hasher: RandomState,
 }
 
 impl Sources {
@@ -68,6 +76,8 @@ impl Sources {
             config: context.config.clone(),
             status: context.status.clone(),
             penalties: Mutex::default(),
+            hold_downs: Mutex::default(),
+            rank_hasher: context.rank_hasher.clone(),
         })
     }
 
@@ -85,6 +95,18 @@ impl Sources {
             .or_insert(end);
     }
 
+    /// Records that `source` did not deliver a height that another source has.
+    pub fn record_lag(&self, source: &Source) {
+        self.record_failure(source, FailureKind::Unavailable);
+        let (mut hold_downs, now) = (self.hold_downs.lock(), Instant::now());
+        let (end, backoff) = hold_downs.entry(source.clone()).or_insert((now, HOLD_DOWN));
+        *end = now + backoff.record_failure();
+    }
+
+    pub fn get_comparison_interval(&self) -> Duration {
+        self.config.comparison_interval
+    }
+
     fn record_reachability(&self, source: &Source, result: &Result<Candidate, NodeFailure>) {
         self.status.send_if_modified(|status| match result {
             Err(failure) if failure.kind == FailureKind::Unreachable => {
@@ -96,7 +118,23 @@ impl Sources {
 
     /// Whether a follower should leave `current` for `other` if both are up to date.
     pub fn is_preferred(&self, other: &Source, current: &Source) -> bool {
-        self.get_tier(other) < self.get_tier(current) && self.get_penalty_end(other).is_none()
+        let get_order = |source| (self.get_tier(source), self.get_rank(source));
+        get_order(other) < get_order(current) && self.get_penalty_end(other).is_none()
+    }
+
+    /// Orders the sources of a tier by rendezvous hashing. So followers spread evenly without asking
+    /// for any source's load, and a source that returns gets its own followers back.
+    fn get_rank(&self, source: &Source) -> u64 {
+        let hold_down_end = self.hold_downs.lock().get(source).map(|(end, _)| *end);
+        match source {
+            _ if hold_down_end.is_some_and(|end| end > Instant::now()) => u64::MAX,
+            Source::Node(node) if self.config.first_node == Some(*node) => 0,
+            Source::Node(node) => {
+                let cluster = self.config.connector.get_cluster();
+                (self.rank_hasher).hash_one(cluster.get_node(*node).identity_key)
+            }
+            Source::Relay(address) => self.rank_hasher.hash_one(address),
+        }
     }
 
     pub fn get_penalty_end(&self, source: &Source) -> Option<Instant> {
@@ -121,7 +159,28 @@ impl Sources {
         }
     }
 
-    /// Lists all sources in the order in which to try them: at random within a tier, and a lower
+    /// Lists the sources other than `current` in the order in which a comparison asks them: the most
+    /// preferred one if it would replace `current`, or else any of the best tier, and then at random.
+    pub fn list_comparison_sources(&self, current: &Source) -> Vec<Source> {
+        let mut others = self.list_sources();
+        others.retain(|source| source != current);
+        let Some(best) = others.first().cloned() else {
+            return others;
+        };
+        others.shuffle(&mut rand::rng());
+        let is_best_preferred = self.is_preferred(&best, current);
+        let is_first = |source: &Source| {
+            *source == best
+                || !is_best_preferred
+                    && self.get_tier(source) == self.get_tier(&best)
+                    && self.get_penalty_end(source).is_none()
+        };
+        let first_index = others.iter().position(is_first).unwrap_or(0);
+        others.swap(0, first_index);
+        others
+    }
+
+    /// Lists all sources in the order in which to try them: by rank within a tier, and a lower
     /// tier with a lead of two, so that a search gets past a failed region quickly.
     pub fn list_sources(&self) -> Vec<Source> {
         let relays = self
@@ -133,7 +192,7 @@ impl Sources {
         let mut sources: Vec<_> = relays
             .chain(self.config.connector.get_nodes().iter().map(Source::Node))
             .collect();
-        sources.shuffle(&mut rand::rng());
+        sources.sort_by_cached_key(|source| self.get_rank(source));
         let first_source = self.config.first_node.map(Source::Node);
         let mut ranks = [0, 2, 4];
         sources.sort_by_cached_key(|source| {

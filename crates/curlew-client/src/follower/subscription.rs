@@ -24,6 +24,8 @@ pub struct UnverifiedUpdate {
     /// An encoded delta. Empty if no record changed, or with a `transfer_id`.
     pub delta: Vec<u8>,
     pub transfer_id: Option<u64>,
+    /// With a `transfer_id`, the server's open transfers. 0 if it offers no snapshot.
+    pub transfer_count: u32,
     /// Bytes of delta and certificate received for this update.
     pub byte_count: usize,
 }
@@ -34,6 +36,8 @@ pub struct Subscription {
     pub(super) client: ViewsClient<Channel>,
     messages: Streaming<ViewUpdate>,
     height: Option<Height>,
+    /// A height that the server has shown. A transfer, which may start below it, ends at or above it.
+    pub(super) shown_height: Height,
     partial_delta: Vec<u8>,
     byte_count: usize,
 }
@@ -57,6 +61,7 @@ impl Subscription {
             client,
             messages,
             height,
+            shown_height: Height::default(),
             partial_delta: Vec::new(),
             byte_count: 0,
         })
@@ -90,6 +95,7 @@ impl Subscription {
             delta_part,
             delta_offset,
             transfer_id,
+            transfer_count,
         } = message;
         if delta_offset == 0 {
             self.partial_delta.clear();
@@ -129,6 +135,7 @@ impl Subscription {
             certificate,
             delta: std::mem::take(&mut self.partial_delta),
             transfer_id: (transfer_id != 0).then_some(transfer_id),
+            transfer_count,
             byte_count: std::mem::take(&mut self.byte_count),
         }))
     }

@@ -1,6 +1,9 @@
 //! Fetches the parts of a table that differ from the local one, as chunks verified on arrival.
 //!
-//! The server pins no view. If the transfer starts at height H0 and every chunk is from a view in
+//! A reader with an empty table, or of a server with many transfers, streams a snapshot that the
+//! server's readers share. Any other compares each key range with the server's newest view.
+//!
+//! If the transfer starts at height H0 and every chunk is from a view in
 //! H0..=Hn, then the local table, the chunks and the deltas from H0 to Hn join to the table at Hn.
 
 use std::path::Path;
@@ -11,14 +14,16 @@ use curlew_rpc::proto::views_client::ViewsClient;
 use curlew_rpc::proto::{EndTransferRequest, GetChunkRequest, SplitKeySpaceRequest};
 use curlew_rpc::transport::Channel;
 use curlew_storage::chunk_file::ChunkFile;
-use curlew_table::{Chunk, Delta, KeyRange, MAX_CHUNK_RECORD_COUNT, Table, VerifiedChunk};
+use curlew_table::{Delta, KeyRange, MAX_CHUNK_RECORD_COUNT, Table};
 use curlew_types::{Cluster, Height};
 use futures::future::try_join_all;
+use futures::{TryStreamExt, stream};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::timeout;
 
 use super::Context;
-use super::replica::Batch;
+use super::replica::{Batch, TransferOffer};
+use super::snapshot::{SnapshotStream, UnverifiedChunk};
 use super::subscription::{Subscription, finish_call};
 use crate::client::certificates::run_computation;
 use crate::client::failure::{FailureKind, NodeFailure};
@@ -28,6 +33,9 @@ use crate::client::failure::{FailureKind, NodeFailure};
 const RANGE_COUNT: usize = 32;
 /// Chunks that are verified at one time. More would only wait for the one thread that joins them.
 const MAX_VERIFICATION_COUNT: usize = 3;
+/// A server with more open transfers is asked for its snapshot, since each comparison costs it a pass
+/// over the table.
+const MAX_COMPARING_TRANSFER_COUNT: u32 = 4;
 
 /// A source must deliver this many records, or the rest of the transfer, per progress timeout.
 const PROGRESS_RECORD_COUNT: usize = 300_000;
@@ -91,7 +99,12 @@ impl Transfer {
         context
             .status
             .send_modify(|status| status.transfer_count += 1);
-        let transfer_id = batch.transfer_id.take().unwrap_or_default();
+        let Some(offer) = batch.transfer else {
+            return Ok(self.table.clone());
+        };
+        let transfer_id = offer.id;
+        let uses_snapshot = offer.transfer_count > MAX_COMPARING_TRANSFER_COUNT
+            || offer.transfer_count > 0 && self.table.get_record_count() == 0;
         let mut client = subscription.client.clone();
         let (record_count, progress) = watch::channel(0);
         let stall = wait_for_stall(progress, self.progress_timeout);
@@ -99,8 +112,13 @@ impl Transfer {
             record_count,
             channel: subscription.channel.clone(),
             client: client.clone(),
-            transfer_id,
-            table: self.table.clone(),
+            offer,
+            uses_snapshot,
+            table: if uses_snapshot {
+                Table::default()
+            } else {
+                self.table.clone()
+            },
             minimum_epoch: self.minimum_epoch,
             chunk_file: self.chunk_file.clone(),
             verification_permits: Semaphore::new(MAX_VERIFICATION_COUNT),
@@ -114,14 +132,13 @@ impl Transfer {
         tokio::spawn(async move {
             finish_call(client.end_transfer(EndTransferRequest { transfer_id })).await
         });
+        let end_height = self.height.max(subscription.shown_height);
         timeout(
             self.progress_timeout,
-            extend_batch(batch, Some(self.height), subscription, context),
+            extend_batch(batch, Some(end_height), subscription, context),
         )
         .await
-        .map_err(|_| {
-            self.record_stall(format!("no update reached chunk height {}", self.height))
-        })??;
+        .map_err(|_| self.record_stall(format!("no update reached height {end_height}")))??;
         Ok(self.table.clone())
     }
 
@@ -132,13 +149,7 @@ impl Transfer {
     }
 
     async fn join_chunks(&mut self, fetcher: ChunkFetcher<'_>) -> Result<(), NodeFailure> {
-        let ranges = fetcher.fetch_ranges().await?;
         let (sender, mut receiver) = mpsc::channel(RANGE_COUNT);
-        let fetches: Vec<_> = ranges
-            .into_iter()
-            .map(|range| fetcher.fetch_range(range, sender.clone()))
-            .collect();
-        drop(sender);
         let joins = async {
             let mut chunks = Vec::new();
             while receiver.recv_many(&mut chunks, RANGE_COUNT).await > 0 {
@@ -148,7 +159,7 @@ impl Transfer {
                 self.table = run_computation(move || table.join_deltas(&deltas)).await;
             }
         };
-        tokio::join!(try_join_all(fetches), joins).0.map(drop)
+        tokio::join!(fetcher.fetch_chunks(sender), joins).0
     }
 }
 
@@ -179,13 +190,14 @@ async fn extend_batch(
     context: &Context,
 ) -> Result<(), NodeFailure> {
     while end_height.is_none_or(|height| batch.get_height() < height) {
-        batch.add_update(subscription.receive_or_fail().await?, context)?;
-        if batch.transfer_id.is_some() {
+        let update = subscription.receive_or_fail().await?;
+        if update.transfer_id.is_some() {
             return Err(NodeFailure::new(
                 FailureKind::Unavailable,
                 "the deltas have a gap during the transfer",
             ));
         }
+        batch.add_update(update, context)?;
     }
     Ok(())
 }
@@ -193,7 +205,8 @@ async fn extend_batch(
 struct ChunkFetcher<'a> {
     channel: Channel,
     client: ViewsClient<Channel>,
-    transfer_id: u64,
+    offer: TransferOffer,
+    uses_snapshot: bool,
     minimum_epoch: u64,
     /// The table that queries describe.
     table: Table,
@@ -204,7 +217,24 @@ struct ChunkFetcher<'a> {
     context: &'a Context,
 }
 
+type ChunkSender = mpsc::Sender<(Height, Delta)>;
+
 impl ChunkFetcher<'_> {
+    async fn fetch_chunks(&self, chunks: ChunkSender) -> Result<(), NodeFailure> {
+        let chunks = &chunks;
+        if !self.uses_snapshot {
+            let ranges = self.fetch_ranges().await?.into_iter();
+            let fetches = ranges.map(|range| self.fetch_range(range, chunks));
+            return try_join_all(fetches).await.map(drop);
+        }
+        let snapshot = SnapshotStream::open(self.client.clone(), self.offer.id).await?;
+        let unverified = stream::try_unfold(snapshot, |mut snapshot| async {
+            Ok((snapshot.receive_chunk().await?).map(|chunk| (chunk, snapshot)))
+        });
+        let accept_chunk = |chunk| async move { self.accept_chunk(chunk, chunks).await.map(drop) };
+        (unverified.try_for_each_concurrent(MAX_VERIFICATION_COUNT, accept_chunk)).await
+    }
+
     async fn fetch_ranges(&self) -> Result<Vec<KeyRange>, NodeFailure> {
         let request = SplitKeySpaceRequest {
             part_count: RANGE_COUNT as u32,
@@ -226,40 +256,53 @@ impl ChunkFetcher<'_> {
             })
     }
 
-    async fn fetch_range(
-        &self,
-        range: KeyRange,
-        chunks: mpsc::Sender<(Height, Delta)>,
-    ) -> Result<(), NodeFailure> {
+    async fn fetch_range(&self, range: KeyRange, chunks: &ChunkSender) -> Result<(), NodeFailure> {
         let mut remainder = Some(range);
         while let Some(range) = remainder {
-            let (height, chunk) = self.fetch_chunk(range).await?;
-            remainder = chunk.remainder;
-            self.record_count
-                .send_modify(|count| *count += chunk.delta.len());
-            chunks.send((height, chunk.delta)).await.ok();
+            remainder = self
+                .accept_chunk(self.fetch_chunk(range).await?, chunks)
+                .await?;
         }
         Ok(())
     }
 
-    async fn fetch_chunk(&self, range: KeyRange) -> Result<(Height, VerifiedChunk), NodeFailure> {
+    async fn fetch_chunk(&self, range: KeyRange) -> Result<UnverifiedChunk, NodeFailure> {
         let query = self.table.build_chunk_query(range, rand::random());
         let request = GetChunkRequest {
-            transfer_id: self.transfer_id,
+            transfer_id: self.offer.id,
             query: curlew_types::encode_borsh(&query).into(),
         };
         // Only the progress timeout applies: the chunks of all ranges share a link of unknown speed.
         let response = self.client.clone().get_chunk(request).await?.into_inner();
-        self.context
-            .status
-            .send_modify(|status| status.chunk_bytes += response.chunk.len() as u64);
-        let wire =
-            borsh::from_slice(&response.certificate).map_err(NodeFailure::from_invalid_response)?;
-        let _permit = self.verification_permits.acquire().await;
+        Ok(UnverifiedChunk {
+            certificate: borsh::from_slice(&response.certificate)
+                .map_err(NodeFailure::from_invalid_response)?,
+            query,
+            chunk: borsh::from_slice(&response.chunk)
+                .map_err(NodeFailure::from_invalid_response)?,
+            byte_count: response.chunk.len(),
+        })
+    }
+
+    /// Verifies and saves a chunk, and passes its records on. Returns the keys that its query has left.
+    async fn accept_chunk(
+        &self,
+        unverified: UnverifiedChunk,
+        chunks: &ChunkSender,
+    ) -> Result<Option<KeyRange>, NodeFailure> {
+        let UnverifiedChunk {
+            certificate,
+            query,
+            chunk,
+            byte_count,
+        } = unverified;
+        (self.context.status).send_modify(|status| status.chunk_bytes += byte_count as u64);
+        let permit = self.verification_permits.acquire().await;
         let certificate = (self.context.config)
-            .verify_subscribed_certificate(wire, &self.channel)
+            .verify_subscribed_certificate(certificate, &self.channel)
             .await?;
         let header = *certificate.get_header();
+        self.offer.check_epoch(header.height.epoch)?;
         if header.height.epoch < self.minimum_epoch {
             return Err(NodeFailure::from_invalid_response(format!(
                 "chunk height is {}, expected at least epoch {}",
@@ -267,17 +310,18 @@ impl ChunkFetcher<'_> {
             )));
         }
         let (table, chunk_file) = (self.table.clone(), self.chunk_file.clone());
-        run_computation(move || {
-            let chunk: Chunk =
-                borsh::from_slice(&response.chunk).map_err(NodeFailure::from_invalid_response)?;
-            let chunk = table
-                .verify_chunk(&query, &chunk, &header.root)
-                .map_err(NodeFailure::from_invalid_response)?;
+        let verify_chunk = move || {
+            let chunk = table.verify_chunk(&query, &chunk, &header.root)?;
             if let Some(chunk_file) = chunk_file {
                 chunk_file.save_chunk(&certificate, &chunk.delta);
             }
-            Ok((header.height, chunk))
-        })
-        .await
+            Ok::<_, curlew_table::Error>(chunk)
+        };
+        let chunk =
+            (run_computation(verify_chunk).await).map_err(NodeFailure::from_invalid_response)?;
+        drop(permit);
+        (self.record_count).send_modify(|count| *count += chunk.delta.len());
+        chunks.send((header.height, chunk.delta)).await.ok();
+        Ok(chunk.remainder)
     }
 }

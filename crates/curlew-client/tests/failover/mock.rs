@@ -346,6 +346,7 @@ impl ClusterFiles for MockNode {
 #[tonic::async_trait]
 impl Views for MockNode {
     type SubscribeStream = futures::stream::Empty<Result<ViewUpdate, Status>>;
+    type GetSnapshotStream = futures::stream::Empty<Result<SnapshotPart, Status>>;
 
     async fn get_entries(&self, request: Request<GetEntriesRequest>) -> Reply<ProofResponse> {
         let prefixes: Vec<Prefix> = request
@@ -393,6 +394,10 @@ impl Views for MockNode {
 
     async fn get_chunk(&self, _: Request<GetChunkRequest>) -> Reply<GetChunkResponse> {
         Err(Status::unimplemented("GetChunk"))
+    }
+
+    async fn get_snapshot(&self, _: Request<GetSnapshotRequest>) -> Reply<Self::GetSnapshotStream> {
+        Err(Status::unimplemented("GetSnapshot"))
     }
 
     async fn end_transfer(&self, _: Request<EndTransferRequest>) -> Reply<EndTransferResponse> {

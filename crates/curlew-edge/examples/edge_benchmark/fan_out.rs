@@ -1,57 +1,42 @@
 //! One server in this process, and its subscribers, each on its own TLS connection, in another.
 
 use std::fs;
-use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use curlew_client::follower::Subscription;
 use curlew_client::{Connector, get_unix_time_us};
-use curlew_rpc::tls::Credential;
 use curlew_server::ServerOptions;
-use curlew_storage::files;
 use curlew_table::Delta;
-use curlew_types::Cluster;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::Fixture;
+use crate::process::{read_server_cpu_s, save_connector, spawn_child};
 use crate::workload::{UPDATES_PER_SECOND, Workload, format_delays, list_delays_us};
 
 const WARM_UP: Duration = Duration::from_secs(2);
 const DURATION: Duration = Duration::from_secs(10);
 /// One subscriber in this many decodes its deltas to measure the delay.
-const SAMPLING_INTERVAL: usize = 50;
+const SAMPLING_INTERVAL: usize = 19;
 
 pub async fn measure_fan_out(
-    prefix_count: usize,
+    workload: Workload,
     subscriber_count: usize,
     update_interval: Option<Duration>,
 ) -> Result<()> {
-    let (fixture, directory) = (Fixture::new(), tempfile::tempdir()?);
-    fs::write(
-        directory.path().join("cluster"),
-        fixture.connector.get_cluster().get_file().to_toml(),
-    )?;
-    files::write_secret(
-        &directory.path().join("credential"),
-        fixture.connector.get_credential().to_pem(),
-    )?;
+    let fixture = Fixture::new();
+    let directory = save_connector(&fixture.connector)?;
     let mut options = ServerOptions::default();
     options.update_interval = update_interval.unwrap_or(options.update_interval);
     let server = fixture.start_server(0, options.clone());
     let metrics = server.publisher.get_metrics();
-    let _load = Workload::new(prefix_count).start_publishing(fixture, server.publisher.clone());
+    let _load = workload.start_publishing(fixture, server.publisher.clone());
     sleep(Duration::from_secs(1)).await;
 
     let initial_kib = read_resident_kib()?;
-    let mut command = tokio::process::Command::new(std::env::current_exe()?);
-    command
-        .arg("subscribe")
-        .arg(directory.path())
-        .arg(subscriber_count.to_string());
-    let mut subscribers = command.kill_on_drop(true).spawn()?;
+    let mut subscribers = spawn_child("subscribe", directory.path(), subscriber_count)?;
     while metrics.subscribers.get() < subscriber_count as i64 {
         ensure!(
             subscribers.try_wait()?.is_none(),
@@ -85,13 +70,7 @@ pub async fn measure_fan_out(
     Ok(())
 }
 
-pub async fn run_subscribers(directory: &Path, count: usize) -> Result<()> {
-    let cluster = Cluster::from_toml(&fs::read_to_string(directory.join("cluster"))?)?;
-    let connector = Connector::new(
-        Arc::new(cluster),
-        Credential::load(&directory.join("credential"))?,
-        None,
-    )?;
+pub async fn run_subscribers(connector: Connector, count: usize) -> Result<()> {
     // Set once every subscriber is connected.
     let start = Arc::new(OnceLock::new());
     let mut subscribers = JoinSet::new();
@@ -137,22 +116,4 @@ fn read_resident_kib() -> Result<i64> {
         .skip_while(|word| *word != "VmRSS:")
         .nth(1);
     Ok(value.context("/proc/self/status has no VmRSS")?.parse()?)
-}
-
-/// Sums the reader threads and the runtime that polls the sockets, but not the publishing thread.
-pub fn read_server_cpu_s() -> Result<f64> {
-    let mut total_ns = 0.0;
-    for entry in fs::read_dir("/proc/self/task")? {
-        let path = entry?.path();
-        let name = fs::read_to_string(path.join("comm"))?;
-        if name.starts_with("readers") || name.starts_with("tokio") {
-            let statistics = fs::read_to_string(path.join("schedstat"))?;
-            total_ns += statistics
-                .split(' ')
-                .next()
-                .context("schedstat is empty")?
-                .parse::<f64>()?;
-        }
-    }
-    Ok(total_ns / 1e9)
 }

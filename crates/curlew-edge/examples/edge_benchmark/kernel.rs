@@ -110,10 +110,11 @@ async fn wait_until_idle(relay: &Relay) {
 }
 
 pub async fn measure_kernel(
-    prefix_count: usize,
+    workload: Workload,
     list_count: u16,
     has_distinct_backups: bool,
 ) -> Result<()> {
+    let prefix_count = workload.prefix_count;
     ensure!(
         run_ip("link show up")?.is_empty(),
         "a link is up, expected a new network namespace"
@@ -133,8 +134,8 @@ pub async fn measure_kernel(
         false => Route::new(&[primary, get_backup(0), get_backup(index)], 0),
     };
     let workload = Workload {
-        prefix_count,
         routes: ((1..=list_count).map(build_route)).collect::<Result<_, _>>()?,
+        ..workload
     };
     let (mut fixture, directory) = (Fixture::new(), tempfile::tempdir()?);
     let server = fixture.start_server(0, ServerOptions::default());

@@ -4,8 +4,11 @@ mod fan_out;
 #[path = "../../tests/edge/fixture.rs"]
 mod fixture;
 mod kernel;
+mod process;
 mod relay;
 mod storm;
+mod transfers;
+mod tree;
 mod workload;
 
 use std::path::PathBuf;
@@ -13,10 +16,18 @@ use std::time::Duration;
 
 use clap::{Parser, Subcommand};
 
+use crate::process::load_connector;
+use crate::workload::Workload;
+
 #[derive(Parser)]
 struct Arguments {
     #[arg(long, default_value_t = 2_000_000)]
     prefixes: usize,
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
+    views_per_second: u32,
+    /// Give each update eight random IPv6 next hops, which do not compress
+    #[arg(long)]
+    random_next_hops: bool,
     #[command(subcommand)]
     command: Command,
 }
@@ -36,6 +47,16 @@ enum Command {
         #[arg(long, default_value_t = 1000)]
         subscribers: usize,
     },
+    /// Time until readers that all start at once have the table
+    Transfers {
+        #[arg(long, default_value_t = 334, value_parser = clap::value_parser!(u16).range(1..))]
+        readers: u16,
+    },
+    /// Delay at each level of a chain of relays, and the CPU time of a relay
+    Tree {
+        #[arg(long, default_value_t = 3)]
+        levels: usize,
+    },
     /// One relay: load, lookups, a burst and a restart
     Relay,
     /// Kernel routes: load, beside a bare netlink loop, then failover and failback. Run it under `unshare --map-root-user --net`
@@ -50,31 +71,47 @@ enum Command {
     /// The subscriber process of `fan-out`
     #[command(hide = true)]
     Subscribe { directory: PathBuf, count: usize },
+    /// The reader process of `transfers`
+    #[command(hide = true)]
+    Fetch { directory: PathBuf, count: usize },
+    /// The relay process of `tree`
+    #[command(hide = true)]
+    Follow { directory: PathBuf, count: usize },
 }
 
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
-    let Arguments { prefixes, command } = Arguments::parse();
-    match command {
+    let arguments = Arguments::parse();
+    let workload = Workload::new(
+        arguments.prefixes,
+        arguments.views_per_second,
+        arguments.random_next_hops,
+    );
+    curlew_server::raise_descriptor_limit()?;
+    match arguments.command {
         Command::FanOut {
             subscribers,
             update_interval_ms,
         } => {
-            fan_out::measure_fan_out(
-                prefixes,
-                subscribers,
-                update_interval_ms.map(Duration::from_millis),
-            )
-            .await
+            let update_interval = update_interval_ms.map(Duration::from_millis);
+            fan_out::measure_fan_out(workload, subscribers, update_interval).await
         }
-        Command::Relay => relay::measure_relay(prefixes).await,
+        Command::Transfers { readers } => {
+            transfers::measure_transfers(workload, readers.into()).await
+        }
+        Command::Tree { levels } => tree::measure_tree(workload, levels).await,
+        Command::Relay => relay::measure_relay(workload).await,
         Command::Kernel {
             lists,
             distinct_backups,
-        } => kernel::measure_kernel(prefixes, lists, distinct_backups).await,
-        Command::Storm { subscribers } => storm::measure_storm(prefixes, subscribers).await,
+        } => kernel::measure_kernel(workload, lists, distinct_backups).await,
+        Command::Storm { subscribers } => storm::measure_storm(workload, subscribers).await,
         Command::Subscribe { directory, count } => {
-            fan_out::run_subscribers(&directory, count).await
+            fan_out::run_subscribers(load_connector(&directory)?, count).await
         }
+        Command::Fetch { directory, count } => {
+            transfers::run_readers(load_connector(&directory)?, count).await
+        }
+        Command::Follow { directory, count } => tree::run_relays(&directory, count).await,
     }
 }

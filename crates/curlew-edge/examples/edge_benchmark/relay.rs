@@ -30,13 +30,11 @@ async fn wait_for_table(relay: &Relay, condition: impl Fn(&Table) -> bool) -> Re
         .clone())
 }
 
-pub async fn measure_relay(prefix_count: usize) -> Result<()> {
+pub async fn measure_relay(workload: Workload) -> Result<()> {
+    let prefix_count = workload.prefix_count;
     let (fixture, directory) = (Fixture::new(), tempfile::tempdir()?);
     let config = RelayConfig::new(fixture.connector.clone(), directory.path());
-    let (server, workload) = (
-        fixture.start_server(0, ServerOptions::default()),
-        Workload::new(prefix_count),
-    );
+    let server = fixture.start_server(0, ServerOptions::default());
     let bursts = workload.start_publishing(fixture, server.publisher.clone());
 
     let start = Instant::now();

@@ -6,18 +6,18 @@ use anyhow::{Result, ensure};
 use curlew_client::follower::{CertificateFollower, FollowerConfig};
 use curlew_server::ServerOptions;
 
-use crate::fan_out::read_server_cpu_s;
 use crate::fixture::Fixture;
+use crate::process::read_server_cpu_s;
 use crate::workload::Workload;
 
 const TIMEOUT: Duration = Duration::from_secs(40);
 
-pub async fn measure_storm(prefix_count: usize, subscriber_count: usize) -> Result<()> {
+pub async fn measure_storm(workload: Workload, subscriber_count: usize) -> Result<()> {
     let fixture = Fixture::new();
     let config = FollowerConfig::new(fixture.connector.clone().with_pinned_node(0)?);
     let server = fixture.start_server(0, ServerOptions::default());
     let metrics = server.publisher.get_metrics();
-    let _load = Workload::new(prefix_count).start_publishing(fixture, server.publisher.clone());
+    let _load = workload.start_publishing(fixture, server.publisher.clone());
     let start = Instant::now();
     for _ in 0..subscriber_count {
         let mut follower = CertificateFollower::start_without_table(config.clone());

@@ -13,14 +13,16 @@ use rand::random_range;
 use crate::fixture::Fixture;
 
 pub const UPDATES_PER_SECOND: usize = 20_000;
-const VIEWS_PER_SECOND: u32 = 50;
 const REQUEST_SIZE: usize = 100;
 const ROUTE_COUNT: usize = 4096;
 
 #[derive(Clone)]
 pub struct Workload {
     pub prefix_count: usize,
+    pub views_per_second: u32,
     pub routes: Arc<[Route]>,
+    /// Each update has eight new random IPv6 next hops, in place of one of `routes`.
+    pub has_random_next_hops: bool,
 }
 
 /// Four IPv4 /24 prefixes for each IPv6 /48, distinct below 2^23.
@@ -41,7 +43,7 @@ pub fn get_prefix(index: usize) -> Prefix {
 
 impl Workload {
     /// Routes have 1 to 3 next hops in 10.0.0.0/16 and a metric below 1,000.
-    pub fn new(prefix_count: usize) -> Self {
+    pub fn new(prefix_count: usize, views_per_second: u32, has_random_next_hops: bool) -> Self {
         let generate_route = |_| {
             let generate_next_hop = |_| IpAddr::from([10, 0, rand::random(), rand::random()]);
             let next_hops: Vec<_> = (0..random_range(1..=3)).map(generate_next_hop).collect();
@@ -49,6 +51,8 @@ impl Workload {
         };
         Self {
             prefix_count,
+            views_per_second,
+            has_random_next_hops,
             routes: (0..ROUTE_COUNT).map(generate_route).collect(),
         }
     }
@@ -59,7 +63,10 @@ impl Workload {
             if position % REQUEST_SIZE == 0 {
                 (version, operator_id) = (get_unix_time_us(), random_range(0..1000));
             }
-            let route = Some(self.routes[random_range(0..self.routes.len())].clone());
+            let route = match self.has_random_next_hops {
+                true => Route::new(&rand::random::<[[u8; 16]; 8]>().map(IpAddr::from), 0).ok(),
+                false => Some(self.routes[random_range(0..self.routes.len())].clone()),
+            };
             Record::Route(
                 get_prefix(index),
                 Entry {
@@ -88,8 +95,8 @@ impl Workload {
                     Ok(burst) => burst,
                     Err(RecvTimeoutError::Disconnected) => return,
                     Err(RecvTimeoutError::Timeout) => {
-                        deadline += Duration::from_secs(1) / VIEWS_PER_SECOND;
-                        let update_count = UPDATES_PER_SECOND / VIEWS_PER_SECOND as usize;
+                        deadline += Duration::from_secs(1) / workload.views_per_second;
+                        let update_count = UPDATES_PER_SECOND / workload.views_per_second as usize;
                         workload.generate_delta(
                             (0..update_count).map(|_| random_range(0..workload.prefix_count)),
                         )
@@ -106,8 +113,8 @@ impl Workload {
 pub fn format_delays(mut delays_us: Vec<u64>) -> String {
     delays_us.sort_unstable();
     let [median_ms, tail_ms] =
-        [50, 99].map(|percent| delays_us[delays_us.len() * percent / 100] / 1000);
-    format!("p50 {median_ms} ms, p99 {tail_ms} ms")
+        [50, 99].map(|percent| delays_us[delays_us.len() * percent / 100] as f64 / 1000.0);
+    format!("p50 {median_ms:.1} ms, p99 {tail_ms:.1} ms")
 }
 
 /// Lists the time since each update of `delta` was generated.

@@ -4,8 +4,8 @@ use curlew_client::Connector;
 use curlew_client::follower::{Follower, FollowerConfig};
 use curlew_edge::{Relay, RelayConfig};
 use curlew_storage::view_store::ViewStore;
-use curlew_table::Table;
-use curlew_types::Cluster;
+use curlew_table::{Delta, Table};
+use curlew_types::{Adoption, Change, Cluster};
 use tempfile::tempdir;
 
 use crate::fixture::Fixture;
@@ -26,7 +26,7 @@ async fn serve_stored_view_of_earlier_epoch_after_restart() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn fetch_cluster_file_when_subscription_enters_next_epoch() {
+async fn keep_subscription_and_table_through_epoch_change_and_collection() {
     let (mut fixture, server) = start_cluster();
     let cluster = fixture.connector.get_cluster().clone();
     // This connector has its own chain of cluster files.
@@ -38,7 +38,40 @@ async fn fetch_cluster_file_when_subscription_enters_next_epoch() {
     fixture.change_epoch().await;
     let view = fixture.publish_view(&[&server], generate_routes(2, 0..10));
     follow_to_view(&mut follower, &view).await;
-    assert_eq!(follower.watch_status().borrow().invalid_source_count, 0);
+
+    // The follower misses a withdrawal whose tombstone the next epoch collects.
+    let withdrawal = parse_routes(3, &["10.0.0.1/32"]);
+    let base = view.get_height();
+    fixture.publish_view(&[], withdrawal.clone());
+    let file = fixture.sign_next_file(|file| file.minimum_request_epoch = file.epoch);
+    fixture.table = fixture.table.remove_tombstones(file.epoch);
+    fixture.connector.get_chain().add_file(file).await.unwrap();
+    fixture.connector = fixture.connector.to_newest_epoch();
+    let view = fixture.publish_view(&[], Delta::default());
+    let change = Change::Delta(withdrawal.into());
+    server.publisher.publish(Adoption {
+        view: view.clone(),
+        base,
+        change,
+    });
+    follow_to_view(&mut follower, &view).await;
+    assert_eq!(view.get_table().get_entry_count(), 9);
+    let status = follower.watch_status().borrow().clone();
+    assert_eq!((status.subscription_count, status.transfer_count), (1, 1));
+
+    // Without such a tombstone, the follower fetches the table and blames nobody.
+    let base = view.get_height();
+    fixture.publish_view(&[], parse_routes(4, &["10.0.0.2/32"]));
+    let file = fixture.sign_next_file(|file| file.minimum_request_epoch = file.epoch);
+    fixture.table = fixture.table.remove_tombstones(file.epoch);
+    fixture.connector.get_chain().add_file(file).await.unwrap();
+    fixture.connector = fixture.connector.to_newest_epoch();
+    let adoption = fixture.certify_view(Delta::default());
+    let view = adoption.view.clone();
+    server.publisher.publish(Adoption { base, ..adoption });
+    follow_to_view(&mut follower, &view).await;
+    let status = follower.watch_status().borrow().clone();
+    assert_eq!((status.transfer_count, status.invalid_source_count), (2, 0));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use bytes::Bytes;
 use curlew_rpc::proto::views_server::{Views, ViewsServer};
 use curlew_rpc::proto::*;
-use curlew_table::{ChunkQuery, Table};
+use curlew_table::{ChunkQuery, KeyRange, Table};
 use curlew_types::{View, encode_borsh};
 use futures::stream::{self, BoxStream, StreamExt};
 use tokio::sync::Semaphore;
@@ -28,6 +28,11 @@ pub enum Fault {
     ForgedCertificate,
     ForgedChunk,
     IncompleteRanges,
+    ForgedSnapshot,
+    /// Ends a snapshot after its first chunk.
+    TruncatedSnapshot,
+    /// Never ends the first chunk of a snapshot.
+    EndlessSnapshotChunk,
     /// Adds a record that loses the join, and so leaves the root unchanged.
     DominatedRecord,
     /// Answers only this many chunk requests.
@@ -100,6 +105,7 @@ type Reply<T> = Result<Response<T>, Status>;
 #[tonic::async_trait]
 impl Views for FaultyServer {
     type SubscribeStream = BoxStream<'static, Result<ViewUpdate, Status>>;
+    type GetSnapshotStream = BoxStream<'static, Result<SnapshotPart, Status>>;
 
     async fn get_certificate(
         &self,
@@ -151,6 +157,9 @@ impl Views for FaultyServer {
                 self.chunk_budget.add_permits(1);
                 update.transfer_id = 1
             }
+            Fault::ForgedSnapshot | Fault::TruncatedSnapshot | Fault::EndlessSnapshotChunk => {
+                (update.transfer_id, update.transfer_count) = (1, 100)
+            }
             Fault::UnlimitedDelta
             | Fault::SlowTransfer(_)
             | Fault::CutOff(_)
@@ -200,6 +209,22 @@ impl Views for FaultyServer {
             certificate: self.encode_certificate(),
             chunk: chunk.into(),
         }))
+    }
+
+    async fn get_snapshot(&self, _: Request<GetSnapshotRequest>) -> Reply<Self::GetSnapshotStream> {
+        let table = match self.fault {
+            Fault::ForgedSnapshot => &self.forged_table,
+            _ => self.view.get_table(),
+        };
+        let query = Table::default().build_chunk_query(KeyRange::FULL, 0);
+        let is_endless = self.fault == Fault::EndlessSnapshotChunk;
+        let part = SnapshotPart {
+            certificate: self.encode_certificate(),
+            chunk_part: encode_borsh(&table.build_chunk(&query)).into(),
+            is_chunk_end: !is_endless,
+        };
+        let parts = stream::repeat(Ok(part)).take(if is_endless { usize::MAX } else { 1 });
+        Ok(Response::new(parts.boxed()))
     }
 
     async fn end_transfer(&self, _: Request<EndTransferRequest>) -> Reply<EndTransferResponse> {

@@ -7,7 +7,7 @@ use curlew_table::{Delta, MAX_CHUNK_RECORD_COUNT};
 use futures::FutureExt;
 
 use crate::faulty_server::{Fault, serve_faulty_view, start_faulty_server};
-use crate::fixture::{Fixture, bind_port, get_address};
+use crate::fixture::{Fixture, Server, bind_port, get_address};
 use crate::support::*;
 
 fn get_status<T: Send + 'static>(follower: &Follower<T>) -> FollowerStatus {
@@ -91,9 +91,12 @@ async fn leave_source_that_sends_invalid_data() {
         Fault::ForgedCertificate,
         Fault::ForgedChunk,
         Fault::IncompleteRanges,
+        Fault::ForgedSnapshot,
+        Fault::TruncatedSnapshot,
+        Fault::EndlessSnapshotChunk,
     ] {
         let mut fixture = Fixture::new();
-        let held_view = fixture.publish_view(&[], generate_routes(1, 0..1000));
+        let held_view = fixture.publish_view(&[], generate_routes(1, 0..10_000));
         let view = fixture.publish_view(&[], generate_routes(2, 0..10));
         let _faulty_server = start_faulty_server(&fixture, &view, fault);
         let mut follower = fixture.start_follower(Some(held_view));
@@ -365,4 +368,37 @@ async fn retry_penalized_source_behind_many_unreachable_sources() {
     let server = fixture.start_server(0, build_options());
     let view = fixture.publish_view(&[&server], Delta::default());
     follow_to_view(&mut follower, &view).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn return_to_restarted_node_of_same_tier() {
+    // Node 0 stays down, so all sources are outside the followers' region.
+    let mut fixture = Fixture::new();
+    let mut servers =
+        Vec::from_iter((1..4).map(|node| fixture.start_server(node, build_options())));
+    fixture.publish_view(&Vec::from_iter(&servers), generate_routes(1, 0..10));
+    let start_follower = |_| {
+        let mut config = FollowerConfig::new(fixture.connector.clone());
+        config.comparison_interval = std::time::Duration::from_millis(500);
+        CertificateFollower::start_without_table(config)
+    };
+    let mut followers = Vec::from_iter((0..60).map(start_follower));
+    let mut wait_for_counts = async |servers: &[Server], fixture: &mut Fixture| {
+        wait_until(async || {
+            fixture.publish_view(&Vec::from_iter(servers), Delta::default());
+            for follower in &mut followers {
+                follower.receive_certificate().now_or_never();
+            }
+            let counts =
+                (servers.iter()).map(|server| server.publisher.get_metrics().subscribers.get());
+            // A server's share of 60 is below 3 with a probability of 1e-8.
+            counts.clone().sum::<i64>() == 60 && counts.min() >= Some(3)
+        })
+        .await
+    };
+    wait_for_counts(&servers, &mut fixture).await;
+    servers.pop();
+    wait_for_counts(&servers, &mut fixture).await;
+    servers.push(fixture.start_server(3, build_options()));
+    wait_for_counts(&servers, &mut fixture).await;
 }

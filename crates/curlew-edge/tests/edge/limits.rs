@@ -147,36 +147,24 @@ async fn accept_next_hop_report_beside_idle_http_connections() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn admit_transfer_while_other_credentials_hold_one_each() {
+async fn admit_transfer_while_other_credentials_hold_all() {
     let (fixture, server, _) = start_server(build_options()).await;
-    let start_transfer = async |connector: &Connector| {
-        let channel = connector.connect_node(0).unwrap();
-        let mut subscription = Subscription::open(channel, None, false).await.ok()?;
-        let transfer_id = subscription.receive_update().await.ok()?.transfer_id?;
-        Some((transfer_id, subscription))
+    let start_transfer = async |channel| {
+        let mut subscription = Subscription::open(channel, None, false).await.unwrap();
+        let update = subscription.receive_update().await.unwrap();
+        assert!(update.transfer_id.is_some());
+        subscription
     };
-    let mut transfers = Vec::new();
-    for _ in 0..build_options().max_transfer_count {
-        transfers.push(
-            start_transfer(&build_other_connector(&fixture))
-                .await
-                .unwrap(),
-        );
+    let (max_count, mut transfers) = (build_options().max_transfer_count, Vec::new());
+    let others = Vec::from_iter((0..64).map(|_| build_other_connector(&fixture)));
+    for connector in others.iter().cycle().take(max_count) {
+        transfers.push(start_transfer(connector.connect_node(0).unwrap()).await);
     }
-    let mut client = ViewsClient::new(fixture.connector.connect_node(0).unwrap());
-    wait_until(async || {
-        for &(transfer_id, _) in &transfers {
-            let query = Default::default();
-            client
-                .get_chunk(GetChunkRequest { transfer_id, query })
-                .await
-                .ok();
-        }
-        let transfer = start_transfer(&fixture.connector).await;
-        assert!(server.publisher.get_metrics().transfers.get() <= 5);
-        transfer.is_some()
-    })
-    .await;
+    let _transfer = start_transfer(fixture.connector.connect_node(0).unwrap()).await;
+    assert_eq!(
+        server.publisher.get_metrics().transfers.get(),
+        max_count as i64
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -16,6 +16,7 @@ mod relay;
 mod resolver;
 mod route_types;
 mod server;
+mod snapshots;
 mod status_details;
 mod storage;
 mod support;

@@ -46,7 +46,7 @@ impl SharedDelta {
             },
             delta_part: bytes.slice(offset..end),
             delta_offset: offset as u64,
-            transfer_id: 0,
+            ..ViewUpdate::default()
         })
     }
 }

@@ -14,6 +14,7 @@ use tonic::Status;
 
 use super::delta_cache::{DeltaCache, IDLE_TIMEOUT, SharedDelta};
 use super::pacer::Pacer;
+use super::snapshots::Snapshots;
 use super::transfers::Transfers;
 use super::{ServerMetrics, ServerOptions};
 use crate::limits::{Budget, FairQueue, Peer};
@@ -23,6 +24,8 @@ use crate::publisher::{ViewPublisher, build_initial_adoption};
 const HEIGHT_TIMEOUT: Duration = Duration::from_millis(500);
 /// A delta of more records takes over a few milliseconds, and is encoded on a blocking thread.
 const MAX_INLINE_RECORD_COUNT: usize = 10_000;
+/// A transfer starts at an earlier snapshot only if at most this many records have changed since.
+const MAX_SNAPSHOT_LAG_RECORD_COUNT: usize = 500_000;
 /// A node needs about this long to verify a certificate and to store its view.
 const ADOPTION_DURATION: Duration = Duration::from_millis(15);
 
@@ -45,6 +48,7 @@ pub(super) struct Release {
 pub(super) struct Feed {
     pub metrics: ServerMetrics,
     pub transfers: Transfers,
+    pub snapshots: Snapshots,
     pub subscribers: Arc<Budget>,
     pub publisher: ViewPublisher,
     newest: watch::Sender<Option<ServedView>>,
@@ -67,6 +71,7 @@ impl Feed {
         let feed = Arc::new(Self {
             metrics: metrics.clone(),
             transfers: Transfers::new(options.max_transfer_count, metrics),
+            snapshots: Snapshots::default(),
             subscribers: Arc::new(subscribers.with_gauge(&metrics.subscribers)),
             publisher: publisher.clone(),
             newest: watch::Sender::new(None),
@@ -268,6 +273,24 @@ impl Feed {
         };
         delta.bytes.get_or_try_init(initialize).await?;
         Ok(Some(Arc::downgrade(&delta)))
+    }
+
+    /// Returns the view from which a subscriber at `height` gets deltas during a transfer: that of a
+    /// snapshot that others are reading, or else `release`.
+    pub fn select_transfer_start(
+        &self,
+        height: Option<Height>,
+        release: Release,
+    ) -> (Height, Bytes) {
+        let snapshot = self.snapshots.find_recent().filter(|snapshot| {
+            let record_count = self.history.lock().count_records_since(snapshot.height);
+            Some(snapshot.height) > height
+                && snapshot.height.epoch == release.height.epoch
+                && record_count.is_some_and(|count| count <= MAX_SNAPSHOT_LAG_RECORD_COUNT)
+        });
+        snapshot.map_or((release.height, release.certificate), |snapshot| {
+            (snapshot.height, snapshot.certificate.clone())
+        })
     }
 
     fn list_changes(&self, base: Height, height: Height) -> Option<Vec<Change>> {

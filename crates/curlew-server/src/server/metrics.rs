@@ -17,6 +17,7 @@ pub struct ServerMetrics {
     pub reads: Counter,
     pub encoded_deltas: Counter,
     pub merged_deltas: Counter,
+    pub snapshots: Counter,
     pub sent_delta_bytes: Counter,
     pub sent_chunk_bytes: Counter,
 }
@@ -41,6 +42,7 @@ impl ServerMetrics {
             ("reads", "Reads answered with a proof", &self.reads),
             ("encoded_deltas", "Deltas encoded", &self.encoded_deltas),
             ("merged_deltas", "Deltas encoded for lagging subscribers", &self.merged_deltas),
+            ("snapshots", "Tables encoded for transfers", &self.snapshots),
             ("sent_delta_bytes", "Bytes of deltas and certificates sent to subscribers", &self.sent_delta_bytes),
             ("sent_chunk_bytes", "Bytes of chunks sent in transfers", &self.sent_chunk_bytes),
         ] {

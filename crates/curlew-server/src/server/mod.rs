@@ -16,6 +16,7 @@ mod pacer;
 mod request_body;
 mod response_body;
 mod service;
+mod snapshots;
 mod subscriber;
 mod transfers;
 
@@ -57,7 +58,7 @@ pub struct ServerOptions {
     pub max_connection_count: usize,
     /// At most three quarters of the connections may subscribe, so that writers can connect.
     pub max_subscriber_count: usize,
-    /// Most readers that fetch the table by chunks at one time.
+    /// Most readers that fetch the table at one time. Each holds up to 100 KiB of unsent responses.
     pub max_transfer_count: usize,
     /// Longest pause between two updates of a subscription. With few subscribers it is shorter.
     pub update_interval: Duration,
@@ -72,7 +73,7 @@ impl Default for ServerOptions {
         Self {
             max_connection_count: MAX_GRPC_CONNECTION_COUNT,
             max_subscriber_count: 4096,
-            max_transfer_count: 4,
+            max_transfer_count: 512,
             update_interval: Duration::from_millis(100),
             reader_thread_count: 2,
             retired_keys: HashMap::new(),

@@ -3,24 +3,26 @@
 use std::net::IpAddr;
 use std::str::FromStr;
 use std::sync::Arc;
-use std::time::Instant;
 
 use bytes::Bytes;
 use curlew_rpc::proto::views_server::{Views, ViewsServer};
 use curlew_rpc::proto::{
     EndTransferRequest, EndTransferResponse, GetCertificateRequest, GetCertificateResponse,
-    GetChunkRequest, GetChunkResponse, GetEntriesRequest, LookupAddressRequest, ProofResponse,
-    SplitKeySpaceRequest, SplitKeySpaceResponse, SubscribeRequest, UnverifiedRoute, ViewUpdate,
+    GetChunkRequest, GetChunkResponse, GetEntriesRequest, GetSnapshotRequest, LookupAddressRequest,
+    ProofResponse, SnapshotPart, SplitKeySpaceRequest, SplitKeySpaceResponse, SubscribeRequest,
+    UnverifiedRoute, ViewUpdate,
 };
 use curlew_table::{ChunkQuery, OriginId, Prefix, Proof, RecordKey};
 use curlew_types::{
     Availability, MAX_REQUEST_UPDATE_COUNT, ReaderProfile, Selected, SelectedTable, View,
     encode_borsh,
 };
+use futures::TryStreamExt;
 use futures::stream::{self, BoxStream};
 use tonic::{Request, Response, Status};
 
 use super::feed::{Feed, ServedView};
+use super::snapshots::Snapshots;
 use super::subscriber::Subscriber;
 use crate::limits::Peer;
 
@@ -59,6 +61,7 @@ impl ViewService {
 #[tonic::async_trait]
 impl Views for ViewService {
     type SubscribeStream = BoxStream<'static, Result<ViewUpdate, Status>>;
+    type GetSnapshotStream = BoxStream<'static, Result<SnapshotPart, Status>>;
 
     async fn get_certificate(
         &self,
@@ -193,9 +196,7 @@ impl Views for ViewService {
 
     async fn get_chunk(&self, request: Request<GetChunkRequest>) -> Reply<GetChunkResponse> {
         let (peer, request) = split_request(request)?;
-        self.feed
-            .transfers
-            .renew_transfer(request.transfer_id, Instant::now())?;
+        self.feed.transfers.get_start_height(request.transfer_id)?;
         let query: ChunkQuery = borsh::from_slice(&request.query)
             .map_err(|error| Status::invalid_argument(format!("query is malformed: {error}")))?;
         let feed = Arc::clone(&self.feed);
@@ -211,13 +212,28 @@ impl Views for ViewService {
         self.feed.run_bulk_work(&peer, build_response).await?
     }
 
+    async fn get_snapshot(
+        &self,
+        request: Request<GetSnapshotRequest>,
+    ) -> Reply<Self::GetSnapshotStream> {
+        let height = (self.feed.transfers).get_start_height(request.get_ref().transfer_id)?;
+        let reader = Snapshots::open_reader(&self.feed, height)?;
+        let sent_bytes = self.feed.metrics.sent_chunk_bytes.clone();
+        let parts = stream::try_unfold(reader, |mut reader| async {
+            Ok(reader.read_part().await?.map(|part| (part, reader)))
+        });
+        let parts =
+            parts.inspect_ok(move |part| _ = sent_bytes.inc_by(part.chunk_part.len() as u64));
+        Ok(Response::new(Box::pin(parts)))
+    }
+
     async fn end_transfer(
         &self,
         request: Request<EndTransferRequest>,
     ) -> Reply<EndTransferResponse> {
         self.feed
             .transfers
-            .end_transfer(request.into_inner().transfer_id, Instant::now());
+            .end_transfer(request.into_inner().transfer_id);
         Ok(Response::new(EndTransferResponse {}))
     }
 }

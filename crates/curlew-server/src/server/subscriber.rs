@@ -1,7 +1,6 @@
 //! One subscription. It has no queue: each message is built when the connection can take it.
 
 use std::sync::{Arc, Weak};
-use std::time::Instant;
 
 use curlew_rpc::proto::{SubscribeRequest, ViewUpdate};
 use curlew_types::Height;
@@ -91,27 +90,28 @@ impl Subscriber {
     }
 
     fn start_transfer(&mut self, release: Release) -> Result<ViewUpdate, Status> {
-        if !self.skip_transfer {
-            self.end_transfer();
-            self.transfer_id = Some(
-                self.feed
-                    .transfers
-                    .admit_transfer(&self.peer, Instant::now())?,
-            );
+        if self.skip_transfer {
+            self.height = Some(release.height);
+            return Ok(ViewUpdate {
+                certificate: release.certificate,
+                ..ViewUpdate::default()
+            });
         }
-        self.height = Some(release.height);
+        self.end_transfer();
+        let (height, certificate) = self.feed.select_transfer_start(self.height, release);
+        let (transfer_id, count) = self.feed.transfers.admit_transfer(&self.peer, height)?;
+        (self.height, self.transfer_id) = (Some(height), Some(transfer_id));
         Ok(ViewUpdate {
-            certificate: release.certificate,
-            transfer_id: self.transfer_id.unwrap_or(0),
+            certificate,
+            transfer_id,
+            transfer_count: count as u32,
             ..ViewUpdate::default()
         })
     }
 
     fn end_transfer(&mut self) {
         if let Some(transfer_id) = self.transfer_id.take() {
-            self.feed
-                .transfers
-                .end_transfer(transfer_id, Instant::now());
+            self.feed.transfers.end_transfer(transfer_id);
         }
     }
 }

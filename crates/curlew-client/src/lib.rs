@@ -6,6 +6,7 @@ mod config;
 pub mod connection;
 mod discovery;
 mod error;
+pub mod fleet;
 pub mod follower;
 mod storage_warning;
 mod version_tag;

@@ -19,6 +19,9 @@ pub enum Error {
         value: String,
         expected: String,
     },
+    /// The relay's name or labels are invalid.
+    #[error(transparent)]
+    InvalidIdentity(#[from] curlew_fleet::InvalidReport),
     #[error(transparent)]
     Tls(#[from] curlew_rpc::tls::Error),
     #[error(transparent)]

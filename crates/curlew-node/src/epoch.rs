@@ -155,7 +155,8 @@ impl Host {
             }
             None => self.start_api(epochs)?,
         };
-        let runtime = self.start_http(http::build_router(shared.clone()))?;
+        let connector = self.build_poller(&cluster, &keys)?.connector;
+        let runtime = self.start_http(http::build_router(shared.clone(), connector))?;
         let epoch = cluster.get_epoch();
         if epoch > 1 && cluster.get_file().minimum_request_epoch == epoch {
             runtime.spawn(release_collected_memory(self.publisher.clone(), epoch));

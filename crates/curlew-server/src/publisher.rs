@@ -5,10 +5,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwapOption;
+use curlew_fleet::RelayRegistry;
 use curlew_types::{Adoption, Change, Cluster, Height, View};
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use crate::ServerMetrics;
+use crate::server::RelayReports;
 
 /// Most adoptions that wait for the reader threads. Later ones are dropped, which costs each
 /// subscriber a transfer.
@@ -27,6 +30,7 @@ struct State {
     signed_height: ArcSwapOption<Height>,
     server_queue: ArcSwapOption<mpsc::Sender<Adoption>>,
     metrics: ServerMetrics,
+    relay_reports: RelayReports,
     is_view_requested: AtomicBool,
     is_every_view_requested: AtomicBool,
 }
@@ -110,6 +114,15 @@ impl ViewPublisher {
     /// The measurements of the server that serves this publisher.
     pub fn get_metrics(&self) -> &ServerMetrics {
         &self.0.metrics
+    }
+
+    /// The reports of the relays that follow the server. A voter must not take its lock.
+    pub fn get_relay_registry(&self) -> &Arc<Mutex<RelayRegistry>> {
+        &self.0.relay_reports.0
+    }
+
+    pub(crate) fn get_relay_reports(&self) -> &RelayReports {
+        &self.0.relay_reports
     }
 
     /// Returns the adoptions from now on, each queued before [`Self::get_view`] returns its view.

@@ -20,7 +20,8 @@ Exit codes:
   6  unauthorized
   7  verification failed
   8  superseded
-  9  every reachable node is behind this client's last read";
+  9  every reachable node is behind this client's last read
+  10 the write is certified, but --wait-for-relays has timed out";
 
 /// The kind of an error. The discriminant is the exit code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +35,7 @@ pub enum Failure {
     VerificationFailed = 7,
     Superseded = 8,
     Behind = 9,
+    Undelivered = 10,
 }
 
 impl Failure {
@@ -62,6 +64,7 @@ impl Failure {
             Self::VerificationFailed => "verification_failed",
             Self::Superseded => "superseded",
             Self::Behind => "behind",
+            Self::Undelivered => "undelivered",
         }
     }
 }

@@ -35,6 +35,8 @@ pub struct GlobalOptions {
     /// Print the result, or the error, as one JSON object
     #[arg(long, global = true)]
     pub json: bool,
+    #[command(flatten)]
+    pub relay_wait: commands::RelayWaitOptions,
 }
 
 impl GlobalOptions {

@@ -7,13 +7,27 @@ use std::time::Duration;
 
 use curlew_client::{STORAGE_LOG_TARGET, get_unix_time_us};
 use curlew_server::LogQueue;
-use curlew_types::Certificate;
+use curlew_types::{Certificate, Height};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 
 static HAS_PRINTED_JSON: AtomicBool = AtomicBool::new(false);
+
+/// The height of a certified result, and its JSON object if that is yet to be printed.
+pub type CapturedResult = (Height, Option<Value>);
+
+/// `Some` during [`capture_certified`].
+static CAPTURED_RESULT: Mutex<Option<Option<CapturedResult>>> = Mutex::new(None);
+
+/// Runs `command`, and returns what it has passed to [`print_certified`].
+pub fn capture_certified<T>(command: impl FnOnce() -> T) -> (T, Option<CapturedResult>) {
+    *CAPTURED_RESULT.lock() = Some(None);
+    let result = command();
+    (result, CAPTURED_RESULT.lock().take().flatten())
+}
 
 /// Prints `text` and a newline.
 pub fn print_line(text: impl Display) -> io::Result<()> {
@@ -64,8 +78,12 @@ pub fn print_certified(
     certificate: &Certificate,
     json: bool,
 ) -> io::Result<()> {
+    let mut fields = json.then(|| add_certificate(fields, certificate));
+    if let Some(captured) = &mut *CAPTURED_RESULT.lock() {
+        *captured = Some((certificate.get_height(), fields.take()));
+    }
     if json {
-        print_json(&add_certificate(fields, certificate))
+        fields.iter().try_for_each(print_json)
     } else {
         print_line(format!("{text}\n{}", format_certificate(certificate)))
     }

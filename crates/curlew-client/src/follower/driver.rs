@@ -202,11 +202,11 @@ impl<R: Replica> Driver<R> {
         };
         tracing::debug!(%source, "subscribed");
         subscription.shown_height = candidate.height;
-        self.context.channel.send_replace(Some(channel));
         self.context.status.send_modify(|status| {
             status.source = Some(source.clone());
             status.subscription_count += 1;
         });
+        self.context.channel.send_replace(Some(channel));
         let (stable_at, mut is_first) = (Instant::now() + STABLE_PERIOD, true);
         loop {
             // A source is not behind while its updates wait for this follower.
@@ -243,6 +243,7 @@ impl<R: Replica> Driver<R> {
 
     fn record_error(&self, message: String) {
         tracing::debug!(reason = message, "not subscribed");
+        self.context.channel.send_replace(None);
         self.context
             .status
             .send_modify(|status| (status.source, status.last_error) = (None, Some(message)));

@@ -195,7 +195,7 @@ impl<T: Send + 'static> Follower<T> {
         self.status.clone()
     }
 
-    /// Changes to the connection of each new subscription.
+    /// The connection of the current subscription.
     pub fn watch_channel(&self) -> watch::Receiver<Option<Channel>> {
         self.channel.clone()
     }

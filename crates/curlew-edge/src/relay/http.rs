@@ -125,6 +125,7 @@ async fn get_status(state: SharedState) -> Reply {
     let installed = state.get_installed_certificate();
     let fields = json!({
         "version": curlew_server::VERSION,
+        "name": state.name,
         "labels": state.labels,
         "installed_height": installed.as_ref().map(Certificate::get_height),
         "installed_age_ms": installed.map(|view| state.freshness.get_certificate_age(&view).as_millis() as u64),

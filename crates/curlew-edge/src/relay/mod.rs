@@ -8,6 +8,7 @@ mod installer;
 mod kernel;
 mod metrics;
 mod netlink;
+mod report;
 mod resolver;
 mod state_file;
 
@@ -19,6 +20,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use curlew_client::Connector;
+use curlew_client::fleet::{RelayReport, Reporter};
 use curlew_client::follower::{Follower, FollowerConfig, FollowerStatus, Freshness};
 use curlew_server::{ViewPublisher, serve_http};
 use curlew_storage::view_store::ViewStore;
@@ -46,6 +48,8 @@ use crate::{Error, Result};
 #[derive(Clone)]
 pub struct RelayConfig {
     pub follower: FollowerConfig,
+    /// Identifies the relay in its reports. Defaults to the host name.
+    pub name: String,
     /// Describe the relay in its reports, and are matched against the `relay_selector` of origins.
     pub labels: BTreeMap<String, String>,
     /// Holds the view across restarts. It is created if needed, and locked.
@@ -70,6 +74,7 @@ impl RelayConfig {
     pub fn new(connector: Connector, data_directory: impl Into<PathBuf>) -> Self {
         Self {
             follower: FollowerConfig::new(connector),
+            name: report::read_host_name(),
             labels: BTreeMap::new(),
             data_directory: data_directory.into(),
             http_listen: None,
@@ -96,6 +101,7 @@ struct State {
     follower_status: watch::Receiver<FollowerStatus>,
     metrics: RelayMetrics,
     max_age: Duration,
+    name: String,
     labels: BTreeMap<String, String>,
 }
 
@@ -179,6 +185,12 @@ impl Relay {
 
     /// Also returns a channel that closes when [`Self::start`] would return.
     async fn start_tasks(mut config: RelayConfig) -> Result<(Self, oneshot::Receiver<()>)> {
+        let identity = RelayReport {
+            name: config.name.clone(),
+            labels: config.labels.clone(),
+            ..RelayReport::default()
+        };
+        identity.check_fields()?;
         config.follower.chunk_directory = Some(config.data_directory.clone());
         let connector = config.follower.get_connector().clone();
         let http_listener = bind_listener("HTTP", config.http_listen).await?;
@@ -232,6 +244,7 @@ impl Relay {
             follower_status: follower.watch_status(),
             metrics: RelayMetrics::default(),
             max_age: config.max_age,
+            name: config.name,
             labels: config.labels,
         });
         state.freshness.set_follower(follower.watch_status());
@@ -262,6 +275,17 @@ impl Relay {
             relay.spawn_task(server);
             relay.grpc_address = Some(address);
         }
+        let registry = state.publisher.get_relay_registry().clone();
+        let (reporter, reported_state) = (
+            Reporter::new(&connector, &follower, registry),
+            state.clone(),
+        );
+        relay.spawn_task(async move {
+            reporter
+                .send_reports(|| report::build_report(&reported_state))
+                .await;
+            Ok(())
+        });
         let (catch_up_sender, catch_up) = oneshot::channel();
         let installer = Installer::new(Arc::clone(&state), store, catch_up_sender);
         relay

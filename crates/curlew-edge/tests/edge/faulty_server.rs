@@ -227,6 +227,18 @@ impl Views for FaultyServer {
         Ok(Response::new(parts.boxed()))
     }
 
+    async fn report_relays(&self, _: Request<ReportRelaysRequest>) -> Reply<ReportRelaysResponse> {
+        Err(Status::unimplemented("ReportRelays"))
+    }
+
+    async fn list_relays(&self, _: Request<ListRelaysRequest>) -> Reply<ListRelaysResponse> {
+        Err(Status::unimplemented("ListRelays"))
+    }
+
+    async fn forget_relay(&self, _: Request<ForgetRelayRequest>) -> Reply<ForgetRelayResponse> {
+        Err(Status::unimplemented("ForgetRelay"))
+    }
+
     async fn end_transfer(&self, _: Request<EndTransferRequest>) -> Reply<EndTransferResponse> {
         Ok(Response::new(EndTransferResponse {}))
     }

@@ -3,6 +3,7 @@
 mod epochs;
 mod faulty_server;
 mod fixture;
+mod fleet;
 mod follower;
 mod gateways;
 mod host_routes;

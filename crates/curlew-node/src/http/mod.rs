@@ -3,6 +3,7 @@
 mod milestones;
 mod prometheus;
 mod readiness;
+mod relays;
 mod status;
 
 use std::sync::Arc;
@@ -43,7 +44,7 @@ pub(crate) fn build_standby_router(epoch: u64) -> Router {
         .fallback((StatusCode::SERVICE_UNAVAILABLE, body))
 }
 
-pub(crate) fn build_router(shared: Arc<Shared>) -> Router {
+pub(crate) fn build_router(shared: Arc<Shared>, connector: curlew_client::Connector) -> Router {
     Router::new()
         .route(
             "/",
@@ -65,6 +66,7 @@ pub(crate) fn build_router(shared: Arc<Shared>) -> Router {
         .route("/ready/write", get(readiness::report_write_readiness))
         .route("/v1/status", get(status::report_status))
         .route("/v1/milestones", get(milestones::list_milestones))
+        .route("/v1/relays", relays::build_handler(connector))
         .route("/v1/lookup/{address}", get(status::look_up_address))
         .route("/v1/evidence/{node}", get(status::export_evidence))
         .layer(map_response(add_common_headers))

@@ -85,6 +85,7 @@ impl Feed {
         feed.drain_queue(&mut queue);
         runtime.spawn(Arc::clone(&feed).receive_adoptions(queue));
         runtime.spawn(Arc::clone(&feed).release_views(options.update_interval));
+        runtime.spawn((publisher.get_relay_reports().clone()).maintain_registry(metrics.clone()));
         feed
     }
 

@@ -1,5 +1,7 @@
 //! Measurements of the gRPC server. `docs/edge-relay.md` lists them.
 
+use std::sync::atomic::AtomicU64;
+
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
@@ -11,6 +13,10 @@ pub struct ServerMetrics {
     pub subscribers: Gauge,
     pub transfers: Gauge,
     pub cached_delta_bytes: Gauge,
+    pub relays: Gauge,
+    pub relays_behind: Gauge,
+    pub relays_with_errors: Gauge,
+    pub relay_max_lag_seconds: Gauge<f64, AtomicU64>,
     pub failed_handshakes: Counter,
     pub refusals: Counter,
     pub evictions: Counter,
@@ -32,9 +38,13 @@ impl ServerMetrics {
             ("subscribers", "Open subscriptions", &self.subscribers),
             ("transfers", "Admitted table transfers", &self.transfers),
             ("cached_delta_bytes", "Size of the cache of encoded deltas", &self.cached_delta_bytes),
+            ("relays", "Relays that report through this server and are not silent", &self.relays),
+            ("relays_behind", "Those whose installed view is over 2 s old", &self.relays_behind),
+            ("relays_with_errors", "Those that report an error", &self.relays_with_errors),
         ] {
             registry.register(name, help, gauge.clone());
         }
+        registry.register("relay_max_lag_seconds", "Age of the oldest view that one of those relays has installed", self.relay_max_lag_seconds.clone());
         for (name, help, counter) in [
             ("failed_handshakes", "TLS handshakes that failed or timed out", &self.failed_handshakes),
             ("refusals", "Calls refused at a limit", &self.refusals),

@@ -7,10 +7,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use curlew_rpc::proto::views_server::{Views, ViewsServer};
 use curlew_rpc::proto::{
-    EndTransferRequest, EndTransferResponse, GetCertificateRequest, GetCertificateResponse,
-    GetChunkRequest, GetChunkResponse, GetEntriesRequest, GetSnapshotRequest, LookupAddressRequest,
-    ProofResponse, SnapshotPart, SplitKeySpaceRequest, SplitKeySpaceResponse, SubscribeRequest,
-    UnverifiedRoute, ViewUpdate,
+    EndTransferRequest, EndTransferResponse, ForgetRelayRequest, ForgetRelayResponse,
+    GetCertificateRequest, GetCertificateResponse, GetChunkRequest, GetChunkResponse,
+    GetEntriesRequest, GetSnapshotRequest, ListRelaysRequest, ListRelaysResponse,
+    LookupAddressRequest, ProofResponse, ReportRelaysRequest, ReportRelaysResponse, SnapshotPart,
+    SplitKeySpaceRequest, SplitKeySpaceResponse, SubscribeRequest, UnverifiedRoute, ViewUpdate,
 };
 use curlew_table::{ChunkQuery, OriginId, Prefix, Proof, RecordKey};
 use curlew_types::{
@@ -30,6 +31,8 @@ use crate::limits::Peer;
 const MAX_REQUEST_BYTES: usize = 512 << 10;
 /// A proof of more prefixes is built on a blocking thread.
 const MAX_INLINE_PREFIX_COUNT: usize = 128;
+/// Larger lists of reports are added on a blocking thread.
+const MAX_INLINE_REPORT_BYTES: usize = 8 << 10;
 /// Most ranges in a split of the key space.
 const MAX_PART_COUNT: u32 = 256;
 
@@ -235,6 +238,40 @@ impl Views for ViewService {
             .transfers
             .end_transfer(request.into_inner().transfer_id);
         Ok(Response::new(EndTransferResponse {}))
+    }
+
+    async fn report_relays(
+        &self,
+        request: Request<ReportRelaysRequest>,
+    ) -> Reply<ReportRelaysResponse> {
+        let (peer, request) = split_request(request)?;
+        let (reports, reporter) = (
+            self.feed.publisher.get_relay_reports().clone(),
+            peer.clone(),
+        );
+        let is_small = request.reports.len() <= MAX_INLINE_REPORT_BYTES;
+        let add_reports = move || reports.add_reports(&reporter, &request);
+        match is_small {
+            true => add_reports()?,
+            false => self.feed.run_bulk_work(&peer, add_reports).await??,
+        }
+        Ok(Response::new(ReportRelaysResponse {}))
+    }
+
+    async fn list_relays(&self, request: Request<ListRelaysRequest>) -> Reply<ListRelaysResponse> {
+        let (peer, request) = split_request(request)?;
+        let reports = self.feed.publisher.get_relay_reports().clone();
+        let list_reports = move || Response::new(reports.list_reports(request.after_sequence));
+        self.feed.run_bulk_work(&peer, list_reports).await
+    }
+
+    async fn forget_relay(
+        &self,
+        request: Request<ForgetRelayRequest>,
+    ) -> Reply<ForgetRelayResponse> {
+        let registry = self.feed.publisher.get_relay_registry();
+        let forgotten_count = registry.lock().forget_relay(&request.get_ref().name) as u32;
+        Ok(Response::new(ForgetRelayResponse { forgotten_count }))
     }
 }
 

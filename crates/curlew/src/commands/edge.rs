@@ -27,6 +27,9 @@ pub struct EdgeArguments {
     /// Follow these relays' --grpc-listen addresses, and nodes only while they fail
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = check_address)]
     upstream: Vec<String>,
+    /// Identify the relay in `curlew relays` [default: the host name]
+    #[arg(long)]
+    name: Option<String>,
     /// Describe the relay, for `curlew relays` and for origins with a relay selector; repeatable
     #[arg(long = "label", value_name = "KEY=VALUE", value_parser = parse_label)]
     labels: Vec<(String, String)>,
@@ -108,12 +111,15 @@ pub fn run_edge(arguments: EdgeArguments, options: &GlobalOptions) -> anyhow::Re
         }),
         ..RelayConfig::new(connector, arguments.data_directory)
     };
+    config.name = arguments.name.unwrap_or(config.name);
     config.follower.upstream_relays = arguments.upstream;
     super::block_on(async {
         curlew_edge::run_edge(config)
             .await
             .map_err(|error| match error {
-                Error::InvalidValue { .. } => Failure::InvalidInput.with_message(error),
+                Error::InvalidValue { .. } | Error::InvalidIdentity(_) => {
+                    Failure::InvalidInput.with_message(error)
+                }
                 _ => error.into(),
             })
     })

@@ -6,6 +6,8 @@ mod bgp;
 mod edge;
 mod manual;
 mod node;
+mod relay_wait;
+mod relays;
 mod route;
 mod status;
 mod testnet;
@@ -13,7 +15,9 @@ mod verify;
 
 use clap::Subcommand;
 
+pub use self::relay_wait::RelayWaitOptions;
 use crate::GlobalOptions;
+use crate::exit::Failure;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -28,6 +32,8 @@ pub enum Command {
     Status(status::StatusArguments),
     /// Run an edge relay: a verified replica of the table that answers lookups
     Edge(edge::EdgeArguments),
+    /// List the edge relays, and the height that each has installed
+    Relays(relays::RelaysArguments),
     /// Store the changes of every certified view, for `route history` and `route revert`
     Archive(archive::ArchiveArguments),
     /// Run a BGP gateway: import a router's routes, or export the certified table to it
@@ -49,9 +55,30 @@ pub enum Command {
     },
 }
 
+impl Command {
+    fn is_write(&self) -> bool {
+        match self {
+            Self::Route(command) => command.is_write(),
+            _ => false,
+        }
+    }
+}
+
 /// Runs `command`. No async runtime exists yet: a command that needs one calls [`block_on`].
 pub fn run_command(command: Command, options: &GlobalOptions) -> anyhow::Result<()> {
+    match options.relay_wait.wait_for_relays {
+        None => dispatch_command(command, options),
+        Some(percent) if command.is_write() => {
+            relay_wait::write_and_wait(|| dispatch_command(command, options), percent, options)
+        }
+        Some(_) => Err(Failure::InvalidInput
+            .with_message("--wait-for-relays needs a command that writes, without --dry-run")),
+    }
+}
+
+fn dispatch_command(command: Command, options: &GlobalOptions) -> anyhow::Result<()> {
     match command {
+        Command::Relays(arguments) => relays::run_relays(arguments, options),
         Command::Testnet(arguments) => testnet::run_testnet(arguments, options),
         Command::Route(command) => route::run_route(command, options),
         Command::Verify(arguments) => verify::run_verify(arguments, options),

@@ -16,6 +16,7 @@ mod namespace;
 mod operations;
 mod packaging;
 mod receipts;
+mod relays;
 mod replace;
 mod routers;
 mod stream;

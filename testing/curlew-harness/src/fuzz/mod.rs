@@ -5,6 +5,7 @@ mod import;
 mod origins;
 mod peers;
 mod probe;
+mod relays;
 mod sealing;
 mod signed;
 mod storage;
@@ -53,6 +54,7 @@ pub const TARGETS: &[Target] = list_targets! {
     origins: origins::build_seeds, origins::check_input;
     proof: table::build_proof_seeds, table::check_proof;
     receipt: signed::build_receipt_seeds, signed::check_receipt;
+    relay_reports: relays::build_seeds, relays::check_reports;
     relay_storage: storage::build_relay_seeds, storage::check_relay_files;
     replica: peers::build_replica_seeds, peers::check_replicas;
     request: signed::build_request_seeds, signed::check_request;

@@ -1,4 +1,4 @@
-//! Lightweight subscribers: real connections that verify certificates and keep no table.
+//! Lightweight subscribers: real connections that verify certificates, report their height and keep no table.
 //!
 //! They run in child processes, each of which prints its totals as lines of JSON.
 
@@ -12,10 +12,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use curlew_client::fleet::{RelayReport, Reporter};
 use curlew_client::follower::{CertificateFollower, FollowerConfig, FollowerStatus};
 use curlew_client::{Connector, get_unix_time_us};
+use curlew_fleet::{MAX_REGISTRY_BYTES, RelayRegistry};
 use curlew_testnet::Testnet;
-use curlew_types::NodeIndex;
+use curlew_types::{Height, NodeIndex};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -151,16 +153,28 @@ struct Subscriber {
     status: watch::Receiver<FollowerStatus>,
     view_count: AtomicU64,
     view_timestamp_us: AtomicU64,
+    height: Mutex<Option<Height>>,
 }
 
 impl Subscriber {
-    fn start(config: FollowerConfig) -> Arc<Self> {
+    fn start(config: FollowerConfig, name: String) -> Arc<Self> {
+        let connector = config.get_connector().clone();
         let mut follower = CertificateFollower::start_without_table(config);
         let subscriber = Arc::new(Self {
             status: follower.watch_status(),
             view_count: 0.into(),
             view_timestamp_us: 0.into(),
+            height: Mutex::default(),
         });
+        let registry = RelayRegistry::new(MAX_REGISTRY_BYTES, 0, std::time::Instant::now());
+        let reporter = Reporter::new(&connector, &follower, Arc::new(Mutex::new(registry)));
+        let reported = subscriber.clone();
+        tokio::spawn(reporter.send_reports(move || RelayReport {
+            name: name.clone(),
+            installed_height: *reported.height.lock(),
+            installed_age_ms: reported.get_age_ms(get_unix_time_us()),
+            ..RelayReport::default()
+        }));
         let progress = subscriber.clone();
         tokio::spawn(async move {
             loop {
@@ -168,6 +182,7 @@ impl Subscriber {
                 if let Ok(certificate) = follower.receive_certificate().await {
                     let timestamp_us = certificate.get_header().timestamp_us;
                     progress.view_timestamp_us.store(timestamp_us, Relaxed);
+                    *progress.height.lock() = Some(certificate.get_height());
                     progress.view_count.fetch_add(1, Relaxed);
                 }
             }
@@ -175,9 +190,13 @@ impl Subscriber {
         subscriber
     }
 
+    fn get_age_ms(&self, now_us: u64) -> u64 {
+        now_us.saturating_sub(self.view_timestamp_us.load(Relaxed)) / 1000
+    }
+
     fn add_to_totals(&self, totals: &mut SubscriberTotals, now_us: u64) {
         let status = self.status.borrow();
-        let age_ms = now_us.saturating_sub(self.view_timestamp_us.load(Relaxed)) / 1000;
+        let age_ms = self.get_age_ms(now_us);
         totals.connected_count += usize::from(status.source.is_some());
         totals.current_count += usize::from(age_ms < STALE_AGE_MS);
         totals.subscription_count += status.subscription_count;
@@ -203,7 +222,8 @@ pub async fn run_subscribers(process: &SubscriberProcessOptions) -> Result<()> {
         let due_count = options.subscribers * elapsed_ms / process.ramp_ms.max(1);
         for index in subscribers.len()..due_count.min(options.subscribers) {
             let config = config.clone().with_region(index % region_count);
-            subscribers.push(Subscriber::start(config));
+            let name = format!("subscriber-{}-{index}", std::process::id());
+            subscribers.push(Subscriber::start(config, name));
         }
         let mut totals = SubscriberTotals {
             cpu_s: read_cpu_s(std::process::id()),

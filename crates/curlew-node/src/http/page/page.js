@@ -1,6 +1,7 @@
 // Renders /v1/status. All data enters the document as text nodes, never as markup.
 
 const REFRESH_INTERVAL_MS = 1000;
+const RELAY_REFRESH_INTERVAL_MS = 5000;
 const REQUEST_TIMEOUT_MS = 3000;
 const LOOKUP_AGE_INTERVAL_MS = 100;
 const PLOT_SPAN_MS = 300_000;
@@ -186,6 +187,28 @@ async function refreshStatus() {
   setTimeout(refreshStatus, REFRESH_INTERVAL_MS);
 }
 
+async function refreshRelays() {
+  try {
+    const fleet = await fetchJson("v1/relays");
+    const details = [
+      `lag p50 ${formatDuration(fleet.median_lag_ms)}, p99 ${formatDuration(fleet.p99_lag_ms)}`,
+      `${formatCount(fleet.silent_count)} silent`,
+      `${formatCount(fleet.error_count)} with errors`,
+      fleet.unreachable_node_count ? `${fleet.unreachable_node_count} nodes did not answer` : "",
+    ];
+    setCard("relays",
+      fleet.relay_count ? `${formatCount(fleet.relay_count - fleet.behind_count)} of ${formatCount(fleet.relay_count)} current` : "none",
+      fleet.relay_count ? details.filter(Boolean).join(", ") : "No relay has reported.",
+      fleet.behind_count || fleet.error_count ? "warning" : "");
+    const laggards = fleet.laggards.map(({ name, lag_ms, silent }) => `${name} (${formatDuration(lag_ms)}${silent ? ", silent" : ""})`);
+    setText("relay-laggards", laggards.length ? `Furthest behind: ${laggards.join(", ")}` : "", "");
+  } catch (error) {
+    setCard("relays", "unknown", error.message, "error");
+    setText("relay-laggards", "", "");
+  }
+  setTimeout(refreshRelays, RELAY_REFRESH_INTERVAL_MS);
+}
+
 // The time of the view that answered the displayed lookup, by this browser's clock.
 let lookupViewTimeMs = null;
 // Only the newest lookup may show its answer.
@@ -226,3 +249,4 @@ async function lookUpAddress(event) {
 getElement("lookup").addEventListener("submit", lookUpAddress);
 setInterval(renderLookupAge, LOOKUP_AGE_INTERVAL_MS);
 refreshStatus();
+refreshRelays();

@@ -22,7 +22,7 @@ pub struct DrainArguments {
     to: Option<IpAddr>,
     /// Run every check and print the differences, but submit nothing
     #[arg(long)]
-    dry_run: bool,
+    pub dry_run: bool,
 }
 
 impl DrainArguments {

@@ -42,7 +42,7 @@ pub struct ImportArguments {
     max_withdrawals: Option<usize>,
     /// Run every check and print the differences, but submit nothing
     #[arg(long)]
-    dry_run: bool,
+    pub dry_run: bool,
 }
 
 pub async fn diff_routes(arguments: DiffArguments, options: &GlobalOptions) -> anyhow::Result<()> {

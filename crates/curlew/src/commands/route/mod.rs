@@ -92,6 +92,18 @@ pub enum RouteCommand {
     Watch(watch::WatchArguments),
 }
 
+impl RouteCommand {
+    pub fn is_write(&self) -> bool {
+        match self {
+            Self::Add { .. } | Self::Withdraw { .. } | Self::Stream { .. } => true,
+            Self::Import(arguments) => !arguments.dry_run,
+            Self::Drain(arguments) => !arguments.dry_run,
+            Self::Revert(arguments) => !arguments.dry_run,
+            _ => false,
+        }
+    }
+}
+
 pub fn run_route(command: RouteCommand, options: &GlobalOptions) -> anyhow::Result<()> {
     if matches!(command, RouteCommand::Stream) {
         stream::block_resume_signal()?;

@@ -34,7 +34,7 @@ pub struct RevertArguments {
     archive: PathBuf,
     /// Run every check and print the differences, but submit nothing
     #[arg(long)]
-    dry_run: bool,
+    pub dry_run: bool,
 }
 
 pub async fn revert_changes(

@@ -1,0 +1,229 @@
+//! Sends a relay's report, and those of the relays below it, to its upstream and to its witnesses.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use curlew_fleet::{RelayRegistry, RelayReport, Retention, encode_reports};
+use curlew_rpc::proto::views_client::ViewsClient;
+use curlew_rpc::proto::{ReportRelaysRequest, report_relays_request};
+use curlew_rpc::transport::Channel;
+use curlew_scheduling::{Backoff, add_jitter};
+use curlew_types::{Hash, NodeIndex};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use tonic::{Code, Status};
+
+use crate::Connector;
+use crate::follower::{Follower, FollowerStatus, Source};
+
+/// A report costs the upstream about as much as one view. A relay with others below it reports more
+/// often, so that each level of a tree adds less delay.
+const REPORT_INTERVAL: Duration = Duration::from_millis(500);
+const FORWARD_INTERVAL: Duration = Duration::from_millis(100);
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Reports in one call. At their largest they fit the server's limit of 512 KiB.
+const MAX_CALL_REPORT_COUNT: usize = 192;
+/// Nodes, each of another region, that know the relay while its own region is cut off.
+const WITNESS_COUNT: usize = 2;
+/// Most nodes that one round asks to be witnesses.
+const MAX_WITNESS_ATTEMPT_COUNT: usize = 4;
+/// Witnesses get the reports again at this interval, since a restart empties a node's registry.
+const WITNESS_INTERVAL: Duration = Duration::from_secs(300);
+/// Pause before a round that follows a new relay, and, doubling, after a round that lacks a witness.
+const WITNESS_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), WITNESS_INTERVAL);
+
+pub struct Reporter {
+    connector: Connector,
+    channels: watch::Receiver<Option<Channel>>,
+    status: watch::Receiver<FollowerStatus>,
+    registry: Arc<Mutex<RelayRegistry>>,
+    process_id: u64,
+    started_at: Instant,
+}
+
+impl Reporter {
+    /// `registry` holds the reports of the relays that follow this one, and gets its own.
+    pub fn new<T: Send + 'static>(
+        connector: &Connector,
+        follower: &Follower<T>,
+        registry: Arc<Mutex<RelayRegistry>>,
+    ) -> Self {
+        Self {
+            connector: connector.clone().with_low_priority(),
+            channels: follower.watch_channel(),
+            status: follower.watch_status(),
+            registry,
+            process_id: rand::random(),
+            started_at: Instant::now(),
+        }
+    }
+
+    /// Runs until it is dropped. It sets `process_id`, `uptime_ms` and `upstream` in the results of
+    /// `build_report`, and `installed_age_ms` in those without a height.
+    pub async fn send_reports(self, build_report: impl Fn() -> RelayReport) {
+        let record_report = || {
+            let mut report = RelayReport {
+                process_id: self.process_id,
+                uptime_ms: self.started_at.elapsed().as_millis() as u64,
+                upstream: self.status.borrow().source.as_ref().map(Source::to_string),
+                ..build_report()
+            };
+            if report.installed_height.is_none() {
+                report.installed_age_ms = report.uptime_ms;
+            }
+            (self.registry.lock()).add_report(report, Retention::Upstream, 0, Instant::now());
+        };
+        tokio::join!(
+            self.report_to_upstreams(record_report),
+            self.report_to_witnesses()
+        );
+    }
+
+    async fn report_to_upstreams(&self, record_report: impl Fn()) {
+        // `previous` is the last server that has accepted a report.
+        let (mut channels, mut previous) = (self.channels.clone(), None);
+        loop {
+            let channel = channels.borrow_and_update().clone();
+            let source = self.status.borrow().source.clone();
+            let report_periodically = async {
+                let Some(channel) = channel else {
+                    return std::future::pending().await;
+                };
+                let mut sequence = 0;
+                loop {
+                    record_report();
+                    let retention = report_relays_request::Retention::Upstream;
+                    if let Ok(last_sequence) =
+                        self.send_registry(&channel, sequence, retention).await
+                    {
+                        sequence = last_sequence;
+                        if let Some((other, channel)) =
+                            previous.replace((source.clone(), channel.clone()))
+                            && other != source
+                        {
+                            self.spawn_final_report(channel);
+                        }
+                    }
+                    let has_downstream = self.registry.lock().iter_reports().len() > 1;
+                    sleep(if has_downstream {
+                        FORWARD_INTERVAL
+                    } else {
+                        REPORT_INTERVAL
+                    })
+                    .await;
+                }
+            };
+            tokio::select! {
+                result = channels.changed() => if result.is_err() { return },
+                () = report_periodically => {}
+            }
+        }
+    }
+
+    /// A server that does not get this call keeps an outdated report, which a newer one outranks.
+    fn spawn_final_report(&self, channel: Channel) {
+        let reports = self.registry.lock().list_reports(0, Instant::now());
+        let retention = report_relays_request::Retention::Final;
+        tokio::spawn(async move { send_reports(&channel, &reports, retention).await });
+    }
+
+    /// Sends the reports after `sequence`, and returns the last sequence number.
+    async fn send_registry(
+        &self,
+        channel: &Channel,
+        sequence: u64,
+        retention: report_relays_request::Retention,
+    ) -> Result<u64, Status> {
+        let (reports, last_sequence) = {
+            let registry = self.registry.lock();
+            (
+                registry.list_reports(sequence, Instant::now()),
+                registry.get_last_sequence(),
+            )
+        };
+        send_reports(channel, &reports, retention).await?;
+        Ok(last_sequence)
+    }
+
+    /// Only a relay that follows a node has witnesses. They also get the reports of its tree.
+    async fn report_to_witnesses(&self) {
+        let (mut backoff, mut witnessed) = (WITNESS_BACKOFF, None);
+        loop {
+            let delay = add_jitter(backoff.get_delay(), &mut rand::rng());
+            sleep(delay).await;
+            let added_count = self.registry.lock().get_added_count();
+            let is_due = witnessed.is_none_or(|(count, time): (u64, Instant)| {
+                count != added_count || time.elapsed() >= WITNESS_INTERVAL
+            });
+            let Some(Source::Node(upstream)) =
+                self.status.borrow().source.clone().filter(|_| is_due)
+            else {
+                continue;
+            };
+            if self.update_witnesses(upstream).await {
+                (backoff, witnessed) = (WITNESS_BACKOFF, Some((added_count, Instant::now())));
+            } else {
+                backoff.record_failure();
+            }
+        }
+    }
+
+    /// Returns false if a failure has left fewer than [`WITNESS_COUNT`] witnesses.
+    async fn update_witnesses(&self, upstream: NodeIndex) -> bool {
+        let connector = self.connector.to_newest_epoch();
+        let cluster = connector.get_cluster();
+        let name = (self.registry.lock().iter_reports())
+            .find(|report| report.process_id == self.process_id)
+            .map(|report| report.name.clone());
+        let (Some(name), Ok(())) = (name, cluster.check_node(upstream)) else {
+            return false;
+        };
+        // Rendezvous hashing keeps the witnesses across restarts, so that reports do not pile up.
+        let mut nodes = Vec::from_iter(connector.get_nodes().iter());
+        nodes.sort_by_cached_key(|node| {
+            Hash::compute(&[name.as_bytes(), &cluster.get_node(*node).identity_key].concat()).0
+        });
+        let (mut used_regions, mut witness_count) = (vec![cluster.get_region(upstream)], 0);
+        for node in nodes {
+            let region = cluster.get_region(node);
+            if used_regions.contains(&region) {
+                continue;
+            }
+            used_regions.push(region);
+            if let Ok(channel) = connector.connect_node(node) {
+                let retention = report_relays_request::Retention::Witness;
+                witness_count +=
+                    usize::from(self.send_registry(&channel, 0, retention).await.is_ok());
+            }
+            if witness_count == WITNESS_COUNT || used_regions.len() > MAX_WITNESS_ATTEMPT_COUNT {
+                break;
+            }
+        }
+        witness_count >= WITNESS_COUNT.min(used_regions.len() - 1)
+    }
+}
+
+async fn send_reports(
+    channel: &Channel,
+    reports: &[RelayReport],
+    retention: report_relays_request::Retention,
+) -> Result<(), Status> {
+    let mut client = ViewsClient::new(channel.clone());
+    for reports in reports.chunks(MAX_CALL_REPORT_COUNT) {
+        let request = ReportRelaysRequest {
+            reports: encode_reports(reports).into(),
+            retention: retention.into(),
+        };
+        match timeout(CALL_TIMEOUT, client.report_relays(request)).await {
+            Ok(Ok(_)) => {}
+            // The server has kept the reports that fit, and a repetition would not fit either.
+            Ok(Err(status)) if status.code() == Code::ResourceExhausted => {
+                tracing::debug!(%status, "the server refuses some relay reports");
+            }
+            Ok(Err(status)) => return Err(status),
+            Err(_) => return Err(Status::deadline_exceeded("ReportRelays has timed out")),
+        }
+    }
+    Ok(())
+}

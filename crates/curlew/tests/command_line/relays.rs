@@ -1,0 +1,101 @@
+//! Delivery confirmation with real relay processes.
+
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+use serde_json::{Value, json};
+
+use crate::support::{ChildGuard, TestCluster, wait_until};
+
+/// Returns the relay and the address at which it serves others.
+fn start_relay(cluster: &TestCluster, name: &str, options: &str) -> (ChildGuard, String) {
+    let arguments = format!(
+        "edge --data-directory {name} --name {name} --listen 127.0.0.1:0 --grpc-listen 127.0.0.1:0{options}"
+    );
+    let mut relay = ChildGuard(
+        cluster
+            .build_command(&arguments)
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap(),
+    );
+    let mut line = String::new();
+    BufReader::new(relay.0.stdout.take().unwrap())
+        .read_line(&mut line)
+        .unwrap();
+    (relay, line.split_once("grpc=").unwrap().1.trim().into())
+}
+
+fn list_names(relays: &Value) -> Value {
+    let relays = relays.as_array().unwrap().iter();
+    relays.map(|relay| relay["name"].clone()).collect()
+}
+
+#[test]
+fn confirm_delivery_through_tree_and_name_stopped_relay() {
+    let cluster = TestCluster::start("--nodes 4");
+    cluster.retry_json("route add 192.0.2.0/24 --next-hop 10.0.0.1");
+    let add = "route add 198.51.100.0/24 --next-hop 10.0.0.2";
+    let result = cluster.run_json(
+        &format!("{add} --wait-for-relays --relay-timeout-ms 300"),
+        10,
+    );
+    assert_eq!(result["delivery"]["relay_count"], 0);
+
+    let (_parent, address) = start_relay(&cluster, "parent", " --label canary=true");
+    let (leaf, _) = start_relay(&cluster, "leaf", &format!(" --upstream {address}"));
+    let listing = wait_until("both relays are listed", || {
+        let listing = cluster.retry_json("relays");
+        let is_in_tree = listing["relays"][0]["upstream"] == format!("relay {address}");
+        (listing["relay_count"] == 2 && is_in_tree).then_some(listing)
+    });
+    assert_eq!(list_names(&listing["relays"]), json!(["leaf", "parent"]));
+    assert_eq!(listing["relays"][1]["labels"], json!({ "canary": "true" }));
+    let result = cluster.retry_json(&format!("{add} --wait-for-relays"));
+    assert_eq!(
+        (&result["outcome"], &result["delivery"]["installed_count"]),
+        (&json!("applied"), &json!(2))
+    );
+    let behind = cluster.retry_json(&format!("relays --behind={}", result["height"]));
+    assert_eq!(
+        (&behind["relay_count"], &behind["relays"]),
+        (&json!(2), &json!([]))
+    );
+
+    drop(leaf);
+    let result = cluster.retry_json("route withdraw 192.0.2.0/24 --wait-for-relays=50");
+    assert_eq!(list_names(&result["delivery"]["laggards"]), json!(["leaf"]));
+    let behind = cluster.retry_json(&format!("relays --behind={}", result["height"]));
+    assert_eq!(list_names(&behind["relays"]), json!(["leaf"]));
+    assert_eq!(
+        cluster.retry_json("relays --behind")["relays"][0]["name"],
+        "leaf"
+    );
+    let result = cluster.run_json(
+        &format!("{add} --wait-for-relays=51 --relay-timeout-ms 1000"),
+        10,
+    );
+    assert_eq!(result["delivery"]["laggards"][0]["name"], "leaf");
+
+    // A restart replaces the silent process.
+    let (leaf, _) = start_relay(&cluster, "leaf", "");
+    let result = cluster.retry_json(&format!("{add} --wait-for-relays"));
+    assert_eq!(result["delivery"]["relay_count"], 2);
+
+    drop(leaf);
+    cluster.retry_json("relays --forget leaf");
+    cluster.run_json("relays --forget unknown", 3);
+    let result = cluster.retry_json(&format!("{add} --wait-for-relays"));
+    assert_eq!(result["delivery"]["relay_count"], 1);
+
+    for arguments in [
+        "route get 192.0.2.0/24 --wait-for-relays",
+        "route withdraw 192.0.2.0/24 --wait-for-relays=0",
+        "route drain --next-hop 10.0.0.2 --dry-run --wait-for-relays",
+        "relays --behind=1.2",
+        "edge --data-directory other --name=",
+        "edge --data-directory other --label a=1 --label a=2",
+    ] {
+        assert_eq!(cluster.run_json(arguments, 2)["error"], "invalid_input");
+    }
+}

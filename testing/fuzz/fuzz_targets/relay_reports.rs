@@ -1,0 +1,3 @@
+#![no_main]
+
+mod entry_point;

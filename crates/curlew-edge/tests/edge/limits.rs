@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use curlew_client::Connector;
 use curlew_client::follower::Subscription;
-use curlew_rpc::proto::views_client::ViewsClient;
 use curlew_rpc::proto::GetCertificateRequest;
+use curlew_rpc::proto::views_client::ViewsClient;
 use curlew_rpc::tls::{self, ServerIdentity};
 use curlew_rpc::transport::Channel;
 use curlew_server::ServerOptions;

@@ -31,7 +31,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has not finished its restart fence or its catch-up."
+          summary: "{{ $labels.instance }} cannot vote in time. curlew_non_voting has the reason."
       - alert: CurlewCommitLatencyHigh
         expr: histogram_quantile(0.99, rate(curlew_commit_latency_seconds_bucket[5m])) > 1
         for: 5m
@@ -73,11 +73,17 @@ groups:
         annotations:
           summary: "A log sync at {{ $labels.instance }} takes more than 50 ms on average."
       - alert: CurlewTableNearlyFull
-        expr: curlew_entries > 0.9 * curlew_max_entries
+        expr: curlew_routes > 0.9 * curlew_max_entries
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The table at {{ $labels.instance }} is above 90% of max_entry_count."
+          summary: "The table at {{ $labels.instance }} is above 90% of max_entry_count. Raise it with curlew admin set-limit."
+      - alert: CurlewTombstonesAccumulating
+        expr: curlew_entries - curlew_routes > (curlew_max_entries - curlew_routes) / 4
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Tombstones take over a quarter of the free table at {{ $labels.instance }}. Run curlew admin collect-tombstones."
       - alert: CurlewRecoveryNeeded
         expr: curlew_lost_nodes > curlew_nodes - curlew_quorum
         for: 1m

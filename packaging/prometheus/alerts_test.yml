@@ -53,7 +53,7 @@ tests:
         eval_time: 45m
         exp_alerts:
           - exp_labels: {job: curlew, instance: a, severity: warning}
-            exp_annotations: {summary: "a has not finished its restart fence or its catch-up."}
+            exp_annotations: {summary: "a cannot vote in time. curlew_non_voting has the reason."}
   - interval: 1m
     input_series:
       - {series: 'curlew_commit_latency_seconds_bucket{job="curlew",instance="a",le="1.0"}', values: "0+100x20 2000x30"}
@@ -130,7 +130,7 @@ tests:
             exp_annotations: {summary: "A log sync at a takes more than 50 ms on average."}
   - interval: 1m
     input_series:
-      - {series: 'curlew_entries{job="curlew",instance="a"}', values: "50x20 95x30"}
+      - {series: 'curlew_routes{job="curlew",instance="a"}', values: "50x20 95x30"}
       - {series: 'curlew_max_entries{job="curlew",instance="a"}', values: "100x51"}
     alert_rule_test:
       - {alertname: CurlewTableNearlyFull, eval_time: 20m}
@@ -138,7 +138,19 @@ tests:
         eval_time: 45m
         exp_alerts:
           - exp_labels: {job: curlew, instance: a, severity: warning}
-            exp_annotations: {summary: "The table at a is above 90% of max_entry_count."}
+            exp_annotations: {summary: "The table at a is above 90% of max_entry_count. Raise it with curlew admin set-limit."}
+  - interval: 1m
+    input_series:
+      - {series: 'curlew_routes{job="curlew",instance="a"}', values: "20x51"}
+      - {series: 'curlew_entries{job="curlew",instance="a"}', values: "40x20 41x30"}
+      - {series: 'curlew_max_entries{job="curlew",instance="a"}', values: "100x51"}
+    alert_rule_test:
+      - {alertname: CurlewTombstonesAccumulating, eval_time: 20m}
+      - alertname: CurlewTombstonesAccumulating
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {job: curlew, instance: a, severity: warning}
+            exp_annotations: {summary: "Tombstones take over a quarter of the free table at a. Run curlew admin collect-tombstones."}
   - interval: 1m
     input_series:
       - {series: 'curlew_lost_nodes{job="curlew",instance="a"}', values: "5x20 6x30"}

@@ -181,6 +181,10 @@ impl Driver {
         self.shared.inbox.set_proposer(protocol.proposer);
         log_status_changes(&self.shared, &self.shared.get_status().protocol, &protocol);
         let storage = self.storage.get_statistics();
-        *self.shared.status.lock() = Arc::new(StatusSnapshot { protocol, storage });
+        *self.shared.status.lock() = Arc::new(StatusSnapshot {
+            protocol,
+            storage,
+            taken_at: Instant::now(),
+        });
     }
 }

@@ -325,6 +325,7 @@ impl Host {
         let status = StatusSnapshot {
             protocol: machine.get_status(),
             storage: storage.get_statistics(),
+            taken_at: Instant::now(),
         };
         tracing::info!(node, role = ?status.protocol.role, height = %status.protocol.height, version = env!("CARGO_PKG_VERSION"), "node started");
 

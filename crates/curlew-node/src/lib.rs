@@ -24,6 +24,7 @@ mod standby;
 mod starting_table;
 mod status_log;
 pub mod storage;
+mod table_usage;
 mod threads;
 mod unreachable_nodes;
 mod voters;
@@ -37,5 +38,8 @@ pub use mesh::probe::Probe;
 pub use metrics::read_process_usage;
 pub use node::{Hooks, create_genesis_directory, restore_directory, run_node, run_node_with};
 pub use phases::{Milestone, MilestoneLog, MilestoneRecord, Subject};
-pub use voters::{Voters, get_voter_state_name};
+pub use table_usage::TableUsage;
+pub use voters::{
+    Voters, get_own_state_name, get_reason_name, get_voter_state_name, read_claimed_reason,
+};
 pub use write_health::WriteHealth;

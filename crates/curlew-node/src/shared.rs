@@ -1,7 +1,7 @@
 //! State that the protocol thread shares with the gRPC and HTTP servers.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use curlew_protocol::Status;
 use curlew_server::ViewPublisher;
@@ -19,6 +19,7 @@ use crate::storage::StorageStatistics;
 pub(crate) struct StatusSnapshot {
     pub protocol: Status,
     pub storage: StorageStatistics,
+    pub taken_at: Instant,
 }
 
 pub(crate) struct Shared {

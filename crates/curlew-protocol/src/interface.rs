@@ -11,7 +11,9 @@ use curlew_types::{
 };
 
 use crate::catch_up::{Job, JobOutput, Progress};
-use crate::{Load, LogRecord, RateLimitState, Role, VerificationJob, VerificationOutput};
+use crate::{
+    Load, LogRecord, NonVotingReason, RateLimitState, Role, VerificationJob, VerificationOutput,
+};
 
 /// Upper bound on one encoded message between nodes.
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
@@ -143,8 +145,8 @@ pub struct Status {
     pub role: Role,
     /// Whether the node has stopped voting in this epoch.
     pub is_sealed: bool,
-    /// Whether a hung disk, a slow clock or a catch-up keeps the node from voting.
-    pub is_stalled: bool,
+    /// `None` if the node can vote in time.
+    pub non_voting_reason: Option<NonVotingReason>,
     /// Height of the decided table.
     pub height: Height,
     /// The decided table.
@@ -184,10 +186,8 @@ pub struct Status {
 pub struct PeerStatus {
     pub node: NodeIndex,
     pub round_trip: Option<Duration>,
-    /// The peer's claim in its last heartbeat, like `is_sealed` and `is_stalled`.
-    pub role: Role,
-    pub is_sealed: bool,
-    pub is_stalled: bool,
+    /// The peer's claim in its last heartbeat.
+    pub non_voting_reason: Option<NonVotingReason>,
 }
 
 /// Totals since the node started.

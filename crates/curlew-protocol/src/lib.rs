@@ -27,6 +27,7 @@ mod replica;
 #[cfg(test)]
 mod test_requests;
 pub mod tuning;
+mod voting_ability;
 
 use curlew_safety::IdMap;
 pub use curlew_safety::{
@@ -39,3 +40,4 @@ pub use interface::{
 };
 pub use mempool::{Admission, AdmissionPermit, Load, VerificationJob, VerificationOutput};
 pub use replica::Replica;
+pub use voting_ability::NonVotingReason;

@@ -61,8 +61,11 @@ pub const RETENTION_TIMEOUT: Duration = multiply_delta(20.0);
 pub const FRESHNESS_TIMEOUT: Duration = multiply_delta(20.0);
 /// A precaution stays in force at least this long, and this much progress halves the delay bound.
 pub const HOLD_INTERVAL: Duration = multiply_delta(20.0);
-/// A node reports that it cannot vote once a sync of its log has taken this long.
-pub const STALLED_SYNC_INTERVAL: Duration = multiply_delta(30.0);
+/// A node reports that it cannot vote in time once a sync of its log has taken this long. A vote
+/// can wait for two syncs, and a write must commit in 2 s.
+pub const SLOW_SYNC_INTERVAL: Duration = multiply_delta(7.0);
+/// From this duration of a sync on, no term counts on the node's vote.
+pub const HUNG_SYNC_INTERVAL: Duration = multiply_delta(30.0);
 /// After this many uncertified proposals, the proposer starts again from its decided view. A node
 /// that returns must fetch and build them all.
 pub const MAX_UNCERTIFIED_PROPOSAL_COUNT: usize = 128;

@@ -12,7 +12,8 @@ use crate::{
 };
 
 /// Twice the table size that Curlew is designed for.
-pub const DEFAULT_MAX_ENTRY_COUNT: u64 = 4_000_000;
+/// 20 million routes, and as many tombstones.
+pub const DEFAULT_MAX_ENTRY_COUNT: u64 = 40_000_000;
 /// Lets one operator load a table of 2 million prefixes in 10 s.
 pub const DEFAULT_MAX_UPDATES_PER_SECOND: u32 = 200_000;
 

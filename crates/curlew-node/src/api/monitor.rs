@@ -2,30 +2,21 @@
 
 use std::sync::Arc;
 
-use curlew_protocol::{Role, Status};
+use curlew_protocol::Status;
 use curlew_rpc::proto::monitor_server::Monitor;
-use curlew_rpc::proto::node_status::{CatchUp, Peer, State};
+use curlew_rpc::proto::node_status::{CatchUp, Peer};
 use curlew_rpc::proto::{GetStatusRequest, NodeStatus};
 use curlew_types::{Height, NodeSet};
 use tonic::{Request, Response};
 
 use super::encode_field;
 use crate::shared::Shared;
-use crate::voters::Voters;
+use crate::voters::{Voters, get_own_state, get_voter_state};
 
 pub(super) struct MonitorService(pub Arc<Shared>);
 
 fn encode_height(height: Height) -> Vec<u64> {
     vec![height.epoch, height.term, height.sequence]
-}
-
-fn get_state(status: &Status) -> State {
-    match status.role {
-        Role::Lost => State::Lost,
-        _ if status.catch_up.is_some() => State::CatchingUp,
-        Role::Fenced => State::Fenced,
-        Role::Voting => State::Voting,
-    }
 }
 
 /// Builds the status that gRPC and HTTP report. Its view is the one that this node serves.
@@ -46,17 +37,19 @@ pub(crate) fn build_node_status(shared: &Shared, status: &Status) -> NodeStatus 
         })
         .collect();
     let voters = Voters::from_status(shared, status);
+    let reasons = voters.get_reasons();
     let writes = shared.metrics.writes.get_health(status);
     let mut node_status = NodeStatus {
         node: shared.node.into(),
         region: cluster.get_file().regions[cluster.get_region(shared.node)].clone(),
-        state: get_state(status).into(),
+        state: get_own_state(reasons[usize::from(shared.node)], status.catch_up.is_some()).into(),
         term: status.term,
         proposer: status.proposer.map(u32::from),
         reachable_peers: peers,
         quorum: cluster.get_quorum() as u32,
         has_quorum: voters.get_quorum_margin() >= 0,
-        voter_states: Vec::from_iter(voters.get_states().iter().map(|state| *state as i32)),
+        voter_states: Vec::from_iter(reasons.iter().map(|reason| get_voter_state(*reason) as i32)),
+        non_voting_reasons: Vec::from_iter(reasons.iter().map(|reason| *reason as i32)),
         is_sealed: status.is_sealed,
         write_latency_ms: writes.latency.as_millis() as u64,
         has_failed_write: writes.has_failed,

@@ -5,15 +5,16 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::response::IntoResponse;
 use curlew_protocol::{Role, Status};
-use curlew_rpc::proto::node_status::VoterState;
+use curlew_rpc::proto::node_status::NonVotingReason;
 use prometheus_client::metrics::counter::ConstCounter;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 
 use super::readiness::{check_reads, check_writes};
 use crate::metrics::{Metrics, read_own_usage};
 use crate::shared::{Shared, StatusSnapshot};
-use crate::voters::Voters;
+use crate::voters::{Voters, get_reason_name};
 
 pub(super) async fn export_metrics(State(shared): State<Arc<Shared>>) -> impl IntoResponse {
     let mut registry = Registry::with_prefix("curlew");
@@ -40,6 +41,16 @@ pub(super) async fn export_standby_metrics(epoch: u64) -> impl IntoResponse {
 fn register_status_gauges(registry: &mut Registry, shared: &Shared, snapshot: &StatusSnapshot) {
     let (cluster, status): (_, &Status) = (&shared.cluster, &snapshot.protocol);
     let voters = Voters::from_status(shared, status);
+    let own_reason = voters.get_reasons()[usize::from(shared.node)];
+    let reasons = Family::<_, Gauge>::default();
+    if let Some(name) = get_reason_name(own_reason) {
+        reasons.get_or_create(&[("reason", name)]).set(1);
+    }
+    registry.register(
+        "non_voting",
+        "1 for the reason why the node cannot vote",
+        reasons,
+    );
     #[rustfmt::skip]
     let mut gauges = vec![
         ("node_index", "Index of this node in the cluster file", f64::from(shared.node)),
@@ -47,7 +58,7 @@ fn register_status_gauges(registry: &mut Registry, shared: &Shared, snapshot: &S
         ("read_ready", "1 if the node serves a view", check_reads(shared, None).is_ok().into()),
         ("write_ready", "1 if the node votes and commits", check_writes(shared, status).is_ok().into()),
         ("write_latency_estimate_seconds", "Time that a write would take now", shared.metrics.writes.get_health(status).latency.as_secs_f64()),
-        ("voting", "1 once the node has passed its restart fence", (status.role == Role::Voting).into()),
+        ("voting", "1 while the node can vote in time", (own_reason == NonVotingReason::None).into()),
         ("disk_lost", "1 while the node recovers from a lost disk", (status.role == Role::Lost).into()),
         ("sealed", "1 while the node has stopped voting for an epoch change", status.is_sealed.into()),
         ("catching_up", "1 while the node fetches a newer table", status.catch_up.is_some().into()),
@@ -57,7 +68,7 @@ fn register_status_gauges(registry: &mut Registry, shared: &Shared, snapshot: &S
         ("nodes", "Nodes in the cluster file", cluster.get_node_count() as f64),
         ("quorum", "Votes in a certificate", cluster.get_quorum() as f64),
         ("quorum_margin", "Reachable nodes that can vote, minus the quorum", voters.get_quorum_margin() as f64),
-        ("lost_nodes", "Reachable nodes with a lost disk", voters.filter_nodes(VoterState::Lost).len() as f64),
+        ("lost_nodes", "Reachable nodes with a lost disk", voters.filter_nodes(NonVotingReason::LostDisk).len() as f64),
         ("connected_peers", "Peers whose direct link is up", status.peers.len() as f64),
         ("clock_offset_seconds", "This clock minus the median of the peers", status.clock_offset_ms as f64 / 1e3),
         ("equivocating_nodes", "Nodes that signed conflicting messages", status.evidence.len() as f64),

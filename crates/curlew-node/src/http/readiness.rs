@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
-use curlew_protocol::{Role, Status};
+use curlew_protocol::Status;
 use serde::Deserialize;
 
 use crate::shared::Shared;
-use crate::voters::Voters;
+use crate::voters::{Voters, find_own_reason, get_reason_name};
 use crate::write_health::MAX_WRITE_LATENCY;
 
 /// A cluster that commits certifies several views per second, even when it is idle.
@@ -48,11 +48,10 @@ pub(crate) fn check_writes(shared: &Shared, status: &Status) -> Result<(), Strin
             shared.cluster.get_node_count()
         ));
     }
-    if status.role != Role::Voting {
-        return Err("the node has not passed its restart fence".to_owned());
-    }
-    if status.is_stalled {
-        return Err("the node's disk hangs, its clock is behind, or it is catching up".to_owned());
+    if let Some(reason) = get_reason_name(find_own_reason(shared, status)) {
+        return Err(format!(
+            "the node cannot vote: non_voting_reason is {reason}"
+        ));
     }
     let latency = shared.metrics.writes.get_health(status).latency;
     if latency > MAX_WRITE_LATENCY {
@@ -122,13 +121,11 @@ mod tests {
         };
         let mut status =
             Replica::new(config, DurableState::new_genesis(&cluster), clock.get_now()).get_status();
-        status.role = Role::Voting;
+        status.non_voting_reason = None;
         status.peers = Vec::from_iter((1..4).map(|node| PeerStatus {
             node,
             round_trip: None,
-            role: Role::Voting,
-            is_sealed: false,
-            is_stalled: false,
+            non_voting_reason: None,
         }));
         let header = Header {
             cluster_hash: cluster.get_hash(),
@@ -157,6 +154,7 @@ mod tests {
             status: Arc::new(StatusSnapshot {
                 protocol: status.clone(),
                 storage: Default::default(),
+                taken_at: std::time::Instant::now(),
             })
             .into(),
         };
@@ -169,6 +167,18 @@ mod tests {
         let (shared, _) = build_voting_node();
         std::thread::sleep(std::time::Duration::from_millis(20));
         assert!(check_reads(&shared, Some(10)).is_err());
+    }
+
+    #[test]
+    fn fail_write_readiness_while_protocol_thread_does_not_run() {
+        let (shared, status) = build_voting_node();
+        *shared.status.lock() = Arc::new(StatusSnapshot {
+            protocol: status.clone(),
+            storage: Default::default(),
+            taken_at: std::time::Instant::now() - MAX_WRITE_LATENCY * 2,
+        });
+        let expected = "the node cannot vote: non_voting_reason is unresponsive";
+        assert_eq!(check_writes(&shared, &status), Err(expected.into()));
     }
 
     #[test]

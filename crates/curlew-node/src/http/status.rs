@@ -11,9 +11,10 @@ use curlew_types::{Evidence, NodeIndex};
 use serde_json::{Value, json};
 
 use super::readiness::{check_reads, check_writes};
+use crate::TableUsage;
 use crate::api::build_node_status;
 use crate::shared::Shared;
-use crate::voters::{Voters, get_voter_state_name};
+use crate::voters::{Voters, get_own_state_name, get_reason_name, get_voter_state_name};
 
 type ErrorResponse = (StatusCode, Json<Value>);
 
@@ -27,6 +28,8 @@ pub(super) async fn report_status(State(shared): State<Arc<Shared>>) -> Json<Val
     let file = shared.cluster.get_file();
     let voters = Voters::from_status(&shared, protocol);
     let writes = shared.metrics.writes.get_health(protocol);
+    let mut problems = voters.describe_problems(writes);
+    problems.extend(TableUsage::from_status(&status, file).describe_problem());
     let nodes = (0..).zip(&file.nodes).map(|(index, info)| {
         let peer = protocol.peers.iter().find(|peer| peer.node == index);
         let link = match peer {
@@ -36,20 +39,21 @@ pub(super) async fn report_status(State(shared): State<Arc<Shared>>) -> Json<Val
             None => "down",
         };
         let round_trip_ms = peer.and_then(|peer| peer.round_trip).map(|time| time.as_micros() as f64 / 1000.0);
-        let state = get_voter_state_name(voters.get_states()[usize::from(index)]);
-        json!({ "node": index, "name": info.name, "region": info.region, "state": state, "link": link, "round_trip_ms": round_trip_ms })
+        let reason = voters.get_reasons()[usize::from(index)];
+        json!({ "node": index, "name": info.name, "region": info.region, "state": get_voter_state_name(reason), "non_voting_reason": get_reason_name(reason), "link": link, "round_trip_ms": round_trip_ms })
     });
     Json(json!({
         "node": status.node,
         "version": status.version,
-        "state": status.state().as_str_name().trim_start_matches("STATE_").to_lowercase(),
+        "state": get_own_state_name(status.state()),
+        "non_voting_reason": get_reason_name(voters.get_reasons()[usize::from(shared.node)]),
         "is_sealed": status.is_sealed,
         "read_error": check_reads(&shared, None).err(),
         "write_error": check_writes(&shared, protocol).err(),
         "quorum": status.quorum,
         "quorum_margin": voters.get_quorum_margin(),
         "write_latency_ms": status.write_latency_ms,
-        "problems": voters.describe_problems(writes),
+        "problems": problems,
         "term": status.term,
         "proposer": protocol.proposer.filter(|node| protocol.reachable.contains(*node)),
         "complaint": protocol.complaint,

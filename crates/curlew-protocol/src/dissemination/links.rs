@@ -9,7 +9,6 @@ use curlew_types::{Cluster, Height, NodeIndex, NodeSet, RegionIndex};
 use rand::seq::IteratorRandom;
 use rand::{Rng, RngExt};
 
-use crate::Role;
 use crate::context::Context;
 use crate::interface::PeerStatus;
 use crate::message::{Heartbeat, LinkReport};
@@ -17,6 +16,7 @@ use crate::tuning::{
     DELTA, FORWARDER_COUNT, HEARTBEAT_INTERVAL, LOSSY_CONGESTION_INTERVAL, SILENCE_TIMEOUT,
     STEADY_HEARTBEAT_COUNT,
 };
+use crate::{NonVotingReason, Role};
 
 /// A link's round trip is the minimum of this many samples.
 const ROUND_TRIP_SAMPLE_COUNT: usize = 16;
@@ -49,10 +49,8 @@ struct Link {
     clock_offset_us: i64,
     reported_height: Height,
     reported_peers: NodeSet,
-    reported_fenced_peers: NodeSet,
-    reported_lost_peers: NodeSet,
-    reported_sealed_peers: NodeSet,
-    reported_stalled_peers: NodeSet,
+    non_voting_reason: Option<NonVotingReason>,
+    reported_non_voting_peers: BTreeMap<NodeIndex, NonVotingReason>,
     reported_round_trips_ms: Vec<Option<u16>>,
 }
 
@@ -78,8 +76,6 @@ pub(crate) struct Links {
     /// The nodes whose last heartbeat claimed that state.
     fenced_nodes: NodeSet,
     lost_nodes: NodeSet,
-    sealed_nodes: NodeSet,
-    stalled_nodes: NodeSet,
     blocked_nodes: NodeSet,
 }
 
@@ -108,8 +104,6 @@ impl Links {
             stopping_peers: NodeSet::default(),
             fenced_nodes: NodeSet::default(),
             lost_nodes: NodeSet::default(),
-            sealed_nodes: NodeSet::default(),
-            stalled_nodes: NodeSet::default(),
             blocked_nodes: NodeSet::default(),
         }
     }
@@ -189,11 +183,13 @@ impl Links {
 
     /// Returns the connected peers that say that they vote, and are not about to exit.
     pub fn get_voting_peers(&self) -> NodeSet {
-        self.peers
-            - self.get_restarting_peers()
-            - self.sealed_nodes
-            - self.stalled_nodes
-            - self.stopping_peers
+        self.filter_peers(|link| link.non_voting_reason.is_none())
+    }
+
+    /// Returns the connected peers that say that they would be slow as the proposer too.
+    pub fn get_stalled_peers(&self) -> NodeSet {
+        use NonVotingReason::{CatchingUp, SlowDisk};
+        self.filter_peers(|link| matches!(link.non_voting_reason, Some(SlowDisk | CatchingUp)))
     }
 
     /// Returns the connected peers that say that they can vote for no proposer.
@@ -303,10 +299,9 @@ impl Links {
             probe,
             echo,
             peers: self.peers,
-            fenced_peers: self.peers & self.fenced_nodes,
-            lost_peers: self.get_lost_peers(),
-            sealed_peers: self.peers & self.sealed_nodes,
-            stalled_peers: self.peers & self.stalled_nodes,
+            non_voting_peers: (self.peers.iter())
+                .filter_map(|peer| Some((peer, self.get_link(peer).non_voting_reason?)))
+                .collect(),
             round_trips_ms,
             unix_us: context.unix_us,
         }
@@ -323,8 +318,6 @@ impl Links {
             (&mut self.stopping_peers, heartbeat.is_stopping),
             (&mut self.fenced_nodes, heartbeat.role == Role::Fenced),
             (&mut self.lost_nodes, heartbeat.role == Role::Lost),
-            (&mut self.sealed_nodes, heartbeat.is_sealed),
-            (&mut self.stalled_nodes, heartbeat.is_stalled),
             (&mut self.blocked_nodes, heartbeat.is_blocked),
         ] {
             nodes.remove(peer);
@@ -350,10 +343,11 @@ impl Links {
             .cast_signed();
         link.reported_height = heartbeat.height;
         link.reported_peers = report.peers & self.cluster.get_all_nodes();
-        link.reported_fenced_peers = report.fenced_peers;
-        link.reported_lost_peers = report.lost_peers;
-        link.reported_sealed_peers = report.sealed_peers;
-        link.reported_stalled_peers = report.stalled_peers;
+        link.non_voting_reason = heartbeat.non_voting_reason;
+        link.reported_non_voting_peers = (report.non_voting_peers.iter())
+            .map(|(node, reason)| (*node, *reason))
+            .take(self.cluster.get_node_count())
+            .collect();
         link.reported_round_trips_ms = report
             .round_trips_ms
             .iter()
@@ -496,12 +490,7 @@ impl Links {
             .map(|node| PeerStatus {
                 node,
                 round_trip: self.get_link(node).get_round_trip(),
-                role: select_role(
-                    self.lost_nodes.contains(node),
-                    self.fenced_nodes.contains(node),
-                ),
-                is_sealed: self.sealed_nodes.contains(node),
-                is_stalled: self.stalled_nodes.contains(node),
+                non_voting_reason: self.get_link(node).non_voting_reason,
             })
             .collect()
     }
@@ -512,30 +501,17 @@ impl Links {
         let nodes = self.get_reachable() - self.peers - NodeSet::from_node(self.node);
         let build_status = |node| {
             let reporters = self.filter_peers(|link| link.reported_peers.contains(node));
-            let is_reported = |get_nodes: fn(&Link) -> NodeSet| {
-                let agreeing = reporters & self.filter_peers(|link| get_nodes(link).contains(node));
-                2 * agreeing.len() >= reporters.len()
-            };
+            let mut reasons: Vec<_> = (reporters.iter())
+                .filter_map(|peer| self.get_link(peer).reported_non_voting_peers.get(&node))
+                .collect();
+            reasons.sort_unstable();
             PeerStatus {
                 node,
                 round_trip: None,
-                role: select_role(
-                    is_reported(|link| link.reported_lost_peers),
-                    is_reported(|link| link.reported_lost_peers | link.reported_fenced_peers),
-                ),
-                is_sealed: is_reported(|link| link.reported_sealed_peers),
-                is_stalled: is_reported(|link| link.reported_stalled_peers),
+                non_voting_reason: (reasons.get((reporters.len() - 1) / 2)).map(|reason| **reason),
             }
         };
         nodes.iter().map(build_status).collect()
-    }
-}
-
-fn select_role(is_lost: bool, is_fenced: bool) -> Role {
-    match (is_lost, is_fenced) {
-        (true, _) => Role::Lost,
-        (false, true) => Role::Fenced,
-        (false, false) => Role::Voting,
     }
 }
 

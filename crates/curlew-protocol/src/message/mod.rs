@@ -3,6 +3,9 @@
 mod announcement;
 mod envelope;
 
+use std::collections::BTreeMap;
+
+use crate::NonVotingReason;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 pub use curlew_safety::{BatchBody, BatchId};
@@ -125,10 +128,8 @@ pub struct Heartbeat {
     pub preferred_term: Option<u64>,
     /// For placement, monitoring and error messages only.
     pub role: Role,
-    pub is_sealed: bool,
-    /// See [`crate::Status::is_stalled`].
-    pub is_stalled: bool,
-    /// The sender is stalled whichever node proposes.
+    pub non_voting_reason: Option<NonVotingReason>,
+    /// The sender's disk hangs or it is far behind, so it cannot vote at all, whichever node proposes.
     pub is_blocked: bool,
     /// The sender is about to exit, and gives up its roles as proposer and aggregator.
     pub is_stopping: bool,
@@ -145,11 +146,8 @@ pub struct LinkReport {
     pub probe: Option<u64>,
     pub echo: Option<u64>,
     pub peers: NodeSet,
-    /// Those of `peers` whose last heartbeat claimed that state.
-    pub fenced_peers: NodeSet,
-    pub lost_peers: NodeSet,
-    pub sealed_peers: NodeSet,
-    pub stalled_peers: NodeSet,
+    /// Those of `peers` whose last heartbeat had a reason.
+    pub non_voting_peers: BTreeMap<NodeIndex, NonVotingReason>,
     /// The sender's median round trip to each region.
     pub round_trips_ms: Vec<Option<u16>>,
     pub unix_us: u64,

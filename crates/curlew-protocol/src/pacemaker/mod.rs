@@ -192,6 +192,10 @@ impl Pacemaker {
             Some("the proposer is stopping")
         } else if observations.lost_nodes.contains(proposer) {
             Some("the proposer has lost its disk")
+        } else if links.get_stalled_peers().contains(proposer)
+            && links.get_voting_peers().len() + 1 >= context.cluster.get_quorum()
+        {
+            Some("the proposer has a slow disk or is catching up")
         } else if has_expired(observations.heard_at, SILENCE_TIMEOUT) {
             Some("the proposer is silent")
         } else if context.now

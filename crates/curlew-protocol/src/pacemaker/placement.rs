@@ -143,7 +143,7 @@ impl Placement {
         let voters = if self.has_started(now) {
             links.get_voting_peers()
         } else {
-            links.get_peers()
+            links.get_peers() - links.get_stalled_peers()
         } | NodeSet::from_node(self.node);
         self.preferred_term = may_move
             .then(|| self.find_better_term(context, voters))

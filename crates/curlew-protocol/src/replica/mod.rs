@@ -19,7 +19,8 @@ use crate::interface::{Action, Counters, Event, Now, ReplicaConfig, StateMachine
 use crate::mempool::Mempool;
 use crate::outbox::Effect;
 use crate::pacemaker::{Observations, Pacemaker};
-use crate::tuning::{POLL_INTERVAL, STALLED_SYNC_INTERVAL};
+use crate::tuning::POLL_INTERVAL;
+use crate::voting_ability::{NonVotingReason, SyncMonitor};
 
 pub struct Replica {
     context: Context,
@@ -34,13 +35,11 @@ pub struct Replica {
     next_verification_at: Duration,
     is_checkpoint_requested: bool,
     is_stopping: bool,
-    /// See [`Status::is_stalled`].
-    is_stalled: bool,
-    is_disk_hung: bool,
-    /// The node is far behind, and an honest peer holds a newer view, so its catch-up will advance.
-    is_lagging: bool,
-    /// The index of the oldest unsynced record, and the first poll at which it was that.
-    awaited_sync: Option<(u64, Duration)>,
+    sync_monitor: SyncMonitor,
+    /// At the last poll, the first reason for not voting that is neither the node's role nor a seal.
+    stall_reason: Option<NonVotingReason>,
+    /// The disk hangs, or the node is far behind an honest peer, so its catch-up will advance.
+    is_blocked: bool,
 }
 
 impl Replica {
@@ -66,10 +65,9 @@ impl Replica {
             next_verification_at: Duration::ZERO,
             is_checkpoint_requested: false,
             is_stopping: false,
-            is_stalled: false,
-            is_disk_hung: false,
-            is_lagging: false,
-            awaited_sync: None,
+            sync_monitor: SyncMonitor::default(),
+            stall_reason: None,
+            is_blocked: false,
             context,
         };
         if let Some(adoption) = recent_adoption {
@@ -207,30 +205,35 @@ impl Replica {
     }
 
     fn poll_stall(&mut self) {
-        let (now, index) = (
-            self.context.now,
-            self.context.outbox.queue.get_first_unsynced_index(),
-        );
-        if self.awaited_sync.map(|(index, _)| index) != index {
-            self.awaited_sync = index.zip(Some(now));
-        }
-        let is_disk_hung =
-            (self.awaited_sync).is_some_and(|(_, since)| now >= since + STALLED_SYNC_INTERVAL);
-        let is_lagging = self.needs_catch_up() && self.is_behind_honest_peer();
-        let is_stalled = is_disk_hung
-            || self.needs_catch_up()
-            || (self.context.get_proposer())
-                .is_some_and(|proposer| self.dissemination.links.is_clock_behind(proposer));
-        let state = (is_stalled, is_disk_hung, is_lagging);
-        if (self.is_stalled, self.is_disk_hung, self.is_lagging) != state {
-            (self.is_stalled, self.is_disk_hung, self.is_lagging) = state;
+        let (now, queue) = (self.context.now, &self.context.outbox.queue);
+        (self.sync_monitor).poll(now, queue.get_first_unsynced_index());
+        let is_clock_behind = |proposer| self.dissemination.links.is_clock_behind(proposer);
+        let stall_reason = if self.sync_monitor.is_slow(now) {
+            Some(NonVotingReason::SlowDisk)
+        } else if self.needs_catch_up() {
+            Some(NonVotingReason::CatchingUp)
+        } else {
+            (self.context.get_proposer().is_some_and(is_clock_behind))
+                .then_some(NonVotingReason::SlowClock)
+        };
+        let is_blocked = self.sync_monitor.is_hung(now)
+            || (self.needs_catch_up() && self.is_behind_honest_peer());
+        if (self.stall_reason, self.is_blocked) != (stall_reason, is_blocked) {
+            (self.stall_reason, self.is_blocked) = (stall_reason, is_blocked);
             self.send_heartbeats(self.context.get_other_nodes(), None);
         }
     }
 
-    /// Returns whether this node is stalled whichever node proposes.
-    fn is_blocked(&self) -> bool {
-        self.is_disk_hung || self.is_lagging
+    fn find_non_voting_reason(&self) -> Option<NonVotingReason> {
+        let role = self.safety.get_role();
+        let reasons = [
+            (role == Role::Lost).then_some(NonVotingReason::LostDisk),
+            self.safety.is_sealed().then_some(NonVotingReason::Sealed),
+            self.is_stopping.then_some(NonVotingReason::Stopping),
+            self.stall_reason,
+            (role == Role::Fenced).then_some(NonVotingReason::Fenced),
+        ];
+        reasons.into_iter().flatten().min()
     }
 
     fn get_lost_nodes(&self) -> NodeSet {
@@ -250,8 +253,8 @@ impl Replica {
         let (context, links) = (&self.context, &self.dissemination.links);
         let term_start = Height::new(context.cluster.get_epoch(), context.get_term(), 0);
         let restarting = self.get_restarting_nodes();
-        let stalled = links.get_blocked_peers()
-            | NodeSet::from_iter(self.is_blocked().then_some(context.node));
+        let stalled =
+            links.get_blocked_peers() | NodeSet::from_iter(self.is_blocked.then_some(context.node));
         links.has_quorum()
             && context.get_proposer().is_none_or(|proposer| {
                 self.safety.get_certificates().get_newest_height() > term_start
@@ -402,7 +405,7 @@ impl StateMachine for Replica {
         Status {
             role: self.safety.get_role(),
             is_sealed: self.safety.is_sealed(),
-            is_stalled: self.is_stalled,
+            non_voting_reason: self.find_non_voting_reason(),
             height: decided.get_height(),
             table: decided.get_table().clone(),
             view: decided.get_view().cloned(),

@@ -192,7 +192,7 @@ impl Replica {
 
     /// `echo` is the probe that the heartbeats answer, if any.
     pub(super) fn send_heartbeats(&mut self, peers: NodeSet, echo: Option<u64>) {
-        let is_blocked = self.is_blocked();
+        let non_voting_reason = self.find_non_voting_reason();
         let Self {
             context,
             safety,
@@ -220,9 +220,8 @@ impl Replica {
                 is_complaining: pacemaker.get_complaint().is_some(),
                 preferred_term: pacemaker.placement.get_preferred_term(),
                 role: safety.get_role(),
-                is_sealed: safety.is_sealed(),
-                is_stalled: self.is_stalled,
-                is_blocked,
+                non_voting_reason,
+                is_blocked: self.is_blocked,
                 is_stopping: self.is_stopping,
                 deficits: (echo.map(|_| self.mempool.rate_limits.get_state(context).deficits))
                     .unwrap_or_default(),

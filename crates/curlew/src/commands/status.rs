@@ -6,9 +6,12 @@ use std::time::Duration;
 
 use clap::Args;
 use curlew_client::Client;
-use curlew_node::{Voters, WriteHealth, get_voter_state_name};
+use curlew_node::{
+    TableUsage, Voters, WriteHealth, get_own_state_name, get_reason_name, get_voter_state_name,
+    read_claimed_reason,
+};
 use curlew_rpc::proto::NodeStatus;
-use curlew_rpc::proto::node_status::{State, VoterState};
+use curlew_rpc::proto::node_status::{NonVotingReason, State};
 use curlew_storage::files;
 use curlew_types::{Certificate, Cluster, Evidence, NodeIndex};
 use futures::future::join_all;
@@ -141,30 +144,31 @@ impl ClusterReport<'_> {
     }
 
     fn has_quorum(&self) -> bool {
-        !self.find_median(|status| !status.has_quorum)
+        self.find_quorum_margin() >= 0
     }
 
     fn get_quorum_margin(&self, status: &NodeStatus) -> i64 {
-        Voters::new(self.cluster, |node| get_voter_state(status, node)).get_quorum_margin()
+        Voters::new(self.cluster, |node| read_claimed_reason(status, node)).get_quorum_margin()
     }
 
-    /// Like [`Self::has_quorum`], takes the worse of two middle claims.
+    /// Takes the worse of two middle claims. It counts no node that is
+    /// shown as non-voting.
     fn find_quorum_margin(&self) -> i64 {
-        -self.find_median(|status| -self.get_quorum_margin(status))
+        (-self.find_median(|status| -self.get_quorum_margin(status)))
+            .min(self.find_voters().get_quorum_margin())
     }
 
     /// A node's own claim that it cannot vote is newer than the heartbeats that its peers have.
+    fn find_reason(&self, node: NodeIndex) -> NonVotingReason {
+        (self.nodes.get(&node))
+            .and_then(|report| report.as_ref().ok())
+            .map(|report| read_claimed_reason(&report.status, node))
+            .filter(|reason| *reason != NonVotingReason::None)
+            .unwrap_or_else(|| self.find_median(|status| read_claimed_reason(status, node)))
+    }
+
     fn find_voters(&self) -> Voters<'_> {
-        Voters::new(self.cluster, |node| {
-            let report = self
-                .nodes
-                .get(&node)
-                .and_then(|report| report.as_ref().ok());
-            report
-                .map(|report| get_voter_state(&report.status, node))
-                .filter(|state| *state != VoterState::Voting)
-                .unwrap_or_else(|| self.find_median(|status| get_voter_state(status, node)))
-        })
+        Voters::new(self.cluster, |node| self.find_reason(node))
     }
 
     fn find_term_and_proposer(&self) -> (u64, Option<u32>) {
@@ -172,10 +176,14 @@ impl ClusterReport<'_> {
     }
 
     fn describe_problems(&self) -> Vec<String> {
-        self.find_voters().describe_problems(WriteHealth {
+        let mut problems = self.find_voters().describe_problems(WriteHealth {
             latency: Duration::from_millis(self.find_median(|status| status.write_latency_ms)),
             has_failed: self.find_median(|status| status.has_failed_write),
-        })
+        });
+        let usage =
+            self.find_median(|status| TableUsage::from_status(status, self.cluster.get_file()));
+        problems.extend(usage.describe_problem());
+        problems
     }
 
     fn save_evidence(&self, directory: &Path) -> curlew_client::Result<()> {
@@ -216,7 +224,7 @@ impl ClusterReport<'_> {
                 "quorum": self.cluster.get_quorum(),
                 "has_quorum": self.has_quorum(),
                 "quorum_margin": self.find_quorum_margin(),
-                "is_sealed": !voters.filter_nodes(VoterState::Sealed).is_empty(),
+                "is_sealed": !voters.filter_nodes(NonVotingReason::Sealed).is_empty(),
                 "problems": self.describe_problems(),
                 "term": term,
                 "proposer": proposer,
@@ -236,7 +244,8 @@ impl ClusterReport<'_> {
             "node": node,
             "name": self.cluster.get_node(node).name,
             "region": self.get_region_name(node),
-            "state": get_state_name(&self.nodes[&node]),
+            "state": get_state_name(&self.nodes[&node], self.find_reason(node)),
+            "non_voting_reason": get_reason_name(self.find_reason(node)),
         });
         let details = match &self.nodes[&node] {
             Err(error) => json!({ "error": error.to_string() }),
@@ -249,7 +258,8 @@ impl ClusterReport<'_> {
                     .map(|peer| {
                         json!({
                             "node": peer.node,
-                            "state": get_voter_state_name(get_voter_state(status, peer.node)),
+                            "state": get_voter_state_name(read_claimed_reason(status, peer.node)),
+                            "non_voting_reason": get_reason_name(read_claimed_reason(status, peer.node)),
                             "round_trip_ms": peer.round_trip_us.map(|time_us| time_us as f64 / 1e3),
                         })
                     })
@@ -298,7 +308,7 @@ impl ClusterReport<'_> {
                 .iter_reports()
                 .flat_map(|report| &report.status.reachable_peers)
             {
-                let state = self.find_median(|status| get_voter_state(status, peer.node));
+                let state = self.find_median(|status| read_claimed_reason(status, peer.node));
                 let round_trip = peer
                     .round_trip_us
                     .map(|time_us| format!("{:.1}ms", time_us as f64 / 1e3));
@@ -341,7 +351,7 @@ impl ClusterReport<'_> {
         let mut row = vec![
             node.to_string(),
             self.get_region_name(node).escape_debug().to_string(),
-            get_state_name(report).into(),
+            get_state_name(report, self.find_reason(node)),
         ];
         if let Ok(NodeReport {
             status,
@@ -356,7 +366,9 @@ impl ClusterReport<'_> {
                     "{:.0}% fetched",
                     progress.completed_fraction.clamp(0.0, 1.0) * 100.0
                 ),
-                None => String::new(),
+                None => get_reason_name(self.find_reason(node))
+                    .unwrap_or_default()
+                    .replace('_', " "),
             };
             let age = age_ms.map(|age_ms| format!("{age_ms}ms"));
             row.extend([
@@ -383,26 +395,16 @@ fn format_optional(value: Option<impl ToString>) -> String {
 
 /// Omits an unreachable proposer, whose term cannot end without a quorum.
 fn get_proposer(status: &NodeStatus) -> Option<u32> {
-    (status.proposer).filter(|node| get_voter_state(status, *node) != VoterState::Unreachable)
+    (status.proposer)
+        .filter(|node| read_claimed_reason(status, *node) != NonVotingReason::Unreachable)
 }
 
-/// Returns the state of `node` that `status` claims.
-fn get_voter_state(status: &NodeStatus, node: impl Into<u32>) -> VoterState {
-    let value = status.voter_states.get(node.into() as usize);
-    value
-        .and_then(|value| VoterState::try_from(*value).ok())
-        .unwrap_or_default()
-}
-
-fn get_state_name(report: &curlew_client::Result<NodeReport>) -> &'static str {
+fn get_state_name(report: &curlew_client::Result<NodeReport>, reason: NonVotingReason) -> String {
     match report.as_ref().map(|report| report.status.state()) {
-        _ if report.as_ref().is_ok_and(|report| report.status.is_sealed) => "sealed",
-        Ok(State::Unspecified) => "unknown",
-        Ok(State::Fenced) => "fenced",
-        Ok(State::Voting) => "voting",
-        Ok(State::Lost) => "lost",
-        Ok(State::CatchingUp) => "catching_up",
-        Err(curlew_client::Error::VerificationFailed(_)) => "invalid",
-        Err(_) => "unreachable",
+        // A node that reaches few others, or is faulty, can believe that it votes.
+        Ok(State::Voting) => get_voter_state_name(reason).into(),
+        Ok(state) => get_own_state_name(state),
+        Err(curlew_client::Error::VerificationFailed(_)) => "invalid".into(),
+        Err(_) => "unreachable".into(),
     }
 }

@@ -1,6 +1,8 @@
 //! What nodes report while writes are stopped, and nodes with few file descriptors.
 
 use std::net::TcpStream;
+use std::process::Command;
+use std::time::{Duration, Instant};
 
 use curlew_client::{ClientConfig, Connector};
 use curlew_rpc::transport::Channel;
@@ -95,6 +97,54 @@ fn count_only_voting_nodes_and_name_the_remedy() {
     for fields in [&status, &status["nodes"][0]] {
         assert_eq!(fields["has_quorum"], false, "{status}");
     }
+}
+
+#[test]
+fn count_no_node_with_slow_disk_in_any_output() {
+    let mut deployment = Deployment::start();
+    deployment.kill_process(3);
+    let source = "#include <sys/syscall.h>\n#include <unistd.h>\n\
+        int fdatasync(int file) { if (!access(\"slow\", F_OK)) usleep(2500000); return syscall(SYS_fdatasync, file); }";
+    deployment.write_file("delay.c", source);
+    let [source, library] = ["delay.c", "delay.so"].map(|name| deployment.get_path(name));
+    let mut compiler = Command::new("cc");
+    (compiler.args(["-shared", "-fPIC", "-o"])).args([&library, &source]);
+    assert!(compiler.status().unwrap().success());
+    let mut command = deployment.build_command("node --config node-3.toml");
+    deployment.start_command(3, command.env("LD_PRELOAD", library));
+    deployment.wait_until_voting(3, 1);
+    deployment.write_file("slow", "");
+    wait_until(|| deployment.fetch_json(3, "/v1/status")["non_voting_reason"] == "slow_disk");
+    deployment.wait_for_states(["voting", "voting", "voting", "stalled"]);
+    // Several syncs complete meanwhile.
+    let started_at = Instant::now();
+    while started_at.elapsed() < Duration::from_secs(6) {
+        let own = deployment.fetch_json(3, "/v1/status");
+        let peer = deployment.fetch_json(0, "/v1/status");
+        let command = deployment.run_json("status --config noc.toml");
+        for node in [&own, &peer["nodes"][3], &command["nodes"][3]] {
+            assert_ne!(node["state"], "voting", "{node}");
+        }
+        for status in [&own, &peer, &command] {
+            assert!(status["quorum_margin"].as_i64().unwrap() <= 0, "{status}");
+        }
+        let (_, metrics) = fetch_http(&deployment.get_addresses(3)[2], "/metrics").unwrap();
+        for expected in [
+            "curlew_voting 0",
+            "curlew_non_voting{reason=\"slow_disk\"} 1",
+        ] {
+            assert!(metrics.contains(expected), "{metrics}");
+        }
+    }
+    let expected = "Nodes whose disk syncs too slowly: 3.";
+    wait_until(|| {
+        deployment
+            .run_json("status --config noc.toml")
+            .to_string()
+            .contains(expected)
+    });
+    std::fs::remove_file(deployment.get_path("slow")).unwrap();
+    deployment.wait_for_states(["voting"; 4]);
 }
 
 #[test]

@@ -83,7 +83,10 @@ fn report_hung_disk_or_slow_clock_and_commit_in_time_after_long_cut() -> Result<
             simulator.run_for(SECOND)?;
         }
         let status = simulator.get_status(honest).expect("the node runs");
-        let stalled = status.peers.iter().filter(|peer| peer.is_stalled);
+        let stalled = status
+            .peers
+            .iter()
+            .filter(|peer| peer.non_voting_reason.is_some());
         assert_eq!(Vec::from_iter(stalled.map(|peer| peer.node)), [faulty]);
         simulator.run_for(60 * SECOND)?;
         if matches!(fault, Fault::SetSyncDelay(_)) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use curlew_protocol::Role;
+use curlew_protocol::NonVotingReason;
 use curlew_protocol::message::Message;
 use curlew_protocol::tuning::EXCLUSION_INTERVAL;
 use curlew_simulator::{Config, DiskFault, Fault, Simulator};
@@ -106,16 +106,16 @@ fn report_states_of_nodes_behind_cut_link() -> Result<()> {
     )?;
     simulator.send_seal(4);
     let expected = [
-        (1, Role::Voting, false),
-        (2, Role::Fenced, false),
-        (3, Role::Lost, false),
-        (4, Role::Voting, true),
+        (1, None),
+        (2, Some(NonVotingReason::Fenced)),
+        (3, Some(NonVotingReason::LostDisk)),
+        (4, Some(NonVotingReason::Sealed)),
     ];
     simulator.wait_until(TIMEOUT, |simulator| {
         let peers = simulator.get_status(0).expect("node 0 runs").indirect_peers;
         peers
             .iter()
-            .map(|peer| (peer.node, peer.role, peer.is_sealed))
+            .map(|peer| (peer.node, peer.non_voting_reason))
             .eq(expected)
     })
 }
@@ -157,7 +157,7 @@ fn neither_elect_nor_count_lagging_node() -> Result<()> {
             Vec::from_iter(
                 peers
                     .iter()
-                    .filter(|peer| peer.is_stalled)
+                    .filter(|peer| peer.non_voting_reason == Some(NonVotingReason::CatchingUp))
                     .map(|peer| peer.node),
             )
         };
@@ -167,6 +167,17 @@ fn neither_elect_nor_count_lagging_node() -> Result<()> {
         heal_and_converge(&mut simulator)?;
         simulator.wait_until(SECOND, |simulator| list_stalled(simulator).is_empty())?;
     }
+    Ok(())
+}
+
+#[test]
+fn replace_proposer_with_slow_disk_and_never_move_back() -> Result<()> {
+    let (mut simulator, nodes) = (start_star_cluster()?, NodeSet::from_node(CENTRAL_NODE));
+    simulator.apply_fault(nodes, Fault::SetSyncDelay(Some(5 * SECOND / 2)))?;
+    simulator.wait_until(TIMEOUT, |simulator| {
+        matches!(simulator.get_term_and_proposer(), Some((_, proposer)) if proposer != CENTRAL_NODE)
+    })?;
+    assert_eq!(count_central_terms(&mut simulator, 170)?, 0);
     Ok(())
 }
 

@@ -53,13 +53,10 @@ function renderHeader(status) {
   document.title = `Curlew ${name}`;
   setText("name", name);
   const facts = [`Node ${status.node} in ${status.regions[region]}`,
-    status.is_sealed ? "sealed" : status.state.replace("_", " "),
+    (status.non_voting_reason ?? status.state).replace("_", " "),
     `clock offset ${status.clock_offset_ms} ms`, `version ${status.version}`];
   setText("identity", facts.join(" · "));
-  const problems = [...status.problems];
-  if (status.entry_count >= status.max_entry_count) {
-    problems.push("The table is full, so new prefixes are refused. Collect tombstones, or raise max_entry_count.");
-  }
+  const { problems } = status;
   const setBanner = (text, className) => setText("banner", [text, ...problems].join("\n"), className);
   if (status.read_error) {
     setBanner(`Not ready: ${status.read_error}.`, "error");

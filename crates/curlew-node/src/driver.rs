@@ -29,7 +29,7 @@ pub(crate) struct Driver {
 
 impl Driver {
     /// Runs until the inbox is closed. Every log record is then durable.
-    pub fn run(mut self) -> (Storage, Handover) {
+    pub fn run(mut self) -> (Storage, Handover, Mesh) {
         self.process_events();
         let status = self.machine.get_status();
         let starting = || Decided::new_starting(&self.shared.cluster, status.table);
@@ -41,7 +41,7 @@ impl Driver {
             previous_view: status.previous_view,
             rate_limits: status.rate_limits,
         };
-        (self.storage.stop(), handover)
+        (self.storage.stop(), handover, self.mesh)
     }
 
     /// Links an epoch's first view to the last one of the previous epoch, which spares each

@@ -26,6 +26,7 @@ use crate::handover::Handover;
 use crate::inbox::Inbox;
 use crate::jobs::JobThreads;
 use crate::memory::release_collected_memory;
+use crate::mesh::address::check_peer_families;
 use crate::mesh::{Mesh, MeshConfig};
 use crate::metrics::Metrics;
 use crate::node::build_storage_error;
@@ -78,6 +79,7 @@ impl StopSignals {
 pub(crate) struct Connections {
     identity_key: NodeKey,
     api_server: ApiServer,
+    mesh: Mesh,
 }
 
 /// What a process keeps across epochs. The ports stay bound, so connections wait during a change.
@@ -143,13 +145,14 @@ impl Host {
                 },
             );
         };
-        let driver = self.build_driver(cluster.clone(), node, &keys, storage, state)?;
+        let (api_server, mesh) = (connections.map(|kept| (kept.api_server, kept.mesh))).unzip();
+        let driver = self.build_driver(cluster.clone(), node, &keys, storage, state, mesh)?;
         let shared = driver.shared.clone();
         let driver_thread = spawn_thread("protocol", move || Ok(driver.run()))?;
         let epochs = self.build_service(&cluster, &keys, Participant::Member(shared.clone()));
         let has_ended = epochs.has_ended.clone();
-        let api_server = match connections {
-            Some(Connections { mut api_server, .. }) => {
+        let api_server = match api_server {
+            Some(mut api_server) => {
                 api_server.enter_epoch(epochs)?;
                 api_server
             }
@@ -191,13 +194,14 @@ impl Host {
             std::thread::sleep(handed_over_at.saturating_duration_since(Instant::now()));
         }
         shared.inbox.close();
-        let stopped = driver_thread.join().expect("a panic stops the process");
+        let (storage, handover, mesh) = driver_thread.join().expect("a panic stops the process");
         *has_ended.lock() = true;
         self.connections = Some(Connections {
             identity_key,
             api_server,
+            mesh,
         });
-        Ok(end.map(|()| stopped))
+        Ok(end.map(|()| (storage, handover)))
     }
 
     fn run_standby(
@@ -297,6 +301,7 @@ impl Host {
         keys: &NodeKeys,
         storage: Storage,
         state: DurableState,
+        kept_mesh: Option<Mesh>,
     ) -> Result<Driver, Error> {
         let inbox = Arc::new(Inbox::new(cluster.get_node_count()));
         let storage = self.start_storage(storage, inbox.clone())?;
@@ -329,14 +334,24 @@ impl Host {
         };
         tracing::info!(node, role = ?status.protocol.role, height = %status.protocol.height, version = env!("CARGO_PKG_VERSION"), "node started");
 
-        let mesh = Mesh::start(MeshConfig {
-            cluster: cluster.clone(),
-            node,
-            keys,
-            socket: self.socket.try_clone().map_err(Error::PeerSocket)?,
-            inbox: inbox.clone(),
-            metrics: self.metrics.clone(),
-        })?;
+        // The node stays up for the peers that it does reach.
+        if let Err(error) = check_peer_families(self.config.peer_listen, cluster.get_file()) {
+            tracing::error!(%error, "a peer is unreachable");
+        }
+        let mesh = match kept_mesh {
+            Some(mut mesh) => {
+                mesh.enter_epoch(cluster.clone(), node, keys, inbox.clone())?;
+                mesh
+            }
+            None => Mesh::start(MeshConfig {
+                cluster: cluster.clone(),
+                node,
+                keys,
+                socket: self.socket.try_clone().map_err(Error::PeerSocket)?,
+                inbox: inbox.clone(),
+                metrics: self.metrics.clone(),
+            })?,
+        };
         let jobs = JobThreads::start(&inbox, &chunk_file.into())?;
         self.publisher.set_cluster(Arc::clone(&cluster));
         let shared = Arc::new(Shared {

@@ -45,7 +45,7 @@ fn check_family(
 }
 
 /// Checks that a socket bound to `peer_listen` can send to every node of `file`.
-pub(super) fn check_peer_families(
+pub(crate) fn check_peer_families(
     peer_listen: SocketAddr,
     file: &ClusterFile,
 ) -> Result<(), Error> {

@@ -191,6 +191,11 @@ impl Handshakes {
         );
     }
 
+    pub fn abort_all(&mut self, endpoint: &mut Endpoint, now: Instant) {
+        self.abort_handshakes(endpoint, now, |_| true);
+        self.accepted_at.clear();
+    }
+
     fn abort_handshakes(
         &mut self,
         endpoint: &mut Endpoint,

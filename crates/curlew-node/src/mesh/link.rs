@@ -10,6 +10,7 @@ use super::Class;
 use super::acknowledgments::AckTracker;
 use super::congestion::{Congestion, CongestionState, DATAGRAM_BYTES};
 use super::endpoint::QuicConnection;
+use super::link_epoch::LinkEpoch;
 use super::outbox::{Outbox, reset_stream};
 use super::probe::SessionId;
 use super::quic_config::MAX_ACK_DELAY;
@@ -45,6 +46,8 @@ const MAX_FAILURE_COUNT: u32 = 3;
 pub(super) enum LinkError {
     #[error("the peer answers probes but acknowledges no packets")]
     Unresponsive,
+    #[error("the peer has not entered this node's epoch")]
+    OtherEpoch,
     #[error(transparent)]
     Lost(#[from] ConnectionError),
     #[error(transparent)]
@@ -56,6 +59,7 @@ pub(super) struct Link {
     pub session: SessionId,
     pub outbox: Outbox,
     pub reassembly: Reassembly,
+    epoch: LinkEpoch,
     congestion: Congestion,
     acknowledgments: AckTracker,
     receive_credit: ReceiveCredit,
@@ -103,6 +107,7 @@ impl Link {
             session: SessionId::from_le_bytes(session),
             outbox: Outbox::default(),
             reassembly: Reassembly::default(),
+            epoch: LinkEpoch::default(),
             is_up: true,
             confirmed_at: now,
             pinged_at: None,
@@ -157,7 +162,17 @@ impl Link {
     /// times, so a link that is down still accepts replies.
     pub fn push_message(&mut self, class: Class, payload: &Bytes, now: Instant) -> bool {
         (self.is_up || self.received_at.is_some_and(|time| now - time < PING_DELAY))
-            && self.outbox.push_message(class, payload, now)
+            && self
+                .outbox
+                .push_message(self.epoch.get_tag(), class, payload, now)
+    }
+
+    /// Discards the unsent messages, and returns those that the peer has sent in the next epoch.
+    /// Returns `None` if the link cannot enter that epoch.
+    pub fn enter_next_epoch(&mut self, now: Instant) -> Option<Vec<(Class, Bytes)>> {
+        self.outbox.discard_messages(&mut self.quic.connection);
+        self.announced_window_bytes = None;
+        self.epoch.enter_next(now)
     }
 
     /// Brings the link up after a probe has made a round trip.
@@ -195,12 +210,14 @@ impl Link {
         let connection = &mut self.quic.connection;
         let mut read_stream = |connection: &mut _, id| -> Result<(), Violation> {
             match self.reassembly.read_stream(connection, id)? {
-                Some(StreamContent::Message(class, payload)) => {
+                Some(StreamContent::Message(tag, class, payload)) => {
                     if let Some(previous) = self.received_at.replace(now).filter(|time| *time < now)
                     {
                         self.receive_interval = now - previous;
                     }
-                    deliver(class, payload);
+                    if let Some(payload) = self.epoch.filter_message(tag, class, payload) {
+                        deliver(class, payload);
+                    }
                 }
                 Some(StreamContent::Window(window_bytes)) => {
                     self.peer_window = self.peer_window.max((Some(id), window_bytes));
@@ -226,6 +243,9 @@ impl Link {
                 }
                 _ => {}
             }
+        }
+        if self.epoch.has_peer_missed_epoch(connection.min_rtt(), now) {
+            return Err(LinkError::OtherEpoch);
         }
         let read_bytes = self.reassembly.take_read_bytes();
         self.receive_credit.record_read(read_bytes);

@@ -2,7 +2,7 @@
 //!
 //! One thread drives the sans-IO `quinn-proto` state of all connections over one UDP socket. Each
 //! pair of nodes has one connection, dialed by the lower index. Each message is one unidirectional
-//! stream: a class byte, then the payload.
+//! stream: a byte with its class and its [`link_epoch`], then the payload.
 //!
 //! A connection outlives a cut. While a link is down only [`probe`] datagrams are sent, and a
 //! handshake starts only if they show that the two sides no longer share a session.
@@ -13,6 +13,7 @@ mod congestion;
 mod endpoint;
 mod handshakes;
 mod link;
+mod link_epoch;
 mod outbox;
 #[cfg(test)]
 mod path_tests;
@@ -36,7 +37,9 @@ use bytes::Bytes;
 use crossbeam_channel::{Sender, TrySendError};
 use curlew_protocol::Priority;
 use curlew_types::{Cluster, NodeIndex, NodeKeys, NodeSet};
+use quinn_proto::ServerConfig;
 
+use self::quic_config::QuicConfig;
 use crate::Error;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
@@ -98,7 +101,15 @@ enum Command {
         peer: NodeIndex,
         duration: Duration,
     },
+    EnterEpoch(Box<NextEpoch>),
     Stop,
+}
+
+struct NextEpoch {
+    config: QuicConfig,
+    server_config: Arc<ServerConfig>,
+    node: NodeIndex,
+    inbox: Arc<Inbox>,
 }
 
 /// Handle of the mesh thread. Dropping it closes all connections and stops the thread.
@@ -119,6 +130,26 @@ impl Mesh {
             has_unflushed_commands: false,
             thread: Some(spawn_thread("mesh", move || worker.run())?),
         })
+    }
+
+    /// Continues as `node` of the later epoch `cluster`, with the same `keys`. The links to the
+    /// nodes that keep their keys and addresses stay up, and `inbox` gets `Connected` for each.
+    pub fn enter_epoch(
+        &mut self,
+        cluster: Arc<Cluster>,
+        node: NodeIndex,
+        keys: &NodeKeys,
+        inbox: Arc<Inbox>,
+    ) -> Result<(), Error> {
+        let config = QuicConfig::new(cluster, keys)?;
+        self.push_command(Command::EnterEpoch(Box::new(NextEpoch {
+            server_config: config.build_server_config()?,
+            config,
+            node,
+            inbox,
+        })));
+        self.flush_commands();
+        Ok(())
     }
 
     /// Queues a message for each peer in `to`. It leaves after [`Self::flush_commands`].

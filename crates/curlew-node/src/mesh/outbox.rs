@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use quinn_proto::{Connection, Dir, StreamId, VarInt, WriteError};
 
+use super::link_epoch::EpochTag;
 use super::quic_config::MAX_STREAM_COUNT;
 use super::{CLASS_COUNT, Class, WINDOW_TAG};
 use crate::inbox::MESSAGE_OVERHEAD_BYTES;
@@ -99,13 +100,12 @@ impl ClassQueue {
         self.backlog_bytes < MAX_BACKLOG_BYTES[class.get_index()]
     }
 
-    fn push_stream(&mut self, tag: u8, payload: Bytes, now: Instant) {
+    fn push_stream(&mut self, tag: Bytes, payload: Bytes, now: Instant) {
         let message = Message {
             queued_at: now,
             charged_bytes: payload.len() + MESSAGE_OVERHEAD_BYTES,
         };
         self.backlog_bytes += message.charged_bytes;
-        let tag = Bytes::from_static(&[0, 1, 2, WINDOW_TAG][tag.into()..=tag.into()]);
         self.unopened.push_back((message, [tag, payload]));
     }
 
@@ -193,18 +193,28 @@ pub(super) fn reset_stream(connection: &mut Connection, id: StreamId) {
 
 impl Outbox {
     /// Returns whether the message was accepted.
-    pub fn push_message(&mut self, class: Class, payload: &Bytes, now: Instant) -> bool {
+    pub fn push_message(
+        &mut self,
+        epoch: EpochTag,
+        class: Class,
+        payload: &Bytes,
+        now: Instant,
+    ) -> bool {
         let queue = &mut self.queues[class.get_index()];
         let is_accepted = queue.admit_message(class, now);
         if is_accepted {
-            queue.push_stream(class as u8, payload.clone(), now);
+            queue.push_stream(epoch.encode_with(class as u8), payload.clone(), now);
         }
         is_accepted
     }
 
     pub fn announce_window(&mut self, window_bytes: u32, now: Instant) {
         let payload = Bytes::copy_from_slice(&window_bytes.to_le_bytes());
-        self.queues[Class::Control.get_index()].push_stream(WINDOW_TAG, payload, now);
+        self.queues[Class::Control.get_index()].push_stream(
+            EpochTag::default().encode_with(WINDOW_TAG),
+            payload,
+            now,
+        );
     }
 
     /// Hands as much to `connection` as its windows allow. Returns the bytes written by class.

@@ -87,13 +87,17 @@ impl QuicConfig {
         })
     }
 
-    /// The name includes the cluster hash, so nodes of different epochs exchange no message.
+    /// The name includes the cluster hash, so a handshake needs two nodes of one epoch.
     fn build_protocol_name(&self) -> Vec<u8> {
         format!("{ALPN_PROTOCOL}/{}", self.cluster.get_hash()).into_bytes()
     }
 
-    /// Builds an endpoint that accepts every node of the cluster.
-    pub fn build_endpoint(&self) -> Result<Endpoint, Error> {
+    pub fn get_cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    /// Builds a configuration that accepts every node of the cluster.
+    pub fn build_server_config(&self) -> Result<Arc<ServerConfig>, Error> {
         let nodes = &self.cluster.get_file().nodes;
         let verifier = PeerVerifier::for_nodes(nodes.iter().map(|node| node.identity_key));
         let tls =
@@ -102,12 +106,16 @@ impl QuicConfig {
         server
             .transport_config(self.transport.clone())
             .migration(false);
+        Ok(Arc::new(server))
+    }
+
+    pub fn build_endpoint(&self) -> Result<Endpoint, Error> {
         let mut endpoint = EndpointConfig::default();
         // The fixed bit distinguishes QUIC packets from probes.
         endpoint.grease_quic_bit(false);
         Ok(Endpoint::new(
             Arc::new(endpoint),
-            Some(Arc::new(server)),
+            Some(self.build_server_config()?),
             false,
             None,
         ))

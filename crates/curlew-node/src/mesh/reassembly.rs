@@ -9,6 +9,7 @@ use bytes::{Buf, Bytes};
 use curlew_protocol::MAX_MESSAGE_BYTES;
 use quinn_proto::{Connection, ReadError, StreamId, VarInt};
 
+use super::link_epoch::EpochTag;
 use super::{Class, WINDOW_TAG};
 
 /// Memory charged for an out-of-order chunk, since QUIC tracks each gap.
@@ -24,7 +25,7 @@ pub(super) enum Violation {
 }
 
 pub(super) enum StreamContent {
-    Message(Class, Bytes),
+    Message(EpochTag, Class, Bytes),
     /// The size in bytes of the peer's flow-control window.
     Window(u32),
 }
@@ -57,19 +58,22 @@ impl PartialMessage {
     }
 
     fn into_message(mut self) -> Result<StreamContent, Violation> {
-        let class = match self.bytes[..] {
+        let first_byte = match self.bytes[..] {
             [WINDOW_TAG, ref field @ ..] => {
                 let field = field.try_into().map_err(|_| Violation::InvalidClass)?;
                 return Ok(StreamContent::Window(u32::from_le_bytes(field)));
             }
-            [index, ..] => Class::ALL.get(usize::from(index)),
-            [] => None,
+            [first_byte, ..] => first_byte,
+            [] => return Err(Violation::InvalidClass),
         };
-        let &class = class.ok_or(Violation::InvalidClass)?;
+        let (epoch, index) = EpochTag::decode(first_byte);
+        let &class = Class::ALL
+            .get(usize::from(index))
+            .ok_or(Violation::InvalidClass)?;
         self.bytes.shrink_to_fit();
         let mut payload = Bytes::from(self.bytes);
         payload.advance(1);
-        Ok(StreamContent::Message(class, payload))
+        Ok(StreamContent::Message(epoch, class, payload))
     }
 }
 

@@ -45,6 +45,7 @@ pub(super) fn generate_nodes(peer_addresses: Vec<SocketAddr>) -> (Arc<Cluster>, 
 /// Nodes 0 and 1 of a cluster.
 struct Network {
     cluster: Arc<Cluster>,
+    next_cluster: Arc<Cluster>,
     keys: Vec<NodeKeys>,
     node_sockets: [UdpSocket; 2],
     forwarder: Arc<Forwarder>,
@@ -84,7 +85,17 @@ impl Network {
             .iter()
             .map(|socket| socket.local_addr().unwrap())
             .collect();
-        let (cluster, keys) = generate_nodes(peer_addresses);
+        let spec = Spec {
+            peer_addresses,
+            ..Spec::new(4)
+        };
+        let generated = generate_cluster(&spec, &mut rand::rng()).unwrap();
+        let (cluster, keys) = (Arc::new(generated.cluster), generated.node_keys);
+        let mut file = cluster.get_file().clone();
+        file.nodes.swap(0, 1);
+        (file.epoch, file.previous_hash) = (2, Some(cluster.get_hash()));
+        file.signatures.clear();
+        file.add_signature(&generated.administrator_keys[0]);
         let node_sockets = [bind_socket(), bind_socket()];
         for (index, socket) in node_sockets.iter().enumerate() {
             let (forwarder, destination) = (forwarder.clone(), socket.local_addr().unwrap());
@@ -111,6 +122,7 @@ impl Network {
             });
         }
         Self {
+            next_cluster: Arc::new(cluster.build_successor(file).unwrap()),
             cluster,
             keys,
             node_sockets,
@@ -203,6 +215,47 @@ fn exchange_messages(nodes: &mut [TestNode; 2]) {
             nodes[1 - sender].find_message(&message)
         });
     }
+}
+
+/// Moves `node` to the epoch after that of `network`, in which nodes 0 and 1 have swapped indexes.
+fn enter_swapped_epoch(network: &Network, node: &mut TestNode) {
+    let (cluster, index) = (network.next_cluster.clone(), node.peer);
+    (node.peer, node.inbox) = (1 - index, Arc::new(Inbox::new(4)));
+    let keys = &network.keys[usize::from(node.peer)];
+    (node
+        .mesh
+        .enter_epoch(cluster, index, keys, node.inbox.clone()))
+    .unwrap();
+}
+
+#[test]
+fn keep_link_and_separate_messages_across_epochs() {
+    let network = Network::new();
+    let mut nodes = network.connect_nodes();
+    exchange_messages(&mut nodes);
+    let count_handshakes = |node: &TestNode| node.metrics.handshakes.get();
+    let handshake_counts = nodes.each_ref().map(count_handshakes);
+    let [early, late] = &mut nodes;
+    enter_swapped_epoch(&network, early);
+    early.wait_for_link(true);
+    late.send_message(Priority::Control, "old");
+    early.send_message(Priority::Control, "early");
+    thread::sleep(Duration::from_millis(50));
+    assert!(!late.find_message(b"early") && !early.find_message(b"old"));
+    enter_swapped_epoch(&network, late);
+    wait_until(|| late.find_message(b"early"));
+    exchange_messages(&mut nodes);
+    assert_eq!(nodes.each_ref().map(count_handshakes), handshake_counts);
+}
+
+#[test]
+fn reconnect_once_peer_enters_missed_epoch() {
+    let network = Network::new();
+    let mut nodes = network.connect_nodes();
+    enter_swapped_epoch(&network, &mut nodes[0]);
+    nodes.iter().for_each(|node| node.wait_for_link(false));
+    enter_swapped_epoch(&network, &mut nodes[1]);
+    exchange_messages(&mut nodes);
 }
 
 #[test]

@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use crossbeam_channel::Receiver;
 use curlew_protocol::Event;
-use curlew_types::{NodeIndex, NodeSet};
+use curlew_types::{Cluster, NodeIndex, NodeSet};
 use quinn_proto::{ConnectionHandle, DatagramEvent};
 use quinn_udp::RecvMeta;
 
-use super::address::{check_peer_families, to_canonical};
+use super::address::to_canonical;
 use super::endpoint::{Endpoint, QuicConnection};
 use super::handshakes::Handshakes;
 use super::link::{Link, LinkError};
@@ -22,7 +22,7 @@ use super::probe::Probe;
 use super::quic_config::{QuicConfig, RECEIVE_WINDOW_BYTES, get_default_window_bytes};
 use super::receive_budget::{RESERVED_BYTES, SHARED_BYTES, get_busy_window_bytes, select_eviction};
 use super::socket::{ReceiveBatch, Socket};
-use super::{Class, Command, MeshConfig};
+use super::{Class, Command, MeshConfig, NextEpoch};
 use crate::Error;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
@@ -90,6 +90,12 @@ pub(super) struct Worker {
     metrics: Arc<Metrics>,
 }
 
+fn build_peers(cluster: &Cluster, node: NodeIndex, now: Instant) -> Vec<Peer> {
+    ((0..).zip(&cluster.get_file().nodes))
+        .map(|(peer, info)| Peer::new(node, peer, to_canonical(info.peer_address), now))
+        .collect()
+}
+
 impl Worker {
     pub fn new(
         mesh: MeshConfig<'_>,
@@ -104,11 +110,6 @@ impl Worker {
             metrics,
         } = mesh;
         let now = Instant::now();
-        let peer_listen = socket.local_addr().map_err(Error::PeerSocket)?;
-        // The node stays up for the peers that it does reach.
-        if let Err(error) = check_peer_families(peer_listen, cluster.get_file()) {
-            tracing::error!(%error, "a peer is unreachable");
-        }
         let (socket, waker) = Socket::new(socket, metrics.clone()).map_err(Error::PeerSocket)?;
         let config = QuicConfig::new(cluster.clone(), keys)?;
         let nodes = &cluster.get_file().nodes;
@@ -122,10 +123,7 @@ impl Worker {
             handshakes: Handshakes::default(),
             epoch: cluster.get_epoch(),
             other_nodes: cluster.get_all_nodes() - NodeSet::from_node(node),
-            peers: (0..)
-                .zip(nodes)
-                .map(|(peer, info)| Peer::new(node, peer, to_canonical(info.peer_address), now))
-                .collect(),
+            peers: build_peers(&cluster, node, now),
             peers_by_handle: BTreeMap::new(),
             deadlines: vec![None; nodes.len()],
             buffered_bytes: vec![0; nodes.len()],
@@ -268,6 +266,7 @@ impl Worker {
                     }
                 }
                 Ok(Command::Ban { peer, duration }) => self.ban_peer(peer, duration, now),
+                Ok(Command::EnterEpoch(next)) => self.enter_epoch(*next, now),
                 Ok(Command::Stop) | Err(_) => {
                     for index in self.other_nodes.iter() {
                         self.close_link(index, "node stopped", now);
@@ -277,6 +276,45 @@ impl Worker {
             }
         }
         ControlFlow::Continue(())
+    }
+
+    fn enter_epoch(&mut self, next: NextEpoch, now: Instant) {
+        let cluster = next.config.get_cluster();
+        let mut peers = build_peers(cluster, next.node, now);
+        let mut early_messages = Vec::new();
+        for old_index in self.other_nodes.iter() {
+            let old = &mut self.peers[usize::from(old_index)];
+            let identity_key = &self.config.get_cluster().get_node(old_index).identity_key;
+            if let Some(index) = cluster.find_node(identity_key)
+                && peers[usize::from(index)].address == old.address
+                && cluster.get_epoch() == self.epoch + 1
+                && let Some(messages) = old
+                    .link
+                    .as_mut()
+                    .and_then(|link| link.enter_next_epoch(now))
+            {
+                peers[usize::from(index)].link = old.link.take();
+                early_messages.push((index, messages));
+            }
+            self.close_link(old_index, "epoch ended", now);
+        }
+        self.handshakes.abort_all(&mut self.endpoint, now);
+        (self.endpoint.quic).set_server_config(Some(next.server_config));
+        self.peers_by_handle = ((0..).zip(&peers))
+            .filter_map(|(index, peer)| Some((peer.link.as_ref()?.quic.handle, index)))
+            .collect();
+        self.other_nodes = cluster.get_all_nodes() - NodeSet::from_node(next.node);
+        (self.deadlines, self.buffered_bytes) = (vec![None; peers.len()], vec![0; peers.len()]);
+        self.dirty_peers = self.other_nodes;
+        (self.congested_peers, self.busy_peers) = Default::default();
+        (self.epoch, self.proposer, self.peers) = (cluster.get_epoch(), None, peers);
+        (self.config, self.inbox) = (next.config, next.inbox);
+        for (index, messages) in early_messages {
+            self.report_link_state(index);
+            for (class, bytes) in messages {
+                self.inbox.push_message(index, class, bytes);
+            }
+        }
     }
 
     fn send_message(&mut self, index: NodeIndex, class: Class, bytes: &Bytes, now: Instant) {
@@ -386,7 +424,9 @@ impl Worker {
             let now = Instant::now();
             match self.poll_link(index, now) {
                 Ok(()) => {}
-                Err(error @ (LinkError::Lost(_) | LinkError::Unresponsive)) => {
+                Err(
+                    error @ (LinkError::Lost(_) | LinkError::Unresponsive | LinkError::OtherEpoch),
+                ) => {
                     tracing::debug!(peer = index, %error, "connection lost");
                     self.close_link(index, "lost", now);
                 }

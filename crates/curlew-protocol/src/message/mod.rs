@@ -10,8 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 pub use curlew_safety::{BatchBody, BatchId};
 use curlew_types::{
-    Evidence, Height, NodeSet, PartialCertificate, SignedProposal, TermVote, Vote, WireCertificate,
-    WireRequest, WireTermCertificate, encode_borsh,
+    Evidence, Height, NodeIndex, NodeSet, PartialCertificate, SignedProposal, TermVote, Vote,
+    WireCertificate, WireRequest, WireTermCertificate, encode_borsh,
 };
 
 pub use self::announcement::Announcement;

@@ -8,8 +8,8 @@ use curlew_storage::files;
 use curlew_table::{Prefix, Table};
 use curlew_types::genesis::{DEFAULT_MAX_ENTRY_COUNT, DEFAULT_MAX_UPDATES_PER_SECOND};
 use curlew_types::{
-    Cluster, ClusterFile, DEFAULT_CLUSTER_FORMAT_VERSION, Hash, NodeInfo, NodePublicKeys,
-    OperatorInfo, PrefixLengths, deal_beacon, parse_toml,
+    Cluster, ClusterFile, DEFAULT_CLUSTER_FORMAT_VERSION, FileChange, Hash, NodeInfo,
+    NodePublicKeys, OperatorInfo, PrefixLengths, deal_beacon, parse_toml,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -54,18 +54,59 @@ struct OperatorSpecification {
     next_hop_scopes: Option<Vec<Prefix>>,
 }
 
+/// What a cluster file has beyond its specification.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PlanOptions {
+    pub collects_tombstones: bool,
+    pub format_version: Option<u32>,
+}
+
+impl PlanOptions {
+    pub(crate) fn contains_change(&self, change: &FileChange) -> bool {
+        match change.field.as_str() {
+            "minimum_request_epoch" => self.collects_tombstones,
+            "format_version" => self.format_version.is_some(),
+            _ => false,
+        }
+    }
+}
+
 /// Builds the unsigned file of a new cluster from the specification at `path`, or with `current`
 /// the plan of its next epoch.
 pub fn assemble_cluster(
     path: &Path,
     current: Option<&Cluster>,
-    collect_tombstones: bool,
-    format_version: Option<u32>,
+    options: &PlanOptions,
 ) -> anyhow::Result<ClusterFile> {
     let specification = files::parse_file("specification", path, |text| parse_toml("TOML", text))?;
-    let mut file = build_first_epoch(specification, files::get_parent_directory(path))
-        .map_err(build_input_error)?;
-    file.format_version = format_version
+    assemble_specification(
+        specification,
+        files::get_parent_directory(path),
+        current,
+        options,
+    )
+}
+
+/// Like [`assemble_cluster`], for the `text` of a specification in `directory`.
+pub(crate) fn assemble_text(
+    text: &str,
+    directory: &Path,
+    current: Option<&Cluster>,
+    options: &PlanOptions,
+) -> anyhow::Result<ClusterFile> {
+    let specification = parse_toml("specification", text).map_err(build_input_error)?;
+    assemble_specification(specification, directory, current, options)
+}
+
+fn assemble_specification(
+    specification: Specification,
+    directory: &Path,
+    current: Option<&Cluster>,
+    options: &PlanOptions,
+) -> anyhow::Result<ClusterFile> {
+    let mut file = build_first_epoch(specification, directory).map_err(build_input_error)?;
+    file.format_version = options
+        .format_version
         .or(current.map(|current| current.get_file().format_version))
         .unwrap_or(file.format_version);
     if let Some(current) = current {
@@ -74,14 +115,17 @@ pub fn assemble_cluster(
             .check_next_format_version(&file)
             .map_err(build_input_error)?;
     }
-    if collect_tombstones {
+    if options.collects_tombstones {
         file.minimum_request_epoch = file.epoch;
     }
     file.check_contents().map_err(build_input_error)?;
     Ok(file)
 }
 
-fn read_public_file<T: DeserializeOwned>(field: String, path: &Path) -> anyhow::Result<T> {
+pub(crate) fn read_public_file<T: DeserializeOwned>(
+    field: String,
+    path: &Path,
+) -> anyhow::Result<T> {
     let parse = || anyhow::Ok(parse_toml("public key file", &files::read_text(path)?)?);
     parse().with_context(|| format!("{field} is {}", path.display()))
 }

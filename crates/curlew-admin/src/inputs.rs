@@ -2,10 +2,12 @@
 
 use std::path::Path;
 
-use curlew_rpc::tls::{Credential, PeerVerifier};
+use curlew_rpc::tls::{Credential, PeerVerifier, compute_fingerprint};
 use curlew_storage::files;
 use curlew_types::backup::decode_backup;
-use curlew_types::{Cluster, ClusterFile, View};
+use curlew_types::{Cluster, ClusterFile, Hash, View};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 
 use crate::{Error, build_input_error};
 
@@ -34,4 +36,17 @@ pub fn check_credential(credential: &Credential, file: &ClusterFile) -> anyhow::
                 file.epoch
             ))
         })
+}
+
+/// `text` is a fingerprint, or the path of a file with a credential's certificate.
+pub fn read_fingerprint(text: &str) -> anyhow::Result<Hash> {
+    let read_certificate = |_| {
+        let certificate = CertificateDer::from_pem_file(text).map_err(|error| {
+            build_input_error(format!(
+                "credential is {text:?}, expected a fingerprint of 64 hexadecimal digits or a certificate's file: {error}"
+            ))
+        })?;
+        compute_fingerprint(&certificate).map_err(build_input_error)
+    };
+    text.parse().or_else(read_certificate)
 }

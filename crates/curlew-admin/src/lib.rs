@@ -2,6 +2,7 @@
 
 mod administrator;
 mod assemble;
+mod change;
 mod epoch;
 mod error;
 mod inputs;
@@ -9,10 +10,14 @@ mod keys;
 mod sign;
 
 pub use administrator::Administrator;
-pub use assemble::assemble_cluster;
+pub use assemble::{PlanOptions, assemble_cluster};
+pub use change::{
+    ChangeRequest, NodeSection, OperatorSection, PlannedChange, SpecificationEdit,
+    fetch_newest_cluster, get_plan_path,
+};
 pub use epoch::{EpochChange, EpochChangeOptions};
 pub use error::{Error, build_input_error};
-pub use inputs::{check_credential, read_backup};
+pub use inputs::{check_credential, read_backup, read_fingerprint};
 pub use keys::KeyFiles;
 pub use sign::{
     SignerInput, check_and_sign_file, encode_reservation, read_proof, read_signer_input,

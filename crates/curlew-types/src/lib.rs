@@ -94,4 +94,4 @@ pub fn encode_borsh(value: &impl borsh::BorshSerialize) -> Vec<u8> {
 
 /// Ends every error about `max_entry_count`.
 pub const TABLE_FULL_REMEDY: &str = "withdrawn prefixes count too: remove them with \
-    `curlew admin assemble --next-epoch --collect-tombstones`, or raise max_entry_count in a new epoch";
+    `curlew admin collect-tombstones`, or raise max_entry_count with `curlew admin set-limit`";

@@ -1,6 +1,7 @@
 //! Real node processes that are set up as `docs/deployment.md` describes, without a testnet.
 
 mod backup;
+mod changes;
 #[path = "../common/mod.rs"]
 mod common;
 mod connections;

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Args;
+use curlew_admin::PlanOptions;
 use curlew_client::ClientConfig;
 use curlew_storage::files;
 
@@ -42,8 +43,10 @@ pub(super) fn assemble_cluster(
     let file = curlew_admin::assemble_cluster(
         &arguments.specification,
         current.as_ref(),
-        arguments.collect_tombstones,
-        arguments.format_version,
+        &PlanOptions {
+            collects_tombstones: arguments.collect_tombstones,
+            format_version: arguments.format_version,
+        },
     )?;
     files::write_new(&arguments.output, file.to_toml())?;
     Ok(describe_cluster(

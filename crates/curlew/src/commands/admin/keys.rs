@@ -50,6 +50,9 @@ pub struct CredentialArguments {
     /// The holder, as the certificate's common name
     #[arg(long)]
     name: String,
+    /// Check the inputs, and write nothing
+    #[arg(long)]
+    dry_run: bool,
 }
 
 pub(super) fn generate_key(kind: KeyKind) -> anyhow::Result<Report> {
@@ -100,8 +103,17 @@ pub(super) fn issue_credential(arguments: &CredentialArguments) -> anyhow::Resul
         &arguments.authority,
         ClientAuthority::from_pem,
     )?;
-    let fingerprint = if let Some(path) = &arguments.request {
-        let request = files::parse_file("--request", path, SigningRequest::from_pem)?;
+    let parse_request =
+        |path: &PathBuf| files::parse_file("--request", path, SigningRequest::from_pem);
+    let request = arguments.request.as_ref().map(parse_request).transpose()?;
+    let file = arguments.file.display().to_string();
+    if arguments.dry_run {
+        return Ok(Report {
+            text: format!("would write {file}"),
+            fields: json!({ "credential_file": file, "dry_run": true }),
+        });
+    }
+    let fingerprint = if let Some(request) = request {
         files::write_new(
             &arguments.file,
             authority.issue_certificate(&request, &arguments.name)?,
@@ -112,7 +124,6 @@ pub(super) fn issue_credential(arguments: &CredentialArguments) -> anyhow::Resul
         files::write_secret(&arguments.file, credential.to_pem())?;
         credential.get_fingerprint()
     };
-    let file = arguments.file.display().to_string();
     Ok(Report {
         text: format!("wrote {file}; keep the fingerprint to revoke it: {fingerprint}"),
         fields: json!({ "credential_file": file, "fingerprint": fingerprint }),

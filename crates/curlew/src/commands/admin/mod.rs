@@ -1,6 +1,7 @@
 //! `curlew admin`: keys, cluster files, credentials and epoch changes.
 
 mod backup;
+mod changes;
 mod check;
 mod cluster_file;
 mod epoch;
@@ -32,6 +33,8 @@ pub enum AdminCommand {
     Check(check::CheckArguments),
     /// Move the cluster that --config names to a planned epoch; run it again after an interruption
     ChangeEpoch(epoch::ChangeEpochArguments),
+    #[command(flatten)]
+    Change(changes::ChangeCommand),
     /// Save a certified view of the cluster that --config names
     Backup(backup::BackupArguments),
     /// Fill a node's empty data directory from a backup; --config names the node's configuration
@@ -52,6 +55,7 @@ pub fn run_admin(command: AdminCommand, options: &GlobalOptions) -> anyhow::Resu
         AdminCommand::Sign(arguments) => sign::sign_file(&arguments),
         AdminCommand::InitNode => check::initialize_node(options.get_config_path()?),
         AdminCommand::ChangeEpoch(arguments) => epoch::change_epoch(&arguments, options),
+        AdminCommand::Change(command) => changes::run_change(command, options),
         AdminCommand::Backup(arguments) => backup::write_backup(&arguments, options),
         AdminCommand::Restore(arguments) => {
             backup::restore_backup(&arguments, options.get_config_path()?)

@@ -1,0 +1,298 @@
+//! The subcommands of `curlew admin` that make one routine change, from the specification to the new epoch.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use clap::{Args, Subcommand};
+use curlew_admin::{
+    ChangeRequest, NodeSection, OperatorSection, PlanOptions, PlannedChange, SpecificationEdit,
+    fetch_newest_cluster, get_plan_path, read_fingerprint,
+};
+use curlew_client::Client;
+use curlew_table::Prefix;
+use curlew_types::PrefixLengths;
+use serde_json::json;
+
+use super::Report;
+use super::check::describe_cluster;
+use super::epoch::SignerArguments;
+use crate::commands::block_on;
+use crate::{GlobalOptions, output};
+
+#[derive(Subcommand)]
+pub enum ChangeCommand {
+    /// Let an operator key write routes, or change the limits of one that can
+    AddOperator(WithCommon<OperatorArguments>),
+    /// Stop an operator from writing; its routes stay
+    RevokeOperator(WithCommon<RevokedOperator>),
+    /// Disconnect the holders of credentials for good
+    RevokeCredential(WithCommon<RevokedCredentials>),
+    /// Make a running standby a voting node
+    AddNode(WithCommon<NewNode>),
+    /// Make a voting node a standby
+    RemoveNode(WithCommon<NodeName>),
+    /// Replace a voting node with a running standby
+    ReplaceNode(WithCommon<Replacement>),
+    /// Move a running node to the keys in its KEY_FILE.next
+    RotateNodeKeys(WithCommon<Rotation>),
+    /// Set the size of the table at which new prefixes are refused
+    SetLimit(WithCommon<Limit>),
+    /// Remove the entries of withdrawn prefixes from the table
+    CollectTombstones(CommonArguments),
+}
+
+#[derive(Args)]
+pub struct WithCommon<T: Args> {
+    #[command(flatten)]
+    change: T,
+    #[command(flatten)]
+    common: CommonArguments,
+}
+
+#[derive(Args)]
+pub struct CommonArguments {
+    /// Must describe the current epoch; it is updated once the change is done
+    #[arg(long, value_name = "FILE", default_value = "specification.toml")]
+    specification: PathBuf,
+    /// Print the differences from the current epoch, and change nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Only write pending-plan.toml beside the specification, for the review of each --signer's owner
+    #[arg(long, conflicts_with = "dry_run")]
+    plan_only: bool,
+    /// An administrator key on this host; at least one must be of the current epoch
+    #[arg(long = "key", value_name = "FILE", required_unless_present_any = ["dry_run", "plan_only"])]
+    keys: Vec<PathBuf>,
+    #[command(flatten)]
+    signers: SignerArguments,
+}
+
+#[derive(Args)]
+pub struct OperatorArguments {
+    name: String,
+    /// FILE.pub from `generate-key operator`
+    #[arg(long, value_name = "FILE")]
+    public_key_file: PathBuf,
+    /// A prefix that it may update, with all that it contains
+    #[arg(long = "scope", value_name = "PREFIX", required = true)]
+    scopes: Vec<Prefix>,
+    /// Through all nodes together [default: 200000]
+    #[arg(long, value_name = "N")]
+    max_updates_per_second: Option<u32>,
+    /// The shortest and the longest IPv4 prefix that it may update
+    #[arg(long, value_name = "MIN,MAX", value_parser = parse_lengths)]
+    ipv4_prefix_lengths: Option<PrefixLengths>,
+    /// The same for IPv6
+    #[arg(long, value_name = "MIN,MAX", value_parser = parse_lengths)]
+    ipv6_prefix_lengths: Option<PrefixLengths>,
+    /// A prefix that contains next hops that it may use; without a value, it may only discard [default: any]
+    #[arg(long = "next-hop-scope", value_name = "PREFIX", num_args = 0..=1)]
+    next_hop_scopes: Option<Vec<Prefix>>,
+}
+
+#[derive(Args)]
+pub struct RevokedOperator {
+    /// Its name or id
+    operator: String,
+}
+
+#[derive(Args)]
+pub struct RevokedCredentials {
+    /// A fingerprint, or a file with the credential's certificate
+    #[arg(value_name = "CREDENTIAL", required = true)]
+    credentials: Vec<String>,
+}
+
+#[derive(Args)]
+pub struct NodeName {
+    /// The node's name in the cluster file
+    name: String,
+}
+
+#[derive(Args)]
+pub struct NewNode {
+    name: String,
+    /// FILE.pub from `generate-key node`
+    #[arg(long, value_name = "FILE")]
+    public_key_file: PathBuf,
+    #[arg(long)]
+    region: String,
+    /// Where other nodes reach it over UDP
+    #[arg(long, value_name = "IP:PORT")]
+    peer_address: SocketAddr,
+    /// Where clients reach it over TCP
+    #[arg(long, value_name = "IP:PORT")]
+    api_address: SocketAddr,
+}
+
+#[derive(Args)]
+pub struct Replacement {
+    /// The node that leaves
+    old_name: String,
+    /// The node that joins
+    new_name: String,
+    /// FILE.pub from `generate-key node`
+    #[arg(long, value_name = "FILE")]
+    public_key_file: PathBuf,
+    /// [default: that of the old node]
+    #[arg(long)]
+    region: Option<String>,
+    /// [default: that of the old node]
+    #[arg(long, value_name = "IP:PORT")]
+    peer_address: Option<SocketAddr>,
+    /// [default: that of the old node]
+    #[arg(long, value_name = "IP:PORT")]
+    api_address: Option<SocketAddr>,
+}
+
+#[derive(Args)]
+pub struct Rotation {
+    /// The node's name in the cluster file
+    name: String,
+    /// KEY_FILE.next.pub from `generate-key node KEY_FILE.next`
+    #[arg(long, value_name = "FILE")]
+    public_key_file: PathBuf,
+}
+
+#[derive(Args)]
+pub struct Limit {
+    /// Routes and tombstones together
+    #[arg(long, value_name = "N")]
+    max_entry_count: u64,
+}
+
+fn parse_lengths(text: &str) -> anyhow::Result<PrefixLengths> {
+    let lengths: Vec<u8> = text.split(',').map(str::parse).collect::<Result<_, _>>()?;
+    lengths.try_into().map_err(anyhow::Error::msg)
+}
+
+impl ChangeCommand {
+    /// Returns no edit for a tombstone collection.
+    fn into_edit(self) -> anyhow::Result<(Option<SpecificationEdit>, CommonArguments)> {
+        use SpecificationEdit as Edit;
+        let (edit, common) = match self {
+            Self::AddOperator(WithCommon { change, common }) => {
+                let section = OperatorSection {
+                    name: change.name,
+                    public_key_file: change.public_key_file,
+                    scopes: change.scopes,
+                    max_updates_per_second: change.max_updates_per_second,
+                    ipv4_prefix_lengths: change.ipv4_prefix_lengths,
+                    ipv6_prefix_lengths: change.ipv6_prefix_lengths,
+                    next_hop_scopes: change.next_hop_scopes,
+                };
+                (Edit::AddOperator(section), common)
+            }
+            Self::RevokeOperator(WithCommon { change, common }) => {
+                (Edit::RevokeOperator(change.operator), common)
+            }
+            Self::RevokeCredential(WithCommon { change, common }) => {
+                let fingerprints = change.credentials.iter().map(|text| read_fingerprint(text));
+                (
+                    Edit::RevokeCredentials(fingerprints.collect::<Result<_, _>>()?),
+                    common,
+                )
+            }
+            Self::AddNode(WithCommon { change, common }) => {
+                let section = NodeSection {
+                    name: change.name,
+                    region: Some(change.region),
+                    peer_address: Some(change.peer_address),
+                    api_address: Some(change.api_address),
+                    public_key_file: change.public_key_file,
+                };
+                (Edit::AddNode(section), common)
+            }
+            Self::RemoveNode(WithCommon { change, common }) => {
+                (Edit::RemoveNode(change.name), common)
+            }
+            Self::ReplaceNode(WithCommon { change, common }) => {
+                let section = NodeSection {
+                    name: change.new_name,
+                    region: change.region,
+                    peer_address: change.peer_address,
+                    api_address: change.api_address,
+                    public_key_file: change.public_key_file,
+                };
+                let name = change.old_name;
+                (Edit::ReplaceNode { name, section }, common)
+            }
+            Self::RotateNodeKeys(WithCommon { change, common }) => {
+                let section = NodeSection {
+                    name: change.name.clone(),
+                    region: None,
+                    peer_address: None,
+                    api_address: None,
+                    public_key_file: change.public_key_file,
+                };
+                let name = change.name;
+                (Edit::ReplaceNode { name, section }, common)
+            }
+            Self::SetLimit(WithCommon { change, common }) => {
+                (Edit::SetMaxEntryCount(change.max_entry_count), common)
+            }
+            Self::CollectTombstones(common) => return Ok((None, common)),
+        };
+        Ok((Some(edit), common))
+    }
+}
+
+pub(super) fn run_change(
+    command: ChangeCommand,
+    options: &GlobalOptions,
+) -> anyhow::Result<Report> {
+    let (edit, common) = command.into_edit()?;
+    let (client, _) = options.open_client()?;
+    let request = ChangeRequest {
+        options: PlanOptions {
+            collects_tombstones: edit.is_none(),
+            format_version: None,
+        },
+        edit,
+    };
+    block_on(make_change(&client, &request, &common))
+}
+
+async fn make_change(
+    client: &Client,
+    request: &ChangeRequest,
+    common: &CommonArguments,
+) -> anyhow::Result<Report> {
+    let cluster = fetch_newest_cluster(client).await;
+    let change = PlannedChange::new(&common.specification, request, &cluster)?;
+    change.check_client(client)?;
+    let plan_path = get_plan_path(&common.specification);
+    let differences = change.get_differences();
+    let lines: String = differences
+        .iter()
+        .map(|change| format!("\n{change}"))
+        .collect();
+    let fields = json!({ "changes": differences, "dry_run": common.dry_run });
+    let mut report = match change.get_plan() {
+        Some(plan) if common.dry_run => Report {
+            text: format!("would start epoch {}", plan.epoch),
+            fields: json!({ "epoch": plan.epoch }),
+        },
+        Some(plan) if common.plan_only => {
+            change.write_plan()?;
+            describe_cluster(&format!("wrote {}", plan_path.display()), plan)
+        }
+        _ => {
+            let options = common.signers.build_options(plan_path, &common.keys);
+            let file = match common.dry_run || common.plan_only {
+                true => None,
+                false => change.apply(client, options).await?,
+            };
+            file.map_or_else(
+                || Report {
+                    text: format!("epoch {} has this change already", cluster.get_epoch()),
+                    fields: json!({ "epoch": cluster.get_epoch() }),
+                },
+                |file| describe_cluster("started", &file),
+            )
+        }
+    };
+    report.text += &lines;
+    output::merge_fields(&mut report.fields, fields);
+    Ok(report)
+}

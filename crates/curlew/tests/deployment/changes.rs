@@ -1,0 +1,219 @@
+//! The commands that make one routine change, as the runbooks use them.
+
+use serde_json::{Value, json};
+
+use crate::common::PROGRAM;
+use crate::fixture::Deployment;
+use crate::load::Load;
+
+const KEYS: &str = "--config noc.toml --key alice.key --key bob.key";
+
+impl Deployment {
+    /// Checks that a dry run predicts `command` and writes nothing, and that the specification then
+    /// describes the new epoch.
+    fn make_change(&self, command: &str, expected_epoch: u64) -> Value {
+        let specification = self.read_file("specification.toml");
+        let predicted = self.run_json(&format!("admin {command} --config noc.toml --dry-run"));
+        assert_eq!(self.read_file("specification.toml"), specification);
+        assert!(!self.get_path("pending-plan.toml").exists());
+        let report = self.run_json(&format!("admin {command} {KEYS}"));
+        assert_eq!(report["epoch"], expected_epoch, "{report}");
+        assert_eq!(report["changes"], predicted["changes"]);
+        self.check_specification();
+        report["changes"].clone()
+    }
+
+    /// Like [`Self::make_change`], and checks that running it again changes nothing.
+    fn make_change_twice(&self, command: &str, expected_epoch: u64) {
+        assert_ne!(self.make_change(command, expected_epoch), json!([]));
+        assert_eq!(self.make_change(command, expected_epoch), json!([]));
+    }
+
+    fn check_specification(&self) {
+        self.assemble_plan();
+        let review = self.run_json("admin check plan.toml --config noc.toml");
+        assert_eq!(review["changes"], json!([]));
+    }
+}
+
+#[test]
+fn add_and_revoke_operator_and_credential_under_load() {
+    let deployment = Deployment::start();
+    deployment.edit_file(
+        "specification.toml",
+        "credentials = []",
+        "credentials = []  # keep this",
+    );
+    let load = Load::start(&deployment, 1);
+    deployment.configure_client("ddos", 3);
+    deployment.make_change_twice(
+        "add-operator ddos --public-key-file ddos.key.pub --scope 192.0.2.0/24 --ipv4-prefix-lengths 32,32 --next-hop-scope",
+        2,
+    );
+    let discard = "route add 192.0.2.1/32 --discard --config ddos.toml";
+    deployment.run_json(discard);
+    for (change, field) in [
+        ("192.0.2.2/32 --next-hop 198.51.100.1", "next_hop_scopes"),
+        ("192.0.2.0/25 --discard", "ipv4_prefix_lengths"),
+    ] {
+        let output = deployment.run_once(&format!("route add {change} --config ddos.toml"));
+        assert!(
+            String::from_utf8_lossy(&output.stdout).contains(field),
+            "{output:?}"
+        );
+    }
+    deployment.make_change_twice("revoke-operator ddos", 3);
+    deployment.expect_exit_code(6, discard);
+
+    deployment.run_json("route lookup 192.0.2.1 --config ddos.toml");
+    deployment.make_change_twice("revoke-credential ddos.pem", 4);
+    (0..4).for_each(|host| deployment.wait_until_voting(host, 4));
+    deployment.expect_exit_code(6, "route lookup 192.0.2.1 --config ddos.toml");
+    assert!(
+        deployment
+            .read_file("specification.toml")
+            .contains("# keep this")
+    );
+    load.stop_and_verify(4);
+}
+
+#[test]
+fn replace_rotate_add_and_remove_nodes_under_load() {
+    let mut deployment = Deployment::start();
+    let load = Load::start(&deployment, 1);
+    (4..6).for_each(|host| deployment.start_standby(host));
+    let describe_host = |host| {
+        let [peer, api, _] = deployment.get_addresses(host);
+        format!(
+            "node-{host} --public-key-file node-{host}.key.pub --peer-address {peer} --api-address {api}"
+        )
+    };
+    deployment.make_change_twice(&format!("replace-node node-3 {}", describe_host(4)), 2);
+    deployment.wait_until_voting(4, 2);
+    deployment.wait_until_standby(3);
+
+    deployment.run_json("admin generate-key node node-1.key.next");
+    deployment.make_change_twice(
+        "rotate-node-keys node-1 --public-key-file node-1.key.next.pub",
+        3,
+    );
+    deployment.wait_until_voting(1, 3);
+
+    deployment.make_change_twice(
+        &format!("add-node {} --region region-4", describe_host(5)),
+        4,
+    );
+    deployment.wait_until_voting(5, 4);
+    deployment.make_change_twice("remove-node node-0", 5);
+    deployment.wait_until_standby(0);
+    load.stop_and_verify(5);
+}
+
+#[test]
+fn follow_remedies_that_status_names_for_full_table() {
+    let deployment = Deployment::start();
+    let wait_for_problem = |expected: Option<&str>| {
+        crate::common::wait_until(|| {
+            let problems = deployment.run_json("status --config noc.toml")["problems"].to_string();
+            expected.map_or(problems == "[]", |remedy| problems.contains(remedy))
+        })
+    };
+    deployment.make_change_twice("set-limit --max-entry-count 2", 2);
+    for address in ["192.0.2.1", "192.0.2.2"] {
+        deployment.add_route(address, "--config noc.toml");
+    }
+    wait_for_problem(Some("curlew admin set-limit"));
+    deployment.make_change("set-limit --max-entry-count 4", 3);
+    wait_for_problem(None);
+    deployment.run_json("route withdraw 192.0.2.1/32 --config noc.toml");
+    wait_for_problem(Some("curlew admin collect-tombstones"));
+    let epoch = deployment.run_json(&format!("admin collect-tombstones {KEYS}"))["epoch"].clone();
+    deployment.wait_until_voting(0, epoch.as_u64().unwrap());
+    assert_eq!(deployment.fetch_json(0, "/v1/status")["entry_count"], 1);
+    wait_for_problem(None);
+}
+
+#[test]
+fn resume_change_that_was_interrupted_while_nodes_were_sealed() {
+    let deployment = Deployment::start();
+    deployment.run_json("admin revoke-operator lab --plan-only --config noc.toml");
+    deployment.write_file("plan.toml", &deployment.read_file("pending-plan.toml"));
+    deployment.install_interrupting_signer();
+    let options = "--config noc.toml --key alice.key --signer 'sh signer.sh'";
+    let command = format!("admin revoke-operator lab {options}");
+    deployment.expect_error(1, &command, "run this command again");
+    assert!(deployment.read_file("specification.toml").contains("lab"));
+    deployment.expect_error(
+        2,
+        &format!("admin set-limit --max-entry-count 9 {KEYS}"),
+        "holds another change",
+    );
+
+    std::fs::remove_file(deployment.get_path("interrupt")).unwrap();
+    let specification = deployment.read_file("specification.toml");
+    assert_eq!(deployment.run_json(&command)["epoch"], 2);
+    // As after an interruption between the start of the epoch and the update of the files.
+    deployment.write_file("specification.toml", &specification);
+    deployment.write_file("pending-plan.toml", &deployment.read_file("epoch-2.toml"));
+    assert_eq!(deployment.run_json(&command)["epoch"], 2);
+    deployment.check_specification();
+    deployment.add_route("192.0.2.1", "--config noc.toml");
+}
+
+#[test]
+fn change_nothing_after_invalid_input() {
+    let deployment = Deployment::start();
+    deployment.run_json("admin generate-key operator reused.key --id 2");
+    deployment.run_json("admin generate-key operator new.key --id 9");
+    deployment.configure_node(4);
+    let specification = deployment.read_file("specification.toml");
+    for (command, expected) in [
+        ("revoke-operator labs", "no operator has the name or id"),
+        (
+            "add-operator new --public-key-file reused.key.pub --scope ::/0",
+            "an unused --id",
+        ),
+        (
+            "add-operator lab --public-key-file new.key.pub --scope ::/0",
+            "a new name",
+        ),
+        (
+            "add-operator new --public-key-file alice.key.pub --scope ::/0",
+            "--public-key-file",
+        ),
+        ("revoke-credential noc.pem", "does not accept"),
+        ("revoke-credential 12ab", "a fingerprint"),
+        ("remove-node node-9", "no node has the name"),
+        ("remove-node node-0", "nodes.length"),
+        (
+            "replace-node node-0 node-1 --public-key-file node-4.key.pub",
+            "a new name",
+        ),
+        (
+            "rotate-node-keys node-0 --public-key-file node-1.key.pub",
+            "expected new keys",
+        ),
+        ("set-limit --max-entry-count 0", "max_entry_count"),
+    ] {
+        deployment.expect_error(2, &format!("admin {command} {KEYS}"), expected);
+    }
+    let one_key = "admin revoke-operator lab --config noc.toml --key alice.key";
+    deployment.expect_error(2, one_key, "administrator_threshold 2");
+    assert_eq!(deployment.read_file("specification.toml"), specification);
+
+    // An edit that nobody has applied must not ride along.
+    deployment.write_specification(&[0, 1, 2, 3], &["noc"]);
+    let command = format!("admin set-limit --max-entry-count 9 {KEYS}");
+    deployment.expect_error(2, &command, "- operators[id 2]");
+    deployment.add_route("192.0.2.1", "--config lab.toml");
+    assert_eq!(deployment.run_json("status --config noc.toml")["epoch"], 1);
+}
+
+#[test]
+fn issue_no_credential_in_dry_run() {
+    let deployment = Deployment::assemble_with(PROGRAM, "");
+    let command = "admin issue-credential new.pem --name new --dry-run --authority";
+    deployment.run_json(&format!("{command} authority.key"));
+    deployment.expect_error(2, &format!("{command} alice.key"), "--authority");
+    assert!(!deployment.get_path("new.pem").exists());
+}

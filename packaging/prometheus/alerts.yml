@@ -31,7 +31,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} cannot vote in time. curlew_non_voting has the reason."
+          summary: "{{ $labels.instance }} cannot vote in time. Its status page has the reason."
       - alert: CurlewCommitLatencyHigh
         expr: histogram_quantile(0.99, rate(curlew_commit_latency_seconds_bucket[5m])) > 1
         for: 5m

@@ -53,7 +53,7 @@ tests:
         eval_time: 45m
         exp_alerts:
           - exp_labels: {job: curlew, instance: a, severity: warning}
-            exp_annotations: {summary: "a cannot vote in time. curlew_non_voting has the reason."}
+            exp_annotations: {summary: "a cannot vote in time. Its status page has the reason."}
   - interval: 1m
     input_series:
       - {series: 'curlew_commit_latency_seconds_bucket{job="curlew",instance="a",le="1.0"}', values: "0+100x20 2000x30"}

@@ -35,7 +35,7 @@ impl TableUsage {
         let (subject, remedy) = match (entry_count >= max_entry_count, tombstone_count > room / 4) {
             (true, true) => ("The table is full, so new prefixes are refused", collection),
             (true, false) => ("The table is full, so new prefixes are refused", increase),
-            _ if route_count > max_entry_count / 10 * 9 => ("The table is nearly full", increase),
+            _ if room < max_entry_count.div_ceil(10) => ("The table is nearly full", increase),
             (false, true) => ("Tombstones are filling the table", collection),
             (false, false) => return None,
         };

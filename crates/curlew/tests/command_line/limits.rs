@@ -27,7 +27,7 @@ fn refuse_only_new_prefixes_in_full_table() {
     cluster.run_json("route get 10.3.0.0/16", 3);
     // A withdrawn prefix keeps its entry.
     let refusal = cluster.run_text("route add 10.3.0.0/16 --next-hop 192.0.2.1 --json", 1);
-    assert!(refusal.contains("--collect-tombstones"), "{refusal}");
+    assert!(refusal.contains("admin collect-tombstones"), "{refusal}");
     cluster.retry_json("route add 10.1.0.0/16 --next-hop 192.0.2.3");
     // A faulty node can still get the refused route decided, and only a tombstone would outrank it.
     cluster.run_json("route withdraw 10.3.0.0/16", 1);

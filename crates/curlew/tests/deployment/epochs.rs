@@ -204,7 +204,11 @@ fn rerun_interrupted_replacement_of_all_nodes() {
     deployment.expect_error(1, &change, "--signer");
     deployment.write_file("plan.toml", &plan);
     deployment.restart_nodes(0..8);
-    (0..4).for_each(|host| deployment.wait_until_voting(host, 1));
+    for host in 0..4 {
+        let read_log = || deployment.read_file(&format!("{host}.log"));
+        wait_until(|| read_log().matches("role changed role=Voting").count() == 2);
+        assert_eq!(deployment.fetch_json(host, "/v1/status")["state"], "sealed");
+    }
     deployment.expect_exit_code(4, "route withdraw 192.0.2.2/32 --config noc.toml");
     deployment.expect_error(4, "route export --fresh --config noc.toml", "sealed");
     let status = deployment.run_json("status --config noc.toml");

@@ -39,8 +39,9 @@ impl Default for Operators {
         Self {
             count: 4,
             max_updates_per_second: DEFAULT_MAX_UPDATES_PER_SECOND,
-            max_entry_count: curlew_types::genesis::DEFAULT_MAX_ENTRY_COUNT,
             origin_count: 0,
+            // Not the default, whose change would give every seed another cluster hash and other proposers.
+            max_entry_count: 4_000_000,
         }
     }
 }

@@ -110,6 +110,7 @@ impl Proof {
         let mut proof = VerifiedProof {
             records: Vec::new(),
             record_offsets: Vec::new(),
+            key_heads: Vec::new(),
             pruned_subtrees: Vec::new(),
         };
         let actual_root = proof.read_node(&mut reader, Path::ROOT)?;
@@ -120,6 +121,9 @@ impl Proof {
                 expected_root: *root,
             });
         }
+        let get_head =
+            |offset: &usize| EncodedRecord::from_start(&proof.records[*offset..]).get_key_head();
+        proof.key_heads = proof.record_offsets.iter().map(get_head).collect();
         Ok(proof)
     }
 }
@@ -130,6 +134,8 @@ pub struct VerifiedProof {
     /// Only the sizes are validated, because the caller may not have authenticated the root yet.
     pub(crate) records: Vec<u8>,
     record_offsets: Vec<usize>,
+    /// The first bytes of each record's key. A search in them stays in the processor's cache.
+    key_heads: Vec<u64>,
     /// Disjoint and in key order.
     pub(crate) pruned_subtrees: Vec<(Path, Hash)>,
 }
@@ -200,23 +206,26 @@ impl VerifiedProof {
     /// Returns the revealed records from `key` on.
     fn iter_from(&self, key: &Key) -> impl Iterator<Item = EncodedRecord<'_>> {
         let get_record = |offset: &usize| EncodedRecord::from_start(&self.records[*offset..]);
-        let start = self.record_offsets.partition_point(|offset| {
-            let record = get_record(offset);
-            (record.get_key_head(), record.get_key()) < (key.get_head(), key.get_bytes())
-        });
+        let head = key.get_head();
+        let first = self.key_heads.partition_point(|other| *other < head);
+        let last = first + self.key_heads[first..].partition_point(|other| *other == head);
+        let start = first
+            + (self.record_offsets[first..last])
+                .partition_point(|offset| get_record(offset).get_key() < key.get_bytes());
         self.record_offsets[start..].iter().map(get_record)
     }
 
     /// Returns `None` if `key` is proven absent, and an error if the proof does not cover it.
     pub fn get_record(&self, key: &RecordKey) -> Result<Option<Record>> {
         let position = Key::from_record_key(key);
-        if self.is_pruned(&position, &position) {
+        let record = (self.iter_from(&position).next())
+            .filter(|record| record.get_key() == position.get_bytes());
+        if record.is_none() && self.is_pruned(&position, &position) {
             return Err(Error::IncompleteProof {
                 subject: key.to_string(),
             });
         }
-        (self.iter_from(&position).next())
-            .filter(|record| record.get_key() == position.get_bytes())
+        record
             .map(|record| Reader(record.0).read_record())
             .transpose()
     }

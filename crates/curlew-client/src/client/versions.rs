@@ -1,8 +1,7 @@
 //! Chooses versions: max(clock in microseconds, highest version seen for the prefix + 1).
 
-use std::collections::HashMap;
-
 use curlew_table::{Prefix, Update};
+use foldhash::{HashMap, HashSet, HashSetExt};
 
 use super::RouteChange;
 use crate::version_tag::round_up_version;
@@ -67,7 +66,7 @@ impl VersionTracker {
                 .retain(|_, version| *version >= clock_us);
             self.pruned_at_us = clock_us;
         }
-        let mut prefixes = std::collections::HashSet::with_capacity(updates.len());
+        let mut prefixes = HashSet::with_capacity(updates.len());
         for update in updates {
             let minimum = clock_us + u64::from(!prefixes.insert(update.prefix));
             let seen = self.get_version(&update.prefix);

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use curlew_scheduling::Backoff;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
@@ -19,7 +20,7 @@ const MIN_BATCHES_PER_SECOND: usize = 10;
 /// Requests in flight: at least while receipts arrive, at the start, and at most.
 const MIN_WINDOW_SIZE: usize = 2;
 const INITIAL_WINDOW_SIZE: usize = 8;
-const MAX_WINDOW_SIZE: usize = 64;
+const MAX_WINDOW_SIZE: usize = 128;
 /// The window shrinks while receipts take longer, since other operators wait in the same queues.
 const TARGET_LATENCY: Duration = Duration::from_millis(600);
 /// Pause after a refusal. It doubles with each consecutive refusal, up to `MAX_BACKOFF`.
@@ -31,7 +32,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Congestion control: the number of requests in flight, and when the next may be sent.
 struct Window {
     size: usize,
-    backoff: Duration,
+    backoff: Backoff,
     paused_until: Instant,
 }
 
@@ -43,15 +44,14 @@ impl Window {
             self.size - 1
         };
         self.size = size.clamp(MIN_WINDOW_SIZE, MAX_WINDOW_SIZE);
-        self.backoff = MIN_BACKOFF;
+        self.backoff.reset();
     }
 
     /// Requests that were sent before the last pause ended belong to the same congestion event.
     fn handle_refusal(&mut self, sent_at: Instant, now: Instant) {
         if sent_at >= self.paused_until {
             self.size = self.size.div_ceil(2);
-            self.paused_until = now + self.backoff;
-            self.backoff = MAX_BACKOFF.min(self.backoff * 2);
+            self.paused_until = now + self.backoff.record_failure();
         }
     }
 }
@@ -85,7 +85,7 @@ impl<T: Send + 'static> Pipeline<T> {
             writer: Arc::new(writer),
             window: Window {
                 size: INITIAL_WINDOW_SIZE,
-                backoff: MIN_BACKOFF,
+                backoff: Backoff::new(MIN_BACKOFF, MAX_BACKOFF),
                 paused_until: Instant::now(),
             },
             unranked: VecDeque::new(),
@@ -253,7 +253,7 @@ mod tests {
         let sent_at = Instant::now();
         let mut window = Window {
             size: 32,
-            backoff: MIN_BACKOFF,
+            backoff: Backoff::new(MIN_BACKOFF, MAX_BACKOFF),
             paused_until: sent_at,
         };
         for _ in 0..10 {
@@ -266,8 +266,8 @@ mod tests {
         for _ in 0..10 {
             window.handle_refusal(window.paused_until, window.paused_until);
         }
-        assert_eq!((window.size, window.backoff), (1, MAX_BACKOFF));
+        assert_eq!((window.size, window.backoff.get_delay()), (1, MAX_BACKOFF));
         window.handle_receipt(TARGET_LATENCY / 2);
-        assert_eq!((window.size, window.backoff), (2, MIN_BACKOFF));
+        assert_eq!((window.size, window.backoff.get_delay()), (2, MIN_BACKOFF));
     }
 }

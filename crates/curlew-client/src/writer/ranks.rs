@@ -1,5 +1,6 @@
 //! The rules that give each change its epoch and version (`docs/command-line.md`). No I/O.
 
+use std::collections::hash_map::Entry::Occupied;
 use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
@@ -46,7 +47,7 @@ pub struct RankAssigner {
     newest_issued_at: Option<Instant>,
     versions: VersionTracker,
     /// The newest change of each prefix, until its write is dropped.
-    newest_change_ids: HashMap<Prefix, u64>,
+    newest_change_ids: foldhash::HashMap<Prefix, u64>,
     /// The first change of each write that has not been dropped.
     first_change_ids: BTreeSet<u64>,
     change_count: u64,
@@ -84,7 +85,7 @@ impl RankAssigner {
             newest_issued_at: None,
             epoch_confirmed_at: first.started_at,
             versions: VersionTracker::default(),
-            newest_change_ids: HashMap::new(),
+            newest_change_ids: Default::default(),
             first_change_ids: BTreeSet::new(),
             change_count: 0,
         }
@@ -346,8 +347,10 @@ impl RankAssigner {
     /// Forgets the `changes` of a write that will not be submitted again.
     pub fn release_ranks(&mut self, changes: &[PlannedChange], ranks: &[Rank]) {
         for (change, rank) in changes.iter().zip(ranks) {
-            if self.newest_change_ids.get(&change.prefix) == Some(&rank.change_id) {
-                self.newest_change_ids.remove(&change.prefix);
+            if let Occupied(newest) = self.newest_change_ids.entry(change.prefix)
+                && *newest.get() == rank.change_id
+            {
+                newest.remove();
             }
         }
         if let Some(first) = ranks.first() {

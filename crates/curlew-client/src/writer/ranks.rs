@@ -1,4 +1,4 @@
-//! The rules that give each change its epoch and version (`docs/command-line.md`). No I/O.
+//! The rules that give each change its epoch and version (`docs/write-order.md`). No I/O.
 
 use std::collections::hash_map::Entry::Occupied;
 use std::collections::{BTreeSet, HashMap};

@@ -63,10 +63,12 @@ impl Reporter {
     /// `build_report`, and `installed_age_ms` in those without a height.
     pub async fn send_reports(self, build_report: impl Fn() -> RelayReport) {
         let record_report = || {
+            // `build_report` may borrow the status too, and a second borrow waits for a pending writer.
+            let upstream = self.status.borrow().source.as_ref().map(Source::to_string);
             let mut report = RelayReport {
                 process_id: self.process_id,
                 uptime_ms: self.started_at.elapsed().as_millis() as u64,
-                upstream: self.status.borrow().source.as_ref().map(Source::to_string),
+                upstream,
                 ..build_report()
             };
             if report.installed_height.is_none() {
